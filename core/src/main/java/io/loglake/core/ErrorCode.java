@@ -1,0 +1,53 @@
+package io.loglake.core;
+
+/** The errors that reach clients, each with its PostgreSQL SQLSTATE. */
+public enum ErrorCode {
+  FEATURE_NOT_SUPPORTED("0A000"),
+  PROTOCOL_VIOLATION("08P01"),
+  CARDINALITY_VIOLATION("21000"),
+  NUMERIC_VALUE_OUT_OF_RANGE("22003"),
+  INVALID_DATETIME_FORMAT("22007"),
+  DATETIME_OVERFLOW("22008"),
+  DIVISION_BY_ZERO("22012"),
+  INVALID_PARAMETER_VALUE("22023"),
+  INVALID_TEXT_REPRESENTATION("22P02"),
+  INVALID_PASSWORD("28P01"),
+  INSUFFICIENT_PRIVILEGE("42501"),
+  SYNTAX_ERROR("42601"),
+  DUPLICATE_COLUMN("42701"),
+  AMBIGUOUS_COLUMN("42702"),
+  UNDEFINED_COLUMN("42703"),
+  UNDEFINED_OBJECT("42704"),
+  DUPLICATE_OBJECT("42710"),
+  GROUPING_ERROR("42803"),
+  DATATYPE_MISMATCH("42804"),
+  UNDEFINED_FUNCTION("42883"),
+  UNDEFINED_TABLE("42P01"),
+  DUPLICATE_TABLE("42P07"),
+  OVERLOADED("53000"),
+  DISK_FULL("53100"),
+  OUT_OF_MEMORY("53200"),
+  TOO_MANY_CONNECTIONS("53300"),
+  PROGRAM_LIMIT_EXCEEDED("54000"),
+  QUERY_CANCELED("57014"),
+  ADMIN_SHUTDOWN("57P01"),
+  /**
+   * A node, the catalog or every replica of a blob is unreachable. The outcome of a write is
+   * unknown.
+   */
+  UNAVAILABLE("58030"),
+  SNAPSHOT_EXPIRED("72000"),
+  INVALID_CONFIGURATION("F0000"),
+  INTERNAL_ERROR("XX000"),
+  DATA_CORRUPTED("XX001");
+
+  private final String sqlState;
+
+  ErrorCode(String sqlState) {
+    this.sqlState = sqlState;
+  }
+
+  public String getSqlState() {
+    return sqlState;
+  }
+}

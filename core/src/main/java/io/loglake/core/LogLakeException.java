@@ -1,0 +1,44 @@
+package io.loglake.core;
+
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/** A failure with an error code. The code and the message cross RPC calls unchanged. */
+public class LogLakeException extends RuntimeException {
+  private static final long serialVersionUID = 1L;
+
+  private final ErrorCode errorCode;
+
+  public LogLakeException(ErrorCode errorCode, String message) {
+    this(errorCode, message, null);
+  }
+
+  public LogLakeException(ErrorCode errorCode, String message, @Nullable Throwable cause) {
+    super(message, cause);
+    this.errorCode = errorCode;
+  }
+
+  /** Unwraps future wrappers and maps any other exception type to an error code. */
+  public static LogLakeException from(Throwable failure) {
+    Throwable cause = failure.getCause();
+    if ((failure instanceof CompletionException || failure instanceof ExecutionException)
+        && cause != null) {
+      return from(cause);
+    }
+    return switch (failure) {
+      case LogLakeException exception -> exception;
+      case CancellationException _, InterruptedException _ ->
+          new LogLakeException(ErrorCode.QUERY_CANCELED, "Operation was canceled", failure);
+      case TimeoutException _ ->
+          new LogLakeException(ErrorCode.UNAVAILABLE, "Operation timed out", failure);
+      default -> new LogLakeException(ErrorCode.INTERNAL_ERROR, failure.toString(), failure);
+    };
+  }
+
+  public ErrorCode getErrorCode() {
+    return errorCode;
+  }
+}

@@ -1,0 +1,31 @@
+package io.loglake.core.config;
+
+import java.time.Duration;
+import java.util.function.Function;
+
+/**
+ * A typed configuration key such as {@code writer.checkpoint_interval}. Each module lists its keys
+ * in a public {@code SETTINGS} constant; the server rejects any key outside those lists.
+ */
+public record Setting<T>(
+    String key, String defaultText, Function<String, T> parser, String description) {
+  public static Setting<String> ofString(String key, String defaultText, String description) {
+    return new Setting<>(key, defaultText, text -> text, description);
+  }
+
+  public static Setting<Integer> ofInteger(String key, String defaultText, String description) {
+    return new Setting<>(key, defaultText, Integer::valueOf, description);
+  }
+
+  public static Setting<Boolean> ofBoolean(String key, String defaultText, String description) {
+    return new Setting<>(key, defaultText, Units::parseBoolean, description);
+  }
+
+  public static Setting<Duration> ofDuration(String key, String defaultText, String description) {
+    return new Setting<>(key, defaultText, Units::parseDuration, description);
+  }
+
+  public static Setting<Long> ofBytes(String key, String defaultText, String description) {
+    return new Setting<>(key, defaultText, Units::parseBytes, description);
+  }
+}

@@ -1,0 +1,24 @@
+package io.loglake.core.table;
+
+import java.util.Map;
+
+/**
+ * An immutable Parquet file.
+ *
+ * @param path the object name in the object store
+ * @param level the number of times compaction has rewritten its rows
+ * @param footerBytes the length of the file's tail that a reader needs to open it
+ * @param rowChecksum an order-independent checksum; the sum over files is invariant under
+ *     compaction
+ * @param hotBucketRowCounts the row counts of the few buckets far larger than the others
+ */
+public record DataFile(
+    String path,
+    int level,
+    long rowCount,
+    long sizeBytes,
+    int footerBytes,
+    BucketRange buckets,
+    TimeRange times,
+    long rowChecksum,
+    Map<Integer, Long> hotBucketRowCounts) {}

@@ -1,0 +1,20 @@
+package io.loglake.core.table;
+
+/**
+ * The unit of cache ownership and of parallel execution: the rows of a bucket range. A hot bucket
+ * is divided further into {@code stripeCount} shards by time; all other shards have one stripe.
+ */
+public record Shard(BucketRange buckets, int stripeIndex, int stripeCount) {
+  public static final long STRIPE_MILLIS = 10_000;
+
+  public static Shard of(BucketRange buckets) {
+    return new Shard(buckets, 0, 1);
+  }
+
+  /**
+   * Returns whether a row of these buckets belongs to this shard. NULL is {@code Long.MIN_VALUE}.
+   */
+  public boolean containsTime(long timeMillis) {
+    return Math.floorMod(Math.floorDiv(timeMillis, STRIPE_MILLIS), stripeCount) == stripeIndex;
+  }
+}

@@ -1,0 +1,23 @@
+package io.loglake.core.table;
+
+import java.util.List;
+import java.util.Map;
+
+/** The immutable state of one table at one snapshot. Thread-safe. */
+public interface TableSnapshot {
+  TableDefinition getDefinition();
+
+  /** Returns the id of the last commit to this table. Equal ids mean equal contents. */
+  long getVersion();
+
+  long getRowCount();
+
+  /** Returns the data files that overlap both ranges. May block to load manifests. */
+  List<DataFile> findFiles(BucketRange buckets, TimeRange times);
+
+  /** Returns the files of rejected records; see {@link TableSchema#REJECTED_RECORDS}. */
+  List<DataFile> getRejectedFiles();
+
+  /** Returns the committed position of each source partition that has one. */
+  Map<Integer, SourcePosition> getSourcePositions();
+}

@@ -1,0 +1,31 @@
+package io.loglake.core.vector;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A blocking, single-threaded source of batches. The consumer must close it. */
+public interface BatchStream extends AutoCloseable {
+  /** Returns the next batch, or null at the end. */
+  @Nullable Batch readBatch();
+
+  @Override
+  default void close() {}
+
+  static BatchStream of(List<Batch> batches) {
+    Iterator<Batch> iterator = batches.iterator();
+    return () -> iterator.hasNext() ? iterator.next() : null;
+  }
+
+  /** Reads all remaining batches and closes this stream. */
+  default List<Batch> readAll() {
+    try (BatchStream stream = this) {
+      List<Batch> batches = new ArrayList<>();
+      for (Batch batch = stream.readBatch(); batch != null; batch = stream.readBatch()) {
+        batches.add(batch);
+      }
+      return batches;
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package io.loglake.core.vector;
+
+/**
+ * VARCHAR values as indexes into a dictionary without NULL entries. A negative code is NULL. The
+ * dictionary may be unsorted and may hold duplicate or unused entries.
+ */
+public record DictionaryVector(int[] codes, BytesVector dictionary, int size)
+    implements ColumnVector {
+  @Override
+  public boolean isNull(int position) {
+    return codes[position] < 0;
+  }
+
+  @Override
+  public DictionaryVector gather(int[] positions, int count) {
+    int[] result = new int[count];
+    for (int index = 0; index < count; index++) {
+      int position = positions[index];
+      result[index] = position < 0 ? -1 : codes[position];
+    }
+    return new DictionaryVector(result, dictionary, count);
+  }
+
+  public BytesVector flatten() {
+    return dictionary.gather(codes, size);
+  }
+
+  @Override
+  public long getSizeBytes() {
+    return 4L * codes.length + dictionary.getSizeBytes();
+  }
+}

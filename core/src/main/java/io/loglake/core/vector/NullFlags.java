@@ -1,0 +1,26 @@
+package io.loglake.core.vector;
+
+import org.jspecify.annotations.Nullable;
+
+/** Operations on the optional NULL flags of a vector. */
+final class NullFlags {
+  private NullFlags() {}
+
+  static boolean @Nullable [] gather(boolean @Nullable [] nulls, int[] positions, int count) {
+    if (nulls == null) {
+      int signBits = 0;
+      for (int index = 0; index < count; index++) {
+        signBits |= positions[index];
+      }
+      if (signBits >= 0) {
+        return null;
+      }
+    }
+    boolean[] result = new boolean[count];
+    for (int index = 0; index < count; index++) {
+      int position = positions[index];
+      result[index] = position < 0 || (nulls != null && nulls[position]);
+    }
+    return result;
+  }
+}

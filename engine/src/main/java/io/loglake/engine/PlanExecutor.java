@@ -1,0 +1,37 @@
+package io.loglake.engine;
+
+import io.loglake.core.LogLakeException;
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.BatchStream;
+import io.loglake.engine.plan.PlanNode;
+import java.time.Duration;
+import java.util.List;
+
+/** Executes whole plans on the cluster. The SQL layer calls it; the query module implements it. */
+public interface PlanExecutor {
+  /**
+   * Admits a query or throws {@code OVERLOADED}. The caller keeps the snapshot open until it closes
+   * the result.
+   */
+  Execution startQuery(Request request);
+
+  /** Returns the distributed plan as text lines for {@code EXPLAIN}. */
+  List<String> explainQuery(Request request);
+
+  /** {@code inputs} holds the rows of each {@code PlanNode.Input}, indexed by its id. */
+  record Request(
+      String queryId, PlanNode plan, List<List<Batch>> inputs, long snapshotId, Duration timeout) {}
+
+  /**
+   * A running query. {@code readBatch} blocks and does the work; {@code close} frees its resources.
+   */
+  interface Execution extends BatchStream {
+    /** Makes {@code readBatch} throw {@code cause}. Any thread may call it. */
+    void cancel(LogLakeException cause);
+
+    long getCount(QueryContext.Counter counter);
+
+    /** Returns the node and duration of the slowest task so far. */
+    String describeSlowestTask();
+  }
+}

@@ -1,0 +1,22 @@
+package io.loglake.engine.plan;
+
+import io.loglake.core.type.DataType;
+import java.util.List;
+
+/**
+ * An aggregate or window function over input columns. {@code count(*)} has no argument.
+ *
+ * @param arguments input column indexes; for {@code window_funnel}, the time and then the
+ *     conditions
+ * @param constants constant parameters, such as the funnel's window or a percentile's fraction
+ * @param filterColumn the index of the BOOLEAN column of the FILTER clause, or -1
+ * @param ordering the ORDER BY or WITHIN GROUP clause of the call
+ */
+public record AggregateCall(
+    String function,
+    List<Integer> arguments,
+    List<Expression.Literal> constants,
+    boolean distinct,
+    int filterColumn,
+    List<SortKey> ordering,
+    DataType type) {}

@@ -1,0 +1,140 @@
+package io.loglake.engine.plan;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.loglake.core.table.Column;
+import io.loglake.core.type.DataType;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A relational operator. The planner builds a single-node tree, and the coordinator distributes it.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface PlanNode {
+  /** Reads {@code columns} of a table. Predicates are a {@link Filter} directly above it. */
+  record TableScan(long tableId, List<Column> columns) implements PlanNode {}
+
+  /** Batches supplied at run time: VALUES lists, system tables and the output of other stages. */
+  record Input(int inputId, List<DataType> types) implements PlanNode {}
+
+  /** Keeps the rows for which {@code predicate} is true. */
+  record Filter(PlanNode input, Expression predicate) implements PlanNode {}
+
+  /** Computes one output column per expression. */
+  record Project(PlanNode input, List<Expression> expressions) implements PlanNode {}
+
+  /**
+   * Outputs the group columns, then the calls. Without group columns it outputs exactly one row.
+   */
+  record Aggregate(PlanNode input, List<Integer> groupColumns, List<AggregateCall> calls)
+      implements PlanNode {}
+
+  /**
+   * Sorts, skips {@code offset} rows and keeps {@code limit} rows (-1 for all). {@code keys} may be
+   * empty.
+   */
+  record Sort(PlanNode input, List<SortKey> keys, long offset, long limit) implements PlanNode {}
+
+  /**
+   * Joins on equal, non-NULL keys and on {@code condition}, which sees the left columns followed by
+   * the right ones. The right input is the build side. SEMI and ANTI output the left columns only.
+   */
+  record Join(
+      JoinType type,
+      PlanNode left,
+      PlanNode right,
+      List<Integer> leftKeys,
+      List<Integer> rightKeys,
+      @Nullable Expression condition)
+      implements PlanNode {}
+
+  /** Outputs the input columns, then one column per call. */
+  record Window(
+      PlanNode input,
+      List<Integer> partitionColumns,
+      List<SortKey> ordering,
+      Frame frame,
+      List<AggregateCall> calls)
+      implements PlanNode {}
+
+  /** Concatenates inputs of equal types. */
+  record UnionAll(List<PlanNode> inputs) implements PlanNode {}
+
+  /** Which unmatched rows a join keeps. */
+  enum JoinType {
+    INNER,
+    LEFT,
+    RIGHT,
+    FULL,
+    SEMI,
+    ANTI
+  }
+
+  /**
+   * A window frame relative to the current row: negative precedes, 0 is the current row (or its
+   * peers), null is unbounded. RANGE offsets are in the ordering column's stored unit.
+   */
+  record Frame(boolean isRows, @Nullable Long startOffset, @Nullable Long endOffset) {}
+
+  default List<PlanNode> getChildren() {
+    return switch (this) {
+      case TableScan _, Input _ -> List.of();
+      case Filter node -> List.of(node.input);
+      case Project node -> List.of(node.input);
+      case Aggregate node -> List.of(node.input);
+      case Sort node -> List.of(node.input);
+      case Window node -> List.of(node.input);
+      case Join node -> List.of(node.left, node.right);
+      case UnionAll node -> node.inputs;
+    };
+  }
+
+  /** Returns this operator over other children. */
+  default PlanNode withChildren(List<PlanNode> children) {
+    return switch (this) {
+      case TableScan _, Input _ -> this;
+      case Filter node -> new Filter(children.getFirst(), node.predicate);
+      case Project node -> new Project(children.getFirst(), node.expressions);
+      case Aggregate node -> new Aggregate(children.getFirst(), node.groupColumns, node.calls);
+      case Sort node -> new Sort(children.getFirst(), node.keys, node.offset, node.limit);
+      case Window node ->
+          new Window(
+              children.getFirst(), node.partitionColumns, node.ordering, node.frame, node.calls);
+      case Join node ->
+          new Join(
+              node.type,
+              children.get(0),
+              children.get(1),
+              node.leftKeys,
+              node.rightKeys,
+              node.condition);
+      case UnionAll _ -> new UnionAll(children);
+    };
+  }
+
+  default List<DataType> getOutputTypes() {
+    return switch (this) {
+      case TableScan node -> node.columns.stream().map(Column::type).toList();
+      case Input node -> node.types;
+      case Filter _, Sort _, UnionAll _ -> getChildren().getFirst().getOutputTypes();
+      case Project node -> node.expressions.stream().map(Expression::type).toList();
+      case Aggregate node ->
+          Stream.concat(
+                  node.groupColumns.stream().map(node.input.getOutputTypes()::get),
+                  node.calls.stream().map(AggregateCall::type))
+              .toList();
+      case Window node ->
+          Stream.concat(
+                  node.input.getOutputTypes().stream(),
+                  node.calls.stream().map(AggregateCall::type))
+              .toList();
+      case Join node ->
+          node.type == JoinType.SEMI || node.type == JoinType.ANTI
+              ? node.left.getOutputTypes()
+              : Stream.concat(
+                      node.left.getOutputTypes().stream(), node.right.getOutputTypes().stream())
+                  .toList();
+    };
+  }
+}

@@ -1,0 +1,27 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.loglake</groupId>
+    <artifactId>loglake</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>loglake-ingest</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.loglake</groupId>
+      <artifactId>loglake-format</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.loglake</groupId>
+      <artifactId>loglake-catalog</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka-clients</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,13 @@
+package io.loglake.rpc;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** The one RPC listener of a process, shared by its services. */
+public interface RpcServer {
+  /** Registers {@code handler}, which runs on an I/O thread and must not block. */
+  void registerHandler(RpcMethod method, Function<byte[], CompletableFuture<byte[]>> handler);
+
+  /** Returns the advertised {@code host:port}. */
+  String getAddress();
+}

@@ -1,0 +1,43 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.loglake</groupId>
+    <artifactId>loglake</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>loglake-server</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.loglake</groupId>
+      <artifactId>loglake-blob</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.loglake</groupId>
+      <artifactId>loglake-ingest</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.loglake</groupId>
+      <artifactId>loglake-compaction</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.loglake</groupId>
+      <artifactId>loglake-query</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.loglake</groupId>
+      <artifactId>loglake-sql</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.loglake</groupId>
+      <artifactId>loglake-iceberg</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

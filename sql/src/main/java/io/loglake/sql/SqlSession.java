@@ -1,0 +1,49 @@
+package io.loglake.sql;
+
+import io.loglake.core.type.DataType;
+import io.loglake.core.vector.BatchStream;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One client connection's SQL state. Only {@link #cancelStatement} may be called concurrently. */
+public interface SqlSession extends AutoCloseable {
+  /** Splits a simple-protocol query string at top-level semicolons. */
+  List<String> splitStatements(String sql);
+
+  /** Parses and validates one statement. A null or missing parameter type is inferred. */
+  Statement prepareStatement(String sql, List<@Nullable DataType> parameterTypes);
+
+  void cancelStatement();
+
+  /** Returns whether the client is between BEGIN and COMMIT or ROLLBACK. */
+  boolean isInTransaction();
+
+  /**
+   * Returns the run-time parameters that the wire protocol reports, such as {@code server_version}.
+   */
+  Map<String, String> getReportedParameters();
+
+  @Override
+  void close();
+
+  /** A prepared statement, which may be executed many times. */
+  interface Statement {
+    List<DataType> getParameterTypes();
+
+    /** Returns the result's columns, or an empty list for a statement that returns no rows. */
+    List<ResultColumn> getColumns();
+
+    /** Executes with parameters boxed as {@code Vectors} defines. Blocks. */
+    Result execute(List<@Nullable Object> parameters);
+  }
+
+  /** A column of a result. */
+  record ResultColumn(String name, DataType type) {}
+
+  /**
+   * {@code command} is the PostgreSQL command tag without a row count. The caller closes {@code
+   * rows}.
+   */
+  record Result(String command, BatchStream rows) {}
+}
