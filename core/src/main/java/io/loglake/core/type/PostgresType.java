@@ -1,0 +1,73 @@
+package io.loglake.core.type;
+
+import java.util.Objects;
+
+/** The PostgreSQL types under which clients see LogLake's types. */
+public enum PostgresType {
+  BOOL(16, 1000, 1),
+  BYTEA(17, 1001, -1),
+  INT8(20, 1016, 8),
+  INT4(23, 1007, 4),
+  TEXT(25, 1009, -1),
+  JSON(114, 199, -1),
+  FLOAT8(701, 1022, 8),
+  DATE(1082, 1182, 4),
+  TIMESTAMP(1114, 1115, 8),
+  INTERVAL(1186, 1187, 16),
+  NUMERIC(1700, 1231, -1);
+
+  private final int oid;
+  private final int arrayOid;
+  private final int lengthBytes;
+
+  PostgresType(int oid, int arrayOid, int lengthBytes) {
+    this.oid = oid;
+    this.arrayOid = arrayOid;
+    this.lengthBytes = lengthBytes;
+  }
+
+  /** Returns the type that represents {@code type}, or its elements if it is an array. */
+  public static PostgresType of(DataType type) {
+    return switch (type.kind()) {
+      case BOOLEAN -> BOOL;
+      case INTEGER -> INT4;
+      case BIGINT -> INT8;
+      case DOUBLE -> FLOAT8;
+      case DECIMAL, NUMERIC -> NUMERIC;
+      case VARCHAR -> TEXT;
+      case BINARY -> BYTEA;
+      case DATE -> DATE;
+      case TIMESTAMP -> TIMESTAMP;
+      case INTERVAL -> INTERVAL;
+      case MAP -> JSON;
+      case ARRAY -> of(Objects.requireNonNull(type.elementType()));
+    };
+  }
+
+  /** Returns {@code pg_attribute.atttypid} for a column of {@code type}. */
+  public static int getOid(DataType type) {
+    return type.kind() == TypeKind.ARRAY ? of(type).arrayOid : of(type).oid;
+  }
+
+  public int getOid() {
+    return oid;
+  }
+
+  /** Returns {@code pg_attribute.atttypmod} for a column of {@code type}. */
+  public static int getModifier(DataType type) {
+    return switch (type.kind()) {
+      case DECIMAL -> ((type.precision() << 16) | type.scale()) + 4;
+      case TIMESTAMP -> 3;
+      default -> -1;
+    };
+  }
+
+  public int getArrayOid() {
+    return arrayOid;
+  }
+
+  /** Returns {@code pg_type.typlen}: the size of a value, or -1 if it varies. */
+  public int getLengthBytes() {
+    return lengthBytes;
+  }
+}
