@@ -1,0 +1,68 @@
+package io.loglake.workload;
+
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Seeded shopping traffic. Sessions start at a constant rate on the epoch time line, and each is a
+ * pure function of the seed and its index, so any process can regenerate any part of the traffic.
+ *
+ * @param recordsPerSecond the mean arrival rate; event ids are unique up to 2.2 million
+ * @param hasSkew whether five bots produce 10% of the records and 2% have no user
+ * @param botLifetimeMillis how often the bots change their user ids, or 0 for never
+ */
+public record EventGenerator(
+    long seed, double recordsPerSecond, long userCount, boolean hasSkew, long botLifetimeMillis) {
+  public static final long DEFAULT_USER_COUNT = 50_000_000;
+
+  /** Returns the generator of the reference workload. */
+  public static EventGenerator create(long seed, double recordsPerSecond) {
+    return new EventGenerator(seed, recordsPerSecond, DEFAULT_USER_COUNT, true, 0);
+  }
+
+  /** Returns the index of the first session that starts at or after {@code epochMillis}. */
+  public long findSessionIndex(long epochMillis) {
+    long index = (long) (epochMillis / getSessionIntervalMillis()) - 1;
+    while (getSessionStartMillis(index) < epochMillis) {
+      index++;
+    }
+    return index;
+  }
+
+  /** Returns a session positioned before its first event. */
+  public Session openSession(long sessionIndex) {
+    return new Session(this, sessionIndex);
+  }
+
+  /**
+   * Passes each event that arrives in {@code [startMillis, endMillis)} to {@code consumer}, session
+   * by session. {@code sessionFilter} sees each session before its events are generated.
+   */
+  public void generateEvents(
+      long startMillis,
+      long endMillis,
+      Predicate<Session> sessionFilter,
+      Consumer<Session> consumer) {
+    long endIndex = findSessionIndex(endMillis);
+    for (long index = findSessionIndex(startMillis - Session.MAX_DURATION_MILLIS);
+        index < endIndex;
+        index++) {
+      Session session = openSession(index);
+      if (sessionFilter.test(session)) {
+        while (session.advance() && session.getArrivalMillis() < endMillis) {
+          if (session.getArrivalMillis() >= startMillis) {
+            consumer.accept(session);
+          }
+        }
+      }
+    }
+  }
+
+  long getSessionStartMillis(long sessionIndex) {
+    return (long) (sessionIndex * getSessionIntervalMillis());
+  }
+
+  private double getSessionIntervalMillis() {
+    return Session.MEAN_EVENT_COUNT * 1000 / recordsPerSecond;
+  }
+}
