@@ -32,9 +32,13 @@ public interface Catalog extends Membership {
 
   /**
    * Calls {@code listener} in commit order after the local replica applies a change. It must not
-   * block.
+   * block. A replica that reloads its state reports one ALTER or DROP per table instead of the
+   * commits that it missed.
    */
   void addChangeListener(Consumer<TableChange> listener);
+
+  /** Calls {@code listener} after a node or a property changes. It must not block. */
+  void addMetadataListener(Runnable listener);
 
   /** Validates the options, assigns field ids and adds the hidden columns. */
   TableDefinition createTable(
@@ -61,6 +65,28 @@ public interface Catalog extends Membership {
       TableChange.Operation operation,
       List<DataFile> removedFiles,
       List<DataFile> addedFiles);
+
+  /** Like {@link #replaceFiles}, for the files of rejected records. */
+  CommitResult replaceRejectedFiles(
+      long tableId,
+      TableChange.Operation operation,
+      List<DataFile> removedFiles,
+      List<DataFile> addedFiles);
+
+  /**
+   * Returns the snapshot id of the newest catalog backup, or 0. That snapshot has not expired. A
+   * restore reads the source again from its offsets, so a source must not be trimmed past them.
+   */
+  long getBackupSnapshotId();
+
+  /** Sets or clears a node's DRAINING state, which persists across restarts. */
+  void setNodeDraining(String nodeId, boolean isDraining);
+
+  /** Deregisters a node that is DOWN. */
+  void removeNode(String nodeId);
+
+  /** Releases a lease if this node holds it. */
+  void releaseLease(String name);
 
   /**
    * Acquires or renews a named lease for this node. Leases avoid wasted work; safety never depends

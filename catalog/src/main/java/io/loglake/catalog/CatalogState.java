@@ -1,0 +1,248 @@
+package io.loglake.catalog;
+
+import io.loglake.catalog.Catalog.Property;
+import io.loglake.catalog.Catalog.SnapshotSummary;
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.table.TableChange;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The state that members and clients both hold: recent snapshots, nodes and properties. Only deltas
+ * and images change it. Reads do not lock.
+ */
+final class CatalogState {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CatalogState.class);
+
+  private final ManifestStore manifestStore;
+  private final List<Consumer<TableChange>> changeListeners = new CopyOnWriteArrayList<>();
+  private final List<Runnable> metadataListeners = new CopyOnWriteArrayList<>();
+  private volatile NavigableMap<Long, SnapshotState> snapshots =
+      new ConcurrentSkipListMap<>(Map.of(0L, SnapshotState.EMPTY));
+  private volatile NavigableMap<String, Property> properties = new ConcurrentSkipListMap<>();
+  private volatile SnapshotState latestSnapshot = SnapshotState.EMPTY;
+  private volatile Map<String, NodeInfo> nodesById = Map.of();
+  private volatile List<NodeInfo> nodes = List.of();
+  private volatile Header header = Header.UNINITIALIZED;
+  private volatile long sequence;
+
+  /**
+   * The identity of the catalog and the progress of its maintenance.
+   *
+   * @param catalogId identifies one history of deltas; a restore starts a new one
+   * @param storageId part of every object path; a restore keeps it
+   * @param firstRetainedSnapshotId older snapshots have expired and cannot be opened
+   * @param firstStoredSnapshotId the objects that only older snapshots used have been collected
+   */
+  record Header(
+      String catalogId,
+      String storageId,
+      long firstRetainedSnapshotId,
+      long firstStoredSnapshotId,
+      long uploadEpoch,
+      long backupSnapshotId) {
+    static final Header UNINITIALIZED = new Header("", "", 0, 0, 0, 0);
+
+    boolean isInitialized() {
+      return !catalogId.isEmpty();
+    }
+  }
+
+  /** The serialized form: one snapshot and the commits after it. */
+  record Image(
+      Header header,
+      long sequence,
+      SnapshotState.Image baseSnapshot,
+      List<Delta.Commit> commits,
+      List<NodeInfo> nodes,
+      Map<String, Property> properties) {}
+
+  /** A consistent copy of the header and of all stored snapshots, oldest first. */
+  record History(Header header, List<SnapshotState> snapshots) {}
+
+  CatalogState(ManifestStore manifestStore) {
+    this.manifestStore = manifestStore;
+  }
+
+  /** Applies the delta numbered {@code getSequence() + 1}. */
+  synchronized void applyDelta(Delta delta, int encodedBytes) {
+    switch (delta) {
+      case Delta.Commit commit -> {
+        SnapshotState snapshot = latestSnapshot.applyCommit(commit, encodedBytes, manifestStore);
+        snapshots.put(snapshot.snapshotId(), snapshot);
+        latestSnapshot = snapshot;
+      }
+      case Delta.PropertyChange change -> {
+        if (change.value() == null) {
+          properties.remove(change.key());
+        } else {
+          properties.put(change.key(), new Property(sequence + 1, change.value()));
+        }
+      }
+      case Delta.MembershipChange change -> {
+        Map<String, NodeInfo> updatedNodes = new TreeMap<>(nodesById);
+        change.nodes().forEach(node -> updatedNodes.put(node.nodeId(), node));
+        change.removedNodeIds().forEach(updatedNodes::remove);
+        setNodes(updatedNodes.values());
+      }
+      case Delta.HeaderChange change -> {
+        header = change.header();
+        snapshots.headMap(header.firstStoredSnapshotId()).clear();
+      }
+    }
+    sequence = sequence + 1;
+    if (delta instanceof Delta.Commit commit) {
+      commit.updates().forEach(update -> notifyChange(update.toChange(commit.snapshotId())));
+    } else if (!(delta instanceof Delta.HeaderChange)) {
+      metadataListeners.forEach(CatalogState::runListener);
+    }
+  }
+
+  synchronized void loadImage(Image image) {
+    SnapshotState previous = latestSnapshot;
+    SnapshotState snapshot = SnapshotState.fromImage(image.baseSnapshot(), manifestStore);
+    NavigableMap<Long, SnapshotState> loaded =
+        new ConcurrentSkipListMap<>(Map.of(snapshot.snapshotId(), snapshot));
+    for (Delta.Commit commit : image.commits()) {
+      snapshot = snapshot.applyCommit(commit, CatalogCodec.encode(commit).length, manifestStore);
+      loaded.put(snapshot.snapshotId(), snapshot);
+    }
+    snapshots = loaded;
+    latestSnapshot = snapshot;
+    properties = new ConcurrentSkipListMap<>(image.properties());
+    if (!nodes.equals(image.nodes())) {
+      setNodes(image.nodes());
+    }
+    sequence = image.sequence();
+    header = image.header();
+    for (long tableId :
+        com.google.common.collect.Sets.union(
+            previous.tables().keySet(), snapshot.tables().keySet())) {
+      notifyChange(
+          new TableChange(
+              tableId,
+              snapshot.snapshotId(),
+              snapshot.tables().containsKey(tableId)
+                  ? TableChange.Operation.ALTER
+                  : TableChange.Operation.DROP,
+              List.of(),
+              List.of()));
+    }
+    metadataListeners.forEach(CatalogState::runListener);
+  }
+
+  /** Returns an image with all stored snapshots, or with the latest one only. */
+  synchronized Image createImage(boolean includesHistory) {
+    SnapshotState base = includesHistory ? snapshots.firstEntry().getValue() : latestSnapshot;
+    return new Image(
+        header,
+        sequence,
+        base.toImage(),
+        snapshots.tailMap(base.snapshotId(), false).values().stream()
+            .map(snapshot -> Objects.requireNonNull(snapshot.commit()))
+            .toList(),
+        nodes,
+        new TreeMap<>(properties));
+  }
+
+  synchronized History getHistory() {
+    return new History(header, List.copyOf(snapshots.values()));
+  }
+
+  List<SnapshotSummary> listSnapshots() {
+    List<SnapshotSummary> summaries = new ArrayList<>();
+    for (SnapshotState snapshot : snapshots.tailMap(header.firstRetainedSnapshotId()).values()) {
+      Delta.Commit commit = snapshot.commit();
+      if (commit == null) {
+        continue;
+      }
+      for (TableUpdate update : commit.updates()) {
+        TableState table = snapshot.tables().get(update.tableId());
+        if (table != null) {
+          summaries.add(
+              new SnapshotSummary(
+                  table.getDefinition().name(),
+                  snapshot.snapshotId(),
+                  commit.committedAtMillis(),
+                  update.operation(),
+                  table.getRowCount(),
+                  table.getFileCount(),
+                  snapshot.metadataBytes()));
+        }
+      }
+    }
+    return summaries;
+  }
+
+  Map<String, Property> getProperties(String keyPrefix) {
+    return new TreeMap<>(properties.subMap(keyPrefix, keyPrefix + Character.MAX_VALUE));
+  }
+
+  @Nullable Property findProperty(String key) {
+    return properties.get(key);
+  }
+
+  @Nullable SnapshotState findSnapshot(long snapshotId) {
+    return snapshots.get(snapshotId);
+  }
+
+  @Nullable NodeInfo findNode(String nodeId) {
+    return nodesById.get(nodeId);
+  }
+
+  SnapshotState getLatestSnapshot() {
+    return latestSnapshot;
+  }
+
+  List<NodeInfo> getNodes() {
+    return nodes;
+  }
+
+  Header getHeader() {
+    return header;
+  }
+
+  long getSequence() {
+    return sequence;
+  }
+
+  ManifestStore getManifestStore() {
+    return manifestStore;
+  }
+
+  void addChangeListener(Consumer<TableChange> listener) {
+    changeListeners.add(listener);
+  }
+
+  void addMetadataListener(Runnable listener) {
+    metadataListeners.add(listener);
+  }
+
+  private void setNodes(Collection<NodeInfo> sortedNodes) {
+    nodesById = com.google.common.collect.Maps.uniqueIndex(sortedNodes, NodeInfo::nodeId);
+    nodes = List.copyOf(sortedNodes);
+  }
+
+  private void notifyChange(TableChange change) {
+    changeListeners.forEach(listener -> runListener(() -> listener.accept(change)));
+  }
+
+  private static void runListener(Runnable listener) {
+    try {
+      listener.run();
+    } catch (RuntimeException exception) {
+      LOGGER.error("Catalog listener failed", exception);
+    }
+  }
+}

@@ -1,0 +1,456 @@
+package io.loglake.catalog;
+
+import com.google.common.hash.Hashing;
+import io.loglake.catalog.CatalogState.Header;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.TableChange.Operation;
+import io.loglake.core.table.TableDefinition;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Applies log entries deterministically. It reads no clock and performs no I/O. */
+final class CatalogStateMachine {
+  /** How long a result is remembered, so that a retry receives it again. */
+  static final long RESULT_RETENTION_MILLIS = 600_000;
+
+  private static final int MAX_PROPERTY_LENGTH = 1 << 20;
+  private static final int MAX_TABLE_COUNT = 10_000;
+
+  /** A restore skips this many ids, so that none from the lost history is used again. */
+  private static final long RESTORE_ID_GAP = 1_000_000_000;
+
+  private final CatalogState state;
+  private final DeltaLog deltaLog = new DeltaLog();
+  private final Map<String, Lease> leases = new TreeMap<>();
+  private final Set<String> drainingNodeIds = new TreeSet<>();
+  private final Map<String, RecentResult> recentResults = new LinkedHashMap<>();
+  private volatile long catalogTimeMillis;
+  private long wallTimeMillis;
+
+  /** A command with the id that its retries share. */
+  record Request(String requestId, Command command) {}
+
+  /**
+   * One log entry.
+   *
+   * @param wallTimeMillis the leader's clock, for display only
+   * @param catalogTimeMillis the time that leaders have run, by their monotonic clocks. It ages
+   *     leases, snapshots and uploads, so a clock jump cannot expire any of them.
+   */
+  record Entry(long wallTimeMillis, long catalogTimeMillis, List<Request> requests) {}
+
+  /** The serialized form. */
+  record Image(
+      CatalogState.Image state,
+      long catalogTimeMillis,
+      Map<String, Lease> leases,
+      List<String> drainingNodeIds,
+      List<RecentResult> recentResults) {}
+
+  record Lease(String nodeId, long expiryMillis) {}
+
+  record RecentResult(String key, long catalogTimeMillis, CommandResult result) {}
+
+  CatalogStateMachine(ManifestStore manifestStore) {
+    this.state = new CatalogState(manifestStore);
+  }
+
+  CatalogState getState() {
+    return state;
+  }
+
+  DeltaLog getDeltaLog() {
+    return deltaLog;
+  }
+
+  long getCatalogTimeMillis() {
+    return catalogTimeMillis;
+  }
+
+  /** Returns one result per request. Consecutive checkpoints share a snapshot. */
+  synchronized List<CommandResult> applyEntry(Entry entry) {
+    catalogTimeMillis = Math.max(catalogTimeMillis, entry.catalogTimeMillis());
+    wallTimeMillis = entry.wallTimeMillis();
+    Iterator<RecentResult> oldestResults = recentResults.values().iterator();
+    while (oldestResults.hasNext()
+        && oldestResults.next().catalogTimeMillis() < catalogTimeMillis - RESULT_RETENTION_MILLIS) {
+      oldestResults.remove();
+    }
+    Map<Long, TableUpdate> pendingAppends = new TreeMap<>();
+    List<CommandResult> results = new ArrayList<>();
+    for (Request request : entry.requests()) {
+      if (!(request.command() instanceof Command.CommitCheckpoint)) {
+        commitAppends(pendingAppends);
+      }
+      results.add(applyRequest(request, pendingAppends));
+    }
+    commitAppends(pendingAppends);
+    return results;
+  }
+
+  synchronized Image createImage() {
+    return new Image(
+        state.createImage(true),
+        catalogTimeMillis,
+        new TreeMap<>(leases),
+        List.copyOf(drainingNodeIds),
+        List.copyOf(recentResults.values()));
+  }
+
+  synchronized void loadImage(Image image) {
+    deltaLog.clear();
+    state.loadImage(image.state());
+    catalogTimeMillis = image.catalogTimeMillis();
+    leases.clear();
+    leases.putAll(image.leases());
+    drainingNodeIds.clear();
+    drainingNodeIds.addAll(image.drainingNodeIds());
+    recentResults.clear();
+    image.recentResults().forEach(result -> recentResults.put(result.key(), result));
+  }
+
+  /**
+   * A successful file commit is remembered by its content, so a later call with the same files
+   * succeeds too. Every other outcome is remembered by request id, so a delayed duplicate of a
+   * refused request is refused too.
+   */
+  private CommandResult applyRequest(Request request, Map<Long, TableUpdate> pendingAppends) {
+    String contentKey = computeContentKey(request.command());
+    RecentResult earlier =
+        recentResults.getOrDefault(request.requestId(), recentResults.get(contentKey));
+    if (earlier != null) {
+      return earlier.result();
+    }
+    CommandResult result;
+    try {
+      result = applyCommand(request.command(), pendingAppends);
+    } catch (LogLakeException exception) {
+      result = CommandResult.createError(exception);
+    }
+    if (!request.requestId().isEmpty()) {
+      String key = result.isApplied() && !contentKey.isEmpty() ? contentKey : request.requestId();
+      recentResults.put(key, new RecentResult(key, catalogTimeMillis, result));
+    }
+    return result;
+  }
+
+  private static String computeContentKey(Command command) {
+    var hasher = Hashing.murmur3_128().newHasher();
+    Stream<DataFile> files;
+    switch (command) {
+      case Command.CommitCheckpoint(Checkpoint checkpoint) -> {
+        hasher.putLong(checkpoint.tableId());
+        checkpoint
+            .ranges()
+            .forEach(
+                range ->
+                    hasher
+                        .putInt(range.partition())
+                        .putLong(range.startOffset())
+                        .putLong(range.end().nextOffset())
+                        .putUnencodedChars(range.end().topicId()));
+        files = Stream.concat(checkpoint.dataFiles().stream(), checkpoint.rejectedFiles().stream());
+      }
+      case Command.ReplaceFiles(TableUpdate update) -> {
+        hasher.putLong(-update.tableId());
+        files =
+            Stream.of(
+                    update.removedFiles().stream().map(TableUpdate.RemovedFile::file).toList(),
+                    update.addedFiles(),
+                    update.removedRejectedFiles(),
+                    update.addedRejectedFiles())
+                .flatMap(List::stream);
+      }
+      default -> {
+        return "";
+      }
+    }
+    files.forEach(file -> hasher.putUnencodedChars(file.path()));
+    return hasher.hash().toString();
+  }
+
+  private CommandResult applyCommand(Command command, Map<Long, TableUpdate> pendingAppends) {
+    return switch (command) {
+      case Command.Initialize(String catalogId) ->
+          state.getHeader().isInitialized()
+              ? CommandResult.APPLIED
+              : emitDelta(new Delta.HeaderChange(new Header(catalogId, catalogId, 0, 0, 0, 0)));
+      case Command.CreateTable create -> createTable(create);
+      case Command.AddColumn add ->
+          commitDdl(
+              Operation.ALTER,
+              TableDefinitions.addColumn(getDefinition(add.tableName()), add.column()));
+      case Command.SetTableOptions set ->
+          commitDdl(
+              Operation.ALTER,
+              TableDefinitions.setOptions(getDefinition(set.tableName()), set.options()));
+      case Command.DropTable drop -> commitDdl(Operation.DROP, getDefinition(drop.tableName()));
+      case Command.CommitCheckpoint(Checkpoint checkpoint) ->
+          appendCheckpoint(checkpoint, pendingAppends);
+      case Command.ReplaceFiles(TableUpdate update) ->
+          findConflict(
+                  update.tableId(),
+                  table -> CommitValidator.findConflict(state.getHeader(), table, update))
+              .orElseGet(() -> commitSnapshot(List.of(update), null));
+      case Command.SettleFiles(Delta.Settlement settlement) ->
+          findConflict(
+                  settlement.tableId(),
+                  table -> CommitValidator.findConflict(state.getHeader(), table, settlement))
+              .orElseGet(() -> commitSnapshot(List.of(), settlement));
+      case Command.AcquireLease acquire -> acquireLease(acquire);
+      case Command.SetProperty set -> setProperty(set);
+      case Command.UpdateNodes update -> updateNodes(update.nodes());
+      case Command.SetNodeDraining set -> setNodeDraining(set);
+      case Command.RemoveNode remove -> removeNode(remove.nodeId());
+      case Command.AdvanceHeader advance -> advanceHeader(advance);
+      case Command.Restore restore -> restoreBackup(restore);
+    };
+  }
+
+  /** A table's id is the id of the snapshot that creates it. */
+  private CommandResult createTable(Command.CreateTable create) {
+    if (state.getLatestSnapshot().findTable(create.name()).isPresent()) {
+      throw new LogLakeException(
+          ErrorCode.DUPLICATE_TABLE, "Table \"%s\" already exists".formatted(create.name()));
+    }
+    if (state.getLatestSnapshot().tables().size() == MAX_TABLE_COUNT) {
+      throw new LogLakeException(
+          ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+          "A catalog can have at most %d tables".formatted(MAX_TABLE_COUNT));
+    }
+    TableDefinition definition =
+        TableDefinitions.createTable(
+            getNextSnapshotId(), create.name(), create.columns(), create.options());
+    return new CommandResult(
+        true, commitDdl(Operation.CREATE, definition).snapshotId(), "", null, definition);
+  }
+
+  private TableDefinition getDefinition(String tableName) {
+    return state
+        .getLatestSnapshot()
+        .findTable(tableName)
+        .orElseThrow(
+            () ->
+                new LogLakeException(
+                    ErrorCode.UNDEFINED_TABLE, "Table \"%s\" does not exist".formatted(tableName)))
+        .getDefinition();
+  }
+
+  private Optional<CommandResult> findConflict(
+      long tableId, Function<TableState, Optional<String>> validator) {
+    TableState table = state.getLatestSnapshot().tables().get(tableId);
+    return (table == null
+            ? Optional.of("Table does not exist: tableId=" + tableId)
+            : validator.apply(table))
+        .map(CommandResult::createConflict);
+  }
+
+  private CommandResult appendCheckpoint(
+      Checkpoint checkpoint, Map<Long, TableUpdate> pendingAppends) {
+    TableUpdate pending =
+        pendingAppends.getOrDefault(
+            checkpoint.tableId(),
+            new TableUpdate(
+                checkpoint.tableId(),
+                Operation.APPEND,
+                null,
+                new ArrayList<>(),
+                List.of(),
+                new ArrayList<>(),
+                List.of(),
+                new TreeMap<>()));
+    return findConflict(
+            checkpoint.tableId(),
+            table ->
+                CommitValidator.findConflict(
+                    state.getHeader(), table, pending.positions(), checkpoint))
+        .orElseGet(
+            () -> {
+              pending.addedFiles().addAll(checkpoint.dataFiles());
+              pending.addedRejectedFiles().addAll(checkpoint.rejectedFiles());
+              checkpoint
+                  .ranges()
+                  .forEach(range -> pending.positions().put(range.partition(), range.end()));
+              pendingAppends.put(checkpoint.tableId(), pending);
+              return CommandResult.createApplied(getNextSnapshotId());
+            });
+  }
+
+  private void commitAppends(Map<Long, TableUpdate> pendingAppends) {
+    if (!pendingAppends.isEmpty()) {
+      commitSnapshot(List.copyOf(pendingAppends.values()), null);
+      pendingAppends.clear();
+    }
+  }
+
+  private CommandResult commitDdl(Operation operation, TableDefinition definition) {
+    return commitSnapshot(List.of(TableUpdate.createForDdl(operation, definition)), null);
+  }
+
+  private CommandResult commitSnapshot(
+      List<TableUpdate> updates, Delta.@Nullable Settlement settlement) {
+    long snapshotId = getNextSnapshotId();
+    emitDelta(new Delta.Commit(snapshotId, wallTimeMillis, catalogTimeMillis, updates, settlement));
+    return CommandResult.createApplied(snapshotId);
+  }
+
+  private long getNextSnapshotId() {
+    return state.getLatestSnapshot().snapshotId() + 1;
+  }
+
+  private CommandResult acquireLease(Command.AcquireLease acquire) {
+    Lease lease = leases.get(acquire.name());
+    if (lease != null
+        && lease.expiryMillis() > catalogTimeMillis
+        && !lease.nodeId().equals(acquire.nodeId())) {
+      return CommandResult.createConflict(
+          "Lease is held: name=%s, nodeId=%s".formatted(acquire.name(), lease.nodeId()));
+    }
+    leases.put(
+        acquire.name(), new Lease(acquire.nodeId(), catalogTimeMillis + acquire.durationMillis()));
+    return CommandResult.APPLIED;
+  }
+
+  private CommandResult setProperty(Command.SetProperty set) {
+    if (set.value() != null && set.value().length() > MAX_PROPERTY_LENGTH) {
+      throw new LogLakeException(
+          ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+          "Property is too long: key=%s, length=%d, maxLength=%d"
+              .formatted(set.key(), set.value().length(), MAX_PROPERTY_LENGTH));
+    }
+    Catalog.Property property = state.findProperty(set.key());
+    long version = property == null ? 0 : property.version();
+    return version == set.expectedVersion()
+        ? emitDelta(new Delta.PropertyChange(set.key(), set.value()))
+        : CommandResult.createConflict(
+            "Property changed: key=%s, version=%d, expectedVersion=%d"
+                .formatted(set.key(), version, set.expectedVersion()));
+  }
+
+  private CommandResult updateNodes(List<NodeInfo> nodes) {
+    List<NodeInfo> changedNodes = new ArrayList<>();
+    for (NodeInfo node : nodes) {
+      NodeInfo updated = node;
+      if (node.state() == NodeInfo.State.DOWN) {
+        leases.values().removeIf(lease -> lease.nodeId().equals(node.nodeId()));
+      } else {
+        updated =
+            Nodes.withState(
+                node,
+                drainingNodeIds.contains(node.nodeId())
+                    ? NodeInfo.State.DRAINING
+                    : NodeInfo.State.UP);
+      }
+      if (!updated.equals(state.findNode(node.nodeId()))) {
+        changedNodes.add(updated);
+      }
+    }
+    return changedNodes.isEmpty()
+        ? CommandResult.APPLIED
+        : emitDelta(new Delta.MembershipChange(changedNodes, List.of()));
+  }
+
+  private CommandResult setNodeDraining(Command.SetNodeDraining set) {
+    NodeInfo node = getNode(set.nodeId());
+    if (set.isDraining()) {
+      drainingNodeIds.add(set.nodeId());
+    } else {
+      drainingNodeIds.remove(set.nodeId());
+    }
+    return updateNodes(List.of(node));
+  }
+
+  private CommandResult removeNode(String nodeId) {
+    NodeInfo node = getNode(nodeId);
+    if (node.state() != NodeInfo.State.DOWN) {
+      throw new LogLakeException(
+          ErrorCode.INVALID_PARAMETER_VALUE,
+          "Stop the node before removing it: nodeId=%s, state=%s".formatted(nodeId, node.state()));
+    }
+    drainingNodeIds.remove(nodeId);
+    return emitDelta(new Delta.MembershipChange(List.of(), List.of(nodeId)));
+  }
+
+  private NodeInfo getNode(String nodeId) {
+    NodeInfo node = state.findNode(nodeId);
+    if (node == null) {
+      throw new LogLakeException(
+          ErrorCode.UNDEFINED_OBJECT, "Node is not registered: nodeId=" + nodeId);
+    }
+    return node;
+  }
+
+  private CommandResult advanceHeader(Command.AdvanceHeader advance) {
+    Header header = state.getHeader();
+    if (!header.catalogId().equals(advance.catalogId())) {
+      return CommandResult.createConflict(
+          "The catalog was restored: catalogId=" + header.catalogId());
+    }
+    leases.values().removeIf(lease -> lease.expiryMillis() <= catalogTimeMillis);
+    long firstRetainedId =
+        Math.clamp(
+            advance.firstRetainedSnapshotId(),
+            header.firstRetainedSnapshotId(),
+            state.getLatestSnapshot().snapshotId());
+    var advanced =
+        new Header(
+            header.catalogId(),
+            header.storageId(),
+            firstRetainedId,
+            Math.clamp(
+                advance.firstStoredSnapshotId(), header.firstStoredSnapshotId(), firstRetainedId),
+            Math.max(header.uploadEpoch(), advance.uploadEpoch()),
+            Math.max(header.backupSnapshotId(), advance.backupSnapshotId()));
+    return advanced.equals(header)
+        ? CommandResult.APPLIED
+        : emitDelta(new Delta.HeaderChange(advanced));
+  }
+
+  private CommandResult restoreBackup(Command.Restore restore) {
+    if (!state.getLatestSnapshot().tables().isEmpty()) {
+      throw new LogLakeException(
+          ErrorCode.DUPLICATE_OBJECT,
+          "Restore needs a catalog without tables: tableCount="
+              + state.getLatestSnapshot().tables().size());
+    }
+    CatalogState.Image backup = restore.backup();
+    long snapshotId =
+        Math.max(getNextSnapshotId(), backup.baseSnapshot().snapshotId()) + RESTORE_ID_GAP;
+    deltaLog.clear();
+    state.loadImage(
+        new CatalogState.Image(
+            new Header(
+                restore.catalogId(),
+                backup.header().storageId(),
+                snapshotId,
+                snapshotId,
+                backup.header().uploadEpoch() + RESTORE_ID_GAP,
+                snapshotId),
+            Math.max(state.getSequence(), backup.sequence()) + RESTORE_ID_GAP,
+            new SnapshotState.Image(snapshotId, backup.baseSnapshot().tables(), null),
+            List.of(),
+            state.getNodes(),
+            backup.properties()));
+    return CommandResult.createApplied(snapshotId);
+  }
+
+  private CommandResult emitDelta(Delta delta) {
+    byte[] encoded = CatalogCodec.encode(delta);
+    deltaLog.appendDelta(state.getSequence() + 1, encoded);
+    state.applyDelta(delta, encoded.length);
+    return CommandResult.APPLIED;
+  }
+}

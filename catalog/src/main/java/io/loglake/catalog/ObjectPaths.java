@@ -1,0 +1,63 @@
+package io.loglake.catalog;
+
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Names the objects that the catalog owns. A name holds the storage id, so that a catalog never
+ * collects another catalog's objects, and the upload epoch, which fences late commits.
+ */
+final class ObjectPaths {
+  /** An object can be committed in its own upload epoch and in this many later ones. */
+  static final int COMMITTABLE_EPOCH_COUNT = 2;
+
+  static final String BACKUP_PREFIX = "catalog-backups/";
+  private static final Pattern TABLE_OBJECT =
+      Pattern.compile("tables/(\\w+)/(\\d{1,18})/(\\d{1,18})-\\w+\\.(?:parquet|manifest)");
+
+  private ObjectPaths() {}
+
+  /** The parts of a data file or manifest path. */
+  record TableObject(String storageId, long tableId, long uploadEpoch) {
+    boolean isFenced(long currentEpoch) {
+      return uploadEpoch < currentEpoch - COMMITTABLE_EPOCH_COUNT;
+    }
+  }
+
+  static String getTablePrefix(String storageId) {
+    return "tables/" + storageId + "/";
+  }
+
+  static String createTablePath(
+      CatalogState.Header header,
+      long tableId,
+      String extension,
+      java.util.random.RandomGenerator random) {
+    return getTablePrefix(header.storageId())
+        + tableId
+        + "/"
+        + header.uploadEpoch()
+        + "-"
+        + createRandomId(random)
+        + createRandomId(random)
+        + "."
+        + extension;
+  }
+
+  /** Returns 60 random bits as 12 characters. */
+  static String createRandomId(java.util.random.RandomGenerator random) {
+    return Long.toString(random.nextLong() >>> 4 | 1L << 60, 32).substring(1);
+  }
+
+  static Optional<TableObject> parseTablePath(String path) {
+    Matcher matcher = TABLE_OBJECT.matcher(path);
+    return matcher.matches()
+        ? Optional.of(
+            new TableObject(
+                matcher.group(1),
+                Long.parseLong(matcher.group(2)),
+                Long.parseLong(matcher.group(3))))
+        : Optional.empty();
+  }
+}

@@ -1,0 +1,280 @@
+package io.loglake.catalog;
+
+import com.google.common.collect.ImmutableMap;
+import io.loglake.catalog.TableUpdate.RemovedFile;
+import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.SourcePosition;
+import io.loglake.core.table.TableDefinition;
+import io.loglake.core.table.TableSnapshot;
+import io.loglake.core.table.TimeRange;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** One version of a table. Recent files are inline; settled files are in manifests. */
+final class TableState implements TableSnapshot {
+  private final TableDefinition definition;
+  private final long version;
+  private final long rowCount;
+  private final long fileCount;
+  private final FileTree inlineFiles;
+  private final Map<String, ManifestReference> manifests;
+  private final FileTree rejectedFiles;
+  private final Map<Integer, SourcePosition> positions;
+  private final ManifestStore manifestStore;
+
+  /** The serialized form. */
+  record Image(
+      TableDefinition definition,
+      long version,
+      long rowCount,
+      long fileCount,
+      List<DataFile> inlineFiles,
+      List<ManifestReference> manifests,
+      List<DataFile> rejectedFiles,
+      Map<Integer, SourcePosition> positions) {}
+
+  private TableState(
+      TableDefinition definition,
+      long version,
+      long rowCount,
+      long fileCount,
+      FileTree inlineFiles,
+      Map<String, ManifestReference> manifests,
+      FileTree rejectedFiles,
+      Map<Integer, SourcePosition> positions,
+      ManifestStore manifestStore) {
+    this.definition = definition;
+    this.version = version;
+    this.rowCount = rowCount;
+    this.fileCount = fileCount;
+    this.inlineFiles = inlineFiles;
+    this.manifests = ImmutableMap.copyOf(manifests);
+    this.rejectedFiles = rejectedFiles;
+    this.positions = com.google.common.collect.ImmutableSortedMap.copyOf(positions);
+    this.manifestStore = manifestStore;
+  }
+
+  static TableState createEmpty(TableDefinition definition, ManifestStore manifestStore) {
+    return new TableState(
+        definition, 0, 0, 0, FileTree.EMPTY, Map.of(), FileTree.EMPTY, Map.of(), manifestStore);
+  }
+
+  static TableState fromImage(Image image, ManifestStore manifestStore) {
+    return new TableState(
+        image.definition(),
+        image.version(),
+        image.rowCount(),
+        image.fileCount(),
+        FileTree.EMPTY.update(image.inlineFiles(), List.of()),
+        com.google.common.collect.Maps.uniqueIndex(image.manifests(), ManifestReference::path),
+        FileTree.EMPTY.update(image.rejectedFiles(), List.of()),
+        image.positions(),
+        manifestStore);
+  }
+
+  Image toImage() {
+    return new Image(
+        definition,
+        version,
+        rowCount,
+        fileCount,
+        inlineFiles.listFiles(),
+        getManifests(),
+        rejectedFiles.listFiles(),
+        positions);
+  }
+
+  TableState applyUpdate(long snapshotId, TableUpdate update) {
+    List<DataFile> removedInlineFiles = new ArrayList<>();
+    Map<String, List<Integer>> removedEntries = new HashMap<>();
+    long newRowCount = rowCount + update.addedFiles().stream().mapToLong(DataFile::rowCount).sum();
+    for (RemovedFile removed : update.removedFiles()) {
+      newRowCount -= removed.file().rowCount();
+      if (removed.manifestPath() == null) {
+        removedInlineFiles.add(removed.file());
+      } else {
+        removedEntries
+            .computeIfAbsent(removed.manifestPath(), _ -> new ArrayList<>())
+            .add(removed.manifestIndex());
+      }
+    }
+    Map<String, ManifestReference> newManifests =
+        removedEntries.isEmpty() ? manifests : new LinkedHashMap<>(manifests);
+    removedEntries.forEach(
+        (path, indexes) ->
+            newManifests.computeIfPresent(
+                path,
+                (_, manifest) -> {
+                  ManifestReference remaining = manifest.removeEntries(indexes);
+                  return remaining.removedIndexes().size() == remaining.fileCount()
+                      ? null
+                      : remaining;
+                }));
+    Map<Integer, SourcePosition> newPositions = positions;
+    if (!update.positions().isEmpty()) {
+      newPositions = new HashMap<>(positions);
+      newPositions.putAll(update.positions());
+    }
+    return new TableState(
+        Objects.requireNonNullElse(update.definition(), definition),
+        snapshotId,
+        newRowCount,
+        fileCount + update.addedFiles().size() - update.removedFiles().size(),
+        inlineFiles.update(update.addedFiles(), removedInlineFiles),
+        newManifests,
+        rejectedFiles.update(update.addedRejectedFiles(), update.removedRejectedFiles()),
+        newPositions,
+        manifestStore);
+  }
+
+  /** Moves inline files to manifests. The contents, and therefore the version, do not change. */
+  TableState applySettlement(Delta.Settlement settlement) {
+    Map<String, ManifestReference> newManifests = new LinkedHashMap<>(manifests);
+    settlement.manifests().forEach(manifest -> newManifests.put(manifest.path(), manifest));
+    return new TableState(
+        definition,
+        version,
+        rowCount,
+        fileCount,
+        inlineFiles.update(List.of(), findInlineFiles(settlement.paths())),
+        newManifests,
+        rejectedFiles,
+        positions,
+        manifestStore);
+  }
+
+  List<DataFile> findInlineFiles(List<String> paths) {
+    Set<String> pathSet = new HashSet<>(paths);
+    return inlineFiles.listFiles().stream().filter(file -> pathSet.contains(file.path())).toList();
+  }
+
+  /** Returns whether the file is live where {@code removed} says. Reads no manifest. */
+  boolean isLive(RemovedFile removed) {
+    if (removed.manifestPath() == null) {
+      return inlineFiles.contains(removed.file());
+    }
+    ManifestReference manifest = manifests.get(removed.manifestPath());
+    return manifest != null && manifest.isLive(removed.manifestIndex());
+  }
+
+  /** Finds the manifest entries of those {@code files} that are settled. May read manifests. */
+  List<RemovedFile> locateFiles(List<DataFile> files) {
+    Set<DataFile> settledFiles =
+        files.stream().filter(file -> !inlineFiles.contains(file)).collect(Collectors.toSet());
+    Map<DataFile, RemovedFile> entries = new HashMap<>();
+    manifestStore.readManifests(
+        manifests.values().stream()
+            .filter(
+                manifest ->
+                    settledFiles.stream()
+                        .anyMatch(
+                            file ->
+                                manifest.buckets().overlaps(file.buckets())
+                                    && manifest.times().overlaps(file.times())))
+            .toList(),
+        (manifest, manifestFiles) -> {
+          for (int index = 0; index < manifestFiles.size(); index++) {
+            DataFile file = manifestFiles.get(index);
+            if (settledFiles.contains(file)) {
+              entries.put(file, new RemovedFile(file, manifest.path(), index));
+            }
+          }
+        });
+    return files.stream()
+        .map(file -> entries.getOrDefault(file, new RemovedFile(file, null, 0)))
+        .toList();
+  }
+
+  /** Passes the path of every live file and manifest to {@code consumer}. Reads all manifests. */
+  void visitObjectPaths(Consumer<String> consumer) {
+    inlineFiles.listFiles().forEach(file -> consumer.accept(file.path()));
+    rejectedFiles.listFiles().forEach(file -> consumer.accept(file.path()));
+    manifests.keySet().forEach(consumer);
+    visitSettledFiles(BucketRange.ALL, TimeRange.ALL, file -> consumer.accept(file.path()));
+  }
+
+  FileTree getInlineFiles() {
+    return inlineFiles;
+  }
+
+  FileTree getRejectedFileTree() {
+    return rejectedFiles;
+  }
+
+  List<ManifestReference> getManifests() {
+    return List.copyOf(manifests.values());
+  }
+
+  boolean hasManifest(String path) {
+    return manifests.containsKey(path);
+  }
+
+  long getFileCount() {
+    return fileCount;
+  }
+
+  @Override
+  public TableDefinition getDefinition() {
+    return definition;
+  }
+
+  @Override
+  public long getVersion() {
+    return version;
+  }
+
+  @Override
+  public long getRowCount() {
+    return rowCount;
+  }
+
+  @Override
+  public List<DataFile> findFiles(BucketRange buckets, TimeRange times) {
+    List<DataFile> result = new ArrayList<>();
+    visitSettledFiles(buckets, times, result::add);
+    inlineFiles.collectFiles(buckets, times, result);
+    return result;
+  }
+
+  @Override
+  public List<DataFile> getRejectedFiles() {
+    return rejectedFiles.listFiles();
+  }
+
+  @Override
+  public Map<Integer, SourcePosition> getSourcePositions() {
+    return positions;
+  }
+
+  private void visitSettledFiles(
+      BucketRange buckets, TimeRange times, Consumer<DataFile> consumer) {
+    if (manifests.isEmpty()) {
+      return;
+    }
+    manifestStore.readManifests(
+        manifests.values().stream()
+            .filter(
+                manifest ->
+                    manifest.buckets().overlaps(buckets) && manifest.times().overlaps(times))
+            .toList(),
+        (manifest, files) -> {
+          for (int index = 0; index < files.size(); index++) {
+            DataFile file = files.get(index);
+            if (file.buckets().overlaps(buckets)
+                && file.times().overlaps(times)
+                && manifest.isLive(index)) {
+              consumer.accept(file);
+            }
+          }
+        });
+  }
+}

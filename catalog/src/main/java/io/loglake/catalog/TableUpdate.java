@@ -1,0 +1,50 @@
+package io.loglake.catalog;
+
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.SourcePosition;
+import io.loglake.core.table.TableChange;
+import io.loglake.core.table.TableChange.Operation;
+import io.loglake.core.table.TableDefinition;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one snapshot changes in one table.
+ *
+ * @param definition the new definition, with CREATE and ALTER
+ * @param positions the source positions that advance
+ */
+record TableUpdate(
+    long tableId,
+    Operation operation,
+    @Nullable TableDefinition definition,
+    List<DataFile> addedFiles,
+    List<RemovedFile> removedFiles,
+    List<DataFile> addedRejectedFiles,
+    List<DataFile> removedRejectedFiles,
+    Map<Integer, SourcePosition> positions) {
+  /** A file to remove, and its manifest entry if it is settled. */
+  record RemovedFile(DataFile file, @Nullable String manifestPath, int manifestIndex) {}
+
+  static TableUpdate createForDdl(Operation operation, TableDefinition definition) {
+    return new TableUpdate(
+        definition.tableId(),
+        operation,
+        operation == Operation.DROP ? null : definition,
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        Map.of());
+  }
+
+  TableChange toChange(long snapshotId) {
+    return new TableChange(
+        tableId,
+        snapshotId,
+        operation,
+        addedFiles,
+        removedFiles.stream().map(RemovedFile::file).toList());
+  }
+}
