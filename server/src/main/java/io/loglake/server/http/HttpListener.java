@@ -1,0 +1,83 @@
+package io.loglake.server.http;
+
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.config.NodeSettings;
+import io.loglake.core.config.Setting;
+import io.loglake.core.config.Settings;
+import io.loglake.server.config.ServerSettings;
+import io.loglake.server.config.TlsContexts;
+import io.netty.handler.ssl.JdkSslContext;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/**
+ * An HTTP listener, with TLS if configured. A handler's exception becomes a JSON error response.
+ */
+public final class HttpListener implements AutoCloseable {
+  private final HttpServer server;
+  private final Duration shutdownTimeout;
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+
+  /** Binds the port that {@code portSetting} names and serves. */
+  public HttpListener(Settings settings, Setting<Integer> portSetting) {
+    // The JDK's server takes its limits only from system properties.
+    System.setProperty(
+        "jdk.httpserver.maxConnections", settings.get(ServerSettings.MAX_CONNECTIONS).toString());
+    System.setProperty(
+        "sun.net.httpserver.maxIdleConnections",
+        settings.get(ServerSettings.MAX_CONNECTIONS).toString());
+    System.setProperty("sun.net.httpserver.maxReqHeaderSize", "16384");
+    System.setProperty("sun.net.httpserver.maxReqTime", "60");
+    System.setProperty("sun.net.httpserver.drainAmount", "16777216");
+    System.setProperty("sun.net.httpserver.nodelay", "true");
+    shutdownTimeout = settings.get(ServerSettings.SHUTDOWN_TIMEOUT);
+    InetSocketAddress address =
+        new InetSocketAddress(settings.get(NodeSettings.BIND_HOST), settings.get(portSetting));
+    JdkSslContext sslContext = TlsContexts.createServerContext(settings);
+    try {
+      server =
+          sslContext == null ? HttpServer.create(address, 1024) : HttpsServer.create(address, 1024);
+    } catch (IOException exception) {
+      throw ServerSettings.createBindFailure(portSetting, address, exception);
+    }
+    if (sslContext != null) {
+      ((HttpsServer) server).setHttpsConfigurator(new HttpsConfigurator(sslContext.context()));
+    }
+    server.setExecutor(executor);
+    server.start();
+  }
+
+  public InetSocketAddress getAddress() {
+    return server.getAddress();
+  }
+
+  /** Serves every path that starts with {@code pathPrefix} and has no longer registered prefix. */
+  public void addHandler(String pathPrefix, HttpHandler handler) {
+    server.createContext(
+        pathPrefix,
+        exchange -> {
+          try (exchange) {
+            try {
+              exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
+              handler.handle(exchange);
+            } catch (RuntimeException failure) {
+              HttpResponses.sendError(exchange, LogLakeException.from(failure));
+            }
+          }
+        });
+  }
+
+  /** Refuses new connections and lets running requests finish. */
+  @Override
+  public void close() {
+    server.stop((int) shutdownTimeout.toSeconds());
+    executor.shutdown();
+  }
+}

@@ -1,0 +1,67 @@
+package io.loglake.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import io.loglake.core.Json;
+import io.loglake.core.LogLakeException;
+import io.loglake.sql.SqlException;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sends complete HTTP responses. */
+final class HttpResponses {
+  static final String JSON_TYPE = "application/json";
+  private static final Logger LOG = LoggerFactory.getLogger(HttpResponses.class);
+
+  private HttpResponses() {}
+
+  static void sendBytes(HttpExchange exchange, int status, String contentType, byte[] body)
+      throws IOException {
+    exchange.getResponseHeaders().set("Content-Type", contentType);
+    exchange.getResponseHeaders().set("Cache-Control", "no-store");
+    boolean isHead = exchange.getRequestMethod().equals("HEAD");
+    exchange.sendResponseHeaders(status, isHead ? -1 : body.length);
+    if (!isHead) {
+      exchange.getResponseBody().write(body);
+    }
+  }
+
+  static void sendText(HttpExchange exchange, int status, String text) throws IOException {
+    sendBytes(exchange, status, "text/plain; charset=utf-8", (text + "\n").getBytes(UTF_8));
+  }
+
+  static void sendError(HttpExchange exchange, LogLakeException error) throws IOException {
+    int status =
+        switch (error.getErrorCode()) {
+          case INVALID_PASSWORD -> 401;
+          case INSUFFICIENT_PRIVILEGE -> 403;
+          case OVERLOADED, TOO_MANY_CONNECTIONS -> 429;
+          case UNAVAILABLE, ADMIN_SHUTDOWN -> 503;
+          case INTERNAL_ERROR, DATA_CORRUPTED, DISK_FULL -> 500;
+          default -> 400;
+        };
+    if (status == 500) {
+      LOG.error("Internal error in {}", exchange.getHttpContext().getPath(), error);
+    }
+    if (status == 429 || status == 503) {
+      exchange.getResponseHeaders().set("Retry-After", "1");
+    }
+    Map<String, Object> fields = new LinkedHashMap<>();
+    fields.put("sqlstate", error.getErrorCode().getSqlState());
+    fields.put("message", String.valueOf(error.getMessage()));
+    if (error instanceof SqlException detailed) {
+      if (detailed.getPosition() > 0) {
+        fields.put("position", detailed.getPosition());
+      }
+      String hint = detailed.getHint();
+      if (hint != null) {
+        fields.put("hint", hint);
+      }
+    }
+    sendBytes(exchange, status, JSON_TYPE, Json.encode(Map.of("error", fields)));
+  }
+}

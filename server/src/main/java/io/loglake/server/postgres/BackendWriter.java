@@ -1,0 +1,111 @@
+package io.loglake.server.postgres;
+
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.sql.SqlException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Encodes and buffers the messages to one client. One thread at a time may use it. */
+final class BackendWriter {
+  private static final int FLUSH_BYTES = 64 * 1024;
+  private static final Duration WRITE_TIMEOUT = Duration.ofMinutes(5);
+  private static final Logger LOG = LoggerFactory.getLogger(BackendWriter.class);
+
+  private final Channel channel;
+  private @Nullable ByteBuf buffer;
+
+  BackendWriter(Channel channel) {
+    this.channel = channel;
+  }
+
+  void writeMessage(char type) {
+    writeMessage(type, _ -> {});
+  }
+
+  /** Appends a message. If {@code bodyWriter} throws, nothing is appended. */
+  void writeMessage(char type, Consumer<ByteBuf> bodyWriter) {
+    if (buffer == null) {
+      buffer = channel.alloc().ioBuffer(1024);
+    }
+    ByteBuf output = buffer;
+    int start = output.writerIndex();
+    try {
+      bodyWriter.accept(output.writeByte(type).writeInt(0));
+    } catch (RuntimeException exception) {
+      output.writerIndex(start);
+      throw exception;
+    }
+    output.setInt(start + 1, output.writerIndex() - start - 1);
+  }
+
+  /** Writes a zero-terminated string. */
+  static ByteBuf writeString(ByteBuf output, String text) {
+    ByteBufUtil.writeUtf8(output, text.replace('\0', '\uFFFD'));
+    return output.writeByte(0);
+  }
+
+  /**
+   * {@code positionOffset} is the number of characters that precede the statement in the client's
+   * text.
+   */
+  void writeError(String severity, LogLakeException error, int positionOffset) {
+    if (error.getErrorCode() == ErrorCode.INTERNAL_ERROR) {
+      LOG.error("Internal error on the connection from {}", channel.remoteAddress(), error);
+    }
+    writeMessage(
+        'E',
+        output -> {
+          writeString(output, "S" + severity);
+          writeString(output, "V" + severity);
+          writeString(output, "C" + error.getErrorCode().getSqlState());
+          writeString(output, "M" + error.getMessage());
+          if (error instanceof SqlException detailed) {
+            if (detailed.getPosition() > 0) {
+              writeString(output, "P" + (detailed.getPosition() + positionOffset));
+            }
+            if (detailed.getHint() != null) {
+              writeString(output, "H" + detailed.getHint());
+            }
+          }
+          output.writeByte(0);
+        });
+  }
+
+  /** Sends {@code error} as FATAL and closes the connection. */
+  void closeWithError(LogLakeException error) {
+    writeError("FATAL", error, 0);
+    flush().addListener(ChannelFutureListener.CLOSE);
+  }
+
+  ChannelFuture flush() {
+    ByteBuf pending = buffer;
+    buffer = null;
+    return pending == null ? channel.newSucceededFuture() : channel.writeAndFlush(pending);
+  }
+
+  void flushIfFull() {
+    if (buffer != null && buffer.readableBytes() >= FLUSH_BYTES) {
+      flushWithBackpressure();
+    }
+  }
+
+  /** Flushes, and blocks while the client is not reading. Not for the event loop. */
+  void flushWithBackpressure() {
+    ChannelFuture write = flush();
+    if (!channel.isWritable()
+        && !(write.awaitUninterruptibly(WRITE_TIMEOUT.toMillis()) && write.isSuccess())) {
+      channel.close();
+      throw new LogLakeException(
+          ErrorCode.QUERY_CANCELED, "The client disconnected or stopped reading");
+    }
+  }
+}

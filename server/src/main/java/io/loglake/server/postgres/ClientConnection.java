@@ -1,0 +1,137 @@
+package io.loglake.server.postgres;
+
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.sql.SqlSession;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs an authenticated connection's messages in order, off the event loop. It holds a thread only
+ * while messages are pending, so an idle connection costs a socket and a few objects.
+ */
+final class ClientConnection extends ChannelInboundHandlerAdapter {
+  private static final int MAX_QUEUED_BYTES = 256 * 1024;
+
+  private final Channel channel;
+  private final BackendWriter writer;
+  private final Executor executor;
+  private final int secretKey;
+  private final Queue<Task> tasks = new ArrayDeque<>();
+  private volatile @Nullable QueryProtocol protocol;
+  private int queuedBytes;
+  private boolean isRunning;
+
+  private record Task(Runnable action, int sizeBytes) {}
+
+  ClientConnection(Channel channel, BackendWriter writer, Executor executor, int secretKey) {
+    this.channel = channel;
+    this.writer = writer;
+    this.executor = executor;
+    this.secretKey = secretKey;
+  }
+
+  void startSession(int processId, Supplier<SqlSession> sessionSupplier) {
+    submitTask(
+        0,
+        () -> {
+          QueryProtocol started = new QueryProtocol(sessionSupplier.get(), writer);
+          protocol = started;
+          writer.writeMessage('K', output -> output.writeInt(processId).writeInt(secretKey));
+          started.sendReadyForQuery();
+        });
+  }
+
+  void cancelStatement(int presentedKey) {
+    QueryProtocol current = protocol;
+    if (current != null && presentedKey == secretKey) {
+      current.cancelStatement();
+    }
+  }
+
+  /** Ends the connection for a shutdown, unless the client is in the middle of a request. */
+  synchronized void closeIfIdle() {
+    QueryProtocol current = protocol;
+    if (!isRunning && current != null && current.isIdle()) {
+      submitTask(
+          0,
+          () ->
+              writer.closeWithError(
+                  new LogLakeException(
+                      ErrorCode.ADMIN_SHUTDOWN,
+                      "The node is shutting down: reconnect to another query node")));
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object event) {
+    submitTask(
+        event instanceof FrontendMessage message ? message.getSizeBytes() : 0,
+        () -> {
+          QueryProtocol current = protocol;
+          if (current == null || !channel.isActive()) {
+            return;
+          }
+          if (event instanceof FrameDecoder.RejectedMessage rejected) {
+            current.rejectMessage(rejected.type(), rejected.cause());
+          } else if (((FrontendMessage) event).getType() == 'X') {
+            channel.close();
+          } else {
+            current.handleMessage((FrontendMessage) event);
+          }
+        });
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    cancelStatement(secretKey);
+    submitTask(
+        0,
+        () -> {
+          writer.flush();
+          QueryProtocol current = protocol;
+          if (current != null) {
+            current.close();
+          }
+        });
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    context.close();
+  }
+
+  private synchronized void submitTask(int sizeBytes, Runnable action) {
+    tasks.add(new Task(action, sizeBytes));
+    queuedBytes += sizeBytes;
+    channel.config().setAutoRead(queuedBytes <= MAX_QUEUED_BYTES);
+    if (!isRunning) {
+      isRunning = true;
+      executor.execute(this::runTasks);
+    }
+  }
+
+  private synchronized @Nullable Task pollTask() {
+    Task task = tasks.poll();
+    isRunning = task != null;
+    queuedBytes -= task == null ? 0 : task.sizeBytes();
+    channel.config().setAutoRead(queuedBytes <= MAX_QUEUED_BYTES);
+    return task;
+  }
+
+  private void runTasks() {
+    for (Task task = pollTask(); task != null; task = pollTask()) {
+      try {
+        task.action().run();
+      } catch (RuntimeException | Error failure) {
+        writer.closeWithError(LogLakeException.from(failure));
+      }
+    }
+  }
+}

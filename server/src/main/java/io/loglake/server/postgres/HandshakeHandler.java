@@ -1,0 +1,175 @@
+package io.loglake.server.postgres;
+
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.server.auth.Authenticator;
+import io.loglake.server.auth.ScramExchange;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslContext;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Handles TLS negotiation, cancel requests and authentication, on the event loop. */
+final class HandshakeHandler extends SimpleChannelInboundHandler<FrontendMessage> {
+  private static final int CANCEL_REQUEST = 80877102;
+  private static final int SSL_REQUEST = 80877103;
+  private static final int GSS_REQUEST = 80877104;
+  private static final int AUTHENTICATION_OK = 0;
+  private static final int AUTHENTICATION_SASL = 10;
+  private static final int AUTHENTICATION_SASL_CONTINUE = 11;
+  private static final int AUTHENTICATION_SASL_FINAL = 12;
+  private static final Logger LOG = LoggerFactory.getLogger(HandshakeHandler.class);
+
+  private final PostgresServer server;
+  private final Authenticator authenticator;
+  private final @Nullable SslContext sslContext;
+  private final FrameDecoder decoder;
+  private final BackendWriter writer;
+  private final Future<?> loginTimeout;
+  private final Map<String, String> parameters = new LinkedHashMap<>();
+  private String userName = "";
+  private @Nullable ScramExchange exchange;
+  private boolean isEncrypted;
+  private boolean hasFailed;
+
+  HandshakeHandler(
+      PostgresServer server,
+      Authenticator authenticator,
+      @Nullable SslContext sslContext,
+      FrameDecoder decoder,
+      BackendWriter writer,
+      Future<?> loginTimeout) {
+    this.server = server;
+    this.authenticator = authenticator;
+    this.sslContext = sslContext;
+    this.decoder = decoder;
+    this.writer = writer;
+    this.loginTimeout = loginTimeout;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, FrontendMessage message) {
+    if (hasFailed) {
+      return;
+    }
+    if (userName.isEmpty()) {
+      handleStartupPacket(context, message);
+    } else if (message.getType() != 'p') {
+      throw new LogLakeException(ErrorCode.PROTOCOL_VIOLATION, "Expected a SASL response");
+    } else if (exchange == null) {
+      if (!message.readString().equals(ScramExchange.MECHANISM)) {
+        throw new LogLakeException(
+            ErrorCode.PROTOCOL_VIOLATION, "Expected the SASL mechanism SCRAM-SHA-256");
+      }
+      message.readInt();
+      exchange =
+          new ScramExchange(authenticator.getVerifier(userName), message.readRemainingText());
+      writeAuthentication(AUTHENTICATION_SASL_CONTINUE, exchange.getServerFirstMessage());
+      writer.flush();
+    } else {
+      writeAuthentication(
+          AUTHENTICATION_SASL_FINAL,
+          exchange
+              .verifyClientProof(message.readRemainingText())
+              .orElseThrow(() -> Authenticator.createLoginFailure(userName)));
+      writeAuthentication(AUTHENTICATION_OK, "");
+      loginTimeout.cancel(false);
+      decoder.finishAuthentication(server.getMaxMessageBytes());
+      context
+          .pipeline()
+          .replace(
+              this,
+              "connection",
+              server.openConnection(context.channel(), writer, userName, parameters));
+    }
+  }
+
+  private void handleStartupPacket(ChannelHandlerContext context, FrontendMessage message) {
+    int code = message.readInt();
+    switch (code) {
+      case CANCEL_REQUEST -> {
+        server.cancelStatement(message.readInt(), message.readInt());
+        context.close();
+      }
+      case SSL_REQUEST, GSS_REQUEST -> {
+        if (isEncrypted || decoder.hasBufferedBytes()) {
+          throw new LogLakeException(
+              ErrorCode.PROTOCOL_VIOLATION, "Unexpected data with an encryption request");
+        }
+        isEncrypted = code == SSL_REQUEST && sslContext != null;
+        context.writeAndFlush(context.alloc().buffer(1).writeByte(isEncrypted ? 'S' : 'N'));
+        if (isEncrypted && sslContext != null) {
+          context.pipeline().addFirst(sslContext.newHandler(context.alloc()));
+        }
+      }
+      default -> startAuthentication(code, message);
+    }
+  }
+
+  private void startAuthentication(int protocolVersion, FrontendMessage message) {
+    if (protocolVersion >>> 16 != 3) {
+      throw new LogLakeException(
+          ErrorCode.FEATURE_NOT_SUPPORTED,
+          "Unsupported protocol: majorVersion=%d, expected 3".formatted(protocolVersion >>> 16));
+    }
+    if (sslContext != null && !isEncrypted) {
+      throw new LogLakeException(
+          ErrorCode.INVALID_AUTHORIZATION,
+          "This server requires TLS: connect with sslmode=verify-full");
+    }
+    List<String> protocolOptions = new ArrayList<>();
+    for (String key = message.readString(); !key.isEmpty(); key = message.readString()) {
+      String value = message.readString();
+      if (key.startsWith("_pq_.")) {
+        protocolOptions.add(key);
+      } else {
+        parameters.put(key, value);
+      }
+    }
+    userName = parameters.getOrDefault("user", "");
+    if (userName.isEmpty()) {
+      throw new LogLakeException(
+          ErrorCode.INVALID_AUTHORIZATION, "The start-up message has no user name");
+    }
+    server.checkCapacity();
+    if ((protocolVersion & 0xffff) != 0 || !protocolOptions.isEmpty()) {
+      writer.writeMessage(
+          'v',
+          output -> {
+            output.writeInt(3 << 16).writeInt(protocolOptions.size());
+            protocolOptions.forEach(option -> BackendWriter.writeString(output, option));
+          });
+    }
+    decoder.finishStartup();
+    writeAuthentication(AUTHENTICATION_SASL, ScramExchange.MECHANISM + "\0\0");
+    writer.flush();
+  }
+
+  private void writeAuthentication(int code, String payload) {
+    writer.writeMessage('R', output -> ByteBufUtil.writeUtf8(output.writeInt(code), payload));
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    Throwable cause = failure instanceof DecoderException ? failure.getCause() : failure;
+    if (!hasFailed && cause instanceof LogLakeException error) {
+      LOG.info(
+          "Refused a SQL connection from {}: {}",
+          context.channel().remoteAddress(),
+          error.getErrorCode());
+      writer.closeWithError(error);
+    } else {
+      context.close();
+    }
+    hasFailed = true;
+  }
+}

@@ -1,0 +1,176 @@
+package io.loglake.server.postgres;
+
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.type.DataType;
+import io.loglake.engine.ValueText;
+import java.math.BigDecimal;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.time.LocalDate;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the parameters of a Bind message to boxed values. */
+final class ParameterDecoder {
+  /** Binary dates and timestamps count from 2000-01-01, this many days after 1970-01-01. */
+  static final long EPOCH_DAY = 10_957;
+
+  private static final int UNKNOWN_OID = 705;
+
+  private ParameterDecoder() {}
+
+  /** The types that a client may declare, with the type that represents each. */
+  private enum DeclaredType {
+    BOOL(16, 1000, DataType.BOOLEAN),
+    BYTEA(17, 1001, DataType.BINARY),
+    CHAR(18, 1002, DataType.VARCHAR),
+    NAME(19, 1003, DataType.VARCHAR),
+    INT8(20, 1016, DataType.BIGINT),
+    INT2(21, 1005, DataType.INTEGER),
+    INT4(23, 1007, DataType.INTEGER),
+    TEXT(25, 1009, DataType.VARCHAR),
+    OID(26, 1028, DataType.BIGINT),
+    JSON(114, 199, DataType.MAP),
+    FLOAT4(700, 1021, DataType.DOUBLE),
+    FLOAT8(701, 1022, DataType.DOUBLE),
+    BPCHAR(1042, 1014, DataType.VARCHAR),
+    VARCHAR(1043, 1015, DataType.VARCHAR),
+    DATE(1082, 1182, DataType.DATE),
+    TIMESTAMP(1114, 1115, DataType.TIMESTAMP),
+    TIMESTAMPTZ(1184, 1185, DataType.TIMESTAMP),
+    INTERVAL(1186, 1187, DataType.INTERVAL),
+    NUMERIC(1700, 1231, DataType.NUMERIC),
+    UUID(2950, 2951, DataType.VARCHAR);
+
+    private final int oid;
+    private final int arrayOid;
+    private final DataType type;
+
+    DeclaredType(int oid, int arrayOid, DataType type) {
+      this.oid = oid;
+      this.arrayOid = arrayOid;
+      this.type = type;
+    }
+
+    static DeclaredType getByOid(int oid) {
+      return Arrays.stream(values())
+          .filter(declared -> declared.oid == oid || declared.arrayOid == oid)
+          .findFirst()
+          .orElseThrow(
+              () ->
+                  new LogLakeException(
+                      ErrorCode.FEATURE_NOT_SUPPORTED, "Unsupported parameter type: oid=" + oid));
+    }
+  }
+
+  /** Returns the type of a declared parameter, or null if the client left it to be inferred. */
+  static @Nullable DataType findType(int oid) {
+    if (oid == 0 || oid == UNKNOWN_OID) {
+      return null;
+    }
+    DeclaredType declared = DeclaredType.getByOid(oid);
+    return oid == declared.oid ? declared.type : DataType.createArray(declared.type);
+  }
+
+  /**
+   * Decodes a value that the client sent as type {@code oid} and that the statement takes as {@code
+   * type}.
+   */
+  static Object decodeValue(byte[] bytes, boolean isBinary, int oid, DataType type) {
+    if (!isBinary) {
+      return ValueText.parse(FrontendMessage.decodeText(bytes), type);
+    }
+    DeclaredType declared = DeclaredType.getByOid(oid);
+    ByteBuffer input = ByteBuffer.wrap(bytes);
+    try {
+      Object value =
+          oid == declared.oid
+              ? ValueText.parse(readAsText(input, declared), type)
+              : readArray(input, declared, Objects.requireNonNullElse(type.elementType(), type));
+      if (!input.hasRemaining()) {
+        return value;
+      }
+    } catch (BufferUnderflowException | IndexOutOfBoundsException exception) {
+      throw createFormatError(oid, bytes, exception);
+    }
+    throw createFormatError(oid, bytes, null);
+  }
+
+  private static LogLakeException createFormatError(
+      int oid, byte[] bytes, @Nullable Throwable cause) {
+    return new LogLakeException(
+        ErrorCode.PROTOCOL_VIOLATION,
+        "Invalid binary parameter: oid=%d, lengthBytes=%d".formatted(oid, bytes.length),
+        cause);
+  }
+
+  private static List<@Nullable Object> readArray(
+      ByteBuffer input, DeclaredType declared, DataType elementType) {
+    int dimensionCount = input.getInt();
+    input.getLong(); // Flags and the element type.
+    if (dimensionCount > 1) {
+      throw new LogLakeException(
+          ErrorCode.FEATURE_NOT_SUPPORTED,
+          "An array parameter may have one dimension: dimensionCount=" + dimensionCount);
+    }
+    List<@Nullable Object> elements = new ArrayList<>();
+    if (dimensionCount == 1) {
+      int elementCount = input.getInt();
+      input.getInt(); // Lower bound.
+      while (elements.size() < elementCount) {
+        int length = input.getInt();
+        elements.add(
+            length == -1
+                ? null
+                : ValueText.parse(
+                    readAsText(input.slice(input.position(), length), declared), elementType));
+        input.position(input.position() + Math.max(0, length));
+      }
+    }
+    return elements;
+  }
+
+  private static String readAsText(ByteBuffer input, DeclaredType declared) {
+    return switch (declared) {
+      case BOOL -> Boolean.toString(input.get() != 0);
+      case INT2 -> Short.toString(input.getShort());
+      case INT4 -> Integer.toString(input.getInt());
+      case INT8 -> Long.toString(input.getLong());
+      case OID -> Integer.toUnsignedString(input.getInt());
+      case FLOAT4 -> Double.toString(input.getFloat());
+      case FLOAT8 -> Double.toString(input.getDouble());
+      case NUMERIC -> BinaryNumeric.readValue(input).toPlainString();
+      case BYTEA -> "\\x" + HexFormat.of().formatHex(readRemainingBytes(input));
+      case CHAR, NAME, TEXT, JSON, BPCHAR, VARCHAR ->
+          FrontendMessage.decodeText(readRemainingBytes(input));
+      case UUID -> new UUID(input.getLong(), input.getLong()).toString();
+      case DATE -> LocalDate.ofEpochDay(EPOCH_DAY + input.getInt()).toString();
+      case TIMESTAMP, TIMESTAMPTZ ->
+          DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(
+              LocalDate.ofEpochDay(EPOCH_DAY)
+                  .atStartOfDay()
+                  .plus(input.getLong(), ChronoUnit.MICROS));
+      case INTERVAL ->
+          BigDecimal.valueOf(input.getLong(), 6).toPlainString()
+              + " seconds "
+              + input.getInt()
+              + " days "
+              + input.getInt()
+              + " months";
+    };
+  }
+
+  private static byte[] readRemainingBytes(ByteBuffer input) {
+    byte[] bytes = new byte[input.remaining()];
+    input.get(bytes);
+    return bytes;
+  }
+}

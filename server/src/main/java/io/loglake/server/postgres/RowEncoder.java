@@ -1,0 +1,130 @@
+package io.loglake.server.postgres;
+
+import io.loglake.core.type.DataType;
+import io.loglake.core.type.PostgresType;
+import io.loglake.core.type.TypeKind;
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.BytesVector;
+import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.DictionaryVector;
+import io.loglake.core.vector.Vectors;
+import io.loglake.engine.ValueText;
+import io.loglake.sql.SqlSession;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Writes a result's RowDescription and DataRow messages, each column in text or binary format. */
+final class RowEncoder {
+  private static final long MILLIS_PER_DAY = 86_400_000;
+
+  private final List<SqlSession.ResultColumn> columns;
+  private final boolean[] isBinary;
+
+  RowEncoder(List<SqlSession.ResultColumn> columns, boolean[] isBinary) {
+    this.columns = columns;
+    this.isBinary = isBinary;
+  }
+
+  void writeDescription(BackendWriter writer) {
+    if (columns.isEmpty()) {
+      writer.writeMessage('n');
+      return;
+    }
+    writer.writeMessage(
+        'T',
+        output -> {
+          output.writeShort(columns.size());
+          for (int index = 0; index < columns.size(); index++) {
+            DataType type = columns.get(index).type();
+            BackendWriter.writeString(output, columns.get(index).name())
+                .writeInt(0)
+                .writeShort(0)
+                .writeInt(PostgresType.getOid(type))
+                .writeShort(
+                    type.kind() == TypeKind.ARRAY ? -1 : PostgresType.of(type).getLengthBytes())
+                .writeInt(PostgresType.getModifier(type))
+                .writeShort(isBinary[index] ? 1 : 0);
+          }
+        });
+  }
+
+  void writeRow(BackendWriter writer, Batch batch, int position) {
+    writer.writeMessage(
+        'D',
+        output -> {
+          output.writeShort(columns.size());
+          for (int index = 0; index < columns.size(); index++) {
+            ColumnVector vector = batch.getColumn(index);
+            DataType type = columns.get(index).type();
+            if (vector.isNull(position)) {
+              output.writeInt(-1);
+            } else if (vector instanceof DictionaryVector encoded) {
+              copyValue(output, encoded.dictionary(), encoded.codes()[position]);
+            } else if (vector instanceof BytesVector bytes
+                && (isBinary[index] || type.kind() == TypeKind.VARCHAR)) {
+              copyValue(output, bytes, position);
+            } else {
+              writeValue(output, Vectors.getValue(vector, type, position), type, isBinary[index]);
+            }
+          }
+        });
+  }
+
+  private static void copyValue(ByteBuf output, BytesVector vector, int position) {
+    int length = vector.getLength(position);
+    output.writeInt(length).writeBytes(vector.bytes(), vector.offsets()[position], length);
+  }
+
+  private static void writeValue(
+      ByteBuf output, @Nullable Object value, DataType type, boolean isBinary) {
+    int start = output.writerIndex();
+    output.writeInt(-1);
+    if (value != null) {
+      if (isBinary) {
+        writeBinaryValue(output, value, type);
+      } else {
+        ByteBufUtil.writeUtf8(output, ValueText.format(value, type));
+      }
+      output.setInt(start, output.writerIndex() - start - 4);
+    }
+  }
+
+  private static void writeBinaryValue(ByteBuf output, Object value, DataType type) {
+    switch (type.kind()) {
+      case BOOLEAN -> output.writeBoolean((Long) value != 0);
+      case INTEGER -> output.writeInt(((Long) value).intValue());
+      case BIGINT -> output.writeLong((Long) value);
+      case DOUBLE -> output.writeDouble((Double) value);
+      case DECIMAL ->
+          BinaryNumeric.writeValue(output, BigDecimal.valueOf((Long) value, type.scale()));
+      case NUMERIC -> BinaryNumeric.writeValue(output, (BigDecimal) value);
+      case VARCHAR, MAP -> ByteBufUtil.writeUtf8(output, ValueText.format(value, type));
+      case BINARY -> output.writeBytes((byte[]) value);
+      case DATE -> output.writeInt(Math.toIntExact((Long) value - ParameterDecoder.EPOCH_DAY));
+      case TIMESTAMP ->
+          output.writeLong(
+              Math.multiplyExact((Long) value - ParameterDecoder.EPOCH_DAY * MILLIS_PER_DAY, 1000));
+      case INTERVAL ->
+          output
+              .writeLong((Long) value % MILLIS_PER_DAY * 1000)
+              .writeInt(Math.toIntExact((Long) value / MILLIS_PER_DAY))
+              .writeInt(0);
+      case ARRAY -> {
+        List<?> elements = (List<?>) value;
+        DataType elementType = Objects.requireNonNull(type.elementType());
+        output
+            .writeInt(elements.isEmpty() ? 0 : 1)
+            .writeInt(elements.stream().anyMatch(Objects::isNull) ? 1 : 0)
+            .writeInt(PostgresType.getOid(elementType));
+        if (!elements.isEmpty()) {
+          output.writeInt(elements.size()).writeInt(1);
+        }
+        elements.forEach(element -> writeValue(output, element, elementType, true));
+      }
+    }
+  }
+}
