@@ -1,0 +1,91 @@
+package io.loglake.ingest;
+
+import io.loglake.catalog.Catalog;
+import io.loglake.catalog.Checkpoint;
+import io.loglake.catalog.CommitResult;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.storage.ObjectStore;
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.TableDefinition;
+import io.loglake.core.table.TableSchema;
+import io.loglake.core.vector.Batch;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Turns column batches into one sorted level-0 file and commits it with its source ranges.
+ * Thread-safe. It never deletes a file: the catalog collects those that no commit references.
+ */
+public final class CheckpointWriter {
+  private static final Logger LOG = LoggerFactory.getLogger(CheckpointWriter.class);
+  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(100);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(3);
+
+  private final Catalog catalog;
+  private final ObjectStore objectStore;
+
+  public CheckpointWriter(Catalog catalog, ObjectStore objectStore) {
+    this.catalog = catalog;
+    this.objectStore = objectStore;
+  }
+
+  /**
+   * Sorts, encodes and stores rows, retrying until the object store accepts them.
+   *
+   * @param rows batches with every column of the table's schema, hidden columns included
+   * @param rejectedRows batches of {@link TableSchema#REJECTED_RECORDS}
+   */
+  public Checkpoint writeFiles(
+      TableDefinition table,
+      List<Checkpoint.SourceRange> ranges,
+      List<Batch> rows,
+      List<Batch> rejectedRows) {
+    return new Checkpoint(
+        table.tableId(),
+        ranges,
+        writeFile(table.tableId(), table.schema(), rows),
+        writeFile(table.tableId(), TableSchema.REJECTED_RECORDS, rejectedRows));
+  }
+
+  /**
+   * Commits {@code checkpoint}, retrying until the outcome is known or the thread is interrupted.
+   */
+  public CommitResult commitCheckpoint(Checkpoint checkpoint) {
+    return retryWhileUnavailable("commit", () -> catalog.commitCheckpoint(checkpoint));
+  }
+
+  /** Repeats an idempotent {@code operation} while it fails with a transient error. */
+  public static <T> T retryWhileUnavailable(String operationName, Supplier<T> operation) {
+    for (long delayMillis = MIN_RETRY_DELAY.toMillis();
+        ;
+        delayMillis = Math.min(2 * delayMillis, MAX_RETRY_DELAY.toMillis())) {
+      try {
+        return operation.get();
+      } catch (LogLakeException exception) {
+        if (!Set.of(ErrorCode.UNAVAILABLE, ErrorCode.OVERLOADED, ErrorCode.DISK_FULL)
+            .contains(exception.getErrorCode())) {
+          throw exception;
+        }
+        LOG.warn("Retrying {} in {} ms: {}", operationName, delayMillis, exception.getMessage());
+      }
+      try {
+        Thread.sleep(delayMillis);
+      } catch (InterruptedException exception) {
+        Thread.currentThread().interrupt();
+        throw LogLakeException.from(exception);
+      }
+    }
+  }
+
+  private List<DataFile> writeFile(long tableId, TableSchema schema, List<Batch> batches) {
+    if (batches.stream().allMatch(batch -> batch.rowCount() == 0)) {
+      return List.of();
+    }
+    throw new UnsupportedOperationException("FORMAT");
+  }
+}

@@ -1,0 +1,88 @@
+package io.loglake.ingest;
+
+import io.loglake.core.config.Setting;
+import java.time.Duration;
+import java.util.List;
+
+/** The settings of the writer role, the bundled Kafka role and Kafka clients. */
+public final class IngestSettings {
+  public static final Setting<String> BOOTSTRAP_SERVERS =
+      Setting.ofString(
+          "kafka.bootstrap_servers",
+          "",
+          "`host:port` list of your own Kafka cluster. Empty: the nodes with the `kafka` role.");
+  public static final Setting<String> USERNAME =
+      Setting.ofString("kafka.username", "loglake", "SASL user name of Kafka connections.");
+  public static final Setting<String> PASSWORD =
+      Setting.ofString(
+          "kafka.password",
+          "",
+          "SASL password of Kafka connections. Empty: no SASL, which the `kafka` role accepts on loopback only.");
+  public static final Setting<String> SASL_MECHANISM =
+      Setting.ofString(
+          "kafka.sasl_mechanism",
+          "SCRAM-SHA-256",
+          "`SCRAM-SHA-256`, `SCRAM-SHA-512` or `PLAIN`, for your own Kafka cluster.");
+  public static final Setting<Boolean> TLS =
+      Setting.ofBoolean(
+          "kafka.tls",
+          "false",
+          "Use TLS to your own Kafka cluster. The `kafka` role follows `tls.certificate_file`.");
+  public static final Setting<String> TLS_CA_FILE =
+      Setting.ofString(
+          "kafka.tls_ca_file",
+          "",
+          "PEM certificates trusted for your own Kafka cluster. Empty: those of the JDK.");
+  public static final Setting<String> CLIENT_PROPERTIES_FILE =
+      Setting.ofString(
+          "kafka.client_properties_file",
+          "",
+          "File of further Kafka client properties, such as those for mutual TLS or OAuth.");
+  public static final Setting<Integer> PORT =
+      Setting.ofInteger("kafka.port", "9092", "Port of the bundled Kafka broker.");
+  public static final Setting<Integer> CONTROLLER_PORT =
+      Setting.ofInteger("kafka.controller_port", "9093", "Port of the bundled Kafka controller.");
+  public static final Setting<Integer> CONTROLLER_COUNT =
+      Setting.ofInteger(
+          "kafka.controller_count",
+          "3",
+          "Number of `kafka` nodes, 1 to 3, that are also controllers. A new cluster waits for that many nodes.");
+  public static final Setting<Duration> TRIM_DELAY =
+      Setting.ofDuration(
+          "kafka.trim_delay",
+          "10m",
+          "Time for which committed records stay in a topic that LogLake created, so that a restored catalog can read them again.");
+  public static final Setting<Duration> CHECKPOINT_INTERVAL =
+      Setting.ofDuration(
+          "writer.checkpoint_interval",
+          "10s",
+          "Longest time between two checkpoints of a table on one writer.");
+  public static final Setting<Long> CHECKPOINT_SIZE =
+      Setting.ofBytes(
+          "writer.checkpoint_size",
+          "512MiB",
+          "In-memory size of rows that triggers a checkpoint. Lowered to fit the heap.");
+  public static final Setting<Integer> SPLIT_RATE =
+      Setting.ofInteger(
+          "writer.split_rate",
+          "10000",
+          "Records a second below which a source partition is never divided among writers.");
+  public static final List<Setting<?>> SETTINGS =
+      List.of(
+          BOOTSTRAP_SERVERS,
+          USERNAME,
+          PASSWORD,
+          SASL_MECHANISM,
+          TLS,
+          TLS_CA_FILE,
+          CLIENT_PROPERTIES_FILE,
+          PORT,
+          CONTROLLER_PORT,
+          CONTROLLER_COUNT,
+          TRIM_DELAY,
+          CHECKPOINT_INTERVAL,
+          CHECKPOINT_SIZE,
+          SPLIT_RATE);
+
+  private IngestSettings() {}
+}

@@ -1,0 +1,36 @@
+package io.loglake.ingest;
+
+import io.loglake.catalog.Catalog;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The nodes of the bundled Kafka cluster, in order of first registration. A node's Kafka id is its
+ * index plus one, and the first {@code controllerCount} nodes are the controllers.
+ */
+public record KafkaRegistry(String clusterId, int controllerCount, List<Broker> brokers) {
+  /** The addresses of one node, each as {@code host:port}. */
+  public record Broker(
+      String nodeId, String clientAddress, String controllerAddress, String rpcAddress) {}
+
+  public static VersionedProperty<KafkaRegistry> openProperty(Catalog catalog) {
+    return new VersionedProperty<>(catalog, "ingest/kafka", KafkaRegistry.class);
+  }
+
+  /** Returns the Kafka id of a node, or 0 if it is not registered. */
+  public int findBrokerId(String nodeId) {
+    return brokers.stream().map(Broker::nodeId).toList().indexOf(nodeId) + 1;
+  }
+
+  /** Returns this registry with {@code broker} added, or with its addresses updated. */
+  public KafkaRegistry withBroker(Broker broker) {
+    List<Broker> updated = new ArrayList<>(brokers);
+    int brokerId = findBrokerId(broker.nodeId());
+    if (brokerId == 0) {
+      updated.add(broker);
+    } else {
+      updated.set(brokerId - 1, broker);
+    }
+    return new KafkaRegistry(clusterId, controllerCount, updated);
+  }
+}

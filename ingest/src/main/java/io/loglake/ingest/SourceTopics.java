@@ -1,0 +1,220 @@
+package io.loglake.ingest;
+
+import io.loglake.catalog.Catalog;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.config.Settings;
+import io.loglake.core.table.TableDefinition;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.CreateTopicsResult;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The source topics of tables, in the bundled Kafka cluster or the user's own. Thread-safe. Methods
+ * block, and throw {@code UNAVAILABLE} when Kafka does not answer.
+ */
+public final class SourceTopics implements AutoCloseable {
+  /**
+   * The largest record batch of the bundled cluster, so that records over 1 MiB can be rejected.
+   */
+  public static final int MAX_MESSAGE_BYTES = 16 << 20;
+
+  private static final String OWNED_TOPIC_PREFIX = "ingest/owned_topic/";
+  private static final int MAX_REPLICA_COUNT = 3;
+  private static final int CALL_TIMEOUT_MILLIS = 15_000;
+
+  private final Settings settings;
+  private final Catalog catalog;
+  private final VersionedProperty<KafkaRegistry> registry;
+  private @Nullable Admin admin;
+
+  /** An existing topic. A re-created topic has another {@code topicId}. */
+  public record Topic(String name, String topicId, int partitionCount) {}
+
+  public SourceTopics(Settings settings, Catalog catalog) {
+    this.settings = settings;
+    this.catalog = catalog;
+    registry = KafkaRegistry.openProperty(catalog);
+  }
+
+  public static String getTopicName(TableDefinition table) {
+    return table.options().getOrDefault("kafka_topic", table.name());
+  }
+
+  /**
+   * Returns whether a Kafka cluster is configured, or a node with the kafka role has registered.
+   */
+  public boolean hasCluster() {
+    return !settings.get(IngestSettings.BOOTSTRAP_SERVERS).isEmpty()
+        || registry.read().value() != null;
+  }
+
+  public String getBootstrapServers() {
+    String configured = settings.get(IngestSettings.BOOTSTRAP_SERVERS);
+    if (!configured.isEmpty()) {
+      return configured;
+    }
+    KafkaRegistry bundled = registry.read().value();
+    if (bundled == null) {
+      throw new LogLakeException(
+          ErrorCode.UNAVAILABLE,
+          "No Kafka cluster: start a node with the kafka role or set kafka.bootstrap_servers");
+    }
+    return bundled.brokers().stream()
+        .map(KafkaRegistry.Broker::clientAddress)
+        .collect(Collectors.joining(","));
+  }
+
+  /** Returns a mutable map of the connection and security properties of any Kafka client. */
+  public Map<String, Object> createClientProperties() {
+    return KafkaSecurity.createClientProperties(settings, getBootstrapServers());
+  }
+
+  /** Creates the table's topic unless it exists. LogLake trims only the topics it creates. */
+  public void createTopicIfMissing(TableDefinition table) {
+    String name = getTopicName(table);
+    if (findTopic(name).isPresent()) {
+      return;
+    }
+    int replicaCount = Math.min(MAX_REPLICA_COUNT, countBrokers());
+    int partitionCount = Integer.parseInt(table.options().getOrDefault("kafka_partitions", "16"));
+    NewTopic topic =
+        new NewTopic(name, partitionCount, (short) replicaCount)
+            .configs(
+                Map.of(
+                    "min.insync.replicas", Integer.toString(Math.min(2, replicaCount)),
+                    "unclean.leader.election.enable", "false",
+                    "flush.messages", "1",
+                    "message.timestamp.type", "LogAppendTime",
+                    "cleanup.policy", "delete",
+                    "retention.ms", "-1",
+                    "retention.bytes", "-1"));
+    CreateTopicsResult result = getAdmin().createTopics(List.of(topic));
+    try {
+      catalog.compareAndSetProperty(
+          OWNED_TOPIC_PREFIX + awaitResult(result.topicId(name)), 0, name);
+    } catch (LogLakeException exception) {
+      if (!(exception.getCause() instanceof TopicExistsException)) {
+        throw exception;
+      }
+    }
+  }
+
+  public boolean isOwnedTopic(Topic topic) {
+    return !catalog.getProperties(OWNED_TOPIC_PREFIX + topic.topicId()).isEmpty();
+  }
+
+  public Optional<Topic> findTopic(String name) {
+    try {
+      TopicDescription description =
+          awaitResult(getAdmin().describeTopics(List.of(name)).allTopicNames()).get(name);
+      return Optional.ofNullable(description)
+          .map(found -> new Topic(name, found.topicId().toString(), found.partitions().size()));
+    } catch (LogLakeException exception) {
+      if (exception.getCause() instanceof UnknownTopicOrPartitionException) {
+        return Optional.empty();
+      }
+      throw exception;
+    }
+  }
+
+  /**
+   * Returns an offset of each partition whose leader answers within {@code timeout}. The latest
+   * offset is the last stable offset, which excludes open transactions.
+   */
+  public Map<Integer, Long> listOffsets(Topic topic, OffsetSpec specification, Duration timeout) {
+    Map<TopicPartition, OffsetSpec> request = new HashMap<>();
+    for (int partition = 0; partition < topic.partitionCount(); partition++) {
+      request.put(new TopicPartition(topic.name(), partition), specification);
+    }
+    var result =
+        getAdmin()
+            .listOffsets(
+                request,
+                new ListOffsetsOptions(IsolationLevel.READ_COMMITTED)
+                    .timeoutMs((int) timeout.toMillis()));
+    Map<Integer, Long> offsets = new HashMap<>();
+    for (TopicPartition partition : request.keySet()) {
+      try {
+        offsets.put(partition.partition(), awaitResult(result.partitionResult(partition)).offset());
+      } catch (LogLakeException exception) {
+        if (exception.getErrorCode() != ErrorCode.UNAVAILABLE) {
+          throw exception;
+        }
+      }
+    }
+    return offsets;
+  }
+
+  /** Deletes the records below the given offset of each partition. */
+  public void deleteRecords(Topic topic, Map<Integer, Long> offsetsByPartition) {
+    Map<TopicPartition, RecordsToDelete> request = new HashMap<>();
+    offsetsByPartition.forEach(
+        (partition, offset) ->
+            request.put(
+                new TopicPartition(topic.name(), partition), RecordsToDelete.beforeOffset(offset)));
+    awaitResult(getAdmin().deleteRecords(request).all());
+  }
+
+  @Override
+  public synchronized void close() {
+    if (admin != null) {
+      admin.close(Duration.ZERO);
+    }
+  }
+
+  /** Counts registered brokers too, so that an outage does not lower a new topic's replication. */
+  private int countBrokers() {
+    KafkaRegistry bundled = registry.read().value();
+    return bundled != null && settings.get(IngestSettings.BOOTSTRAP_SERVERS).isEmpty()
+        ? Math.max(bundled.controllerCount(), bundled.brokers().size())
+        : awaitResult(getAdmin().describeCluster().nodes()).size();
+  }
+
+  private synchronized Admin getAdmin() {
+    if (admin == null) {
+      Map<String, Object> properties = createClientProperties();
+      properties.put("default.api.timeout.ms", CALL_TIMEOUT_MILLIS);
+      properties.put("request.timeout.ms", CALL_TIMEOUT_MILLIS / 3);
+      properties.put("socket.connection.setup.timeout.ms", CALL_TIMEOUT_MILLIS / 5);
+      admin = Admin.create(properties);
+    }
+    return admin;
+  }
+
+  private static <T> T awaitResult(KafkaFuture<T> future) {
+    try {
+      return future.get();
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+      throw LogLakeException.from(exception);
+    } catch (ExecutionException exception) {
+      Throwable cause = Objects.requireNonNullElse(exception.getCause(), exception);
+      throw new LogLakeException(
+          cause instanceof RetriableException
+              ? ErrorCode.UNAVAILABLE
+              : ErrorCode.INVALID_CONFIGURATION,
+          "Kafka request failed: " + cause.getMessage(),
+          cause);
+    }
+  }
+}
