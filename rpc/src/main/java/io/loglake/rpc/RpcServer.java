@@ -10,4 +10,12 @@ public interface RpcServer {
 
   /** Returns the advertised {@code host:port}. */
   String getAddress();
+
+  /**
+   * Returns the response bytes that wait to be sent. Handlers with large responses use it for
+   * backpressure.
+   */
+  default long getQueuedResponseBytes() {
+    return 0;
+  }
 }

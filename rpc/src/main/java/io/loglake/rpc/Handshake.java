@@ -1,0 +1,102 @@
+package io.loglake.rpc;
+
+import com.google.common.hash.Hashing;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.util.List;
+
+/**
+ * Mutual challenge-response on the cluster secret. Each side sends the protocol version and a
+ * nonce, then an HMAC of its role and both nonces; the server sends its HMAC only after it has
+ * verified the client's. No byte reaches the next handler before that.
+ */
+final class Handshake extends ByteToMessageDecoder {
+  /** The user event that tells the next handler that the peer is authenticated. */
+  static final Object COMPLETED = new Object();
+
+  /** "LLR" and protocol version 1. */
+  private static final int MAGIC = 0x4c4c5201;
+
+  private static final int NONCE_BYTES = 32;
+  private static final int PROOF_BYTES = 32;
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private final byte[] secret;
+  private final boolean isServer;
+  private final byte[] localNonce = new byte[NONCE_BYTES];
+  private final byte[] remoteNonce = new byte[NONCE_BYTES];
+  private boolean hasRemoteNonce;
+
+  Handshake(String clusterSecret, boolean isServer) {
+    this.secret = clusterSecret.getBytes(StandardCharsets.UTF_8);
+    this.isServer = isServer;
+    RANDOM.nextBytes(localNonce);
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    context.writeAndFlush(
+        context.alloc().buffer().writeInt(MAGIC).writeBytes(localNonce), context.voidPromise());
+    context.fireChannelActive();
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+    if (!hasRemoteNonce) {
+      if (input.readableBytes() < Integer.BYTES + NONCE_BYTES) {
+        return;
+      }
+      int magic = input.readInt();
+      if (magic != MAGIC) {
+        throw rejectPeer(
+            input,
+            "Unsupported RPC protocol (is TLS set on one side only?): expected=%08x, actual=%08x"
+                .formatted(MAGIC, magic));
+      }
+      input.readBytes(remoteNonce);
+      hasRemoteNonce = true;
+      if (!isServer) {
+        sendProof(context);
+      }
+    }
+    if (input.readableBytes() < PROOF_BYTES) {
+      return;
+    }
+    byte[] proof = new byte[PROOF_BYTES];
+    input.readBytes(proof);
+    if (!MessageDigest.isEqual(proof, computeProof(!isServer))) {
+      throw rejectPeer(input, "The peer has a different cluster secret");
+    }
+    if (isServer) {
+      sendProof(context);
+    }
+    context.fireUserEventTriggered(COMPLETED);
+    context.pipeline().remove(this);
+  }
+
+  private static LogLakeException rejectPeer(ByteBuf input, String reason) {
+    input.skipBytes(input.readableBytes());
+    return new LogLakeException(ErrorCode.PROTOCOL_VIOLATION, reason);
+  }
+
+  private void sendProof(ChannelHandlerContext context) {
+    context.writeAndFlush(Unpooled.wrappedBuffer(computeProof(isServer)), context.voidPromise());
+  }
+
+  private byte[] computeProof(boolean ofServer) {
+    return Hashing.hmacSha256(secret)
+        .newHasher()
+        .putBoolean(ofServer)
+        .putBytes(isServer ? localNonce : remoteNonce)
+        .putBytes(isServer ? remoteNonce : localNonce)
+        .hash()
+        .asBytes();
+  }
+}

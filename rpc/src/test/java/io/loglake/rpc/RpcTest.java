@@ -1,0 +1,216 @@
+package io.loglake.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.loglake.core.ErrorCode;
+import io.loglake.core.Futures;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.config.Settings;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RpcTest {
+  private static final RpcMethod ECHO = new RpcMethod("echo", false);
+  private static final RpcMethod HANG = new RpcMethod("hang", false);
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final RpcOptions OPTIONS = RpcOptions.create("secret");
+
+  private final NettyRpcServer server = new NettyRpcServer(OPTIONS);
+  private final NettyRpcClient client = new NettyRpcClient(OPTIONS);
+  private final BlockingQueue<CompletableFuture<byte[]>> hangingCalls = new LinkedBlockingQueue<>();
+
+  @BeforeEach
+  void registerHandlers() {
+    server.registerHandler(ECHO, CompletableFuture::completedFuture);
+    server.registerHandler(
+        HANG,
+        _ -> {
+          var call = new CompletableFuture<byte[]>();
+          hangingCalls.add(call);
+          return call;
+        });
+  }
+
+  @AfterEach
+  void closeEndpoints() {
+    client.close();
+    server.close();
+  }
+
+  private static RpcOptions createOptions(Map<String, String> settings) {
+    return RpcOptions.create("secret", new Settings(settings), 1, OPTIONS.meterRegistry());
+  }
+
+  private static void assertFails(
+      CompletableFuture<?> call, ErrorCode expectedCode, String expectedText) {
+    assertThatThrownBy(() -> Futures.await(call))
+        .hasMessageContaining(expectedText)
+        .isInstanceOfSatisfying(
+            LogLakeException.class,
+            failure -> assertThat(failure.getErrorCode()).isEqualTo(expectedCode));
+  }
+
+  @Test
+  void multiplexesMessagesOfAllSizes() {
+    Random random = new Random(1);
+    Map<CompletableFuture<byte[]>, byte[]> expected = new HashMap<>();
+    int[] sizes = {0, 1, 100, 262_118, 262_119, 262_120, 524_238, 3_000_000, 20_000_000};
+    for (int index = 0; index < 5 * sizes.length; index++) {
+      byte[] request = new byte[sizes[index % sizes.length]];
+      random.nextBytes(request);
+      expected.put(client.call(server.getAddress(), ECHO, request, TIMEOUT), request);
+    }
+    expected.forEach((call, request) -> assertThat(Arrays.equals(call.join(), request)).isTrue());
+  }
+
+  @Test
+  void propagatesErrorCodeAndMessage() {
+    server.registerHandler(
+        ECHO,
+        _ -> {
+          throw new LogLakeException(ErrorCode.DISK_FULL, "no space");
+        });
+    assertFails(
+        client.call(server.getAddress(), ECHO, new byte[0], TIMEOUT),
+        ErrorCode.DISK_FULL,
+        "no space");
+    assertFails(
+        client.call(server.getAddress(), new RpcMethod("other", true), new byte[0], TIMEOUT),
+        ErrorCode.UNAVAILABLE,
+        "does not serve");
+  }
+
+  @Test
+  void rejectsDifferentSecret() {
+    try (var otherClient = new NettyRpcClient(RpcOptions.create("other"))) {
+      assertFails(
+          otherClient.call(server.getAddress(), HANG, new byte[0], TIMEOUT),
+          ErrorCode.UNAVAILABLE,
+          "unreachable");
+    }
+    assertThat(hangingCalls).isEmpty();
+  }
+
+  @Test
+  void cancelsHandlerOnCancelTimeoutAndDisconnect() throws Exception {
+    var canceledCall = client.call(server.getAddress(), HANG, new byte[0], TIMEOUT);
+    var handlerCall = hangingCalls.take();
+    canceledCall.cancel(true);
+    assertFails(handlerCall, ErrorCode.QUERY_CANCELED, "canceled");
+
+    assertFails(
+        client.call(server.getAddress(), HANG, new byte[0], Duration.ofMillis(500)),
+        ErrorCode.UNAVAILABLE,
+        "timed out");
+    assertFails(hangingCalls.take(), ErrorCode.QUERY_CANCELED, "canceled");
+
+    var disconnectedCall = client.call(server.getAddress(), HANG, new byte[0], TIMEOUT);
+    handlerCall = hangingCalls.take();
+    client.close();
+    assertFails(handlerCall, ErrorCode.QUERY_CANCELED, "canceled");
+    assertFails(disconnectedCall, ErrorCode.UNAVAILABLE, "closed");
+  }
+
+  @Test
+  void keepsSlowCallAliveAndFailsWhenServerIsSilent() throws Exception {
+    var shortTimeout = createOptions(Map.of("rpc.silence_timeout", "1500ms"));
+    var resumed = new CompletableFuture<byte[]>();
+    try (var slowServer = new NettyRpcServer(shortTimeout);
+        var caller = new NettyRpcClient(shortTimeout)) {
+      slowServer.registerHandler(
+          ECHO,
+          request ->
+              new CompletableFuture<byte[]>().completeOnTimeout(request, 3, TimeUnit.SECONDS));
+      // Blocking the only I/O thread has the effect of a paused process.
+      slowServer.registerHandler(HANG, _ -> CompletableFuture.completedFuture(resumed.join()));
+      assertThat(caller.call(slowServer.getAddress(), ECHO, new byte[] {7}, TIMEOUT).join())
+          .containsExactly(7);
+      try {
+        assertFails(
+            caller.call(slowServer.getAddress(), HANG, new byte[0], TIMEOUT),
+            ErrorCode.UNAVAILABLE,
+            "rpc.silence_timeout");
+      } finally {
+        resumed.complete(new byte[0]);
+      }
+    }
+  }
+
+  @Test
+  void reconnectsAfterServerRestart() {
+    String address = server.getAddress();
+    client.call(address, ECHO, new byte[1], TIMEOUT).join();
+    server.close();
+    assertFails(
+        client.call(address, ECHO, new byte[1], TIMEOUT), ErrorCode.UNAVAILABLE, "unreachable");
+    try (var restarted =
+        new NettyRpcServer(
+            OPTIONS,
+            "127.0.0.1",
+            Integer.parseInt(address.substring(address.indexOf(':') + 1)),
+            "")) {
+      restarted.registerHandler(ECHO, CompletableFuture::completedFuture);
+      assertThat(client.call(address, ECHO, new byte[] {3}, TIMEOUT).join()).containsExactly(3);
+    }
+  }
+
+  @Test
+  void usesTlsAndVerifiesCertificate(@TempDir Path directory) throws Exception {
+    var options = createOptions(createCertificate(directory, "node"));
+    try (var tlsServer = new NettyRpcServer(options);
+        var tlsClient = new NettyRpcClient(options);
+        var untrustingClient =
+            new NettyRpcClient(createOptions(createCertificate(directory, "other")))) {
+      tlsServer.registerHandler(ECHO, CompletableFuture::completedFuture);
+      assertThat(tlsClient.call(tlsServer.getAddress(), ECHO, new byte[1 << 20], TIMEOUT).join())
+          .hasSize(1 << 20);
+      assertFails(
+          untrustingClient.call(tlsServer.getAddress(), ECHO, new byte[1], TIMEOUT),
+          ErrorCode.UNAVAILABLE,
+          "SSLHandshakeException");
+      assertFails(
+          client.call(tlsServer.getAddress(), ECHO, new byte[1], TIMEOUT),
+          ErrorCode.UNAVAILABLE,
+          "unreachable");
+    }
+  }
+
+  private static Map<String, String> createCertificate(Path directory, String name)
+      throws Exception {
+    String certificateFile = directory.resolve(name + ".crt").toString();
+    String keyFile = directory.resolve(name + ".key").toString();
+    Process process =
+        new ProcessBuilder(
+                "openssl",
+                "req",
+                "-x509",
+                "-newkey",
+                "rsa:2048",
+                "-nodes",
+                "-subj",
+                "/CN=" + name,
+                "-addext",
+                "subjectAltName=IP:127.0.0.1",
+                "-keyout",
+                keyFile,
+                "-out",
+                certificateFile)
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    assertThat(process.waitFor()).isZero();
+    return Map.of("tls.certificate_file", certificateFile, "tls.key_file", keyFile);
+  }
+}
