@@ -1,0 +1,85 @@
+package io.loglake.format;
+
+import java.io.OutputStream;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/** A growable little-endian output buffer. */
+final class ByteSink extends OutputStream {
+  static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+
+  /** Spare bytes after the content, so that codecs can access whole words at its end. */
+  static final int PADDING_BYTES = 16;
+
+  private byte[] bytes = new byte[256];
+  private int size;
+
+  int size() {
+    return size;
+  }
+
+  byte[] getArray() {
+    return bytes;
+  }
+
+  void setSize(int newSize) {
+    size = newSize;
+  }
+
+  /** Makes room for {@code length} more bytes and the padding, and returns the backing array. */
+  byte[] reserve(int length) {
+    int capacity = Math.addExact(size + PADDING_BYTES, length);
+    if (capacity > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(capacity, 2 * bytes.length));
+    }
+    return bytes;
+  }
+
+  @Override
+  public void write(int value) {
+    reserve(1)[size++] = (byte) value;
+  }
+
+  @Override
+  public void write(byte[] source) {
+    write(source, 0, source.length);
+  }
+
+  @Override
+  public void write(byte[] source, int offset, int length) {
+    System.arraycopy(source, offset, reserve(length), size, length);
+    size += length;
+  }
+
+  void writeInt(int value) {
+    INTS.set(reserve(Integer.BYTES), size, value);
+    size += Integer.BYTES;
+  }
+
+  void writeVarLong(long value) {
+    byte[] target = reserve(10);
+    while ((value & ~0x7FL) != 0) {
+      target[size++] = (byte) (value | 0x80);
+      value >>>= 7;
+    }
+    target[size++] = (byte) value;
+  }
+
+  void writeZigZag(long value) {
+    writeVarLong((value << 1) ^ (value >> 63));
+  }
+
+  void writeLengthPrefixed(byte[] value) {
+    writeVarLong(value.length);
+    write(value);
+  }
+
+  byte[] toByteArray() {
+    return Arrays.copyOf(bytes, size);
+  }
+}

@@ -1,0 +1,62 @@
+package io.loglake.format;
+
+import java.util.Arrays;
+
+/**
+ * A little-endian input cursor. The array must end with {@link ByteSink#PADDING_BYTES} spare bytes.
+ */
+final class ByteSource {
+  private final byte[] bytes;
+  private int position;
+
+  ByteSource(byte[] bytes) {
+    this.bytes = bytes;
+  }
+
+  byte[] getArray() {
+    return bytes;
+  }
+
+  int getPosition() {
+    return position;
+  }
+
+  /** Skips {@code length} bytes and returns the position of the first. */
+  int advance(int length) {
+    position += length;
+    return position - length;
+  }
+
+  int readByte() {
+    return bytes[position++] & 0xFF;
+  }
+
+  int readInt() {
+    return (int) ByteSink.INTS.get(bytes, advance(Integer.BYTES));
+  }
+
+  long readVarLong() {
+    long value = 0;
+    for (int shift = 0; ; shift += 7) {
+      byte next = bytes[position++];
+      value |= (next & 0x7FL) << shift;
+      if (next >= 0) {
+        return value;
+      }
+    }
+  }
+
+  int readVarInt() {
+    return Math.toIntExact(readVarLong());
+  }
+
+  long readZigZag() {
+    long value = readVarLong();
+    return (value >>> 1) ^ -(value & 1);
+  }
+
+  byte[] readLengthPrefixed() {
+    int start = advance(readVarInt());
+    return Arrays.copyOfRange(bytes, start, position);
+  }
+}

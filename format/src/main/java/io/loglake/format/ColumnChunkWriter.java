@@ -1,0 +1,357 @@
+package io.loglake.format;
+
+import io.loglake.core.type.TypeKind;
+import io.loglake.core.vector.BytesVector;
+import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.DictionaryVector;
+import io.loglake.core.vector.DoubleVector;
+import io.loglake.core.vector.LongVector;
+import io.loglake.core.vector.MapVector;
+import io.loglake.core.vector.Vectors;
+import io.loglake.format.ParquetSchema.Leaf;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnIndex;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.DataPageHeader;
+import org.apache.parquet.format.DictionaryPageHeader;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.OffsetIndex;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.PageLocation;
+import org.apache.parquet.format.PageType;
+import org.apache.parquet.format.Util;
+
+/** Encodes the pages of one leaf column and keeps them until the file is assembled. */
+final class ColumnChunkWriter {
+  /** Every encoding is tried on one page in this many; the pages between use the best. */
+  private static final int TRIAL_INTERVAL_PAGES = 32;
+
+  /** An encoding that is slower to decode must be smaller by this factor to be chosen. */
+  private static final double MIN_SIZE_RATIO = 0.97;
+
+  private final Leaf leaf;
+  private final DictionaryBuilder dictionary;
+  private final ValueBounds bounds;
+  private final List<byte[]> pages = new ArrayList<>();
+  private final Set<Encoding> usedEncodings = EnumSet.of(Encoding.RLE);
+  private final ByteSink levels = new ByteSink();
+  private byte[] dictionaryPage = new byte[0];
+  private int dictionaryPageCount;
+  private int[] lastPageByCode = new int[0];
+  private int[] scratch = new int[0];
+  private Encoding encoding = Encoding.PLAIN;
+  private int nextTrialPage;
+  private long levelCount;
+  private long uncompressedBytes;
+  private long sizeBytes;
+
+  ColumnChunkWriter(Leaf leaf, int maxDictionaryBytes) {
+    this.leaf = leaf;
+    dictionary = new DictionaryBuilder(maxDictionaryBytes);
+    bounds = new ValueBounds(leaf.type());
+  }
+
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  int getPageBytes(int page) {
+    return pages.get(page).length;
+  }
+
+  /**
+   * Joins input values into the vector that pages are gathered from, as dictionary codes while they
+   * fit.
+   */
+  ColumnVector prepareValues(List<VectorSlice> slices) {
+    DictionaryVector encoded =
+        leaf.type().kind() == TypeKind.VARCHAR ? dictionary.encode(slices) : null;
+    return encoded != null ? encoded : VectorSlice.concatenate(slices);
+  }
+
+  /** Writes a page of a column that is not a map. */
+  void writeFlatPage(ColumnVector values, PageCodec codec) {
+    int rowCount = values.size();
+    int[] definitionLevels = getScratch(rowCount);
+    int valueCount = rowCount;
+    if (values instanceof DictionaryVector encoded) {
+      int[] codes = encoded.codes();
+      for (int row = 0; row < rowCount; row++) {
+        definitionLevels[row] = ~codes[row] >>> 31;
+        valueCount -= codes[row] >>> 31;
+      }
+    } else if (VectorSlice.getNulls(values) instanceof boolean[] nulls) {
+      for (int row = 0; row < rowCount; row++) {
+        definitionLevels[row] = nulls[row] ? 0 : 1;
+        valueCount += definitionLevels[row] - 1;
+      }
+    } else {
+      Arrays.fill(definitionLevels, 0, rowCount, 1);
+    }
+    levels.setSize(0);
+    if (leaf.maxDefinitionLevel() > 0) {
+      writeLevels(definitionLevels, rowCount, 1);
+    } else if (valueCount < rowCount) {
+      throw createNullError();
+    }
+    writeValues(values, valueCount, rowCount, codec);
+  }
+
+  /** Writes a page of the keys or the values of {@code maps}; {@code entries} is that child. */
+  void writeMapPage(MapVector maps, ColumnVector entries, int emptyMapLevel, PageCodec codec) {
+    int[] offsets = maps.offsets();
+    int[] repetitionLevels = new int[maps.size() + entries.size()];
+    int[] definitionLevels = getScratch(repetitionLevels.length);
+    int maxLevel = leaf.maxDefinitionLevel();
+    int count = 0;
+    int valueCount = 0;
+    for (int row = 0; row < maps.size(); row++) {
+      if (offsets[row] == offsets[row + 1]) {
+        if (maps.isNull(row) && emptyMapLevel == 0) {
+          throw createNullError();
+        }
+        definitionLevels[count++] = maps.isNull(row) ? 0 : emptyMapLevel;
+      }
+      for (int entry = offsets[row]; entry < offsets[row + 1]; entry++) {
+        int presence = entries.isNull(entry) ? 0 : 1;
+        repetitionLevels[count] = entry > offsets[row] ? 1 : 0;
+        definitionLevels[count++] = maxLevel - 1 + presence;
+        valueCount += presence;
+      }
+    }
+    if (maxLevel == emptyMapLevel + 1 && valueCount < entries.size()) {
+      throw createNullError();
+    }
+    levels.setSize(0);
+    writeLevels(repetitionLevels, count, 1);
+    writeLevels(definitionLevels, count, ParquetSchema.getLevelBits(maxLevel));
+    writeValues(entries, valueCount, count, codec);
+  }
+
+  private IllegalArgumentException createNullError() {
+    return new IllegalArgumentException("NULL in a required column: path=" + leaf.path());
+  }
+
+  private int[] getScratch(int length) {
+    if (scratch.length < length) {
+      scratch = new int[length];
+    }
+    return scratch;
+  }
+
+  private void writeLevels(int[] values, int count, int bitWidth) {
+    int start = levels.size();
+    levels.writeInt(0);
+    RleHybrid.encode(values, count, bitWidth, levels);
+    ByteSink.INTS.set(levels.getArray(), start, levels.size() - start - Integer.BYTES);
+  }
+
+  /** Writes the values that are not NULL. The arrays of {@code values} are overwritten. */
+  private void writeValues(
+      ColumnVector values, int valueCount, int pageLevelCount, PageCodec codec) {
+    int nullCount = pageLevelCount - valueCount;
+    if (values instanceof DictionaryVector encoded
+        && encoded.dictionary() == dictionary.getEntries()
+        && encoded.dictionary().size() > 0) {
+      compressCodes(encoded, valueCount, nullCount, codec);
+    } else if (values instanceof DictionaryVector || values instanceof BytesVector) {
+      BytesVector text = Vectors.flatten(values);
+      int[] positions = getScratch(text.size() + 1);
+      int count = 0;
+      for (int position = 0; position < text.size(); position++) {
+        positions[count] = position;
+        count += text.isNull(position) ? 0 : 1;
+      }
+      bounds.addText(text, positions, count, nullCount);
+      BytesVector present = count == text.size() ? text : text.gather(positions, count);
+      compressWithBestEncoding(
+          TextCodec.ENCODINGS,
+          valueCount,
+          codec,
+          (candidate, sink) -> TextCodec.encode(candidate, present, sink));
+    } else {
+      long[] numbers =
+          values instanceof LongVector longs
+              ? longs.values()
+              : Arrays.stream(((DoubleVector) values).values())
+                  .mapToLong(Double::doubleToRawLongBits)
+                  .toArray();
+      if (nullCount > 0) {
+        removeNulls(numbers, values.size(), scratch);
+      }
+      bounds.addNumbers(numbers, valueCount, nullCount);
+      int valueBytes = NumberCodec.getValueBytes(leaf.type());
+      compressWithBestEncoding(
+          NumberCodec.getEncodings(leaf.type()),
+          valueCount,
+          codec,
+          (candidate, sink) ->
+              NumberCodec.encode(candidate, numbers, valueCount, valueBytes, sink));
+    }
+    PageHeader header =
+        codec
+            .createHeader(PageType.DATA_PAGE)
+            .setData_page_header(
+                new DataPageHeader(pageLevelCount, encoding, Encoding.RLE, Encoding.RLE));
+    pages.add(finishPage(header, codec));
+    usedEncodings.add(encoding);
+    levelCount += pageLevelCount;
+  }
+
+  private static void removeNulls(long[] numbers, int rowCount, int[] definitionLevels) {
+    for (int row = 0, count = 0; row < rowCount; row++) {
+      numbers[count] = numbers[row];
+      count += definitionLevels[row];
+    }
+  }
+
+  private void compressCodes(
+      DictionaryVector values, int valueCount, int nullCount, PageCodec codec) {
+    int[] codes = values.codes();
+    for (int position = 0, count = 0;
+        valueCount < values.size() && position < values.size();
+        position++) {
+      int code = codes[position];
+      codes[count] = code;
+      count += ~code >>> 31;
+    }
+    int entryCount = values.dictionary().size();
+    if (lastPageByCode.length < entryCount) {
+      lastPageByCode = new int[entryCount];
+    }
+    int[] distinctCodes = getScratch(valueCount + 1);
+    int distinctCount = 0;
+    int pageNumber = pages.size() + 1;
+    for (int position = 0; position < valueCount && !leaf.isRepeated(); position++) {
+      int code = codes[position];
+      distinctCodes[distinctCount] = code;
+      distinctCount += (lastPageByCode[code] - pageNumber) >>> 31;
+      lastPageByCode[code] = pageNumber;
+    }
+    bounds.addText(values.dictionary(), distinctCodes, distinctCount, nullCount);
+    // Whole bytes let zstd find repeats and entropy-code the codes, and they unpack fastest.
+    int bitWidth = entryCount <= 1 << Byte.SIZE ? Byte.SIZE : Short.SIZE;
+    ByteSink body = startBody(codec);
+    body.write(bitWidth);
+    RleHybrid.encode(codes, valueCount, bitWidth, body);
+    codec.compressBody();
+    encoding = Encoding.RLE_DICTIONARY;
+    dictionaryPageCount = pageNumber;
+    nextTrialPage = 0;
+  }
+
+  private void compressWithBestEncoding(
+      List<Encoding> candidates,
+      int valueCount,
+      PageCodec codec,
+      BiConsumer<Encoding, ByteSink> encoder) {
+    if (pages.size() >= nextTrialPage || valueCount == 0) {
+      int bestBytes = Integer.MAX_VALUE;
+      for (Encoding candidate : valueCount == 0 ? List.of(Encoding.PLAIN) : candidates) {
+        encoder.accept(candidate, startBody(codec));
+        int compressedBytes = codec.compressBody();
+        if (compressedBytes < bestBytes * MIN_SIZE_RATIO) {
+          bestBytes = compressedBytes;
+          encoding = candidate;
+        }
+      }
+      nextTrialPage = valueCount == 0 ? 0 : pages.size() + TRIAL_INTERVAL_PAGES;
+    }
+    encoder.accept(encoding, startBody(codec));
+    codec.compressBody();
+  }
+
+  private ByteSink startBody(PageCodec codec) {
+    ByteSink body = codec.startBody();
+    body.write(levels.getArray(), 0, levels.size());
+    return body;
+  }
+
+  private byte[] finishPage(PageHeader header, PageCodec codec) {
+    byte[] page = codec.finishPage(header);
+    sizeBytes += page.length;
+    uncompressedBytes +=
+        page.length - header.getCompressed_page_size() + header.getUncompressed_page_size();
+    return page;
+  }
+
+  /**
+   * Appends the chunk to {@code parts} and returns its position, given its {@code offset} in the
+   * file.
+   */
+  FileDirectory.Chunk finishChunk(long offset, List<byte[]> parts, PageCodec codec) {
+    if (dictionaryPageCount > 0) {
+      TextCodec.encode(Encoding.PLAIN, dictionary.getEntries(), codec.startBody());
+      codec.compressBody();
+      dictionaryPage =
+          finishPage(
+              codec
+                  .createHeader(PageType.DICTIONARY_PAGE)
+                  .setDictionary_page_header(
+                      new DictionaryPageHeader(dictionary.getEntries().size(), Encoding.PLAIN)),
+              codec);
+      usedEncodings.add(Encoding.PLAIN);
+      parts.add(dictionaryPage);
+    }
+    parts.addAll(pages);
+    return new FileDirectory.Chunk(
+        leaf.fieldId(),
+        leaf.maxDefinitionLevel(),
+        offset,
+        dictionaryPage.length,
+        dictionaryPageCount);
+  }
+
+  /**
+   * Returns the chunk's metadata and appends its page index to {@code index}, which starts at
+   * {@code indexOffset}.
+   */
+  ColumnChunk writePageIndex(
+      long offset, List<IndexSegment.Page> pageRows, ByteSink index, long indexOffset)
+      throws IOException {
+    long pageOffset = offset + dictionaryPage.length;
+    ColumnMetaData metadata =
+        new ColumnMetaData(
+            ParquetSchema.getPhysicalType(leaf.type()),
+            List.copyOf(usedEncodings),
+            leaf.path(),
+            CompressionCodec.ZSTD,
+            levelCount,
+            uncompressedBytes,
+            sizeBytes,
+            pageOffset);
+    if (dictionaryPageCount > 0) {
+      metadata.setDictionary_page_offset(offset);
+    }
+    ColumnChunk chunk = new ColumnChunk(0).setMeta_data(metadata);
+    if (!leaf.isRepeated()) {
+      metadata.setStatistics(bounds.getStatistics());
+      if (bounds.getColumnIndex() instanceof ColumnIndex columnIndex) {
+        int start = index.size();
+        Util.writeColumnIndex(columnIndex, index);
+        chunk
+            .setColumn_index_offset(indexOffset + start)
+            .setColumn_index_length(index.size() - start);
+      }
+    }
+    List<PageLocation> locations = new ArrayList<>();
+    for (int page = 0; page < pages.size(); page++) {
+      locations.add(
+          new PageLocation(pageOffset, getPageBytes(page), pageRows.get(page).rows().start()));
+      pageOffset += getPageBytes(page);
+    }
+    int start = index.size();
+    Util.writeOffsetIndex(new OffsetIndex(locations), index);
+    return chunk
+        .setOffset_index_offset(indexOffset + start)
+        .setOffset_index_length(index.size() - start);
+  }
+}

@@ -1,0 +1,280 @@
+package io.loglake.format;
+
+import com.google.common.base.Suppliers;
+import io.loglake.core.storage.ByteRange;
+import io.loglake.core.storage.ObjectStore;
+import io.loglake.core.storage.ObjectStore.ReadPriority;
+import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.Buckets;
+import io.loglake.core.table.Column;
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.TimeRange;
+import io.loglake.core.vector.BytesVector;
+import io.loglake.core.vector.ColumnVector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.apache.parquet.format.Encoding;
+
+/**
+ * Reads one data file. Opening reads only the footer; index segments and dictionaries are read on
+ * first use and kept, so callers should cache readers. Thread-safe, and no method blocks. Futures
+ * may complete on an I/O thread; {@link FetchedRows} decodes on the thread that calls it.
+ */
+public final class DataFileReader {
+  private final ObjectStore store;
+  private final DataFile file;
+  private final FileDirectory directory;
+  private final RangeCache<IndexSegment> segments;
+  private final RangeCache<Supplier<BytesVector>> dictionaries;
+  private final AtomicLong sizeBytes = new AtomicLong();
+
+  private DataFileReader(ObjectStore store, DataFile file, FileDirectory directory) {
+    this.store = store;
+    this.file = file;
+    this.directory = directory;
+    sizeBytes.set(512 + 48L * directory.chunks().size() + 160L * directory.segments().size());
+    segments = new RangeCache<>(id -> directory.segments().get(id).location(), this::decodeSegment);
+    dictionaries =
+        new RangeCache<>(
+            id ->
+                new ByteRange(
+                    directory.chunks().get(id).offset(),
+                    directory.chunks().get(id).dictionaryBytes()),
+            (_, page) -> Suppliers.memoize(() -> decodeDictionary(page)));
+  }
+
+  public static CompletableFuture<DataFileReader> open(
+      ObjectStore store, DataFile file, ReadPriority priority) {
+    return store
+        .readRanges(
+            file.path(),
+            List.of(new ByteRange(file.sizeBytes() - file.footerBytes(), file.footerBytes())),
+            priority)
+        .thenApply(
+            parts ->
+                new DataFileReader(
+                    store,
+                    file,
+                    PageCodec.decode(
+                        file.path(),
+                        codec -> FileDirectory.read(file.path(), parts.getFirst(), codec))));
+  }
+
+  public DataFile getFile() {
+    return file;
+  }
+
+  /** Returns the heap that this reader retains. It grows as segments and dictionaries are read. */
+  public long getSizeBytes() {
+    return sizeBytes.get();
+  }
+
+  /**
+   * Returns ascending ranges with exactly the rows of {@code buckets}, except the pages that have
+   * no time in {@code times}. With {@link TimeRange#ALL} there is at most one range.
+   */
+  public CompletableFuture<List<RowRange>> findRows(
+      BucketRange buckets, TimeRange times, ReadPriority priority) {
+    return findRows(buckets, times, _ -> true, priority);
+  }
+
+  /**
+   * Returns ascending ranges with all rows whose bucket key is {@code keys[position]} and whose
+   * time is in {@code times}, and some other rows of that bucket.
+   */
+  public CompletableFuture<List<RowRange>> findKeyRows(
+      ColumnVector keys, int position, TimeRange times, ReadPriority priority) {
+    int bucket = Buckets.computeBucket(keys, position);
+    byte[] key = SortKeys.createKeyBound(keys, position);
+    return findRows(
+        new BucketRange(bucket, bucket + 1),
+        times,
+        page ->
+            Arrays.compareUnsigned(page.firstKey(), key) <= 0
+                && Arrays.compareUnsigned(key, page.lastKey()) <= 0,
+        priority);
+  }
+
+  private CompletableFuture<List<RowRange>> findRows(
+      BucketRange buckets,
+      TimeRange times,
+      Predicate<IndexSegment.Page> filter,
+      ReadPriority priority) {
+    return loadSegments(
+            segment -> segment.buckets().overlaps(buckets) && segment.times().overlaps(times),
+            priority)
+        .thenApply(
+            loaded -> {
+              List<RowRange> ranges = new ArrayList<>();
+              for (IndexSegment segment : loaded.values()) {
+                int start = segment.findFirstRow(buckets.start());
+                int end = segment.findFirstRow(buckets.end());
+                for (IndexSegment.Page page : segment.pages()) {
+                  if (page.times().overlaps(times) && filter.test(page)) {
+                    RowRange.appendRows(
+                        ranges,
+                        Math.max(start, page.rows().start()),
+                        Math.min(end, page.rows().end()));
+                  }
+                }
+              }
+              return ranges;
+            });
+  }
+
+  /**
+   * Returns the rows of {@code buckets} in each page that has any. Reading whole pages decodes none
+   * twice.
+   */
+  public CompletableFuture<List<RowRange>> findPages(BucketRange buckets, ReadPriority priority) {
+    return loadSegments(segment -> segment.buckets().overlaps(buckets), priority)
+        .thenApply(
+            loaded -> {
+              List<RowRange> ranges = new ArrayList<>();
+              for (IndexSegment segment : loaded.values()) {
+                RowRange rows =
+                    new RowRange(
+                        segment.findFirstRow(buckets.start()), segment.findFirstRow(buckets.end()));
+                segment.pages().stream()
+                    .map(IndexSegment.Page::rows)
+                    .filter(rows::overlaps)
+                    .forEach(
+                        page ->
+                            ranges.add(
+                                new RowRange(
+                                    Math.max(rows.start(), page.start()),
+                                    Math.min(rows.end(), page.end()))));
+              }
+              return ranges;
+            });
+  }
+
+  /** Fetches the rows of {@link #findRows}. */
+  public CompletableFuture<FetchedRows> fetchBuckets(
+      List<Column> columns, BucketRange buckets, TimeRange times, ReadPriority priority) {
+    return findRows(buckets, times, priority)
+        .thenCompose(rows -> fetchRows(columns, rows, priority));
+  }
+
+  /**
+   * Fetches the pages of {@code columns} for {@code rows}, which are ascending and disjoint, in one
+   * request.
+   */
+  public CompletableFuture<FetchedRows> fetchRows(
+      List<Column> columns, List<RowRange> rows, ReadPriority priority) {
+    int previousEnd = 0;
+    for (RowRange range : rows) {
+      if (range.start() < previousEnd || range.end() > file.rowCount()) {
+        throw new IllegalArgumentException(
+            "Expected ascending, disjoint ranges within the file: range=%s, previousEnd=%d, rowCount=%d"
+                .formatted(range, previousEnd, file.rowCount()));
+      }
+      previousEnd = range.end();
+    }
+    List<Integer> chunkIds =
+        columns.stream()
+            .flatMap(column -> ParquetSchema.getLeaves(column).stream())
+            .map(leaf -> directory.findChunk(leaf.fieldId()))
+            .filter(id -> id >= 0)
+            .distinct()
+            .sorted()
+            .toList();
+    return loadSegments(segment -> rows.stream().anyMatch(segment.rows()::overlaps), priority)
+        .thenCompose(
+            loaded -> {
+              PageSelection selection = new PageSelection(loaded, rows);
+              List<ByteRange> ranges =
+                  chunkIds.stream().flatMap(id -> selection.getByteRanges(id).stream()).toList();
+              List<Integer> dictionaryIds =
+                  chunkIds.stream()
+                      .filter(
+                          id ->
+                              selection.startsBefore(
+                                  directory.chunks().get(id).dictionaryPageCount()))
+                      .toList();
+              return readRanges(ranges, priority)
+                  .thenCombine(
+                      dictionaries.loadAll(
+                          dictionaryIds, locations -> readRanges(locations, priority)),
+                      (parts, loadedDictionaries) -> {
+                        Map<Integer, FetchedChunk> chunksByFieldId = new HashMap<>();
+                        int partCount = chunkIds.isEmpty() ? 0 : parts.size() / chunkIds.size();
+                        for (int index = 0; index < chunkIds.size(); index++) {
+                          int id = chunkIds.get(index);
+                          FileDirectory.Chunk chunk = directory.chunks().get(id);
+                          chunksByFieldId.put(
+                              chunk.fieldId(),
+                              new FetchedChunk(
+                                  chunk.maxDefinitionLevel(),
+                                  selection.locatePages(
+                                      id,
+                                      parts.subList(index * partCount, (index + 1) * partCount)),
+                                  loadedDictionaries.get(id)));
+                        }
+                        return new FetchedRows(
+                            file.path(),
+                            columns,
+                            RowRange.countRows(rows),
+                            chunksByFieldId,
+                            ranges.stream().mapToLong(ByteRange::length).sum());
+                      });
+            });
+  }
+
+  private CompletableFuture<List<byte[]>> readRanges(
+      List<ByteRange> ranges, ReadPriority priority) {
+    return ranges.isEmpty()
+        ? CompletableFuture.completedFuture(List.of())
+        : store.readRanges(file.path(), ranges, priority);
+  }
+
+  private CompletableFuture<SortedMap<Integer, IndexSegment>> loadSegments(
+      Predicate<FileDirectory.Segment> filter, ReadPriority priority) {
+    List<Integer> ids =
+        IntStream.range(0, directory.segments().size())
+            .filter(id -> filter.test(directory.segments().get(id)))
+            .boxed()
+            .toList();
+    return segments
+        .loadAll(ids, locations -> readRanges(locations, priority))
+        .thenApply(TreeMap::new);
+  }
+
+  private IndexSegment decodeSegment(int id, byte[] block) {
+    IndexSegment segment =
+        PageCodec.decode(
+            file.path(),
+            codec ->
+                IndexSegment.read(
+                    codec.readBlock(block, 0, block.length),
+                    directory.segments().get(id).rows().start(),
+                    directory.chunks().size()));
+    sizeBytes.addAndGet(segment.getSizeBytes());
+    return segment;
+  }
+
+  private BytesVector decodeDictionary(byte[] bytes) {
+    BytesVector dictionary =
+        PageCodec.decode(
+            file.path(),
+            codec -> {
+              PageCodec.Page page = codec.readPage(bytes, 0, bytes.length);
+              return TextCodec.decode(
+                  Encoding.PLAIN,
+                  page.body(),
+                  page.header().getDictionary_page_header().getNum_values());
+            });
+    sizeBytes.addAndGet(dictionary.getSizeBytes());
+    return dictionary;
+  }
+}

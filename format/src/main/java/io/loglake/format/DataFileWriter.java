@@ -1,0 +1,273 @@
+package io.loglake.format;
+
+import io.loglake.core.table.Column;
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.TableSchema;
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.LongVector;
+import io.loglake.core.vector.MapVector;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnOrder;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.TypeDefinedOrder;
+import org.apache.parquet.format.Util;
+
+/**
+ * Encodes sorted rows into a Parquet file of one row group, in memory and one column at a time.
+ * Batches have all columns of the schema; text may be flat or dictionary-encoded. Not thread-safe.
+ */
+public final class DataFileWriter {
+  private static final byte[] MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
+
+  /**
+   * Each query node reads a thin slice of a level-0 file, so its pages and dictionaries are
+   * smaller.
+   */
+  private static final int LEVEL_0_PAGE_ROWS = 2048;
+
+  private static final int LEVEL_0_DICTIONARY_BYTES = 128 << 10;
+  private static final int COMPACTED_PAGE_ROWS = 4096;
+  private static final int COMPACTED_DICTIONARY_BYTES = 1 << 20;
+
+  /**
+   * Limits the mean in-memory size of a page's rows over all columns, for tables with wide rows.
+   */
+  private static final long MAX_PAGE_BYTES = 8 << 20;
+
+  private final TableSchema schema;
+  private final int level;
+  private final List<List<ColumnChunkWriter>> writersByColumn;
+  private final List<ColumnChunkWriter> writers;
+  private final IndexBuilder index = new IndexBuilder();
+  private long rowCount;
+  private long rowChecksum;
+
+  public DataFileWriter(TableSchema schema, int level) {
+    this.schema = schema;
+    this.level = level;
+    int dictionaryBytes = level == 0 ? LEVEL_0_DICTIONARY_BYTES : COMPACTED_DICTIONARY_BYTES;
+    writersByColumn =
+        schema.columns().stream()
+            .map(
+                column ->
+                    ParquetSchema.getLeaves(column).stream()
+                        .map(leaf -> new ColumnChunkWriter(leaf, dictionaryBytes))
+                        .toList())
+            .toList();
+    writers = writersByColumn.stream().flatMap(List::stream).toList();
+  }
+
+  /**
+   * Sorts the rows of {@code batches}, of which there is at least one, and encodes them as one
+   * file.
+   */
+  public static EncodedFile writeFile(
+      TableSchema schema, int level, String path, List<Batch> batches) {
+    DataFileWriter writer = new DataFileWriter(schema, level);
+    writer.appendRows(batches, RowSorter.sortRows(schema, batches));
+    return writer.finishFile(path);
+  }
+
+  public long getRowCount() {
+    return rowCount;
+  }
+
+  /** Returns the size of the pages written so far. */
+  public long getSizeBytes() {
+    return writers.stream().mapToLong(ColumnChunkWriter::getSizeBytes).sum();
+  }
+
+  /**
+   * Appends the rows at {@code positions}, which count through all {@code batches}. They must be in
+   * sort order and follow the earlier rows. A call ends its last page, so it should pass many rows.
+   */
+  public void appendRows(List<Batch> batches, int[] positions) {
+    if (positions.length == 0) {
+      return;
+    }
+    long rowBytes =
+        1
+            + batches.stream().mapToLong(Batch::getSizeBytes).sum()
+                / batches.stream().mapToLong(Batch::rowCount).sum();
+    int pageCount =
+        Math.ceilDiv(
+            positions.length,
+            Math.clamp(
+                MAX_PAGE_BYTES / rowBytes,
+                1,
+                level == 0 ? LEVEL_0_PAGE_ROWS : COMPACTED_PAGE_ROWS));
+    List<int[]> pages =
+        IntStream.range(0, pageCount)
+            .mapToObj(
+                page ->
+                    Arrays.copyOfRange(
+                        positions,
+                        (int) ((long) positions.length * page / pageCount),
+                        (int) (positions.length * (page + 1L) / pageCount)))
+            .toList();
+    RowChecksum checksum = new RowChecksum(positions.length);
+    try (PageCodec codec = PageCodec.acquire()) {
+      for (int columnIndex = 0; columnIndex < writersByColumn.size(); columnIndex++) {
+        writeColumn(columnIndex, batches, pages, checksum, codec);
+      }
+    }
+    pages.forEach(page -> index.finishPage(page.length));
+    rowCount += positions.length;
+    rowChecksum += checksum.computeSum();
+  }
+
+  private void writeColumn(
+      int columnIndex,
+      List<Batch> batches,
+      List<int[]> pages,
+      RowChecksum checksum,
+      PageCodec codec) {
+    Column column = schema.columns().get(columnIndex);
+    List<ColumnChunkWriter> leaves = writersByColumn.get(columnIndex);
+    List<VectorSlice> slices =
+        batches.stream()
+            .map(batch -> new VectorSlice(batch.getColumn(columnIndex), 0, batch.rowCount()))
+            .toList();
+    ColumnVector source =
+        leaves.size() == 1 ? leaves.getFirst().prepareValues(slices) : prepareMaps(slices, leaves);
+    int firstRow = 0;
+    for (int[] page : pages) {
+      ColumnVector values =
+          source.gather(
+              source instanceof MapVector maps ? skipNullMaps(maps, page) : page, page.length);
+      checksum.addValues(column.fieldId(), values, firstRow);
+      firstRow += page.length;
+      if (column.fieldId() == schema.bucketFieldId()) {
+        index.addKeys(values);
+      }
+      if (column.fieldId() == schema.timeFieldId()) {
+        index.addTimes((LongVector) values);
+      }
+      if (values instanceof MapVector maps) {
+        int emptyMapLevel = column.nullable() ? 1 : 0;
+        leaves.getFirst().writeMapPage(maps, maps.keys(), emptyMapLevel, codec);
+        leaves.getLast().writeMapPage(maps, maps.values(), emptyMapLevel, codec);
+      } else {
+        leaves.getFirst().writeFlatPage(values, codec);
+      }
+    }
+  }
+
+  /**
+   * Replaces the positions of NULL maps by -1, so that their unspecified entries are not gathered.
+   */
+  private static int[] skipNullMaps(MapVector maps, int[] positions) {
+    int[] result = new int[positions.length];
+    for (int index = 0; index < positions.length; index++) {
+      result[index] = maps.isNull(positions[index]) ? -1 : positions[index];
+    }
+    return result;
+  }
+
+  private static MapVector prepareMaps(List<VectorSlice> slices, List<ColumnChunkWriter> leaves) {
+    int size = slices.stream().mapToInt(VectorSlice::size).sum();
+    return new MapVector(
+        VectorSlice.concatenateOffsets(slices, vector -> ((MapVector) vector).offsets(), size),
+        leaves
+            .getFirst()
+            .prepareValues(
+                slices.stream().map(slice -> slice.sliceEntries(MapVector::keys)).toList()),
+        leaves
+            .getLast()
+            .prepareValues(
+                slices.stream().map(slice -> slice.sliceEntries(MapVector::values)).toList()),
+        VectorSlice.concatenateNulls(slices, size),
+        size);
+  }
+
+  /** Assembles the file, which needs at least one row. The writer cannot be used afterwards. */
+  public EncodedFile finishFile(String path) {
+    if (rowCount == 0) {
+      throw new IllegalStateException("A data file needs at least one row: path=" + path);
+    }
+    List<byte[]> parts = new ArrayList<>(List.of(MAGIC));
+    List<FileDirectory.Chunk> chunks = new ArrayList<>();
+    ByteSink trailer = new ByteSink();
+    long trailerOffset = MAGIC.length;
+    int footerBytes;
+    try (PageCodec codec = PageCodec.acquire()) {
+      for (ColumnChunkWriter writer : writers) {
+        chunks.add(writer.finishChunk(trailerOffset, parts, codec));
+        trailerOffset += writer.getSizeBytes();
+      }
+      List<ColumnChunk> columnChunks = new ArrayList<>();
+      for (int chunk = 0; chunk < chunks.size(); chunk++) {
+        columnChunks.add(
+            writers
+                .get(chunk)
+                .writePageIndex(
+                    chunks.get(chunk).offset(), index.getPages(), trailer, trailerOffset));
+      }
+      FileDirectory directory =
+          new FileDirectory(
+              chunks, index.writeSegments(writers, chunks, trailer, trailerOffset, codec));
+      int directoryStart = trailer.size();
+      directory.write(trailer, codec);
+      writeFooter(columnChunks, trailerOffset + directoryStart, trailer);
+      footerBytes = trailer.size() - directoryStart;
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(trailerOffset + trailer.size()));
+    parts.forEach(content::put);
+    content.put(trailer.getArray(), 0, trailer.size());
+    return new EncodedFile(
+        new DataFile(
+            path,
+            level,
+            rowCount,
+            content.capacity(),
+            footerBytes,
+            index.getBuckets(),
+            index.getTimes(),
+            rowChecksum,
+            index.findHotBuckets()),
+        content.array());
+  }
+
+  private void writeFooter(List<ColumnChunk> chunks, long directoryOffset, ByteSink sink)
+      throws IOException {
+    RowGroup rowGroup =
+        new RowGroup(
+                chunks,
+                chunks.stream()
+                    .mapToLong(chunk -> chunk.getMeta_data().getTotal_uncompressed_size())
+                    .sum(),
+                rowCount)
+            .setFile_offset(MAGIC.length)
+            .setTotal_compressed_size(getSizeBytes());
+    FileMetaData metadata =
+        new FileMetaData(
+                2, ParquetSchema.createElements(schema.columns()), rowCount, List.of(rowGroup))
+            .setCreated_by(
+                "loglake version %d.0.0 (build 0)".formatted(FileDirectory.FORMAT_VERSION))
+            .setColumn_orders(
+                Collections.nCopies(chunks.size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())))
+            .setKey_value_metadata(
+                List.of(
+                    new KeyValue("loglake.format_version")
+                        .setValue(Integer.toString(FileDirectory.FORMAT_VERSION)),
+                    new KeyValue("loglake.index_offset").setValue(Long.toString(directoryOffset))));
+    int start = sink.size();
+    Util.writeFileMetaData(metadata, sink);
+    sink.writeInt(sink.size() - start);
+    sink.write(MAGIC);
+  }
+}

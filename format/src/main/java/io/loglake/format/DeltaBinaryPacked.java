@@ -1,0 +1,98 @@
+package io.loglake.format;
+
+import java.util.Arrays;
+
+/** Parquet's DELTA_BINARY_PACKED encoding with blocks of four miniblocks of 32 values. */
+final class DeltaBinaryPacked {
+  private static final int MINIBLOCK_SIZE = 32;
+  private static final int MINIBLOCK_COUNT = 4;
+  private static final int BLOCK_SIZE = MINIBLOCK_SIZE * MINIBLOCK_COUNT;
+
+  /** The widest value that one unaligned 64-bit load holds at any bit offset. */
+  private static final int MAX_SINGLE_LOAD_BITS = 56;
+
+  private DeltaBinaryPacked() {}
+
+  /** Encodes integers of {@code valueBytes} bytes; deltas wrap around at that width. */
+  static void encode(long[] values, int count, int valueBytes, ByteSink sink) {
+    sink.writeVarLong(BLOCK_SIZE);
+    sink.writeVarLong(MINIBLOCK_COUNT);
+    sink.writeVarLong(count);
+    sink.writeZigZag(count == 0 ? 0 : values[0]);
+    int unusedBits = Long.SIZE - Byte.SIZE * valueBytes;
+    long[] deltas = new long[BLOCK_SIZE];
+    for (int start = 1; start < count; start += BLOCK_SIZE) {
+      int length = Math.min(BLOCK_SIZE, count - start);
+      long minDelta = Long.MAX_VALUE;
+      for (int index = 0; index < length; index++) {
+        long delta =
+            (values[start + index] - values[start + index - 1]) << unusedBits >> unusedBits;
+        deltas[index] = delta;
+        minDelta = Math.min(minDelta, delta);
+      }
+      Arrays.fill(deltas, length, BLOCK_SIZE, minDelta);
+      sink.writeZigZag(minDelta);
+      int widthsOffset = sink.size();
+      sink.writeInt(0);
+      for (int first = 0; first < length; first += MINIBLOCK_SIZE) {
+        long usedBits = 0;
+        for (int index = first; index < first + MINIBLOCK_SIZE; index++) {
+          deltas[index] -= minDelta;
+          usedBits |= deltas[index];
+        }
+        int bitWidth = Long.SIZE - Long.numberOfLeadingZeros(usedBits);
+        bitWidth = bitWidth > MAX_SINGLE_LOAD_BITS ? Long.SIZE : bitWidth;
+        sink.getArray()[widthsOffset + first / MINIBLOCK_SIZE] = (byte) bitWidth;
+        pack(deltas, first, bitWidth, sink);
+      }
+    }
+  }
+
+  private static void pack(long[] values, int start, int bitWidth, ByteSink sink) {
+    int length = bitWidth * MINIBLOCK_SIZE / Byte.SIZE;
+    byte[] target = sink.reserve(length);
+    int position = sink.size();
+    long word = 0;
+    int bitCount = 0;
+    for (int index = start; bitWidth > 0 && index < start + MINIBLOCK_SIZE; index++) {
+      word |= values[index] << bitCount;
+      bitCount += bitWidth;
+      ByteSink.LONGS.set(target, position, word);
+      position += bitCount >>> 3;
+      word = bitWidth == Long.SIZE ? 0 : word >>> (bitCount & ~7);
+      bitCount &= 7;
+    }
+    sink.setSize(sink.size() + length);
+  }
+
+  /** Decodes what {@link #encode} wrote into {@code values}, starting at {@code offset}. */
+  static void decode(ByteSource source, int valueBytes, long[] values, int offset) {
+    source.readVarInt();
+    source.readVarInt();
+    int end = offset + source.readVarInt();
+    long value = source.readZigZag();
+    if (end == offset) {
+      return;
+    }
+    byte[] bytes = source.getArray();
+    int unusedBits = Long.SIZE - Byte.SIZE * valueBytes;
+    values[offset] = value;
+    int position = offset + 1;
+    while (position < end) {
+      long minDelta = source.readZigZag();
+      int widthsOffset = source.advance(MINIBLOCK_COUNT);
+      for (int miniblock = 0; miniblock < MINIBLOCK_COUNT && position < end; miniblock++) {
+        int bitWidth = bytes[widthsOffset + miniblock];
+        int start = source.advance(bitWidth * MINIBLOCK_SIZE / Byte.SIZE);
+        long mask = bitWidth == Long.SIZE ? -1 : (1L << bitWidth) - 1;
+        int miniblockEnd = Math.min(end, position + MINIBLOCK_SIZE);
+        for (int bit = 0; position < miniblockEnd; position++, bit += bitWidth) {
+          value +=
+              minDelta
+                  + (((long) ByteSink.LONGS.get(bytes, start + (bit >>> 3)) >>> (bit & 7)) & mask);
+          values[position] = value << unusedBits >> unusedBits;
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package io.loglake.format;
+
+import io.loglake.core.vector.BytesVector;
+import io.loglake.core.vector.DictionaryVector;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The dictionary of one text column of a file. It stops accepting values once it is full. */
+final class DictionaryBuilder {
+  private static final int MAX_ENTRY_COUNT = 1 << 16;
+  private final int maxBytes;
+  private final ByteSink bytes = new ByteSink();
+
+  /**
+   * For each input dictionary, this dictionary's code plus one of each entry, or 0 if not looked
+   * up.
+   */
+  private final IdentityHashMap<BytesVector, int[]> translations = new IdentityHashMap<>();
+
+  private int[] offsets = new int[65];
+  private long[] hashes = new long[64];
+  private int[] slots = new int[256];
+  private int entryCount;
+  private boolean isFull;
+  private BytesVector acceptedEntries = new BytesVector(new byte[0], new int[1], null, 0);
+
+  DictionaryBuilder(int maxBytes) {
+    this.maxBytes = maxBytes;
+  }
+
+  /** Returns the entries that the results of {@link #encode} refer to. */
+  BytesVector getEntries() {
+    return acceptedEntries;
+  }
+
+  /**
+   * Returns the values of {@code slices} as codes, or null if they or earlier values did not fit.
+   */
+  @Nullable DictionaryVector encode(List<VectorSlice> slices) {
+    if (isFull) {
+      return null;
+    }
+    int[] codes = new int[slices.stream().mapToInt(VectorSlice::size).sum()];
+    int position = 0;
+    for (VectorSlice slice : slices) {
+      if (slice.vector() instanceof DictionaryVector encoded) {
+        translateCodes(encoded, slice.start(), slice.end(), codes, position);
+      } else {
+        encodeValues((BytesVector) slice.vector(), slice.start(), slice.end(), codes, position);
+      }
+      if (isFull) {
+        translations.clear();
+        return null;
+      }
+      position += slice.size();
+    }
+    acceptedEntries = new BytesVector(bytes.getArray(), offsets, null, entryCount);
+    return new DictionaryVector(codes, acceptedEntries, codes.length);
+  }
+
+  private void translateCodes(
+      DictionaryVector source, int start, int end, int[] codes, int position) {
+    int[] translation =
+        translations.computeIfAbsent(source.dictionary(), dictionary -> new int[dictionary.size()]);
+    int[] sourceCodes = source.codes();
+    for (int index = start; index < end; index++) {
+      int code = sourceCodes[index];
+      if (code >= 0 && translation[code] == 0) {
+        translation[code] = findOrAdd(source.dictionary(), code) + 1;
+        if (isFull) {
+          return;
+        }
+      }
+      codes[position++] = code < 0 ? -1 : translation[code] - 1;
+    }
+  }
+
+  private void encodeValues(BytesVector source, int start, int end, int[] codes, int position) {
+    for (int index = start; index < end && !isFull; index++) {
+      codes[position++] = source.isNull(index) ? -1 : findOrAdd(source, index);
+    }
+  }
+
+  private int findOrAdd(BytesVector source, int index) {
+    long hash = RowChecksum.hashBytes(source, index);
+    int mask = slots.length - 1;
+    for (int slot = (int) hash & mask; slots[slot] != 0; slot = (slot + 1) & mask) {
+      int code = slots[slot] - 1;
+      if (hashes[code] == hash
+          && Arrays.equals(
+              bytes.getArray(),
+              offsets[code],
+              offsets[code + 1],
+              source.bytes(),
+              source.offsets()[index],
+              source.offsets()[index + 1])) {
+        return code;
+      }
+    }
+    return addEntry(source, index, hash);
+  }
+
+  private int addEntry(BytesVector source, int index, long hash) {
+    if (entryCount == MAX_ENTRY_COUNT || source.getLength(index) > maxBytes - bytes.size()) {
+      isFull = true;
+      return -1;
+    }
+    if (entryCount == hashes.length) {
+      hashes = Arrays.copyOf(hashes, 2 * entryCount);
+      offsets = Arrays.copyOf(offsets, 2 * entryCount + 1);
+      slots = new int[2 * slots.length];
+      for (int code = 0; code < entryCount; code++) {
+        insertSlot(code);
+      }
+    }
+    bytes.write(source.bytes(), source.offsets()[index], source.getLength(index));
+    offsets[entryCount + 1] = bytes.size();
+    hashes[entryCount] = hash;
+    insertSlot(entryCount);
+    return entryCount++;
+  }
+
+  private void insertSlot(int code) {
+    int mask = slots.length - 1;
+    int slot = (int) hashes[code] & mask;
+    while (slots[slot] != 0) {
+      slot = (slot + 1) & mask;
+    }
+    slots[slot] = code + 1;
+  }
+}

@@ -1,0 +1,87 @@
+package io.loglake.format;
+
+import io.loglake.core.table.Column;
+import io.loglake.core.type.DataType;
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.DoubleVector;
+import io.loglake.core.vector.LongVector;
+import io.loglake.core.vector.VectorBuilder;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+/** The compressed pages of some rows. Decoding is CPU work on the calling thread. Thread-safe. */
+public final class FetchedRows {
+  private final String path;
+  private final List<Column> columns;
+  private final int rowCount;
+  private final Map<Integer, FetchedChunk> chunksByFieldId;
+  private final long fetchedBytes;
+
+  FetchedRows(
+      String path,
+      List<Column> columns,
+      int rowCount,
+      Map<Integer, FetchedChunk> chunksByFieldId,
+      long fetchedBytes) {
+    this.path = path;
+    this.columns = columns;
+    this.rowCount = rowCount;
+    this.chunksByFieldId = chunksByFieldId;
+    this.fetchedBytes = fetchedBytes;
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  /** Returns the size of the data pages, without index segments and dictionaries. */
+  public long getFetchedBytes() {
+    return fetchedBytes;
+  }
+
+  public Batch decodeBatch() {
+    return new Batch(
+        IntStream.range(0, columns.size()).mapToObj(this::decodeColumn).toList(), rowCount);
+  }
+
+  /**
+   * Decodes one of the requested columns; one that the file lacks is all NULL. Text is a {@link
+   * DictionaryVector} if all its pages use the dictionary, which is one instance per reader and
+   * column.
+   */
+  public ColumnVector decodeColumn(int columnIndex) {
+    DataType type = columns.get(columnIndex).type();
+    List<ParquetSchema.Leaf> leaves = ParquetSchema.getLeaves(columns.get(columnIndex));
+    FetchedChunk chunk = chunksByFieldId.get(leaves.getFirst().fieldId());
+    if (chunk == null || rowCount == 0) {
+      return createNulls(type);
+    }
+    return PageCodec.decode(
+        path,
+        codec ->
+            switch (type.kind()) {
+              case VARCHAR, BINARY -> chunk.decodeText(codec);
+              case MAP ->
+                  chunk.decodeMaps(
+                      Objects.requireNonNull(chunksByFieldId.get(leaves.getLast().fieldId())),
+                      codec);
+              case DOUBLE -> {
+                LongVector bits = chunk.decodeNumbers(Long.BYTES, rowCount, codec);
+                double[] values = new double[rowCount];
+                Arrays.setAll(values, row -> Double.longBitsToDouble(bits.values()[row]));
+                yield new DoubleVector(values, bits.nulls(), rowCount);
+              }
+              default -> chunk.decodeNumbers(NumberCodec.getValueBytes(type), rowCount, codec);
+            });
+  }
+
+  private ColumnVector createNulls(DataType type) {
+    int[] positions = new int[rowCount];
+    Arrays.fill(positions, -1);
+    return new VectorBuilder(type).build().gather(positions, rowCount);
+  }
+}

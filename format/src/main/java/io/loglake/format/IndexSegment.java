@@ -1,0 +1,88 @@
+package io.loglake.format;
+
+import io.loglake.core.table.TimeRange;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The index of up to {@link #PAGE_COUNT} consecutive pages. All columns start pages at the same
+ * rows.
+ *
+ * @param buckets the buckets that have rows in these pages, ascending
+ * @param bucketEndRows for each bucket, the end of its rows within these pages
+ * @param pageOffsets for each column chunk, the file offset of each page and the end of the last
+ */
+record IndexSegment(List<Page> pages, int[] buckets, int[] bucketEndRows, int[][] pageOffsets) {
+  static final int PAGE_COUNT = 32;
+
+  /** The rows of a page. The key bounds are those of {@link SortKeys#createKeyBound}. */
+  record Page(RowRange rows, TimeRange times, byte[] firstKey, byte[] lastKey) {}
+
+  /** Returns the first row of this segment whose bucket is at least {@code bucket}, or its end. */
+  int findFirstRow(int bucket) {
+    int index = Arrays.binarySearch(buckets, bucket);
+    index = index < 0 ? -index - 1 : index;
+    return index == 0 ? pages.getFirst().rows.start() : bucketEndRows[index - 1];
+  }
+
+  long getSizeBytes() {
+    return (160L + 4L * pageOffsets.length) * pages.size() + 8L * buckets.length;
+  }
+
+  void write(ByteSink sink) {
+    sink.writeVarLong(pages.size());
+    long previousMillis = 0;
+    for (Page page : pages) {
+      sink.writeVarLong(page.rows.getRowCount());
+      sink.writeZigZag(page.times.minMillis() - previousMillis);
+      sink.writeVarLong(page.times.maxMillis() - page.times.minMillis());
+      previousMillis = page.times.minMillis();
+      sink.writeLengthPrefixed(page.firstKey);
+      sink.writeLengthPrefixed(page.lastKey);
+    }
+    writeDeltas(buckets, sink);
+    writeDeltas(bucketEndRows, sink);
+    for (int[] offsets : pageOffsets) {
+      writeDeltas(offsets, sink);
+    }
+  }
+
+  static IndexSegment read(ByteSource source, int firstRow, int chunkCount) {
+    List<Page> pages = new ArrayList<>();
+    int row = firstRow;
+    long minMillis = 0;
+    for (int remaining = source.readVarInt(); remaining > 0; remaining--) {
+      RowRange rows = new RowRange(row, row + source.readVarInt());
+      row = rows.end();
+      minMillis += source.readZigZag();
+      pages.add(
+          new Page(
+              rows,
+              new TimeRange(minMillis, minMillis + source.readVarLong()),
+              source.readLengthPrefixed(),
+              source.readLengthPrefixed()));
+    }
+    int[] buckets = readDeltas(source);
+    int[] bucketEndRows = readDeltas(source);
+    int[][] pageOffsets = new int[chunkCount][];
+    Arrays.setAll(pageOffsets, _ -> readDeltas(source));
+    return new IndexSegment(pages, buckets, bucketEndRows, pageOffsets);
+  }
+
+  private static void writeDeltas(int[] values, ByteSink sink) {
+    sink.writeVarLong(values.length);
+    for (int index = 0; index < values.length; index++) {
+      sink.writeVarLong(values[index] - (index == 0 ? 0 : values[index - 1]));
+    }
+  }
+
+  private static int[] readDeltas(ByteSource source) {
+    int[] values = new int[source.readVarInt()];
+    for (int index = 0, value = 0; index < values.length; index++) {
+      value += source.readVarInt();
+      values[index] = value;
+    }
+    return values;
+  }
+}

@@ -1,0 +1,100 @@
+package io.loglake.format;
+
+import io.loglake.core.type.DataType;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.parquet.format.Encoding;
+
+/**
+ * The encodings of fixed-width values. A double is its bits; {@code valueBytes} 0 means BOOLEAN.
+ */
+final class NumberCodec {
+  private NumberCodec() {}
+
+  static int getValueBytes(DataType type) {
+    return switch (ParquetSchema.getPhysicalType(type)) {
+      case BOOLEAN -> 0;
+      case INT32 -> Integer.BYTES;
+      default -> Long.BYTES;
+    };
+  }
+
+  /** Returns the encodings that suit {@code type}, the fastest to decode first. */
+  static List<Encoding> getEncodings(DataType type) {
+    return switch (type.kind()) {
+      case BOOLEAN -> List.of(Encoding.PLAIN);
+      case DOUBLE -> List.of(Encoding.PLAIN, Encoding.BYTE_STREAM_SPLIT);
+      default -> List.of(Encoding.PLAIN, Encoding.DELTA_BINARY_PACKED, Encoding.BYTE_STREAM_SPLIT);
+    };
+  }
+
+  static void encode(Encoding encoding, long[] values, int count, int valueBytes, ByteSink sink) {
+    if (encoding == Encoding.DELTA_BINARY_PACKED) {
+      DeltaBinaryPacked.encode(values, count, valueBytes, sink);
+      return;
+    }
+    int length = valueBytes == 0 ? Math.ceilDiv(count, Byte.SIZE) : count * valueBytes;
+    byte[] target = sink.reserve(length);
+    int start = sink.size();
+    sink.setSize(start + length);
+    if (valueBytes == 0) {
+      Arrays.fill(target, start, start + length, (byte) 0);
+      for (int index = 0; index < count; index++) {
+        target[start + (index >>> 3)] |= (byte) (values[index] << (index & 7));
+      }
+    } else if (encoding == Encoding.BYTE_STREAM_SPLIT) {
+      for (int stream = 0; stream < valueBytes; stream++) {
+        extractStream(values, count, Byte.SIZE * stream, target, start + stream * count);
+      }
+    } else {
+      // The upper half of a 4-byte value's word is overwritten by the next value.
+      for (int index = 0; index < count; index++) {
+        ByteSink.LONGS.set(target, start + index * valueBytes, values[index]);
+      }
+    }
+  }
+
+  private static void extractStream(long[] values, int count, int shift, byte[] target, int start) {
+    for (int index = 0; index < count; index++) {
+      target[start + index] = (byte) (values[index] >>> shift);
+    }
+  }
+
+  static void decode(
+      Encoding encoding, ByteSource source, int valueBytes, long[] values, int offset, int count) {
+    byte[] bytes = source.getArray();
+    int start = source.getPosition();
+    if (encoding == Encoding.DELTA_BINARY_PACKED) {
+      DeltaBinaryPacked.decode(source, valueBytes, values, offset);
+    } else if (encoding == Encoding.BYTE_STREAM_SPLIT) {
+      joinStreams(bytes, start, valueBytes, values, offset, count);
+    } else if (valueBytes == Long.BYTES) {
+      for (int index = 0; index < count; index++) {
+        values[offset + index] = (long) ByteSink.LONGS.get(bytes, start + index * Long.BYTES);
+      }
+    } else if (valueBytes == Integer.BYTES) {
+      for (int index = 0; index < count; index++) {
+        values[offset + index] = (int) ByteSink.INTS.get(bytes, start + index * Integer.BYTES);
+      }
+    } else {
+      for (int index = 0; index < count; index++) {
+        values[offset + index] = (bytes[start + (index >>> 3)] >>> (index & 7)) & 1;
+      }
+    }
+  }
+
+  private static void joinStreams(
+      byte[] bytes, int start, int valueBytes, long[] values, int offset, int count) {
+    int signStream = start + (valueBytes - 1) * count;
+    for (int index = 0; index < count; index++) {
+      values[offset + index] = bytes[signStream + index];
+    }
+    for (int stream = valueBytes - 2; stream >= 0; stream--) {
+      int streamStart = start + stream * count;
+      for (int index = 0; index < count; index++) {
+        values[offset + index] =
+            values[offset + index] << Byte.SIZE | (bytes[streamStart + index] & 0xFF);
+      }
+    }
+  }
+}

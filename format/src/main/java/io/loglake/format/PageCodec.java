@@ -1,0 +1,147 @@
+package io.loglake.format;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Function;
+import java.util.zip.CRC32;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.PageType;
+import org.apache.parquet.format.Util;
+
+/** Compresses and checksums pages. Instances are pooled, because they hold native zstd contexts. */
+final class PageCodec implements AutoCloseable {
+  private static final Deque<PageCodec> POOL = new ConcurrentLinkedDeque<>();
+  private static final int COMPRESSION_LEVEL = 1;
+  private static final int MAX_POOLED_BUFFER_BYTES = 4 << 20;
+  private final ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL);
+  private final ZstdDecompressCtx decompressor = new ZstdDecompressCtx();
+  private ByteSink body = new ByteSink();
+  private ByteSink compressed = new ByteSink();
+
+  /** A decompressed page. {@code body} is valid until the codec's next call. */
+  record Page(PageHeader header, ByteSource body) {}
+
+  private PageCodec() {}
+
+  static PageCodec acquire() {
+    PageCodec codec = POOL.pollFirst();
+    return codec == null ? new PageCodec() : codec;
+  }
+
+  /** Returns the emptied buffer that {@link #compressBody} reads. */
+  ByteSink startBody() {
+    body.setSize(0);
+    return body;
+  }
+
+  /** Compresses the body and returns the compressed length. */
+  int compressBody() {
+    int bound = Math.toIntExact(Zstd.compressBound(body.size()));
+    compressed.setSize(0);
+    compressed.setSize(
+        compressor.compressByteArray(
+            compressed.reserve(bound), 0, bound, body.getArray(), 0, body.size()));
+    return compressed.size();
+  }
+
+  /** Returns the header of the compressed body, without the part that depends on the page type. */
+  PageHeader createHeader(PageType type) {
+    return new PageHeader(type, body.size(), compressed.size())
+        .setCrc(computeCrc(compressed.getArray(), 0, compressed.size()));
+  }
+
+  /** Returns {@code header} followed by the compressed body. */
+  byte[] finishPage(PageHeader header) {
+    ByteSink page = startBody();
+    try {
+      Util.writePageHeader(header, page);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    page.write(compressed.getArray(), 0, compressed.size());
+    return page.toByteArray();
+  }
+
+  /** Verifies and decompresses the page at {@code bytes[offset..offset + length)}. */
+  Page readPage(byte[] bytes, int offset, int length) {
+    PageHeader header;
+    try {
+      header = Util.readPageHeader(new ByteArrayInputStream(bytes, offset, length));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    int compressedBytes = header.getCompressed_page_size();
+    int start = offset + length - compressedBytes;
+    verifyCrc(bytes, start, compressedBytes, header.getCrc());
+    return new Page(header, decompress(bytes, start, compressedBytes));
+  }
+
+  /** Returns the compressed body as an index block: a CRC-32 and a zstd frame. */
+  byte[] finishBlock() {
+    compressBody();
+    ByteSink block = startBody();
+    block.writeInt(computeCrc(compressed.getArray(), 0, compressed.size()));
+    block.write(compressed.getArray(), 0, compressed.size());
+    return block.toByteArray();
+  }
+
+  ByteSource readBlock(byte[] bytes, int offset, int length) {
+    int start = offset + Integer.BYTES;
+    verifyCrc(bytes, start, length - Integer.BYTES, (int) ByteSink.INTS.get(bytes, offset));
+    return decompress(bytes, start, length - Integer.BYTES);
+  }
+
+  private ByteSource decompress(byte[] bytes, int offset, int length) {
+    int contentBytes = Math.toIntExact(Zstd.getFrameContentSize(bytes, offset, length));
+    byte[] target = startBody().reserve(contentBytes);
+    decompressor.decompressByteArray(target, 0, contentBytes, bytes, offset, length);
+    return new ByteSource(target);
+  }
+
+  private static void verifyCrc(byte[] bytes, int offset, int length, int expectedCrc) {
+    int actualCrc = computeCrc(bytes, offset, length);
+    if (actualCrc != expectedCrc) {
+      throw new IllegalStateException(
+          "CRC mismatch: expectedCrc=%08x, actualCrc=%08x".formatted(expectedCrc, actualCrc));
+    }
+  }
+
+  private static int computeCrc(byte[] bytes, int offset, int length) {
+    CRC32 crc = new CRC32();
+    crc.update(bytes, offset, length);
+    return (int) crc.getValue();
+  }
+
+  /**
+   * Runs {@code decoder} with a pooled codec and reports any failure as corruption of {@code path}.
+   */
+  static <T> T decode(String path, Function<PageCodec, T> decoder) {
+    try (PageCodec codec = acquire()) {
+      return decoder.apply(codec);
+    } catch (LogLakeException exception) {
+      throw exception;
+    } catch (RuntimeException exception) {
+      throw new LogLakeException(
+          ErrorCode.DATA_CORRUPTED,
+          "Data file is corrupted: path=%s, cause=%s".formatted(path, exception),
+          exception);
+    }
+  }
+
+  @Override
+  public void close() {
+    if (body.getArray().length > MAX_POOLED_BUFFER_BYTES) {
+      body = new ByteSink();
+      compressed = new ByteSink();
+    }
+    POOL.addFirst(this);
+  }
+}

@@ -1,0 +1,88 @@
+package io.loglake.format;
+
+import io.loglake.core.vector.BytesVector;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.parquet.format.Encoding;
+
+/** The encodings of variable-length values without NULL. */
+final class TextCodec {
+  /** The encodings of data pages without a dictionary, the fastest to decode first. */
+  static final List<Encoding> ENCODINGS =
+      List.of(Encoding.DELTA_LENGTH_BYTE_ARRAY, Encoding.DELTA_BYTE_ARRAY);
+
+  private TextCodec() {}
+
+  static void encode(Encoding encoding, BytesVector values, ByteSink sink) {
+    int count = values.size();
+    byte[] bytes = values.bytes();
+    int[] offsets = values.offsets();
+    if (encoding == Encoding.PLAIN) {
+      for (int index = 0; index < count; index++) {
+        sink.writeInt(values.getLength(index));
+        sink.write(bytes, offsets[index], values.getLength(index));
+      }
+      return;
+    }
+    long[] lengths = new long[count];
+    for (int index = 0; index < count; index++) {
+      lengths[index] = values.getLength(index);
+    }
+    if (encoding == Encoding.DELTA_LENGTH_BYTE_ARRAY) {
+      DeltaBinaryPacked.encode(lengths, count, Integer.BYTES, sink);
+      sink.write(bytes, offsets[0], offsets[count] - offsets[0]);
+      return;
+    }
+    long[] prefixLengths = new long[count];
+    for (int index = 1; index < count; index++) {
+      int mismatch =
+          Arrays.mismatch(
+              bytes, offsets[index - 1], offsets[index], bytes, offsets[index], offsets[index + 1]);
+      prefixLengths[index] = mismatch < 0 ? lengths[index] : mismatch;
+      lengths[index] -= prefixLengths[index];
+    }
+    DeltaBinaryPacked.encode(prefixLengths, count, Integer.BYTES, sink);
+    DeltaBinaryPacked.encode(lengths, count, Integer.BYTES, sink);
+    for (int index = 0; index < count; index++) {
+      sink.write(bytes, offsets[index] + (int) prefixLengths[index], (int) lengths[index]);
+    }
+  }
+
+  static BytesVector decode(Encoding encoding, ByteSource source, int count) {
+    byte[] input = source.getArray();
+    int[] offsets = new int[count + 1];
+    if (encoding == Encoding.PLAIN) {
+      ByteSink sink = new ByteSink();
+      for (int index = 0; index < count; index++) {
+        int length = source.readInt();
+        sink.write(input, source.advance(length), length);
+        offsets[index + 1] = sink.size();
+      }
+      return new BytesVector(sink.toByteArray(), offsets, null, count);
+    }
+    long[] prefixLengths = new long[count];
+    long[] lengths = new long[count];
+    if (encoding == Encoding.DELTA_BYTE_ARRAY) {
+      DeltaBinaryPacked.decode(source, Integer.BYTES, prefixLengths, 0);
+    }
+    DeltaBinaryPacked.decode(source, Integer.BYTES, lengths, 0);
+    for (int index = 0; index < count; index++) {
+      offsets[index + 1] = offsets[index] + (int) (prefixLengths[index] + lengths[index]);
+    }
+    int start = source.getPosition();
+    if (encoding == Encoding.DELTA_LENGTH_BYTE_ARRAY) {
+      return new BytesVector(
+          Arrays.copyOfRange(input, start, start + offsets[count]), offsets, null, count);
+    }
+    byte[] bytes = new byte[offsets[count]];
+    for (int index = 0; index < count; index++) {
+      int prefixLength = (int) prefixLengths[index];
+      if (prefixLength > 0) {
+        System.arraycopy(bytes, offsets[index - 1], bytes, offsets[index], prefixLength);
+      }
+      System.arraycopy(input, start, bytes, offsets[index] + prefixLength, (int) lengths[index]);
+      start += (int) lengths[index];
+    }
+    return new BytesVector(bytes, offsets, null, count);
+  }
+}
