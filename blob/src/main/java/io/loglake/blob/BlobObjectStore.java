@@ -1,0 +1,319 @@
+package io.loglake.blob;
+
+import com.google.common.collect.Iterables;
+import io.loglake.blob.BlobProtocol.ObjectList;
+import io.loglake.blob.BlobProtocol.ReadRequest;
+import io.loglake.blob.BlobProtocol.ReplicaState;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.Futures;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.Membership;
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.storage.ByteRange;
+import io.loglake.core.storage.ObjectStore;
+import io.loglake.rpc.RpcClient;
+import io.loglake.rpc.RpcMethod;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * The client of the blob service. It keeps no state that correctness depends on, and needs no
+ * closing.
+ */
+public final class BlobObjectStore implements ObjectStore {
+  /** Deletes and replica checks cover the target nodes and the first handoff nodes. */
+  private static final int NEARBY_NODE_COUNT = 2 * Placement.REPLICA_COUNT;
+
+  private static final int MAX_CONCURRENT_UPLOADS = 8;
+  private static final int MAX_RANGES_PER_PART = 256;
+
+  private final RpcClient client;
+  private final Placement placement;
+  private final PeerTracker peers;
+  private final ReadQueue readQueue;
+  private final Semaphore uploadPermits = new Semaphore(MAX_CONCURRENT_UPLOADS, true);
+
+  /**
+   * Reads prefer replicas on the host of {@code localAddress}: this process's {@code host:port}, or
+   * empty.
+   */
+  public BlobObjectStore(
+      Membership membership, RpcClient client, String localAddress, MeterRegistry meterRegistry) {
+    this(membership, client, localAddress, meterRegistry, "read");
+  }
+
+  BlobObjectStore(
+      Membership membership,
+      RpcClient client,
+      String localAddress,
+      MeterRegistry meterRegistry,
+      String readHop) {
+    this.client = client;
+    placement = new Placement(membership);
+    peers = new PeerTracker(client, localAddress, meterRegistry, readHop);
+    readQueue = new ReadQueue(new ReplicaLocator(placement, peers, client), peers);
+  }
+
+  @Override
+  public CompletableFuture<Void> writeObject(String path, byte[] content) {
+    return runBlocking(
+            () -> {
+              BlobProtocol.validatePath(path);
+              if (content.length > BlobProtocol.MAX_OBJECT_BYTES) {
+                throw new LogLakeException(
+                    ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+                    "An object is at most 1 GiB: path=%s, sizeBytes=%d"
+                        .formatted(path, content.length));
+              }
+              uploadPermits.acquire();
+              try {
+                new ObjectUpload(placement, peers, path, content).writeReplicas();
+              } finally {
+                uploadPermits.release();
+              }
+              return true;
+            })
+        .thenAccept(_ -> {});
+  }
+
+  CompletableFuture<ReplicaRead.Result> readPart(ReadRequest request) {
+    return BlobProtocol.isValidPath(request.path())
+        ? readQueue.submitRead(request)
+        : CompletableFuture.failedFuture(BlobProtocol.createPathError(request.path()));
+  }
+
+  @Override
+  public CompletableFuture<List<byte[]>> readRanges(
+      String path, List<ByteRange> ranges, ReadPriority priority) {
+    if (ranges.stream()
+        .anyMatch(
+            range ->
+                range.offset() < 0
+                    || range.length() < 0
+                    || range.offset() > BlobProtocol.MAX_OBJECT_BYTES - range.length())) {
+      return CompletableFuture.failedFuture(createRangeError(path, ranges));
+    }
+    List<byte[]> outputs = ranges.stream().map(range -> new byte[range.length()]).toList();
+    return readInto(
+        path, ranges, outputs.stream().map(ByteBuffer::wrap).toList(), priority, outputs);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> readObject(String path) {
+    return readPart(
+            new ReadRequest(
+                path, ReadPriority.SCAN, List.of(new ByteRange(0, BlobProtocol.PART_BYTES))))
+        .thenCompose(
+            first -> {
+              ByteBuffer output = ByteBuffer.allocate((int) first.sizeBytes()).put(first.data());
+              return readInto(
+                  path,
+                  List.of(new ByteRange(output.position(), output.remaining())),
+                  List.of(output),
+                  ReadPriority.SCAN,
+                  output.array());
+            });
+  }
+
+  /**
+   * Packs {@code ranges} into parts, reads each range into its output buffer, and completes with
+   * {@code value}.
+   */
+  private <T> CompletableFuture<T> readInto(
+      String path,
+      List<ByteRange> ranges,
+      List<ByteBuffer> outputs,
+      ReadPriority priority,
+      T value) {
+    List<List<Slice>> parts = new ArrayList<>();
+    int freeBytes = 0;
+    for (int index = 0; index < ranges.size(); index++) {
+      ByteRange range = ranges.get(index);
+      ByteBuffer output = outputs.get(index);
+      for (int offset = 0; offset < range.length(); ) {
+        if (freeBytes == 0 || parts.getLast().size() == MAX_RANGES_PER_PART) {
+          parts.add(new ArrayList<>());
+          freeBytes = BlobProtocol.PART_BYTES;
+        }
+        int length = Math.min(freeBytes, range.length() - offset);
+        parts
+            .getLast()
+            .add(
+                new Slice(
+                    new ByteRange(range.offset() + offset, length),
+                    output.slice(output.position() + offset, length)));
+        offset += length;
+        freeBytes -= length;
+      }
+    }
+    CompletableFuture<T> result =
+        parts.isEmpty() ? CompletableFuture.completedFuture(value) : new CompletableFuture<>();
+    AtomicInteger remainingCount = new AtomicInteger(parts.size());
+    // A finished part leaves this set, so its response is not retained until the last part arrives.
+    Set<Future<?>> pendingReads = ConcurrentHashMap.newKeySet();
+    for (List<Slice> part : parts) {
+      ReadRequest request =
+          new ReadRequest(path, priority, part.stream().map(Slice::range).toList());
+      CompletableFuture<ReplicaRead.Result> read = readPart(request);
+      pendingReads.add(read);
+      var _ =
+          read.thenAccept(response -> copySlices(request, response.data(), part))
+              .whenComplete(
+                  (_, failure) -> {
+                    pendingReads.remove(read);
+                    if (failure != null) {
+                      result.completeExceptionally(LogLakeException.from(failure));
+                    } else if (remainingCount.decrementAndGet() == 0) {
+                      result.complete(value);
+                    }
+                  });
+    }
+    var _ = result.whenComplete((_, _) -> pendingReads.forEach(read -> read.cancel(false)));
+    return result;
+  }
+
+  private record Slice(ByteRange range, ByteBuffer output) {}
+
+  private static void copySlices(ReadRequest request, ByteBuffer data, List<Slice> slices) {
+    if (data.remaining() != request.getByteCount()) {
+      throw createRangeError(request.path(), request.ranges());
+    }
+    int offset = 0;
+    for (Slice slice : slices) {
+      slice.output().put(0, data, offset, slice.range().length());
+      offset += slice.range().length();
+    }
+  }
+
+  private static LogLakeException createRangeError(String path, List<ByteRange> ranges) {
+    return new LogLakeException(
+        ErrorCode.INVALID_PARAMETER_VALUE,
+        "A range is outside the object: path=%s, ranges=%s"
+            .formatted(path, Iterables.limit(ranges, 10)));
+  }
+
+  /** A node that misses the delete removes its replica in a repair pass. */
+  @Override
+  public CompletableFuture<Void> deleteObject(String path) {
+    return runBlocking(
+            () -> {
+              BlobProtocol.validatePath(path);
+              List<NodeInfo> nodes =
+                  placement.selectNodes(
+                      path, NEARBY_NODE_COUNT, node -> node.state() != NodeInfo.State.DOWN);
+              return callNodes(nodes, BlobProtocol.DELETE, path, Boolean.class);
+            })
+        .thenAccept(_ -> {});
+  }
+
+  @Override
+  public CompletableFuture<List<ObjectInfo>> listObjects(String prefix) {
+    return runBlocking(
+        () -> {
+          List<NodeInfo> nodes =
+              placement.getNodes().stream()
+                  .filter(node -> node.state() != NodeInfo.State.DOWN)
+                  .toList();
+          Map<String, Long> sizesByPath = new TreeMap<>();
+          for (ObjectList list : callNodes(nodes, BlobProtocol.LIST, prefix, ObjectList.class)) {
+            list.objects()
+                .forEach(object -> sizesByPath.merge(object.path(), object.sizeBytes(), Math::max));
+          }
+          return sizesByPath.entrySet().stream()
+              .map(entry -> new ObjectInfo(entry.getKey(), entry.getValue()))
+              .toList();
+        });
+  }
+
+  /** Returns the responses of the nodes that answer; throws {@code UNAVAILABLE} if none does. */
+  private <T> List<T> callNodes(
+      List<NodeInfo> nodes, RpcMethod method, String argument, Class<T> responseType) {
+    List<T> responses = new ArrayList<>();
+    String lastFailure = "no blob node is up";
+    for (CompletableFuture<T> call :
+        nodes.stream()
+            .map(node -> BlobProtocol.callJson(client, node, method, argument, responseType))
+            .toList()) {
+      try {
+        responses.add(Futures.await(call));
+      } catch (LogLakeException exception) {
+        lastFailure = exception.getMessage();
+      }
+    }
+    if (responses.isEmpty()) {
+      throw new LogLakeException(
+          ErrorCode.UNAVAILABLE,
+          "%s of '%s' failed: %s".formatted(method.name(), argument, lastFailure));
+    }
+    return responses;
+  }
+
+  /**
+   * Has the nodes verify their replicas of {@code path}; no object bytes cross the network. A node
+   * repairs a corrupt replica that it finds.
+   */
+  public CompletableFuture<ReplicaReport> checkReplicas(String path) {
+    return runBlocking(
+        () -> {
+          BlobProtocol.validatePath(path);
+          ReplicaReport nearby =
+              checkNodes(path, placement.selectNodes(path, NEARBY_NODE_COUNT, _ -> true));
+          return nearby.isFullyReplicated() || placement.getNodes().size() <= NEARBY_NODE_COUNT
+              ? nearby
+              : checkNodes(path, placement.getNodes());
+        });
+  }
+
+  private ReplicaReport checkNodes(String path, List<NodeInfo> nodes) {
+    var calls =
+        nodes.stream()
+            .map(
+                node ->
+                    node.state() == NodeInfo.State.DOWN
+                        ? CompletableFuture.completedFuture(Optional.<ReplicaState>empty())
+                        : BlobProtocol.fetchState(client, node, path, true))
+            .toList();
+    ReplicaReport report =
+        new ReplicaReport(
+            path,
+            placement.getReplicaCount(),
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>());
+    for (int index = 0; index < nodes.size(); index++) {
+      String nodeId = nodes.get(index).nodeId();
+      switch (Futures.await(calls.get(index)).orElse(null)) {
+        case null -> report.unreachableNodeIds().add(nodeId);
+        case PRESENT, EVICTING -> report.intactNodeIds().add(nodeId);
+        case CORRUPT -> report.corruptNodeIds().add(nodeId);
+        case MISSING, DELETED -> {}
+      }
+    }
+    return report;
+  }
+
+  private static <T> CompletableFuture<T> runBlocking(Callable<T> action) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            result.complete(action.call());
+          } catch (Throwable failure) {
+            result.completeExceptionally(LogLakeException.from(failure));
+          }
+        });
+    return result;
+  }
+}

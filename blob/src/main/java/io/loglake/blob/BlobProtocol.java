@@ -1,0 +1,217 @@
+package io.loglake.blob;
+
+import com.google.common.io.ByteArrayDataInput;
+import com.google.common.io.ByteArrayDataOutput;
+import com.google.common.io.ByteStreams;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.Json;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.storage.ByteRange;
+import io.loglake.core.storage.ObjectStore.ObjectInfo;
+import io.loglake.core.storage.ObjectStore.ReadPriority;
+import io.loglake.rpc.RpcClient;
+import io.loglake.rpc.RpcMethod;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+
+/** The calls between blob clients and blob nodes. Reads and writes are binary; the rest is JSON. */
+final class BlobProtocol {
+  /** The unit of stored checksums. */
+  static final int BLOCK_BYTES = 16 * 1024;
+
+  /** The most object bytes in one call, which bounds the memory of a transfer. */
+  static final int PART_BYTES = 1024 * 1024;
+
+  static final long MAX_OBJECT_BYTES = 1L << 30;
+  static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
+
+  static final RpcMethod WRITE = new RpcMethod("blob.write", true);
+  static final RpcMethod READ = new RpcMethod("blob.read", true);
+  static final RpcMethod READ_SMALL = new RpcMethod("blob.read_small", false);
+  static final RpcMethod STAT = new RpcMethod("blob.stat", false);
+  static final RpcMethod LIST = new RpcMethod("blob.list", true);
+  static final RpcMethod DELETE = new RpcMethod("blob.delete", false);
+  static final RpcMethod REPLICATE = new RpcMethod("blob.replicate", false);
+  static final RpcMethod START_REPAIR = new RpcMethod("blob.start_repair", false);
+
+  private static final Pattern PATH_SEGMENT = Pattern.compile("[\\w=-][\\w=.-]{0,199}");
+  private static final int MAX_PATH_LENGTH = 512;
+
+  private BlobProtocol() {}
+
+  /** What one node knows about an object. */
+  enum ReplicaState {
+    PRESENT,
+    MISSING,
+    CORRUPT,
+    DELETED,
+    /** Readable, but a surplus copy that its node is about to remove. */
+    EVICTING;
+
+    boolean hasBytes() {
+      return this == PRESENT || this == CORRUPT || this == EVICTING;
+    }
+  }
+
+  record StatRequest(List<String> paths, boolean verifiesChecksums) {}
+
+  record StatResponse(List<ReplicaState> states, long availableBytes) {}
+
+  record ObjectList(List<ObjectInfo> objects) {}
+
+  /**
+   * Reads ranges, each clamped to the object's size. The response is (object size, bytes, CRC32C of
+   * both).
+   */
+  record ReadRequest(String path, ReadPriority priority, List<ByteRange> ranges) {
+    byte[] encode() {
+      ByteArrayDataOutput output = ByteStreams.newDataOutput();
+      output.writeUTF(path);
+      output.writeByte(priority.ordinal());
+      output.writeInt(ranges.size());
+      for (ByteRange range : ranges) {
+        output.writeLong(range.offset());
+        output.writeInt(range.length());
+      }
+      return output.toByteArray();
+    }
+
+    static ReadRequest decode(byte[] bytes) {
+      ByteArrayDataInput input = ByteStreams.newDataInput(bytes);
+      String path = input.readUTF();
+      ReadPriority priority = ReadPriority.values()[input.readByte()];
+      List<ByteRange> ranges = new ArrayList<>();
+      for (int remaining = input.readInt(); remaining > 0; remaining--) {
+        ranges.add(new ByteRange(input.readLong(), input.readInt()));
+      }
+      return new ReadRequest(path, priority, ranges);
+    }
+
+    int getByteCount() {
+      return ranges.stream().mapToInt(ByteRange::length).sum();
+    }
+  }
+
+  /**
+   * One part of an upload, with the block checksums that the client computed. Parts arrive in
+   * order; the last one commits.
+   */
+  record WritePart(
+      long uploadId,
+      String path,
+      long sizeBytes,
+      long offset,
+      ByteBuffer checksums,
+      ByteBuffer data) {
+    static WritePart create(
+        long uploadId, String path, long sizeBytes, long offset, ByteBuffer data) {
+      return new WritePart(uploadId, path, sizeBytes, offset, computeBlockChecksums(data), data);
+    }
+
+    byte[] encode() {
+      byte[] pathBytes = path.getBytes(StandardCharsets.UTF_8);
+      return ByteBuffer.allocate(
+              3 * Long.BYTES
+                  + 2 * Integer.BYTES
+                  + pathBytes.length
+                  + checksums.remaining()
+                  + data.remaining())
+          .putInt(pathBytes.length)
+          .put(pathBytes)
+          .putLong(uploadId)
+          .putLong(sizeBytes)
+          .putLong(offset)
+          .putInt(checksums.remaining())
+          .put(checksums.duplicate())
+          .put(data.duplicate())
+          .array();
+    }
+
+    static WritePart decode(byte[] bytes) {
+      ByteBuffer input = ByteBuffer.wrap(bytes);
+      String path = StandardCharsets.UTF_8.decode(readSizedField(input)).toString();
+      return new WritePart(
+          input.getLong(),
+          path,
+          input.getLong(),
+          input.getLong(),
+          readSizedField(input),
+          input.slice());
+    }
+
+    private static ByteBuffer readSizedField(ByteBuffer input) {
+      int length = input.getInt();
+      ByteBuffer field = input.slice(input.position(), length);
+      input.position(input.position() + length);
+      return field;
+    }
+  }
+
+  static int computeChecksum(ByteBuffer bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes.duplicate());
+    return (int) checksum.getValue();
+  }
+
+  /** Returns the CRC32C of each block of {@code data}, which starts at a block boundary. */
+  static ByteBuffer computeBlockChecksums(ByteBuffer data) {
+    ByteBuffer checksums =
+        ByteBuffer.allocate(Integer.BYTES * Math.ceilDiv(data.remaining(), BLOCK_BYTES));
+    for (int offset = data.position(); offset < data.limit(); offset += BLOCK_BYTES) {
+      checksums.putInt(
+          computeChecksum(data.slice(offset, Math.min(BLOCK_BYTES, data.limit() - offset))));
+    }
+    return checksums.flip();
+  }
+
+  static int getClampedLength(ByteRange range, long sizeBytes) {
+    return Math.clamp(sizeBytes - range.offset(), 0, range.length());
+  }
+
+  static boolean isValidPath(String path) {
+    return path.length() <= MAX_PATH_LENGTH
+        && Arrays.stream(path.split("/", -1)).allMatch(PATH_SEGMENT.asMatchPredicate());
+  }
+
+  static void validatePath(String path) {
+    if (!isValidPath(path)) {
+      throw createPathError(path);
+    }
+  }
+
+  static LogLakeException createPathError(String path) {
+    return new LogLakeException(
+        ErrorCode.INVALID_PARAMETER_VALUE,
+        "An object path is up to 512 characters in segments of [A-Za-z0-9_=.-] that do not start with a dot: path="
+            + com.google.common.base.Ascii.truncate(path, 100, "..."));
+  }
+
+  static <T> CompletableFuture<T> callJson(
+      RpcClient client, NodeInfo node, RpcMethod method, Object request, Class<T> responseType) {
+    return client
+        .call(node.rpcAddress(), method, Json.encode(request), CALL_TIMEOUT)
+        .thenApply(response -> Json.decode(response, responseType));
+  }
+
+  /** Returns the state of {@code path} on {@code node}, or empty if the node does not answer. */
+  static CompletableFuture<Optional<ReplicaState>> fetchState(
+      RpcClient client, NodeInfo node, String path, boolean verifiesChecksums) {
+    return callJson(
+            client,
+            node,
+            STAT,
+            new StatRequest(List.of(path), verifiesChecksums),
+            StatResponse.class)
+        .thenApply(response -> Optional.of(response.states().getFirst()))
+        .exceptionally(_ -> Optional.empty());
+  }
+}

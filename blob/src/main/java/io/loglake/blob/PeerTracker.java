@@ -1,0 +1,101 @@
+package io.loglake.blob;
+
+import com.google.common.net.HostAndPort;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.rpc.RpcClient;
+import io.loglake.rpc.RpcMethod;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** A client's calls to blob nodes, with what they reveal about each node's load and health. */
+final class PeerTracker {
+  private static final long SUSPECT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final RpcClient client;
+  private final String localHost;
+  private final MeterRegistry meterRegistry;
+  private final String readHop;
+  private final Map<String, Peer> peersByAddress = new ConcurrentHashMap<>();
+
+  PeerTracker(RpcClient client, String localAddress, MeterRegistry meterRegistry, String readHop) {
+    this.client = client;
+    this.localHost = HostAndPort.fromString(localAddress).getHost();
+    this.meterRegistry = meterRegistry;
+    this.readHop = readHop;
+  }
+
+  Peer getPeer(NodeInfo node) {
+    return peersByAddress.computeIfAbsent(node.rpcAddress(), Peer::new);
+  }
+
+  /** One blob node. */
+  final class Peer {
+    private final String address;
+    private final boolean isLocal;
+    private final AtomicInteger pendingCallCount = new AtomicInteger();
+    private final io.micrometer.core.instrument.Counter readBytes;
+    private final io.micrometer.core.instrument.Counter writtenBytes;
+    private volatile long lastResponseNanos = System.nanoTime() - SUSPECT_NANOS;
+    private volatile long suspectUntilNanos = System.nanoTime();
+
+    private Peer(String address) {
+      this.address = address;
+      isLocal = HostAndPort.fromString(address).getHost().equals(localHost);
+      readBytes =
+          meterRegistry.counter(
+              "loglake.blob.transfer.bytes", "hop", readHop, "local", String.valueOf(isLocal));
+      writtenBytes =
+          meterRegistry.counter(
+              "loglake.blob.transfer.bytes", "hop", "write", "local", String.valueOf(isLocal));
+    }
+
+    /**
+     * Returns a number that orders replicas for a read: healthy first, then on this host, then
+     * least busy.
+     */
+    long getReadCost() {
+      return (isSuspect() ? 1L << 40 : 0) + (isLocal ? 0 : 1L << 20) + pendingCallCount.get();
+    }
+
+    boolean isSuspect() {
+      return System.nanoTime() - suspectUntilNanos < 0;
+    }
+
+    void markSuspect() {
+      suspectUntilNanos = System.nanoTime() + SUSPECT_NANOS;
+    }
+
+    long getSilenceNanos() {
+      return System.nanoTime() - lastResponseNanos;
+    }
+
+    CompletableFuture<byte[]> call(RpcMethod method, byte[] request) {
+      pendingCallCount.incrementAndGet();
+      CompletableFuture<byte[]> call =
+          client.call(address, method, request, BlobProtocol.CALL_TIMEOUT);
+      var _ =
+          call.whenComplete(
+              (response, failure) -> {
+                pendingCallCount.decrementAndGet();
+                if (failure == null) {
+                  lastResponseNanos = System.nanoTime();
+                  suspectUntilNanos = lastResponseNanos;
+                  if (method.equals(BlobProtocol.WRITE)) {
+                    writtenBytes.increment(request.length);
+                  } else {
+                    readBytes.increment(response.length);
+                  }
+                } else if (LogLakeException.from(failure).getErrorCode() == ErrorCode.UNAVAILABLE) {
+                  markSuspect();
+                }
+              });
+      return call;
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package io.loglake.blob;
+
+import com.google.common.hash.Hashing;
+import io.loglake.core.cluster.Membership;
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.cluster.Role;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Zone-aware rendezvous hashing over the registered blob nodes. Each pick is the node with the
+ * highest score for the path among the zones picked least often, so excluding a node changes only
+ * that node's pick.
+ */
+final class Placement {
+  static final int REPLICA_COUNT = 3;
+
+  private final Membership membership;
+  private volatile NodeTable table = new NodeTable(List.of());
+
+  Placement(Membership membership) {
+    this.membership = membership;
+  }
+
+  private static final class NodeTable {
+    final List<NodeInfo> source;
+    final List<NodeInfo> nodes;
+    final long[] nodeHashes;
+    final int[] zoneIndexes;
+
+    NodeTable(List<NodeInfo> source) {
+      this.source = source;
+      nodes = source.stream().filter(node -> node.roles().contains(Role.BLOB)).toList();
+      nodeHashes = nodes.stream().mapToLong(node -> hashText(node.nodeId())).toArray();
+      List<String> zones = nodes.stream().map(NodeInfo::zone).distinct().toList();
+      zoneIndexes = nodes.stream().mapToInt(node -> zones.indexOf(node.zone())).toArray();
+    }
+  }
+
+  /** Returns all registered blob nodes, in any state. */
+  List<NodeInfo> getNodes() {
+    return getTable().nodes;
+  }
+
+  /** Returns the number of replicas that every object should have. */
+  int getReplicaCount() {
+    return Math.min(REPLICA_COUNT, getNodes().size());
+  }
+
+  /** Returns up to {@code count} eligible nodes for {@code path}, most preferred first. */
+  List<NodeInfo> selectNodes(String path, int count, Predicate<NodeInfo> isEligible) {
+    NodeTable current = getTable();
+    int nodeCount = current.nodes.size();
+    long pathHash = hashText(path);
+    long[] scores = new long[nodeCount];
+    boolean[] isCandidate = new boolean[nodeCount];
+    for (int index = 0; index < nodeCount; index++) {
+      scores[index] = mixBits(pathHash ^ current.nodeHashes[index]);
+      isCandidate[index] = isEligible.test(current.nodes.get(index));
+    }
+    int[] zonePickCounts = new int[nodeCount];
+    List<NodeInfo> selected = new ArrayList<>();
+    while (selected.size() < count) {
+      int best = -1;
+      int bestPickCount = Integer.MAX_VALUE;
+      for (int index = 0; index < nodeCount; index++) {
+        int pickCount = zonePickCounts[current.zoneIndexes[index]];
+        if (isCandidate[index]
+            && (pickCount < bestPickCount
+                || (pickCount == bestPickCount && scores[index] > scores[best]))) {
+          best = index;
+          bestPickCount = pickCount;
+        }
+      }
+      if (best < 0) {
+        break;
+      }
+      isCandidate[best] = false;
+      zonePickCounts[current.zoneIndexes[best]]++;
+      selected.add(current.nodes.get(best));
+    }
+    return selected;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Membership returns the same list until a node changes.
+  private NodeTable getTable() {
+    List<NodeInfo> nodes = membership.getNodes();
+    NodeTable current = table;
+    if (current.source != nodes) {
+      current = new NodeTable(nodes);
+      table = current;
+    }
+    return current;
+  }
+
+  private static long hashText(String text) {
+    return Hashing.murmur3_128().hashString(text, StandardCharsets.UTF_8).asLong();
+  }
+
+  /** The SplitMix64 finalizer. Changing it would move every object. */
+  private static long mixBits(long value) {
+    long mixed = (value ^ (value >>> 30)) * 0xbf58476d1ce4e5b9L;
+    mixed = (mixed ^ (mixed >>> 27)) * 0x94d049bb133111ebL;
+    return mixed ^ (mixed >>> 31);
+  }
+}

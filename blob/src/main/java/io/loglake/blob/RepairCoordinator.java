@@ -1,0 +1,325 @@
+package io.loglake.blob;
+
+import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.RateLimiter;
+import io.loglake.blob.BlobProtocol.ReplicaState;
+import io.loglake.blob.BlobProtocol.StatRequest;
+import io.loglake.blob.BlobProtocol.StatResponse;
+import io.loglake.core.Futures;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.NodeContext;
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.storage.ObjectStore.ObjectInfo;
+import io.loglake.rpc.RpcClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Repair, rebalancing, decommissioning and scrubbing. In a pass, this node asks the target nodes of
+ * each of its objects for their state, tells those without a replica to fetch one, and removes its
+ * own replica once it is surplus.
+ */
+final class RepairCoordinator implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RepairCoordinator.class);
+  private static final int BATCH_SIZE = 2000;
+
+  /**
+   * A starting node asks this many peers for a pass; the others find it through the membership or
+   * their next pass.
+   */
+  private static final int NOTIFIED_PEER_COUNT = 32;
+
+  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(3);
+
+  private final NodeContext context;
+  private final Placement placement;
+  private final ReplicaStore store;
+  private final ReplicaFetcher fetcher;
+  private final RpcClient client;
+  private final Duration repairInterval;
+  private final Duration repairDelay;
+  private final RateLimiter scrubLimiter;
+  private final ScheduledExecutorService executor =
+      Executors.newScheduledThreadPool(
+          2, Thread.ofPlatform().name("blob-repair-", 0).daemon().factory());
+  private final AtomicBoolean isPassRequested = new AtomicBoolean(true);
+  private final AtomicLong unsettledObjectCount = new AtomicLong();
+  private final Map<String, Long> absentSinceNanos = new HashMap<>();
+  private List<NodeInfo> lastNodes = List.of();
+  private Set<String> excludedNodeIds = Set.of();
+  private Set<String> knownCorruptPaths = Set.of();
+  private boolean hasNotifiedPeers;
+  private long earliestPassNanos = System.nanoTime();
+  private long nextPassNanos = System.nanoTime();
+
+  RepairCoordinator(
+      NodeContext context,
+      Placement placement,
+      ReplicaStore store,
+      ReplicaFetcher fetcher,
+      RpcClient client) {
+    this.context = context;
+    this.placement = placement;
+    this.store = store;
+    this.fetcher = fetcher;
+    this.client = client;
+    repairInterval = context.settings().get(BlobService.REPAIR_INTERVAL);
+    repairDelay = context.settings().get(BlobService.REPAIR_DELAY);
+    scrubLimiter = RateLimiter.create((double) context.settings().get(BlobService.SCRUB_RATE));
+    context.meterRegistry().gauge("loglake.blob.unsettled.objects", unsettledObjectCount);
+  }
+
+  void start() {
+    scheduleTask(this::runPassIfDue, Math.min(1000, repairInterval.toMillis()));
+    scheduleTask(
+        this::scrubReplicas, context.settings().get(BlobService.SCRUB_INTERVAL).toMillis());
+  }
+
+  void requestPass() {
+    isPassRequested.set(true);
+  }
+
+  private interface DiskTask {
+    void run() throws IOException;
+  }
+
+  private void scheduleTask(DiskTask task, long periodMillis) {
+    var _ =
+        executor.scheduleWithFixedDelay(
+            () -> {
+              try {
+                task.run();
+              } catch (IOException | RuntimeException exception) {
+                if (!executor.isShutdown()) {
+                  LOGGER.warn("Blob maintenance failed and will be retried", exception);
+                }
+              }
+            },
+            periodMillis,
+            periodMillis,
+            TimeUnit.MILLISECONDS);
+  }
+
+  private void scrubReplicas() throws IOException {
+    List<ObjectInfo> objects = store.listObjects("");
+    // A node that restarts often still reaches every object.
+    Collections.shuffle(objects);
+    for (ObjectInfo object : objects) {
+      try {
+        if (store.verifyReplica(object.path(), scrubLimiter::acquire) == ReplicaState.CORRUPT) {
+          fetcher.enqueueFetch(object.path());
+        }
+      } catch (IOException | LogLakeException exception) {
+        if (executor.isShutdown()) {
+          return;
+        }
+        LOGGER.warn("Cannot scrub {}: {}", object.path(), exception.toString());
+      }
+    }
+  }
+
+  private void runPassIfDue() throws IOException {
+    store.abortExpiredUploads();
+    refreshMembership();
+    long startNanos = System.nanoTime();
+    Set<String> corruptPaths = store.getCorruptPaths();
+    if (startNanos - earliestPassNanos < 0 || lastNodes.isEmpty()) {
+      return;
+    }
+    boolean hasNewCorruption = !knownCorruptPaths.containsAll(corruptPaths);
+    if (!isPassRequested.getAndSet(false) && !hasNewCorruption && startNanos - nextPassNanos < 0) {
+      return;
+    }
+    knownCorruptPaths = corruptPaths;
+    corruptPaths.forEach(fetcher::enqueueFetch);
+    long unsettledCount = 0;
+    for (List<ObjectInfo> batch : Lists.partition(store.listObjects(""), BATCH_SIZE)) {
+      unsettledCount += repairBatch(batch);
+    }
+    unsettledObjectCount.set(unsettledCount);
+    long endNanos = System.nanoTime();
+    earliestPassNanos = endNanos + Math.min(4 * (endNanos - startNanos), repairInterval.toNanos());
+    nextPassNanos =
+        endNanos
+            + (unsettledCount > 0
+                ? Math.min(RETRY_INTERVAL.toNanos(), repairInterval.toNanos())
+                : repairInterval.toNanos());
+  }
+
+  /**
+   * Requests a pass when a blob node has changed or has been absent for longer than the repair
+   * delay.
+   */
+  private void refreshMembership() {
+    List<NodeInfo> nodes = placement.getNodes();
+    long nowNanos = System.nanoTime();
+    Set<String> absentIds =
+        nodes.stream()
+            .filter(node -> node.state() != NodeInfo.State.UP)
+            .map(NodeInfo::nodeId)
+            .collect(Collectors.toSet());
+    absentSinceNanos.keySet().retainAll(absentIds);
+    absentIds.forEach(nodeId -> absentSinceNanos.putIfAbsent(nodeId, nowNanos));
+    Set<String> excludedIds =
+        absentSinceNanos.entrySet().stream()
+            .filter(entry -> nowNanos - entry.getValue() >= repairDelay.toNanos())
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toSet());
+    if (!nodes.equals(lastNodes) || !excludedIds.equals(excludedNodeIds)) {
+      requestPass();
+    }
+    lastNodes = nodes;
+    excludedNodeIds = excludedIds;
+    if (!hasNotifiedPeers && !nodes.isEmpty()) {
+      hasNotifiedPeers = true;
+      placement
+          .selectNodes(
+              context.nodeId(), NOTIFIED_PEER_COUNT, node -> node.state() != NodeInfo.State.DOWN)
+          .forEach(
+              node -> {
+                var _ =
+                    BlobProtocol.callJson(
+                        client, node, BlobProtocol.START_REPAIR, true, Boolean.class);
+              });
+    }
+  }
+
+  /** One object during a pass. */
+  private final class ObjectCheck {
+    final ObjectInfo object;
+    final Map<String, ReplicaState> statesByNodeId = new HashMap<>();
+    final Set<String> fullNodeIds = new HashSet<>();
+    List<NodeInfo> targets = List.of();
+
+    ObjectCheck(ObjectInfo object) {
+      this.object = object;
+    }
+
+    void selectTargets() {
+      targets =
+          placement.selectNodes(
+              object.path(),
+              Placement.REPLICA_COUNT,
+              node ->
+                  !excludedNodeIds.contains(node.nodeId()) && !fullNodeIds.contains(node.nodeId()));
+    }
+  }
+
+  /** Returns the number of objects that need another pass soon. */
+  private long repairBatch(List<ObjectInfo> objects) throws IOException {
+    List<ObjectCheck> checks = objects.stream().map(ObjectCheck::new).toList();
+    // A full node is replaced by the next one in placement order.
+    for (List<ObjectCheck> remaining = checks; !remaining.isEmpty(); ) {
+      remaining = fetchStates(remaining);
+    }
+    Map<NodeInfo, List<String>> pathsToFetch = new HashMap<>();
+    long unsettledCount = 0;
+    for (ObjectCheck check : checks) {
+      String path = check.object.path();
+      if (check.statesByNodeId.containsValue(ReplicaState.DELETED)) {
+        store.deleteObject(path);
+        continue;
+      }
+      int presentCount = 0;
+      boolean isSettled = true;
+      for (NodeInfo target : check.targets) {
+        ReplicaState state = check.statesByNodeId.get(target.nodeId());
+        presentCount += state == ReplicaState.PRESENT ? 1 : 0;
+        isSettled &= state == ReplicaState.PRESENT || target.state() != NodeInfo.State.UP;
+        if (state == ReplicaState.MISSING && target.state() == NodeInfo.State.UP) {
+          pathsToFetch.computeIfAbsent(target, _ -> new ArrayList<>()).add(path);
+        }
+      }
+      if (presentCount >= Placement.REPLICA_COUNT
+          && check.targets.stream().noneMatch(node -> node.nodeId().equals(context.nodeId()))) {
+        store.evictReplica(path, () -> areReplicasIntact(path, check.targets));
+        isSettled = store.getState(path) == ReplicaState.MISSING;
+      }
+      unsettledCount += isSettled ? 0 : 1;
+    }
+    pathsToFetch.forEach(
+        (node, paths) -> {
+          var _ = BlobProtocol.callJson(client, node, BlobProtocol.REPLICATE, paths, Boolean.class);
+        });
+    return unsettledCount;
+  }
+
+  /** Asks each target once about all its objects, and returns the checks that found a full node. */
+  private List<ObjectCheck> fetchStates(List<ObjectCheck> checks) {
+    Map<NodeInfo, List<ObjectCheck>> checksByNode = new HashMap<>();
+    for (ObjectCheck check : checks) {
+      check.selectTargets();
+      for (NodeInfo target : check.targets) {
+        if (target.state() != NodeInfo.State.DOWN
+            && !check.statesByNodeId.containsKey(target.nodeId())) {
+          checksByNode.computeIfAbsent(target, _ -> new ArrayList<>()).add(check);
+        }
+      }
+    }
+    Map<NodeInfo, CompletableFuture<Optional<StatResponse>>> responses = new HashMap<>();
+    checksByNode.forEach(
+        (node, nodeChecks) ->
+            responses.put(
+                node,
+                BlobProtocol.callJson(
+                        client,
+                        node,
+                        BlobProtocol.STAT,
+                        new StatRequest(
+                            nodeChecks.stream().map(check -> check.object.path()).toList(), false),
+                        StatResponse.class)
+                    .thenApply(Optional::of)
+                    .exceptionally(_ -> Optional.empty())));
+    Set<ObjectCheck> redirected = new LinkedHashSet<>();
+    responses.forEach(
+        (node, future) ->
+            Futures.await(future)
+                .ifPresent(
+                    response -> {
+                      Iterator<ReplicaState> states = response.states().iterator();
+                      for (ObjectCheck check : checksByNode.getOrDefault(node, List.of())) {
+                        ReplicaState state = states.next();
+                        check.statesByNodeId.put(node.nodeId(), state);
+                        if (state == ReplicaState.MISSING
+                            && response.availableBytes() < check.object.sizeBytes()) {
+                          check.fullNodeIds.add(node.nodeId());
+                          redirected.add(check);
+                        }
+                      }
+                    }));
+    return List.copyOf(redirected);
+  }
+
+  private boolean areReplicasIntact(String path, List<NodeInfo> nodes) {
+    return nodes.stream()
+        .map(node -> BlobProtocol.fetchState(client, node, path, true))
+        .toList()
+        .stream()
+        .allMatch(state -> Futures.await(state).equals(Optional.of(ReplicaState.PRESENT)));
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+    executor.close();
+  }
+}
