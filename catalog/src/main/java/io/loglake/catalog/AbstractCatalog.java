@@ -4,6 +4,7 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.table.DataFile;
+import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TableChange.Operation;
 import io.loglake.core.table.TableDefinition;
@@ -169,6 +170,15 @@ abstract class AbstractCatalog implements Catalog {
                     addedFiles,
                     removedFiles,
                     Map.of())))
+        .toCommitResult();
+  }
+
+  @Override
+  public CommitResult resetSourcePositions(
+      long tableId,
+      Map<Integer, SourcePosition> expected,
+      Map<Integer, SourcePosition> replacement) {
+    return submitCommand(new Command.ResetPositions(tableId, expected, replacement))
         .toCommitResult();
   }
 

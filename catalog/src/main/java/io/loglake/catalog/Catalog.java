@@ -2,6 +2,7 @@ package io.loglake.catalog;
 
 import io.loglake.core.cluster.Membership;
 import io.loglake.core.table.DataFile;
+import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.type.DataType;
@@ -65,6 +66,16 @@ public interface Catalog extends Membership {
       TableChange.Operation operation,
       List<DataFile> removedFiles,
       List<DataFile> addedFiles);
+
+  /**
+   * Moves the source positions of a stopped table, for an operator who accepts the gap or the
+   * replay. Commits only if the partitions of {@code expected} are at those positions. Their
+   * positions are deleted, then those of {@code replacement} are set.
+   */
+  CommitResult resetSourcePositions(
+      long tableId,
+      Map<Integer, SourcePosition> expected,
+      Map<Integer, SourcePosition> replacement);
 
   /** Like {@link #replaceFiles}, for the files of rejected records. */
   CommitResult replaceRejectedFiles(

@@ -4,9 +4,11 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdException;
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -47,9 +49,7 @@ final class CatalogCodec {
       if (bytes[1] == PLAIN) {
         return MAPPER.readValue(body, type);
       }
-      try (var input =
-          new com.github.luben.zstd.ZstdInputStreamNoFinalizer(
-              new java.io.ByteArrayInputStream(body))) {
+      try (var input = new ZstdInputStreamNoFinalizer(new ByteArrayInputStream(body))) {
         return MAPPER.readValue(input.readAllBytes(), type);
       }
     } catch (IOException | ZstdException exception) {

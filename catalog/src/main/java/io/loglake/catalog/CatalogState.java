@@ -1,5 +1,7 @@
 package io.loglake.catalog;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.loglake.catalog.Catalog.Property;
 import io.loglake.catalog.Catalog.SnapshotSummary;
 import io.loglake.core.cluster.NodeInfo;
@@ -126,9 +128,7 @@ final class CatalogState {
     }
     sequence = image.sequence();
     header = image.header();
-    for (long tableId :
-        com.google.common.collect.Sets.union(
-            previous.tables().keySet(), snapshot.tables().keySet())) {
+    for (long tableId : Sets.union(previous.tables().keySet(), snapshot.tables().keySet())) {
       notifyChange(
           new TableChange(
               tableId,
@@ -230,7 +230,7 @@ final class CatalogState {
   }
 
   private void setNodes(Collection<NodeInfo> sortedNodes) {
-    nodesById = com.google.common.collect.Maps.uniqueIndex(sortedNodes, NodeInfo::nodeId);
+    nodesById = Maps.uniqueIndex(sortedNodes, NodeInfo::nodeId);
     nodes = List.copyOf(sortedNodes);
   }
 

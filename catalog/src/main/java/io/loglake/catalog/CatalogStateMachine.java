@@ -6,6 +6,7 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.table.DataFile;
+import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableChange.Operation;
 import io.loglake.core.table.TableDefinition;
 import java.util.ArrayList;
@@ -66,6 +67,11 @@ final class CatalogStateMachine {
 
   CatalogStateMachine(ManifestStore manifestStore) {
     this.state = new CatalogState(manifestStore);
+  }
+
+  /** Returns the image of a catalog to which nothing has been applied. */
+  Image createEmptyImage() {
+    return new CatalogStateMachine(state.getManifestStore()).createImage();
   }
 
   CatalogState getState() {
@@ -210,6 +216,7 @@ final class CatalogStateMachine {
                   settlement.tableId(),
                   table -> CommitValidator.findConflict(state.getHeader(), table, settlement))
               .orElseGet(() -> commitSnapshot(List.of(), settlement));
+      case Command.ResetPositions reset -> resetPositions(reset);
       case Command.AcquireLease acquire -> acquireLease(acquire);
       case Command.SetProperty set -> setProperty(set);
       case Command.UpdateNodes update -> updateNodes(update.nodes());
@@ -286,6 +293,35 @@ final class CatalogStateMachine {
                   .forEach(range -> pending.positions().put(range.partition(), range.end()));
               pendingAppends.put(checkpoint.tableId(), pending);
               return CommandResult.createApplied(getNextSnapshotId());
+            });
+  }
+
+  private CommandResult resetPositions(Command.ResetPositions reset) {
+    return findConflict(reset.tableId(), table -> CommitValidator.findConflict(table, reset))
+        .orElseGet(
+            () -> {
+              Map<Integer, SourcePosition> positions =
+                  new TreeMap<>(
+                      state.getLatestSnapshot().getTable(reset.tableId()).getSourcePositions());
+              positions.keySet().removeAll(reset.expected().keySet());
+              positions.putAll(reset.replacement());
+              if (positions.values().stream().map(SourcePosition::topicId).distinct().count() > 1) {
+                throw new LogLakeException(
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    "All positions must be in one topic: positions=" + positions);
+              }
+              return commitSnapshot(
+                  List.of(
+                      new TableUpdate(
+                          reset.tableId(),
+                          Operation.ALTER,
+                          null,
+                          List.of(),
+                          List.of(),
+                          List.of(),
+                          List.of(),
+                          positions)),
+                  null);
             });
   }
 

@@ -3,6 +3,7 @@ package io.loglake.catalog;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.loglake.catalog.Catalog.ColumnDefinition;
 import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.table.SourcePosition;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,10 @@ sealed interface Command {
   record DropTable(String tableName) implements Command {}
 
   record CommitCheckpoint(Checkpoint checkpoint) implements Command {}
+
+  record ResetPositions(
+      long tableId, Map<Integer, SourcePosition> expected, Map<Integer, SourcePosition> replacement)
+      implements Command {}
 
   record ReplaceFiles(TableUpdate update) implements Command {}
 

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -98,6 +99,19 @@ final class CommitValidator {
         header,
         settlement.tableId(),
         settlement.manifests().stream().map(ManifestReference::path).toList());
+  }
+
+  static Optional<String> findConflict(TableState table, Command.ResetPositions reset) {
+    return Stream.concat(reset.expected().keySet().stream(), reset.replacement().keySet().stream())
+        .filter(
+            partition ->
+                !Objects.equals(
+                    reset.expected().get(partition), table.getSourcePositions().get(partition)))
+        .findFirst()
+        .map(
+            partition ->
+                "Source position changed: partition=%d, position=%s"
+                    .formatted(partition, table.getSourcePositions().get(partition)));
   }
 
   private static void validateReplacement(

@@ -2,6 +2,7 @@ package io.loglake.catalog;
 
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.storage.MemoryObjectStore;
+import java.security.SecureRandom;
 import java.time.Clock;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -26,7 +27,7 @@ public final class LocalCatalog extends AbstractCatalog {
   }
 
   LocalCatalog(String nodeId, CatalogStateMachine stateMachine, Clock clock) {
-    super(nodeId, stateMachine.getState(), new java.security.SecureRandom());
+    super(nodeId, stateMachine.getState(), new SecureRandom());
     this.stateMachine = stateMachine;
     this.clock = clock;
   }

@@ -1,5 +1,6 @@
 package io.loglake.catalog;
 
+import com.google.common.collect.Sets;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TimeRange;
@@ -34,7 +35,7 @@ record ManifestReference(
         fileCount,
         buckets,
         times,
-        Set.copyOf(com.google.common.collect.Sets.union(removedIndexes, new HashSet<>(indexes))));
+        Set.copyOf(Sets.union(removedIndexes, new HashSet<>(indexes))));
   }
 
   boolean isLive(int index) {

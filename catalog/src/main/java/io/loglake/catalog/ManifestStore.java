@@ -2,6 +2,7 @@ package io.loglake.catalog;
 
 import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Lists;
 import io.loglake.core.Futures;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.DataFile;
@@ -44,7 +45,7 @@ final class ManifestStore {
   /** Passes each manifest with all its entries to {@code consumer}, reading a few ahead. */
   void readManifests(
       List<ManifestReference> manifests, BiConsumer<ManifestReference, List<DataFile>> consumer) {
-    for (List<ManifestReference> group : com.google.common.collect.Lists.partition(manifests, 32)) {
+    for (List<ManifestReference> group : Lists.partition(manifests, 32)) {
       List<CompletableFuture<List<DataFile>>> reads =
           group.stream().map(manifest -> cache.get(manifest.path())).toList();
       for (int index = 0; index < group.size(); index++) {

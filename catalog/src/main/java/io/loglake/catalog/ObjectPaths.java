@@ -1,6 +1,7 @@
 package io.loglake.catalog;
 
 import java.util.Optional;
+import java.util.random.RandomGenerator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -30,10 +31,7 @@ final class ObjectPaths {
   }
 
   static String createTablePath(
-      CatalogState.Header header,
-      long tableId,
-      String extension,
-      java.util.random.RandomGenerator random) {
+      CatalogState.Header header, long tableId, String extension, RandomGenerator random) {
     return getTablePrefix(header.storageId())
         + tableId
         + "/"
@@ -46,7 +44,7 @@ final class ObjectPaths {
   }
 
   /** Returns 60 random bits as 12 characters. */
-  static String createRandomId(java.util.random.RandomGenerator random) {
+  static String createRandomId(RandomGenerator random) {
     return Long.toString(random.nextLong() >>> 4 | 1L << 60, 32).substring(1);
   }
 

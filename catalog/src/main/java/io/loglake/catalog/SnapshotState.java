@@ -1,5 +1,6 @@
 package io.loglake.catalog;
 
+import com.google.common.collect.ImmutableMap;
 import io.loglake.core.table.TableChange.Operation;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,7 +36,7 @@ record SnapshotState(
                     table.definition().tableId(), TableState.fromImage(table, manifestStore)));
     return new SnapshotState(
         image.snapshotId(),
-        com.google.common.collect.ImmutableMap.copyOf(tables),
+        ImmutableMap.copyOf(tables),
         image.commit(),
         image.commit() == null ? 0 : CatalogCodec.encode(image.commit()).length);
   }
@@ -63,11 +64,7 @@ record SnapshotState(
       newTables.put(
           settlement.tableId(), getTable(settlement.tableId()).applySettlement(settlement));
     }
-    return new SnapshotState(
-        next.snapshotId(),
-        com.google.common.collect.ImmutableMap.copyOf(newTables),
-        next,
-        encodedBytes);
+    return new SnapshotState(next.snapshotId(), ImmutableMap.copyOf(newTables), next, encodedBytes);
   }
 
   TableState getTable(long tableId) {

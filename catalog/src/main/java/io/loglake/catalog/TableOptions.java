@@ -1,5 +1,6 @@
 package io.loglake.catalog;
 
+import com.google.common.primitives.Ints;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Units;
@@ -100,7 +101,7 @@ public record TableOptions(
   }
 
   private static int parsePartitionCount(String text) {
-    Integer count = com.google.common.primitives.Ints.tryParse(text.strip());
+    Integer count = Ints.tryParse(text.strip());
     if (count == null || count < 1 || count > MAX_KAFKA_PARTITIONS) {
       throw createValueError(
           KAFKA_PARTITIONS, text, "an integer from 1 to " + MAX_KAFKA_PARTITIONS);

@@ -1,10 +1,13 @@
 package io.loglake.catalog;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Maps;
 import io.loglake.catalog.TableUpdate.RemovedFile;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.SourcePosition;
+import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TimeRange;
@@ -59,7 +62,7 @@ final class TableState implements TableSnapshot {
     this.inlineFiles = inlineFiles;
     this.manifests = ImmutableMap.copyOf(manifests);
     this.rejectedFiles = rejectedFiles;
-    this.positions = com.google.common.collect.ImmutableSortedMap.copyOf(positions);
+    this.positions = ImmutableSortedMap.copyOf(positions);
     this.manifestStore = manifestStore;
   }
 
@@ -75,7 +78,7 @@ final class TableState implements TableSnapshot {
         image.rowCount(),
         image.fileCount(),
         FileTree.EMPTY.update(image.inlineFiles(), List.of()),
-        com.google.common.collect.Maps.uniqueIndex(image.manifests(), ManifestReference::path),
+        Maps.uniqueIndex(image.manifests(), ManifestReference::path),
         FileTree.EMPTY.update(image.rejectedFiles(), List.of()),
         image.positions(),
         manifestStore);
@@ -120,7 +123,9 @@ final class TableState implements TableSnapshot {
                       : remaining;
                 }));
     Map<Integer, SourcePosition> newPositions = positions;
-    if (!update.positions().isEmpty()) {
+    if (update.operation() == TableChange.Operation.ALTER && update.definition() == null) {
+      newPositions = update.positions();
+    } else if (!update.positions().isEmpty()) {
       newPositions = new HashMap<>(positions);
       newPositions.putAll(update.positions());
     }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * What one snapshot changes in one table.
  *
  * @param definition the new definition, with CREATE and ALTER
- * @param positions the source positions that advance
+ * @param positions the source positions that advance; with ALTER and no definition, all positions
  */
 record TableUpdate(
     long tableId,

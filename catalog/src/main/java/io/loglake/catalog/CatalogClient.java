@@ -1,0 +1,453 @@
+package io.loglake.catalog;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.loglake.catalog.CatalogProtocol.CatchUpReply;
+import io.loglake.catalog.CatalogProtocol.Heartbeat;
+import io.loglake.catalog.CatalogProtocol.Position;
+import io.loglake.catalog.CatalogProtocol.SubmitReply;
+import io.loglake.catalog.CatalogProtocol.Update;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.Futures;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.Membership;
+import io.loglake.core.cluster.NodeContext;
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.storage.ObjectStore;
+import io.loglake.rpc.RpcClient;
+import io.loglake.rpc.RpcMethod;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's connection to the replicated catalog. It long-polls one member for deltas, sends
+ * heartbeats to the leader, and combines concurrent linearizable reads. Every reply carries the
+ * deltas that the local replica lacks, so a failed poll delays it by one heartbeat at most.
+ */
+public final class CatalogClient extends AbstractCatalog implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CatalogClient.class);
+  private static final int HEARTBEATS_PER_NODE_TIMEOUT = 6;
+  private static final Duration SUBMIT_TIMEOUT = Duration.ofSeconds(4);
+  private static final Duration BULK_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+  private static final long MIN_MANIFEST_CACHE_BYTES = 64 << 20;
+
+  private final List<String> addresses;
+  private final RpcClient rpcClient;
+  private final QuorumReader quorumReader;
+  private final Duration requestTimeout;
+  private final Duration heartbeatInterval;
+  private final Supplier<ObjectStore> objectStore;
+  private final PeriodicTasks tasks = new PeriodicTasks();
+  private final LoadingCache<Long, SnapshotState> fetchedSnapshots;
+  private final Semaphore readSignal = new Semaphore(0);
+  private final AtomicReference<@Nullable CompletableFuture<Void>> nextRead =
+      new AtomicReference<>();
+  private volatile @Nullable NodeInfo self;
+  private volatile @Nullable String leaderAddress;
+  private volatile boolean isClosed;
+  private int pollIndex;
+
+  private CatalogClient(
+      NodeContext context,
+      @Nullable NodeInfo self,
+      RpcClient rpcClient,
+      Supplier<ObjectStore> objectStore) {
+    super(
+        context.nodeId(),
+        new CatalogState(
+            new ManifestStore(
+                objectStore, Math.max(MIN_MANIFEST_CACHE_BYTES, context.heapBytes() / 8))),
+        new SecureRandom());
+    this.addresses = CatalogSettings.getMemberAddresses(context.settings());
+    this.self = self;
+    this.rpcClient = rpcClient;
+    this.objectStore = objectStore;
+    this.quorumReader = new QuorumReader(addresses, rpcClient);
+    this.requestTimeout = context.settings().get(CatalogSettings.REQUEST_TIMEOUT);
+    this.heartbeatInterval =
+        context.settings().get(CatalogSettings.NODE_TIMEOUT).dividedBy(HEARTBEATS_PER_NODE_TIMEOUT);
+    this.pollIndex = ThreadLocalRandom.current().nextInt(addresses.size());
+    this.fetchedSnapshots =
+        Caffeine.newBuilder()
+            .maximumSize(8)
+            .expireAfterAccess(Duration.ofMinutes(1))
+            .build(
+                snapshotId ->
+                    SnapshotState.fromImage(
+                        retryOnLeader(
+                            leader ->
+                                call(
+                                    leader,
+                                    CatalogProtocol.FETCH_SNAPSHOT,
+                                    snapshotId,
+                                    BULK_TIMEOUT,
+                                    SnapshotState.Image.class)),
+                        state.getManifestStore()));
+  }
+
+  /**
+   * Starts a client without waiting for the catalog.
+   *
+   * @param self the node to register, or null for a tool
+   * @param objectStoreFactory creates the store that holds manifests, from this client's membership
+   *     view
+   */
+  public static CatalogClient start(
+      NodeContext context,
+      @Nullable NodeInfo self,
+      RpcClient rpcClient,
+      Function<Membership, ObjectStore> objectStoreFactory) {
+    var store = new CompletableFuture<ObjectStore>();
+    var client = new CatalogClient(context, self, rpcClient, store::join);
+    store.complete(objectStoreFactory.apply(client));
+    client.tasks.startTask("catalog-read", Duration.ZERO, client::serveNextRead);
+    client.tasks.startTask("catalog-poll", Duration.ZERO, client::pollMember);
+    client.tasks.startTask("catalog-heartbeat", client.heartbeatInterval, client::sendHeartbeat);
+    return client;
+  }
+
+  public ObjectStore getObjectStore() {
+    return objectStore.get();
+  }
+
+  /** Replaces the registration that later heartbeats carry. */
+  public void updateSelf(NodeInfo node) {
+    self = node;
+  }
+
+  /** Returns whether the replica is loaded and lists this node as live. Never blocks. */
+  public boolean isReady() {
+    NodeInfo node = self;
+    NodeInfo registered = node == null ? null : state.findNode(node.nodeId());
+    return state.getHeader().isInitialized()
+        && (node == null
+            || (registered != null
+                && registered.state() != NodeInfo.State.DOWN
+                && Nodes.withState(registered, node.state()).equals(node)));
+  }
+
+  /** Waits until {@link #isReady}; throws {@code UNAVAILABLE} after {@code timeout}. */
+  public void awaitReady(Duration timeout) {
+    retryUntilTimeout(
+        timeout,
+        () -> {
+          if (!isReady()) {
+            sendHeartbeat();
+          }
+          if (!isReady()) {
+            throw new LogLakeException(
+                ErrorCode.UNAVAILABLE,
+                "The catalog has not registered this node: nodeId=" + nodeId);
+          }
+          return true;
+        });
+  }
+
+  /**
+   * Loads a backup into a catalog that has no tables, and returns the backup's path.
+   *
+   * @param backupPath null selects the newest backup of the earlier catalog
+   */
+  public String restoreBackup(@Nullable String backupPath) {
+    synchronizeReplica();
+    var backups = new CatalogBackups(objectStore.get());
+    String path =
+        backupPath == null ? backups.findNewestBackup(state.getHeader().storageId()) : backupPath;
+    submitCommand(
+        new Command.Restore(
+            ObjectPaths.createRandomId(new SecureRandom()),
+            backups.readBackup(path, state.getManifestStore())));
+    return path;
+  }
+
+  @Override
+  public List<SnapshotSummary> listSnapshots() {
+    synchronizeReplica();
+    return List.of(
+        this.<SnapshotSummary[]>retryOnLeader(
+            leader ->
+                call(
+                    leader,
+                    CatalogProtocol.LIST_SNAPSHOTS,
+                    "",
+                    BULK_TIMEOUT,
+                    SnapshotSummary[].class)));
+  }
+
+  /**
+   * Stops following, and reports this node as DOWN so that others need not wait for its timeout.
+   */
+  @Override
+  public void close() {
+    isClosed = true;
+    tasks.close();
+    String leader = leaderAddress;
+    NodeInfo node = self;
+    if (leader != null) {
+      try {
+        call(
+            leader,
+            CatalogProtocol.HEARTBEAT,
+            new Heartbeat(
+                Position.of(state),
+                nodeId,
+                node == null ? null : Nodes.withState(node, NodeInfo.State.DOWN),
+                OpenSnapshots.Usage.NONE),
+            heartbeatInterval,
+            Update.class);
+      } catch (LogLakeException exception) {
+        LOGGER.debug("The last heartbeat failed", exception);
+      }
+    }
+  }
+
+  @Override
+  CommandResult submitRequest(CatalogStateMachine.Request request) {
+    SubmitReply reply =
+        retryOnLeader(
+            leader ->
+                call(
+                    leader,
+                    CatalogProtocol.SUBMIT,
+                    new CatalogProtocol.Submission(Position.of(state), request),
+                    SUBMIT_TIMEOUT,
+                    SubmitReply.class));
+    if (!applyUpdate(reply.update())) {
+      synchronizeReplica();
+    }
+    return reply.result();
+  }
+
+  @Override
+  void synchronizeReplica() {
+    long deadlineNanos = System.nanoTime() + requestTimeout.toNanos();
+    retryUntilTimeout(
+        requestTimeout, () -> awaitRead(Duration.ofNanos(deadlineNanos - System.nanoTime())));
+  }
+
+  @Override
+  SnapshotState fetchSnapshot(long snapshotId) {
+    return fetchedSnapshots.get(snapshotId);
+  }
+
+  /** Returns the read that starts next. One that is already in flight could miss a commit. */
+  private CompletableFuture<Void> requestRead() {
+    var created = new CompletableFuture<Void>();
+    CompletableFuture<Void> waiting = nextRead.compareAndExchange(null, created);
+    if (waiting != null) {
+      return waiting;
+    }
+    readSignal.release();
+    return created;
+  }
+
+  private boolean awaitRead(Duration timeout) {
+    try {
+      requestRead().get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+      return true;
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+      throw LogLakeException.from(exception);
+    } catch (TimeoutException exception) {
+      throw new LogLakeException(
+          ErrorCode.UNAVAILABLE,
+          "The catalog did not answer in time: addresses=" + addresses,
+          exception);
+    } catch (ExecutionException exception) {
+      throw LogLakeException.from(exception);
+    }
+  }
+
+  /** Only this thread loads images, and only from a confirmed leader. */
+  private void serveNextRead() {
+    try {
+      readSignal.acquire();
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+      throw LogLakeException.from(exception);
+    }
+    CompletableFuture<Void> read = Objects.requireNonNull(nextRead.getAndSet(null));
+    try {
+      Position start = Position.of(state);
+      QuorumReader.LeaderUpdate leader = quorumReader.readLeader(start);
+      leaderAddress = leader.leaderAddress();
+      Position latest = leader.update().latest();
+      if (start.includes(latest) && !start.equals(latest)) {
+        LOGGER.error(
+            "The catalog lost changes that this node had seen: replica={}, leader={}",
+            start,
+            latest);
+        catchUp(leader.leaderAddress(), new Position("", 0), true);
+      }
+      while (!applyUpdate(leader.update())) {
+        catchUp(leader.leaderAddress(), Position.of(state), false);
+        if (!state.getHeader().catalogId().equals(latest.catalogId())) {
+          break;
+        }
+      }
+      read.complete(null);
+    } catch (RuntimeException exception) {
+      read.completeExceptionally(
+          new LogLakeException(
+              ErrorCode.UNAVAILABLE, String.valueOf(exception.getMessage()), exception));
+      throw exception;
+    }
+  }
+
+  private void catchUp(String address, Position start, boolean acceptsOlderImage) {
+    CatchUpReply reply =
+        call(address, CatalogProtocol.CATCH_UP, start, BULK_TIMEOUT, CatchUpReply.class);
+    CatalogState.Image image = reply.image();
+    synchronized (state) {
+      if (image == null) {
+        applyUpdate(Objects.requireNonNull(reply.update()));
+      } else if (image.header().isInitialized()
+          && (acceptsOlderImage
+              || !Position.of(state)
+                  .includes(new Position(image.header().catalogId(), image.sequence())))) {
+        state.loadImage(image);
+      }
+      if (!acceptsOlderImage && Position.of(state).equals(start)) {
+        throw new LogLakeException(
+            ErrorCode.UNAVAILABLE,
+            "The catalog member is behind its earlier reply: address=" + address);
+      }
+    }
+  }
+
+  /**
+   * Returns whether the replica has reached the position of the member that sent {@code update}.
+   */
+  private boolean applyUpdate(Update update) {
+    synchronized (state) {
+      long sequence = update.start().sequence();
+      for (byte[] delta : update.deltas()) {
+        if (Position.of(state).equals(new Position(update.start().catalogId(), sequence++))) {
+          state.applyDelta(CatalogCodec.decode(delta, Delta.class), delta.length);
+        }
+      }
+      return Position.of(state).includes(update.latest());
+    }
+  }
+
+  private void pollMember() {
+    if (!state.getHeader().isInitialized()) {
+      awaitRead(BULK_TIMEOUT);
+    }
+    int index = pollIndex;
+    pollIndex = (index + 1) % addresses.size();
+    Update update =
+        call(
+            addresses.get(index),
+            CatalogProtocol.POLL,
+            Position.of(state),
+            CatalogProtocol.MAX_POLL_DURATION.plus(SUBMIT_TIMEOUT),
+            Update.class);
+    if (!update.latest().catalogId().equals(update.start().catalogId())) {
+      throw new LogLakeException(
+          ErrorCode.UNAVAILABLE,
+          "The catalog member has not loaded this catalog: address=" + addresses.get(index));
+    }
+    if (!applyUpdate(update)) {
+      awaitRead(BULK_TIMEOUT);
+    }
+    // A member that had nothing to send may be cut off from the leader, so the next poll goes
+    // elsewhere.
+    if (!update.deltas().isEmpty()) {
+      pollIndex = index;
+    }
+  }
+
+  private void sendHeartbeat() {
+    Duration timeout = heartbeatInterval.multipliedBy(2);
+    Update update =
+        callLeader(
+            timeout,
+            leader ->
+                call(
+                    leader,
+                    CatalogProtocol.HEARTBEAT,
+                    new Heartbeat(Position.of(state), nodeId, self, openSnapshots.getUsage()),
+                    timeout,
+                    Update.class));
+    if (!applyUpdate(update)) {
+      var _ = requestRead();
+    }
+  }
+
+  private <T> T retryOnLeader(Function<String, T> operation) {
+    return retryUntilTimeout(requestTimeout, () -> callLeader(requestTimeout, operation));
+  }
+
+  private <T> T callLeader(Duration discoveryTimeout, Function<String, T> operation) {
+    String leader = leaderAddress;
+    while (leader == null) {
+      awaitRead(discoveryTimeout);
+      leader = leaderAddress;
+    }
+    try {
+      return operation.apply(leader);
+    } catch (LogLakeException exception) {
+      if (isRetryable(exception) && leader.equals(leaderAddress)) {
+        leaderAddress = null;
+        var _ = requestRead();
+      }
+      throw exception;
+    }
+  }
+
+  private <T> T retryUntilTimeout(Duration timeout, Supplier<T> operation) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      if (isClosed) {
+        throw new LogLakeException(
+            ErrorCode.UNAVAILABLE, "The catalog client is closed: nodeId=" + nodeId);
+      }
+      try {
+        return operation.get();
+      } catch (LogLakeException exception) {
+        if (!isRetryable(exception)) {
+          throw exception;
+        }
+        if (System.nanoTime() + RETRY_DELAY.toNanos() - deadlineNanos >= 0) {
+          throw new LogLakeException(
+              ErrorCode.UNAVAILABLE, String.valueOf(exception.getMessage()), exception);
+        }
+      }
+      try {
+        Thread.sleep(RETRY_DELAY);
+      } catch (InterruptedException exception) {
+        Thread.currentThread().interrupt();
+        throw LogLakeException.from(exception);
+      }
+    }
+  }
+
+  /** A member that is starting or stopping can fail with an internal error. */
+  private static boolean isRetryable(LogLakeException exception) {
+    return exception.getErrorCode() == ErrorCode.UNAVAILABLE
+        || exception.getErrorCode() == ErrorCode.INTERNAL_ERROR;
+  }
+
+  private <T> T call(
+      String address, RpcMethod method, Object request, Duration timeout, Class<T> replyType) {
+    return CatalogCodec.decode(
+        Futures.await(rpcClient.call(address, method, CatalogCodec.encode(request), timeout)),
+        replyType);
+  }
+}

@@ -1,0 +1,64 @@
+package io.loglake.catalog;
+
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The calls from clients to members, in the encoding of {@link CatalogCodec}. */
+final class CatalogProtocol {
+  /** {@link Position} to {@link ReadReply}, on every member. */
+  static final RpcMethod READ = new RpcMethod("catalog.read", false);
+
+  /** {@link Submission} to {@link SubmitReply}, on the leader. */
+  static final RpcMethod SUBMIT = new RpcMethod("catalog.submit", false);
+
+  /** {@link Heartbeat} to {@link Update}, on the leader. */
+  static final RpcMethod HEARTBEAT = new RpcMethod("catalog.heartbeat", false);
+
+  /** {@link Position} to {@link Update}, on any member. It waits for a change. */
+  static final RpcMethod POLL = new RpcMethod("catalog.poll", false);
+
+  /** {@link Position} to {@link CatchUpReply}. */
+  static final RpcMethod CATCH_UP = new RpcMethod("catalog.catch_up", true);
+
+  /** A snapshot id to {@link SnapshotState.Image}, on the leader. */
+  static final RpcMethod FETCH_SNAPSHOT = new RpcMethod("catalog.fetch_snapshot", true);
+
+  /** Anything to an array of {@link Catalog.SnapshotSummary}, on the leader. */
+  static final RpcMethod LIST_SNAPSHOTS = new RpcMethod("catalog.list_snapshots", true);
+
+  static final Duration MAX_POLL_DURATION = Duration.ofSeconds(5);
+
+  private CatalogProtocol() {}
+
+  /** The last delta that a replica has applied. */
+  record Position(String catalogId, long sequence) {
+    static Position of(CatalogState state) {
+      synchronized (state) {
+        return new Position(state.getHeader().catalogId(), state.getSequence());
+      }
+    }
+
+    boolean includes(Position other) {
+      return catalogId.equals(other.catalogId) && sequence >= other.sequence;
+    }
+  }
+
+  /** A member's position, and some or all of the encoded deltas that follow {@code start}. */
+  record Update(Position latest, Position start, List<byte[]> deltas) {}
+
+  record ReadReply(long term, @Nullable Update leaderUpdate) {}
+
+  record Submission(Position position, CatalogStateMachine.Request request) {}
+
+  record SubmitReply(CommandResult result, Update update) {}
+
+  /** {@code node} is null for a tool, and DOWN for a node that shuts down. */
+  record Heartbeat(
+      Position position, String nodeId, @Nullable NodeInfo node, OpenSnapshots.Usage usage) {}
+
+  /** Deltas, or an image if the member no longer has the deltas. */
+  record CatchUpReply(@Nullable Update update, CatalogState.@Nullable Image image) {}
+}

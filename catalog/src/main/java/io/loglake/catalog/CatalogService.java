@@ -1,0 +1,309 @@
+package io.loglake.catalog;
+
+import io.loglake.catalog.CatalogProtocol.Heartbeat;
+import io.loglake.catalog.CatalogProtocol.Position;
+import io.loglake.catalog.CatalogProtocol.ReadReply;
+import io.loglake.catalog.CatalogProtocol.Submission;
+import io.loglake.catalog.CatalogProtocol.SubmitReply;
+import io.loglake.catalog.CatalogStateMachine.Request;
+import io.loglake.catalog.raft.RaftMember;
+import io.loglake.catalog.raft.RaftOptions;
+import io.loglake.catalog.raft.ReplicatedState;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.Futures;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.NodeContext;
+import io.loglake.core.config.Settings;
+import io.loglake.core.storage.ObjectStore;
+import io.loglake.rpc.RpcClient;
+import io.loglake.rpc.RpcMethod;
+import io.loglake.rpc.RpcServer;
+import io.micrometer.core.instrument.Timer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A member of the replicated catalog. The leader also tracks nodes, writes backups and collects
+ * garbage.
+ */
+public final class CatalogService implements AutoCloseable {
+  private static final Duration REPLICATION_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration NODE_CHECK_INTERVAL = Duration.ofMillis(100);
+
+  private final NodeContext context;
+  private final ObjectStore objectStore;
+  private final CatalogStateMachine stateMachine;
+  private final ExecutorService requestExecutor =
+      Executors.newFixedThreadPool(
+          2, Thread.ofPlatform().daemon().name("catalog-request-", 0).factory());
+  private final ExecutorService bulkExecutor =
+      Executors.newFixedThreadPool(
+          2, Thread.ofPlatform().daemon().name("catalog-bulk-", 0).factory());
+  private final PeriodicTasks tasks = new PeriodicTasks();
+  private final DeltaPublisher publisher;
+  private final CommandBatcher batcher;
+  private final RaftMember member;
+  private final Timer replicationTimer;
+  private @Nullable Leadership leadership;
+
+  private CatalogService(
+      NodeContext context, RpcServer rpcServer, RpcClient rpcClient, ObjectStore objectStore) {
+    Settings settings = context.settings();
+    List<String> addresses = CatalogSettings.getMemberAddresses(settings);
+    if (!addresses.contains(rpcServer.getAddress())) {
+      throw new LogLakeException(
+          ErrorCode.INVALID_CONFIGURATION,
+          "A catalog member's address must be in catalog.addresses: address=%s, addresses=%s"
+              .formatted(rpcServer.getAddress(), addresses));
+    }
+    this.context = context;
+    this.objectStore = objectStore;
+    this.stateMachine =
+        new CatalogStateMachine(new ManifestStore(() -> objectStore, context.heapBytes() / 8));
+    this.publisher = new DeltaPublisher(stateMachine, requestExecutor);
+    this.replicationTimer = context.meterRegistry().timer("loglake.catalog.replication");
+    this.batcher =
+        new CommandBatcher(settings.get(CatalogSettings.COMMIT_INTERVAL), this::replicateRequests);
+    var options =
+        new RaftOptions(
+            addresses,
+            addresses.indexOf(rpcServer.getAddress()),
+            context.dataDirectory(),
+            Path.of(settings.get(CatalogSettings.WITNESS_DIRECTORY)),
+            settings.get(CatalogSettings.TRUST_LOCAL_STATE),
+            settings.get(CatalogSettings.ELECTION_TIMEOUT),
+            settings.get(CatalogSettings.LOG_SNAPSHOT_ENTRIES));
+    this.member =
+        RaftMember.start(options, rpcServer, rpcClient, new EncodedState(stateMachine, publisher));
+  }
+
+  /** Starts the member without waiting for an election. */
+  public static CatalogService start(
+      NodeContext context, RpcServer rpcServer, RpcClient rpcClient, ObjectStore objectStore) {
+    var service = new CatalogService(context, rpcServer, rpcClient, objectStore);
+    service.registerHandlers(rpcServer);
+    service.startTasks();
+    return service;
+  }
+
+  public boolean isLeader() {
+    return member.findLeaderTerm().isPresent();
+  }
+
+  @Override
+  public void close() {
+    tasks.close();
+    member.close();
+    publisher.completePolls(true);
+    requestExecutor.shutdown();
+    bulkExecutor.shutdown();
+  }
+
+  CatalogStateMachine getStateMachine() {
+    return stateMachine;
+  }
+
+  private void registerHandlers(RpcServer rpcServer) {
+    registerHandler(rpcServer, CatalogProtocol.READ, this::handleRead);
+    registerHandler(rpcServer, CatalogProtocol.SUBMIT, this::handleSubmit);
+    registerHandler(
+        rpcServer,
+        CatalogProtocol.POLL,
+        request -> publisher.awaitUpdate(CatalogCodec.decode(request, Position.class)));
+    registerHandler(
+        rpcServer,
+        CatalogProtocol.HEARTBEAT,
+        request -> {
+          Heartbeat heartbeat = CatalogCodec.decode(request, Heartbeat.class);
+          getLeadership().recordHeartbeat(heartbeat);
+          return encodeReply(publisher.createUpdate(heartbeat.position()));
+        });
+    registerHandler(
+        rpcServer,
+        CatalogProtocol.CATCH_UP,
+        request ->
+            CompletableFuture.completedFuture(
+                publisher.encodeCatchUpReply(CatalogCodec.decode(request, Position.class))));
+    registerHandler(
+        rpcServer,
+        CatalogProtocol.LIST_SNAPSHOTS,
+        _ -> {
+          getLeadership();
+          return encodeReply(stateMachine.getState().listSnapshots());
+        });
+    registerHandler(
+        rpcServer,
+        CatalogProtocol.FETCH_SNAPSHOT,
+        request -> {
+          getLeadership();
+          long snapshotId = CatalogCodec.decode(request, Long.class);
+          SnapshotState snapshot = stateMachine.getState().findSnapshot(snapshotId);
+          if (snapshot == null) {
+            throw snapshotId < stateMachine.getState().getHeader().firstStoredSnapshotId()
+                ? AbstractCatalog.createExpiredError(snapshotId)
+                : createNotLeaderError();
+          }
+          return encodeReply(snapshot.toImage());
+        });
+  }
+
+  private void startTasks() {
+    Duration collectionInterval =
+        Duration.ofMillis(
+            Math.clamp(
+                context.settings().get(CatalogSettings.SNAPSHOT_RETENTION).toMillis() / 10,
+                100,
+                10_000));
+    tasks.startTask("catalog-commit", Duration.ZERO, batcher::replicateNextBatch);
+    tasks.startTask(
+        "catalog-poll-timeout",
+        CatalogProtocol.MAX_POLL_DURATION,
+        () -> publisher.completePolls(true));
+    startLeaderTask("catalog-nodes", NODE_CHECK_INTERVAL, Leadership::updateNodesAndEpoch);
+    startLeaderTask("catalog-backup", Duration.ofSeconds(1), Leadership::writeBackupIfDue);
+    startLeaderTask("catalog-settle", Duration.ofSeconds(1), Leadership::settleFiles);
+    startLeaderTask("catalog-collect", collectionInterval, Leadership::collectGarbage);
+    context
+        .meterRegistry()
+        .gauge("loglake.catalog.leader", this, service -> service.isLeader() ? 1 : 0);
+    context
+        .meterRegistry()
+        .gauge(
+            "loglake.catalog.snapshot.id",
+            stateMachine.getState(),
+            state -> state.getLatestSnapshot().snapshotId());
+    context
+        .meterRegistry()
+        .gauge(
+            "loglake.catalog.backup.snapshot.id",
+            stateMachine.getState(),
+            state -> state.getHeader().backupSnapshotId());
+  }
+
+  private void startLeaderTask(String name, Duration interval, Consumer<Leadership> task) {
+    tasks.startTask(name, interval, () -> findLeadership().ifPresent(task));
+  }
+
+  private CompletableFuture<byte[]> handleRead(byte[] request) {
+    Position position = CatalogCodec.decode(request, Position.class);
+    return member
+        .readTermStatus()
+        .thenApply(
+            status ->
+                CatalogCodec.encode(
+                    new ReadReply(
+                        status.term(),
+                        status.isLeader() && stateMachine.getState().getHeader().isInitialized()
+                            ? publisher.createUpdate(position)
+                            : null)));
+  }
+
+  private CompletableFuture<byte[]> handleSubmit(byte[] request) {
+    getLeadership();
+    if (!stateMachine.getState().getHeader().isInitialized()) {
+      throw createNotLeaderError();
+    }
+    Submission submission = CatalogCodec.decode(request, Submission.class);
+    return batcher
+        .enqueueRequest(submission.request(), request.length)
+        .thenApplyAsync(
+            result ->
+                CatalogCodec.encode(
+                    new SubmitReply(result, publisher.createUpdate(submission.position()))),
+            requestExecutor);
+  }
+
+  private List<CommandResult> replicateRequests(List<Request> requests) {
+    byte[] entry =
+        CatalogCodec.encode(
+            new CatalogStateMachine.Entry(
+                context.clock().millis(), getLeadership().getCatalogTimeMillis(), requests));
+    long startNanos = System.nanoTime();
+    byte[] reply =
+        Futures.await(
+            member
+                .submitEntry(entry)
+                .orTimeout(REPLICATION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+    replicationTimer.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+    return List.of(CatalogCodec.decode(reply, CommandResult[].class));
+  }
+
+  private synchronized Optional<Leadership> findLeadership() {
+    OptionalLong term = member.findLeaderTerm();
+    if (term.isEmpty()) {
+      leadership = null;
+    } else if (leadership == null || leadership.getTerm() != term.getAsLong()) {
+      leadership =
+          new Leadership(
+              term.getAsLong(), context, stateMachine, objectStore, this::submitLeaderCommand);
+    }
+    return Optional.ofNullable(leadership);
+  }
+
+  private CommandResult submitLeaderCommand(Command command) {
+    return Futures.await(
+            batcher.enqueueRequest(new Request("", command), CatalogCodec.encode(command).length))
+        .throwIfError();
+  }
+
+  private Leadership getLeadership() {
+    return findLeadership().orElseThrow(this::createNotLeaderError);
+  }
+
+  private LogLakeException createNotLeaderError() {
+    return new LogLakeException(
+        ErrorCode.UNAVAILABLE, "The catalog member is not the leader: nodeId=" + context.nodeId());
+  }
+
+  private static CompletableFuture<byte[]> encodeReply(Object reply) {
+    return CompletableFuture.completedFuture(CatalogCodec.encode(reply));
+  }
+
+  private void registerHandler(
+      RpcServer rpcServer, RpcMethod method, Function<byte[], CompletableFuture<byte[]>> handler) {
+    ExecutorService executor = method.isBulk() ? bulkExecutor : requestExecutor;
+    rpcServer.registerHandler(
+        method,
+        request ->
+            executor.isShutdown()
+                ? CompletableFuture.failedFuture(createNotLeaderError())
+                : CompletableFuture.completedFuture(request).thenComposeAsync(handler, executor));
+  }
+
+  /** The state machine as Raft sees it. */
+  private record EncodedState(CatalogStateMachine stateMachine, DeltaPublisher publisher)
+      implements ReplicatedState {
+    @Override
+    public byte[] applyEntry(byte[] entry) {
+      List<CommandResult> results =
+          stateMachine.applyEntry(CatalogCodec.decode(entry, CatalogStateMachine.Entry.class));
+      publisher.completePolls(false);
+      return CatalogCodec.encode(results);
+    }
+
+    @Override
+    public byte[] createImage() {
+      return CatalogCodec.encodeWithChecksum(stateMachine.createImage());
+    }
+
+    @Override
+    public void loadImage(byte[] image) {
+      stateMachine.loadImage(CatalogCodec.decode(image, CatalogStateMachine.Image.class));
+    }
+
+    @Override
+    public void clear() {
+      stateMachine.loadImage(stateMachine.createEmptyImage());
+    }
+  }
+}

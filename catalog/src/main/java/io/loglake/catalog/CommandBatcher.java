@@ -1,0 +1,99 @@
+package io.loglake.catalog;
+
+import io.loglake.catalog.CatalogStateMachine.Request;
+import io.loglake.catalog.raft.RaftOptions;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** Combines waiting requests into log entries, with one entry in flight. Thread-safe. */
+final class CommandBatcher {
+  private static final int MAX_QUEUED_COUNT = 20_000;
+  private static final int MAX_BATCH_BYTES = 2 << 20;
+
+  private final long commitIntervalNanos;
+  private final Function<List<Request>, List<CommandResult>> replicator;
+  private final Deque<Pending> checkpoints = new ArrayDeque<>();
+  private final Deque<Pending> otherCommands = new ArrayDeque<>();
+  private long nextAppendNanos = System.nanoTime();
+
+  private record Pending(Request request, int sizeBytes, CompletableFuture<CommandResult> result) {}
+
+  CommandBatcher(Duration commitInterval, Function<List<Request>, List<CommandResult>> replicator) {
+    this.commitIntervalNanos = commitInterval.toNanos();
+    this.replicator = replicator;
+  }
+
+  synchronized CompletableFuture<CommandResult> enqueueRequest(Request request, int sizeBytes) {
+    if (sizeBytes > RaftOptions.MAX_ENTRY_BYTES - MAX_BATCH_BYTES) {
+      throw new LogLakeException(
+          ErrorCode.PROGRAM_LIMIT_EXCEEDED, "Catalog command is too large: sizeBytes=" + sizeBytes);
+    }
+    if (checkpoints.size() + otherCommands.size() >= MAX_QUEUED_COUNT) {
+      throw new LogLakeException(
+          ErrorCode.UNAVAILABLE,
+          "The catalog's command queue is full: queuedCount=" + MAX_QUEUED_COUNT);
+    }
+    var pending = new Pending(request, sizeBytes, new CompletableFuture<>());
+    (request.command() instanceof Command.CommitCheckpoint ? checkpoints : otherCommands)
+        .add(pending);
+    notifyAll();
+    return pending.result();
+  }
+
+  /** Waits for requests, replicates them and completes their results. One thread calls it. */
+  void replicateNextBatch() {
+    List<Pending> batch = takeBatch();
+    try {
+      List<CommandResult> results = replicator.apply(batch.stream().map(Pending::request).toList());
+      for (int index = 0; index < batch.size(); index++) {
+        batch.get(index).result().complete(results.get(index));
+      }
+    } catch (RuntimeException exception) {
+      var failure =
+          new LogLakeException(
+              ErrorCode.UNAVAILABLE, String.valueOf(exception.getMessage()), exception);
+      batch.forEach(pending -> pending.result().completeExceptionally(failure));
+    }
+  }
+
+  private synchronized List<Pending> takeBatch() {
+    try {
+      while (otherCommands.isEmpty() && !isAppendDue()) {
+        TimeUnit.NANOSECONDS.timedWait(
+            this, checkpoints.isEmpty() ? Long.MAX_VALUE : nextAppendNanos - System.nanoTime());
+      }
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+      throw LogLakeException.from(exception);
+    }
+    List<Pending> batch = new ArrayList<>();
+    int batchBytes = 0;
+    if (isAppendDue()) {
+      batchBytes = drainQueue(checkpoints, batch, 0);
+      nextAppendNanos = System.nanoTime() + (checkpoints.isEmpty() ? commitIntervalNanos : 0);
+    }
+    drainQueue(otherCommands, batch, batchBytes);
+    return batch;
+  }
+
+  private boolean isAppendDue() {
+    return !checkpoints.isEmpty() && System.nanoTime() - nextAppendNanos >= 0;
+  }
+
+  private static int drainQueue(Deque<Pending> queue, List<Pending> batch, int initialBytes) {
+    int batchBytes = initialBytes;
+    while (!queue.isEmpty() && batchBytes < MAX_BATCH_BYTES) {
+      batchBytes += queue.getFirst().sizeBytes();
+      batch.add(queue.removeFirst());
+    }
+    return batchBytes;
+  }
+}

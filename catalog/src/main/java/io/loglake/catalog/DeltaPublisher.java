@@ -1,0 +1,92 @@
+package io.loglake.catalog;
+
+import io.loglake.catalog.CatalogProtocol.CatchUpReply;
+import io.loglake.catalog.CatalogProtocol.Position;
+import io.loglake.catalog.CatalogProtocol.Update;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+
+/** Serves a member's deltas and images to replicas. Thread-safe. */
+final class DeltaPublisher {
+  private static final int MAX_INLINE_BYTES = 256 << 10;
+  private static final int MAX_CATCH_UP_BYTES = 16 << 20;
+  private static final long IMAGE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final CatalogStateMachine stateMachine;
+  private final Executor executor;
+  private final Map<Position, CompletableFuture<byte[]>> pollsByPosition = new HashMap<>();
+  private final Object imageLock = new Object();
+  private byte[] cachedImage = new byte[0];
+  private Position cachedImagePosition = new Position("", -1);
+  private long cachedImageNanos;
+
+  DeltaPublisher(CatalogStateMachine stateMachine, Executor executor) {
+    this.stateMachine = stateMachine;
+    this.executor = executor;
+  }
+
+  Update createUpdate(Position start) {
+    return createUpdate(start, MAX_INLINE_BYTES);
+  }
+
+  /** Completes at the next change. Replicas at the same position share one encoded reply. */
+  synchronized CompletableFuture<byte[]> awaitUpdate(Position start) {
+    Position latest = Position.of(stateMachine.getState());
+    return start.includes(latest)
+        ? pollsByPosition.computeIfAbsent(start, _ -> new CompletableFuture<>()).copy()
+        : CompletableFuture.supplyAsync(() -> CatalogCodec.encode(createUpdate(start)), executor);
+  }
+
+  /** Answers the polls that have something new, or all polls. */
+  synchronized void completePolls(boolean includesUnchanged) {
+    Position latest = Position.of(stateMachine.getState());
+    pollsByPosition
+        .entrySet()
+        .removeIf(
+            poll -> {
+              Position start = poll.getKey();
+              if (!includesUnchanged && start.includes(latest)) {
+                return false;
+              }
+              var _ =
+                  poll.getValue()
+                      .completeAsync(() -> CatalogCodec.encode(createUpdate(start)), executor);
+              return true;
+            });
+  }
+
+  byte[] encodeCatchUpReply(Position start) {
+    Update update = createUpdate(start, MAX_CATCH_UP_BYTES);
+    if (!update.deltas().isEmpty() || start.equals(update.latest())) {
+      return CatalogCodec.encode(new CatchUpReply(update, null));
+    }
+    synchronized (imageLock) {
+      boolean isUsable =
+          System.nanoTime() - cachedImageNanos < IMAGE_LIFETIME_NANOS
+              && !start.includes(cachedImagePosition)
+              && (cachedImagePosition.equals(update.latest())
+                  || !createUpdate(cachedImagePosition).deltas().isEmpty());
+      if (!isUsable) {
+        CatalogState.Image image = stateMachine.getState().createImage(false);
+        cachedImage = CatalogCodec.encode(new CatchUpReply(null, image));
+        cachedImagePosition = new Position(image.header().catalogId(), image.sequence());
+        cachedImageNanos = System.nanoTime();
+      }
+      return cachedImage;
+    }
+  }
+
+  private Update createUpdate(Position start, int maxBytes) {
+    Position latest = Position.of(stateMachine.getState());
+    return new Update(
+        latest,
+        start,
+        latest.includes(start)
+            ? stateMachine.getDeltaLog().readDeltas(start.sequence(), maxBytes)
+            : List.of());
+  }
+}

@@ -1,0 +1,168 @@
+package io.loglake.catalog;
+
+import com.google.common.collect.Lists;
+import io.loglake.catalog.CatalogState.Header;
+import io.loglake.catalog.CatalogState.History;
+import io.loglake.catalog.OpenSnapshots.Usage;
+import io.loglake.core.Futures;
+import io.loglake.core.storage.ObjectStore;
+import io.loglake.core.table.TableChange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Expires snapshots and deletes the objects that no snapshot can use again. Every decision follows
+ * from committed state and stays true later, so a deposed leader that still runs does no harm. Any
+ * failure to read that state throws before anything is deleted.
+ */
+final class GarbageCollector {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GarbageCollector.class);
+  private static final int CONCURRENT_DELETE_COUNT = 32;
+
+  private final CatalogState state;
+  private final ObjectStore objectStore;
+  private final Function<Command, CommandResult> submitter;
+
+  GarbageCollector(
+      CatalogState state, ObjectStore objectStore, Function<Command, CommandResult> submitter) {
+    this.state = state;
+    this.objectStore = objectStore;
+    this.submitter = submitter;
+  }
+
+  /**
+   * Expires the snapshots before {@code maxSnapshotId} that were superseded by {@code cutoffMillis}
+   * and are not open.
+   */
+  void expireSnapshots(long cutoffMillis, long maxSnapshotId, Usage usage) {
+    History history = state.getHistory();
+    long firstRetainedId =
+        history.snapshots().stream()
+            .filter(
+                snapshot ->
+                    snapshot.commit() != null
+                        && snapshot.commit().catalogTimeMillis() <= cutoffMillis)
+            .mapToLong(SnapshotState::snapshotId)
+            .filter(snapshotId -> snapshotId <= Math.min(maxSnapshotId, usage.oldestOpenId()))
+            .max()
+            .orElse(0);
+    if (firstRetainedId > history.header().firstRetainedSnapshotId()) {
+      submitter.apply(
+          new Command.AdvanceHeader(history.header().catalogId(), firstRetainedId, 0, 0, 0));
+    }
+  }
+
+  /**
+   * Deletes replaced and dropped objects once every node has seen their last snapshot expire.
+   * Returns their count.
+   */
+  int collectReplacedObjects(Usage usage) {
+    History history = state.getHistory();
+    Header header = history.header();
+    long firstStoredId = Math.min(header.firstRetainedSnapshotId(), usage.oldestReadableId());
+    if (firstStoredId <= header.firstStoredSnapshotId()) {
+      return 0;
+    }
+    List<String> paths = new ArrayList<>();
+    List<SnapshotState> snapshots = history.snapshots();
+    for (int index = 1;
+        index < snapshots.size() && snapshots.get(index).snapshotId() <= firstStoredId;
+        index++) {
+      visitRemovedPaths(snapshots.get(index - 1), snapshots.get(index), paths::add);
+    }
+    // Committing first keeps every stored snapshot readable. After a crash here the objects are
+    // orphans.
+    return submitter
+            .apply(new Command.AdvanceHeader(header.catalogId(), 0, firstStoredId, 0, 0))
+            .isApplied()
+        ? deleteObjects(paths)
+        : 0;
+  }
+
+  /**
+   * Deletes the objects that no stored snapshot uses and that can no longer be committed. Returns
+   * their count.
+   */
+  int collectOrphans() {
+    History history = state.getHistory();
+    Header header = history.header();
+    Set<String> orphans =
+        Futures.await(objectStore.listObjects(ObjectPaths.getTablePrefix(header.storageId())))
+            .stream()
+            .map(ObjectStore.ObjectInfo::path)
+            .filter(
+                path ->
+                    ObjectPaths.parseTablePath(path)
+                        .filter(object -> object.isFenced(header.uploadEpoch()))
+                        .isPresent())
+            .collect(Collectors.toCollection(TreeSet::new));
+    if (orphans.isEmpty()) {
+      return 0;
+    }
+    history
+        .snapshots()
+        .getFirst()
+        .tables()
+        .values()
+        .forEach(table -> table.visitObjectPaths(orphans::remove));
+    for (SnapshotState snapshot : history.snapshots().subList(1, history.snapshots().size())) {
+      Delta.Commit commit = Objects.requireNonNull(snapshot.commit());
+      for (TableUpdate update : commit.updates()) {
+        update.addedFiles().forEach(file -> orphans.remove(file.path()));
+        update.addedRejectedFiles().forEach(file -> orphans.remove(file.path()));
+      }
+      if (commit.settlement() != null) {
+        commit.settlement().manifests().forEach(manifest -> orphans.remove(manifest.path()));
+      }
+    }
+    return deleteObjects(List.copyOf(orphans));
+  }
+
+  private static void visitRemovedPaths(
+      SnapshotState before, SnapshotState after, Consumer<String> consumer) {
+    for (TableUpdate update : Objects.requireNonNull(after.commit()).updates()) {
+      if (update.operation() == TableChange.Operation.DROP) {
+        before.getTable(update.tableId()).visitObjectPaths(consumer);
+        continue;
+      }
+      update.removedFiles().forEach(removed -> consumer.accept(removed.file().path()));
+      update.removedRejectedFiles().forEach(file -> consumer.accept(file.path()));
+      update.removedFiles().stream()
+          .map(TableUpdate.RemovedFile::manifestPath)
+          .filter(path -> path != null && !after.getTable(update.tableId()).hasManifest(path))
+          .distinct()
+          .forEach(consumer);
+    }
+  }
+
+  /** An object whose deletion fails is found again as an orphan. */
+  private int deleteObjects(List<String> paths) {
+    int deletedCount = 0;
+    for (List<String> group : Lists.partition(paths, CONCURRENT_DELETE_COUNT)) {
+      List<CompletableFuture<Integer>> deletions =
+          group.stream()
+              .map(
+                  path ->
+                      objectStore
+                          .deleteObject(path)
+                          .handle((_, failure) -> failure == null ? 1 : 0))
+              .toList();
+      deletedCount += deletions.stream().mapToInt(Futures::await).sum();
+    }
+    if (deletedCount < paths.size()) {
+      LOGGER.info(
+          "Some deletions failed and are left to orphan collection: failedCount={}",
+          paths.size() - deletedCount);
+    }
+    return deletedCount;
+  }
+}

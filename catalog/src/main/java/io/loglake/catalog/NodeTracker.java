@@ -1,0 +1,94 @@
+package io.loglake.catalog;
+
+import io.loglake.catalog.OpenSnapshots.Usage;
+import io.loglake.core.cluster.NodeInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one leader knows from heartbeats. None of it is replicated. Times are catalog times.
+ * Thread-safe.
+ */
+final class NodeTracker {
+  private final long nodeTimeoutMillis;
+  private final long usageTimeoutMillis;
+  private final Map<String, Report> reports = new TreeMap<>();
+  private long listeningSinceMillis;
+  private long lastCheckMillis;
+
+  private record Report(@Nullable NodeInfo node, Usage usage, long receivedAtMillis) {}
+
+  /** {@code usageTimeoutMillis} is how long the open snapshots of a silent node stay protected. */
+  NodeTracker(long nowMillis, long nodeTimeoutMillis, long usageTimeoutMillis) {
+    this.nodeTimeoutMillis = nodeTimeoutMillis;
+    this.usageTimeoutMillis = Math.max(usageTimeoutMillis, nodeTimeoutMillis);
+    this.listeningSinceMillis = nowMillis;
+    this.lastCheckMillis = nowMillis;
+  }
+
+  synchronized void recordHeartbeat(
+      String nodeId, @Nullable NodeInfo node, Usage usage, long nowMillis) {
+    reports.put(nodeId, new Report(node, usage, nowMillis));
+  }
+
+  /**
+   * Returns the nodes whose registration is out of date. Silence counts only while this leader was
+   * listening, so an election or a pause of the leader takes no node down.
+   */
+  synchronized List<NodeInfo> findChangedNodes(CatalogState state, long nowMillis) {
+    if (nowMillis - lastCheckMillis > nodeTimeoutMillis / 2) {
+      listeningSinceMillis = nowMillis;
+    }
+    lastCheckMillis = nowMillis;
+    reports
+        .values()
+        .removeIf(
+            report ->
+                nowMillis - Math.max(report.receivedAtMillis(), listeningSinceMillis)
+                    > usageTimeoutMillis);
+    List<NodeInfo> changedNodes = new ArrayList<>();
+    for (Report report : reports.values()) {
+      NodeInfo node = report.node();
+      if (node != null && nowMillis - report.receivedAtMillis() <= nodeTimeoutMillis) {
+        NodeInfo registered = state.findNode(node.nodeId());
+        boolean isChanged =
+            registered == null
+                ? node.state() != NodeInfo.State.DOWN
+                : !node.equals(
+                    registered.state() == NodeInfo.State.DRAINING
+                        ? Nodes.withState(registered, NodeInfo.State.UP)
+                        : registered);
+        if (isChanged) {
+          changedNodes.add(node);
+        }
+      }
+    }
+    for (NodeInfo node : state.getNodes()) {
+      Report report = reports.get(node.nodeId());
+      long silentSinceMillis =
+          report == null
+              ? listeningSinceMillis
+              : Math.max(report.receivedAtMillis(), listeningSinceMillis);
+      if (node.state() != NodeInfo.State.DOWN
+          && nowMillis - silentSinceMillis > nodeTimeoutMillis) {
+        changedNodes.add(Nodes.withState(node, NodeInfo.State.DOWN));
+      }
+    }
+    return changedNodes;
+  }
+
+  /**
+   * Combines all reports. A live node that has not reported to this leader may read any snapshot.
+   */
+  synchronized Usage getUsage(CatalogState state) {
+    if (state.getNodes().stream()
+        .anyMatch(
+            node -> node.state() != NodeInfo.State.DOWN && !reports.containsKey(node.nodeId()))) {
+      return Usage.UNKNOWN;
+    }
+    return reports.values().stream().map(Report::usage).reduce(Usage.NONE, Usage::combine);
+  }
+}

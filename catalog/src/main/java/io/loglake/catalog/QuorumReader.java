@@ -1,0 +1,82 @@
+package io.loglake.catalog;
+
+import io.loglake.catalog.CatalogProtocol.ReadReply;
+import io.loglake.catalog.CatalogProtocol.Update;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.Futures;
+import io.loglake.core.LogLakeException;
+import io.loglake.rpc.RpcClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the leader and its latest state in one round trip, by asking all members at once. If a
+ * majority, the leader included, knows no later term, then no later leader committed before the
+ * read began.
+ */
+final class QuorumReader {
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
+
+  private final List<String> addresses;
+  private final RpcClient rpcClient;
+
+  record LeaderUpdate(String leaderAddress, Update update) {}
+
+  QuorumReader(List<String> addresses, RpcClient rpcClient) {
+    this.addresses = addresses;
+    this.rpcClient = rpcClient;
+  }
+
+  LeaderUpdate readLeader(CatalogProtocol.Position position) {
+    byte[] request = CatalogCodec.encode(position);
+    var round = new Round();
+    for (String address : addresses) {
+      var _ =
+          rpcClient
+              .call(address, CatalogProtocol.READ, request, READ_TIMEOUT)
+              .thenApply(reply -> CatalogCodec.decode(reply, ReadReply.class))
+              .whenComplete((reply, failure) -> round.addOutcome(address, reply, failure));
+    }
+    return Futures.await(round.result);
+  }
+
+  private final class Round {
+    final CompletableFuture<LeaderUpdate> result = new CompletableFuture<>();
+    private final Map<String, ReadReply> replies = new HashMap<>();
+    private final List<String> failures = new ArrayList<>();
+
+    synchronized void addOutcome(
+        String address, @Nullable ReadReply outcome, @Nullable Throwable failure) {
+      if (outcome != null) {
+        replies.put(address, outcome);
+      } else {
+        failures.add(
+            String.valueOf(LogLakeException.from(Objects.requireNonNull(failure)).getMessage()));
+      }
+      replies.forEach(
+          (leaderAddress, reply) -> {
+            if (reply.leaderUpdate() != null
+                && replies.values().stream().filter(other -> other.term() <= reply.term()).count()
+                    > addresses.size() / 2) {
+              result.complete(new LeaderUpdate(leaderAddress, reply.leaderUpdate()));
+            }
+          });
+      if (result.isDone()) {
+        return;
+      }
+      if (replies.size() + failures.size() == addresses.size()) {
+        result.completeExceptionally(
+            new LogLakeException(
+                ErrorCode.UNAVAILABLE,
+                "The catalog has no leader with a majority: answeredMembers=%s, failures=%s"
+                    .formatted(replies.keySet(), failures)));
+      }
+    }
+  }
+}

@@ -1,0 +1,285 @@
+package io.loglake.catalog.raft;
+
+import com.google.common.base.Throwables;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.util.concurrent.RateLimiter;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.Json;
+import io.loglake.core.LogLakeException;
+import io.loglake.rpc.RpcClient;
+import io.loglake.rpc.RpcMethod;
+import io.loglake.rpc.RpcServer;
+import java.io.IOException;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.apache.ratis.server.DivisionInfo;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One member of a Raft group on Apache Ratis, over the node's RPC server. It recovers by itself
+ * from an empty, rolled-back, damaged or temporarily full disk. Thread-safe.
+ */
+public final class RaftMember implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftMember.class);
+  private static final RpcMethod PROBE = new RpcMethod("catalog.raft.probe", false);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration SUPERVISION_INTERVAL = Duration.ofMillis(100);
+  private static final Duration RESTART_DELAY = Duration.ofSeconds(2);
+
+  private final RaftOptions options;
+  private final RpcClient rpcClient;
+  private final ReplicatedState state;
+  private final ExecutorService executor =
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().daemon().name("catalog-raft-", 0).factory());
+  private final CountDownLatch closeSignal = new CountDownLatch(1);
+  private final RateLimiter warningLimiter = RateLimiter.create(0.1);
+  private final Thread supervisor;
+  private volatile @Nullable RatisInstance instance;
+
+  /**
+   * A member's part of a linearizable read. The read is valid if a majority, asked after it began,
+   * reports no term above that of the leader among them.
+   */
+  public record TermStatus(long term, boolean isLeader) {}
+
+  private RaftMember(RaftOptions options, RpcClient rpcClient, ReplicatedState state) {
+    this.options = options;
+    this.rpcClient = rpcClient;
+    this.state = state;
+    this.supervisor =
+        Thread.ofPlatform()
+            .daemon()
+            .name("catalog-raft-supervisor")
+            .unstarted(this::superviseInstances);
+  }
+
+  /** Starts the member without waiting for its peers. */
+  public static RaftMember start(
+      RaftOptions options, RpcServer rpcServer, RpcClient rpcClient, ReplicatedState state) {
+    var member = new RaftMember(options, rpcClient, state);
+    member.registerHandler(
+        rpcServer, RatisTransport.REQUEST_VOTE, RatisInstance::handleRequestVote);
+    member.registerHandler(
+        rpcServer, RatisTransport.APPEND_ENTRIES, RatisInstance::handleAppendEntries);
+    member.registerHandler(
+        rpcServer, RatisTransport.INSTALL_SNAPSHOT, RatisInstance::handleInstallSnapshot);
+    member.registerHandler(
+        rpcServer,
+        PROBE,
+        (running, _) -> Json.encode(running.getGate().createStatus(running.getProgress())));
+    member.supervisor.start();
+    return member;
+  }
+
+  /** Returns the term if this member leads and has applied every entry of earlier terms. */
+  public OptionalLong findLeaderTerm() {
+    RatisInstance running = instance;
+    if (running == null || !running.getGate().isOpen()) {
+      return OptionalLong.empty();
+    }
+    DivisionInfo info = running.getDivision().getInfo();
+    long term = info.getCurrentTerm();
+    return info.isLeaderReady() && info.getCurrentTerm() == term
+        ? OptionalLong.of(term)
+        : OptionalLong.empty();
+  }
+
+  /** On a leader, completes once everything committed before this call is applied. */
+  public CompletableFuture<TermStatus> readTermStatus() {
+    RatisInstance running = getInstance();
+    OptionalLong leaderTerm = findLeaderTerm();
+    if (leaderTerm.isPresent()) {
+      return running
+          .awaitApplied(running.getDivision().getRaftLog().getLastCommittedIndex())
+          .thenApply(_ -> new TermStatus(leaderTerm.getAsLong(), true));
+    }
+    if (!running.getGate().isOpen()) {
+      throw createUnavailableError("waits for the other members after a restart");
+    }
+    return CompletableFuture.completedFuture(
+        new TermStatus(
+            running
+                .getGate()
+                .createStatus(
+                    new Progress(
+                        running.getDivision().getInfo().getCurrentTerm(), LogPosition.EMPTY))
+                .progress()
+                .term(),
+            false));
+  }
+
+  /** Replicates and applies {@code entry}. After a failure it may still be applied. */
+  public CompletableFuture<byte[]> submitEntry(byte[] entry) {
+    try {
+      return getInstance()
+          .submitEntry(entry)
+          .handle(
+              (reply, failure) -> {
+                if (failure != null || !reply.isSuccess()) {
+                  throw createUnavailableError(
+                      "did not commit: " + (failure != null ? failure : reply.getException()));
+                }
+                return reply.getMessage().getContent().toByteArray();
+              });
+    } catch (IOException exception) {
+      throw createUnavailableError("did not commit: " + exception);
+    }
+  }
+
+  @Override
+  public void close() {
+    closeSignal.countDown();
+    Uninterruptibles.joinUninterruptibly(supervisor);
+    executor.shutdown();
+  }
+
+  private void superviseInstances() {
+    boolean trustsLocalState = options.trustsLocalState();
+    do {
+      try {
+        runInstance(trustsLocalState);
+      } catch (IOException | RuntimeException exception) {
+        LOGGER.error(
+            "The catalog member failed and restarts: directory={}",
+            options.dataDirectory(),
+            exception);
+      }
+      trustsLocalState = false;
+    } while (!awaitClose(RESTART_DELAY));
+  }
+
+  private void runInstance(boolean trustsLocalState) throws IOException {
+    Files.createDirectories(options.getStorageDirectory());
+    boolean hasStarted = false;
+    try (var running = new RatisInstance(options, rpcClient, state)) {
+      running.start(trustsLocalState);
+      hasStarted = true;
+      instance = running;
+      try {
+        do {
+          if (!running.getGate().isOpen()) {
+            tryOpenGate(running);
+          }
+          if (running.hasFailed()) {
+            throw new IOException("The Raft server stopped");
+          }
+        } while (!awaitClose(SUPERVISION_INTERVAL));
+      } finally {
+        instance = null;
+      }
+    } catch (IOException | RuntimeException exception) {
+      if (!hasStarted && isDamage(exception)) {
+        quarantineStorage();
+      }
+      throw exception;
+    }
+  }
+
+  private void tryOpenGate(RatisInstance running) {
+    List<RecoveryGate.Status> peers = probePeers();
+    if (running.getGate().tryOpen(running.getProgress(), peers)) {
+      LOGGER.info("The catalog member joins: local={}, peers={}", running.getProgress(), peers);
+    } else if (warningLimiter.tryAcquire()) {
+      LOGGER.info(
+          "The catalog member cannot prove that its disk is current and waits for its peers: answeredCount={}, peerCount={}",
+          peers.size(),
+          options.addresses().size() - 1);
+    }
+  }
+
+  private static boolean isDamage(Exception exception) {
+    return Throwables.getCausalChain(exception).stream()
+        .noneMatch(
+            cause ->
+                cause instanceof OverlappingFileLockException
+                    || String.valueOf(cause.getMessage()).contains("already locked")
+                    || String.valueOf(cause.getMessage()).contains("No space left")
+                    || (cause instanceof LogLakeException known
+                        && known.getErrorCode() == ErrorCode.INVALID_CONFIGURATION));
+  }
+
+  /** Moves unreadable storage aside, but only if a peer has a log to copy. */
+  private void quarantineStorage() throws IOException {
+    if (probePeers().stream()
+        .anyMatch(peer -> !peer.progress().lastEntry().equals(LogPosition.EMPTY))) {
+      Path quarantine = options.dataDirectory().resolve("raft.damaged");
+      if (Files.exists(quarantine)) {
+        MoreFiles.deleteRecursively(quarantine, RecursiveDeleteOption.ALLOW_INSECURE);
+      }
+      Files.move(options.getStorageDirectory(), quarantine);
+      LOGGER.warn(
+          "Moved unreadable catalog storage aside; it will be copied from the leader: directory={}",
+          quarantine);
+    }
+  }
+
+  private List<RecoveryGate.Status> probePeers() {
+    List<CompletableFuture<Optional<RecoveryGate.Status>>> probes =
+        options.addresses().stream()
+            .filter(address -> !address.equals(options.getSelfAddress()))
+            .map(
+                address ->
+                    rpcClient
+                        .call(address, PROBE, new byte[0], PROBE_TIMEOUT)
+                        .thenApply(
+                            reply -> Optional.of(Json.decode(reply, RecoveryGate.Status.class)))
+                        .exceptionally(_ -> Optional.empty()))
+            .toList();
+    return probes.stream().flatMap(probe -> probe.join().stream()).toList();
+  }
+
+  private boolean awaitClose(Duration timeout) {
+    return Uninterruptibles.awaitUninterruptibly(closeSignal, timeout);
+  }
+
+  private RatisInstance getInstance() {
+    RatisInstance running = instance;
+    if (running == null) {
+      throw createUnavailableError("is not running");
+    }
+    return running;
+  }
+
+  private LogLakeException createUnavailableError(String reason) {
+    return new LogLakeException(
+        ErrorCode.UNAVAILABLE, "Catalog member %s %s".formatted(options.getSelfAddress(), reason));
+  }
+
+  private void registerHandler(RpcServer rpcServer, RpcMethod method, Handler handler) {
+    rpcServer.registerHandler(
+        method,
+        request -> {
+          RatisInstance running = instance;
+          return running == null
+              ? CompletableFuture.failedFuture(createUnavailableError("is not running"))
+              : CompletableFuture.supplyAsync(
+                  () -> {
+                    try {
+                      return handler.handleRequest(running, request);
+                    } catch (IOException | RuntimeException exception) {
+                      throw createUnavailableError(
+                          "refused %s: %s".formatted(method.name(), exception));
+                    }
+                  },
+                  executor);
+        });
+  }
+
+  private interface Handler {
+    byte[] handleRequest(RatisInstance running, byte[] request) throws IOException;
+  }
+}

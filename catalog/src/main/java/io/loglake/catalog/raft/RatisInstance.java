@@ -1,0 +1,255 @@
+package io.loglake.catalog.raft;
+
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.rpc.RpcClient;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One run of a Ratis server behind a {@link RecoveryGate}. A failed run is replaced as a whole. */
+final class RatisInstance implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RatisInstance.class);
+
+  private final RaftOptions options;
+  private final RecoveryGate gate;
+  private final ProgressWitness witness;
+  private final RatisStateMachine stateMachine;
+  private final RaftServer server;
+  private final ClientId clientId = ClientId.randomId();
+  private final AtomicLong nextCallId = new AtomicLong();
+  private final Lock persistLock = new ReentrantLock();
+  private Progress persistedProgress = Progress.EMPTY;
+
+  RatisInstance(RaftOptions options, RpcClient rpcClient, ReplicatedState state)
+      throws IOException {
+    this.options = options;
+    this.gate = new RecoveryGate(options.addresses().size());
+    this.witness =
+        new ProgressWitness(
+            options.witnessDirectory(), options.dataDirectory(), options.getSelfAddress());
+    this.stateMachine = new RatisStateMachine(state, this::persistBeforeApply);
+    var parameters = new Parameters();
+    parameters.put(
+        RatisRpcType.TRANSPORT_PARAMETER,
+        new RatisTransport(options, rpcClient, this),
+        RatisTransport.class);
+    this.server =
+        RaftServer.newBuilder()
+            .setServerId(options.getSelfId())
+            .setGroup(options.createGroup())
+            .setProperties(options.createProperties())
+            .setParameters(parameters)
+            .setStateMachine(stateMachine)
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .build();
+  }
+
+  void start(boolean trustsLocalState) throws IOException {
+    Optional<Progress> witnessed = witness.readProgress();
+    server.start();
+    int storedMemberCount = getDivision().getRaftConf().getCurrentPeers().size();
+    if (storedMemberCount != options.addresses().size()) {
+      throw new LogLakeException(
+          ErrorCode.INVALID_CONFIGURATION,
+          "catalog.addresses has %d members, but the stored catalog has %d"
+              .formatted(options.addresses().size(), storedMemberCount));
+    }
+    forceStorageToDisk();
+    Progress local = getProgress();
+    if (trustsLocalState || witnessed.filter(local::isAtLeast).isPresent()) {
+      gate.trustLocalState(local);
+    } else if (witnessed.isPresent()) {
+      LOGGER.warn(
+          "The catalog directory is empty or rolled back: stored={}, acknowledged={}",
+          local,
+          witnessed.get());
+    }
+  }
+
+  RecoveryGate getGate() {
+    return gate;
+  }
+
+  RaftServer.Division getDivision() {
+    try {
+      return server.getDivision(RaftOptions.GROUP_ID);
+    } catch (IOException exception) {
+      throw new LogLakeException(
+          ErrorCode.UNAVAILABLE,
+          "The catalog member is not running: address=" + options.getSelfAddress(),
+          exception);
+    }
+  }
+
+  boolean hasFailed() {
+    return stateMachine.hasLogFailed()
+        || server.getLifeCycleState().isClosingOrClosed()
+        || !getDivision().getInfo().isAlive();
+  }
+
+  /** Returns the current term and the last entry, whether or not that has been flushed. */
+  Progress getProgress() {
+    return createProgress(getDivision().getRaftLog().getLastEntryTermIndex());
+  }
+
+  CompletableFuture<Void> awaitApplied(long index) {
+    return stateMachine.queryStale(Message.EMPTY, index).thenAccept(_ -> {});
+  }
+
+  CompletableFuture<RaftClientReply> submitEntry(byte[] entry) throws IOException {
+    return server.submitClientRequestAsync(
+        RaftClientRequest.newBuilder()
+            .setClientId(clientId)
+            .setServerId(options.getSelfId())
+            .setGroupId(RaftOptions.GROUP_ID)
+            .setCallId(nextCallId.incrementAndGet())
+            .setMessage(Message.valueOf(ByteString.copyFrom(entry)))
+            .setType(RaftClientRequest.writeRequestType())
+            .build());
+  }
+
+  byte[] handleRequestVote(byte[] bytes) throws IOException {
+    var request = RequestVoteRequestProto.parseFrom(bytes);
+    checkRecipient(request.getServerRequest());
+    checkCandidate(request);
+    // Ratis discards the vote of a member whose reply shows an empty log. Behind the gate it is
+    // safe.
+    byte[] reply = server.requestVote(request).toBuilder().clearLastEntry().build().toByteArray();
+    persistProgress(!request.getPreVote());
+    return reply;
+  }
+
+  byte[] handleAppendEntries(byte[] bytes) throws IOException {
+    var request = AppendEntriesRequestProto.parseFrom(bytes);
+    checkLeader(request.getServerRequest(), request.getLeaderTerm());
+    byte[] reply = server.appendEntries(request).toByteArray();
+    persistProgress(false);
+    return reply;
+  }
+
+  byte[] handleInstallSnapshot(byte[] bytes) throws IOException {
+    var request = InstallSnapshotRequestProto.parseFrom(bytes);
+    checkLeader(request.getServerRequest(), request.getLeaderTerm());
+    byte[] reply = server.installSnapshot(request).toByteArray();
+    forceStorageToDisk();
+    persistProgress(false);
+    return reply;
+  }
+
+  void checkCandidate(RequestVoteRequestProto request) throws IOException {
+    var candidate =
+        new Progress(
+            request.getCandidateTerm(),
+            LogPosition.of(TermIndex.valueOf(request.getCandidateLastEntry())));
+    if (!gate.allowsCandidate(candidate, request.getPreVote())) {
+      throw new RatisTransport.PeerException(
+          "The recovering member refuses the candidate: address=%s, candidate=%s"
+              .formatted(options.getSelfAddress(), candidate));
+    }
+  }
+
+  /**
+   * Must precede anything that reveals this member's term, vote or flushed entries. Ratis renames
+   * its vote file and creates log segments without flushing their directory.
+   */
+  void persistProgress(boolean hasVoted) throws IOException {
+    persistLock.lock();
+    try {
+      RaftLog log = getDivision().getRaftLog();
+      Progress progress =
+          createProgress(log.getFlushIndex() < 0 ? null : log.getTermIndex(log.getFlushIndex()));
+      if (hasVoted || !progress.equals(persistedProgress)) {
+        RatisStateMachine.forceToDisk(
+            getDivision().getRaftStorage().getStorageDir().getCurrentDir().toPath());
+        if (gate.isCaughtUp(progress)) {
+          witness.writeProgress(progress);
+        }
+        persistedProgress = progress;
+      }
+    } finally {
+      persistLock.unlock();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (witness) {
+      server.close();
+    }
+  }
+
+  private void persistBeforeApply() {
+    try {
+      persistProgress(false);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private Progress createProgress(@Nullable TermIndex logEntry) {
+    SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
+    long term = getDivision().getInfo().getCurrentTerm();
+    return new Progress(term, LogPosition.of(logEntry))
+        .computeMaximum(
+            new Progress(term, LogPosition.of(snapshot == null ? null : snapshot.getTermIndex())));
+  }
+
+  /** Flushes directories, and the snapshot files that Ratis installs without flushing. */
+  private void forceStorageToDisk() throws IOException {
+    try (Stream<Path> paths = Files.walk(options.dataDirectory())) {
+      for (Path path :
+          paths
+              .filter(
+                  path ->
+                      Files.isDirectory(path)
+                          || path.getFileName().toString().startsWith("snapshot."))
+              .toList()) {
+        RatisStateMachine.forceToDisk(path);
+      }
+    }
+    RatisStateMachine.forceToDisk(options.dataDirectory().resolve(".."));
+  }
+
+  private void checkLeader(RaftRpcRequestProto header, long leaderTerm) throws IOException {
+    checkRecipient(header);
+    if (!gate.allowsLeader(leaderTerm)) {
+      throw new RatisTransport.PeerException(
+          "The recovering member refuses the leader: address=%s, leaderTerm=%d"
+              .formatted(options.getSelfAddress(), leaderTerm));
+    }
+  }
+
+  private void checkRecipient(RaftRpcRequestProto header) throws IOException {
+    if (!header.getReplyId().equals(options.getSelfId().toByteString())) {
+      throw new RatisTransport.PeerException(
+          "catalog.addresses differs between members: expected=%s, actual=%s"
+              .formatted(header.getReplyId().toStringUtf8(), options.getSelfId()));
+    }
+  }
+}

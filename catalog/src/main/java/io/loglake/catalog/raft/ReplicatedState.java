@@ -1,0 +1,15 @@
+package io.loglake.catalog.raft;
+
+/** The deterministic state that a {@link RaftMember} replicates. One thread calls it at a time. */
+public interface ReplicatedState {
+  /** Applies a committed entry and returns the reply to its proposer. */
+  byte[] applyEntry(byte[] entry);
+
+  /** Returns the whole state, with a checksum that {@link #loadImage} verifies. */
+  byte[] createImage();
+
+  void loadImage(byte[] image);
+
+  /** Returns to the state before the first entry. */
+  void clear();
+}
