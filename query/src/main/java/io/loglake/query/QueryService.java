@@ -1,0 +1,164 @@
+package io.loglake.query;
+
+import io.loglake.catalog.Catalog;
+import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.core.cluster.NodeContext;
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.cluster.Role;
+import io.loglake.core.config.Setting;
+import io.loglake.core.storage.ObjectStore;
+import io.loglake.core.table.TableSnapshot;
+import io.loglake.engine.PlanExecutor;
+import io.loglake.query.coordinator.Coordinator;
+import io.loglake.query.coordinator.WorkerRouter;
+import io.loglake.query.layout.LayoutService;
+import io.loglake.query.layout.ShardLayout;
+import io.loglake.query.worker.MemoryPool;
+import io.loglake.query.worker.Worker;
+import io.loglake.rpc.RpcClient;
+import io.loglake.rpc.RpcServer;
+import io.loglake.scan.ScanService;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The query role: a coordinator for this node's clients and a worker for all coordinators. */
+public final class QueryService implements PlanExecutor, AutoCloseable {
+  static final Setting<Integer> MAX_CONCURRENCY =
+      Setting.ofInteger(
+          "query.max_concurrency",
+          "512",
+          "Queries that one node coordinates at a time. Further queries are refused with SQLSTATE 53000.");
+  static final Setting<Long> MAX_MEMORY =
+      Setting.ofBytes(
+          "query.max_memory",
+          "0",
+          "Heap memory that one task of a query may use on a node. 0: three quarters of the node's query memory.");
+  public static final List<Setting<?>> SETTINGS =
+      Stream.<Setting<?>>concat(
+              Stream.of(MAX_CONCURRENCY, MAX_MEMORY), ScanService.SETTINGS.stream())
+          .toList();
+
+  private static final Logger LOG = LoggerFactory.getLogger(QueryService.class);
+  private static final double QUERY_HEAP_SHARE = 0.5;
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
+
+  private final String nodeId;
+  private final Catalog catalog;
+  private final ScanService scans;
+  private final Worker worker;
+  private final LayoutService layouts;
+  private final Coordinator coordinator;
+  private final ScheduledExecutorService timers =
+      Executors.newScheduledThreadPool(
+          2, Thread.ofPlatform().name("query-timer-", 0).daemon().factory());
+
+  private QueryService(
+      NodeContext node, Catalog catalog, ObjectStore store, RpcServer server, RpcClient rpc) {
+    nodeId = node.nodeId();
+    this.catalog = catalog;
+    long poolBytes = (long) (node.heapBytes() * QUERY_HEAP_SHARE);
+    long maxMemoryBytes = node.settings().get(MAX_MEMORY);
+    MemoryPool memory =
+        new MemoryPool(poolBytes, maxMemoryBytes == 0 ? poolBytes * 3 / 4 : maxMemoryBytes);
+    scans = new ScanService(node, store);
+    worker = new Worker(node, catalog, scans, memory, server, rpc);
+    layouts = new LayoutService(node, catalog, rpc);
+    NodeInfo self =
+        new NodeInfo(
+            nodeId,
+            Set.of(Role.QUERY),
+            "",
+            server.getAddress(),
+            node.coreCount(),
+            NodeInfo.State.UP,
+            Map.of());
+    coordinator =
+        new Coordinator(
+            catalog,
+            layouts,
+            new WorkerRouter(self, catalog, worker, rpc),
+            rpc,
+            memory,
+            node.settings().get(MAX_CONCURRENCY));
+    node.meterRegistry()
+        .gauge("loglake.query.running", coordinator, Coordinator::getRunningQueryCount);
+    node.meterRegistry().gauge("loglake.query.memory.bytes", memory, MemoryPool::getReservedBytes);
+  }
+
+  public static QueryService start(
+      NodeContext node, Catalog catalog, ObjectStore store, RpcServer server, RpcClient rpc) {
+    QueryService service = new QueryService(node, catalog, store, server, rpc);
+    catalog.addChangeListener(service.scans::applyChange);
+    service.schedule(service.layouts::runRound, LayoutService.ROUND_INTERVAL);
+    service.schedule(service::publishOwnership, MAINTENANCE_INTERVAL);
+    service.schedule(service.worker::releaseAbandonedOutputs, MAINTENANCE_INTERVAL);
+    return service;
+  }
+
+  @Override
+  public Execution startQuery(Request request) {
+    return coordinator.startQuery(request);
+  }
+
+  @Override
+  public List<String> explainQuery(Request request) {
+    return coordinator.explainQuery(request);
+  }
+
+  /** Tells the cache which shards to keep warm. */
+  private void publishOwnership() {
+    try (CatalogSnapshot snapshot = catalog.openLocalSnapshot()) {
+      for (TableSnapshot table : snapshot.getTables()) {
+        List<ShardLayout.Entry> entries =
+            layouts.getLayout(table.getDefinition().tableId()).entries();
+        scans.setOwnedShards(
+            table,
+            entries.stream()
+                .filter(entry -> entry.owner().equals(nodeId) || entry.nextOwner().equals(nodeId))
+                .map(ShardLayout.Entry::shard)
+                .toList(),
+            entries.stream()
+                .filter(entry -> entry.standby().equals(nodeId))
+                .map(ShardLayout.Entry::shard)
+                .toList());
+      }
+    }
+  }
+
+  private void schedule(Runnable action, Duration interval) {
+    var _ =
+        timers.scheduleWithFixedDelay(
+            () -> {
+              try {
+                action.run();
+              } catch (RuntimeException failure) {
+                LOG.warn("Query maintenance failed and will be retried: {}", failure.toString());
+              }
+            },
+            0,
+            interval.toMillis(),
+            TimeUnit.MILLISECONDS);
+  }
+
+  /** Waits a bounded time for the tasks of other coordinators, then stops. */
+  @Override
+  public void close() {
+    timers.shutdownNow();
+    long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
+    while (!worker.isIdle() && System.nanoTime() < deadlineNanos) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
+    }
+    worker.close();
+    scans.close();
+  }
+}

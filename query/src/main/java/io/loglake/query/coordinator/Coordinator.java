@@ -1,0 +1,78 @@
+package io.loglake.query.coordinator;
+
+import io.loglake.catalog.Catalog;
+import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.engine.PlanExecutor;
+import io.loglake.query.layout.LayoutService;
+import io.loglake.query.plan.Fragmenter;
+import io.loglake.query.plan.StagePrinter;
+import io.loglake.query.worker.MemoryPool;
+import io.loglake.rpc.RpcClient;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Admits and runs the queries of this node's clients. */
+public final class Coordinator implements PlanExecutor {
+  private static final int MAX_CONCURRENT_HEDGE_COUNT = 2;
+
+  private final Services services;
+  private final int maxQueryCount;
+  private final AtomicInteger runningQueryCount = new AtomicInteger();
+
+  /** What all queries of a coordinator share. */
+  record Services(
+      Catalog catalog,
+      LayoutService layouts,
+      WorkerRouter router,
+      RpcClient rpc,
+      MemoryPool memory,
+      Executor threads,
+      Semaphore hedgePermits) {}
+
+  public Coordinator(
+      Catalog catalog,
+      LayoutService layouts,
+      WorkerRouter router,
+      RpcClient rpc,
+      MemoryPool memory,
+      int maxQueryCount) {
+    services =
+        new Services(
+            catalog,
+            layouts,
+            router,
+            rpc,
+            memory,
+            Executors.newVirtualThreadPerTaskExecutor(),
+            new Semaphore(MAX_CONCURRENT_HEDGE_COUNT));
+    this.maxQueryCount = maxQueryCount;
+  }
+
+  public int getRunningQueryCount() {
+    return runningQueryCount.get();
+  }
+
+  @Override
+  public Execution startQuery(Request request) {
+    if (runningQueryCount.incrementAndGet() > maxQueryCount) {
+      runningQueryCount.decrementAndGet();
+      throw new LogLakeException(
+          ErrorCode.OVERLOADED,
+          "Too many queries are running on this node; retry later: query.max_concurrency="
+              + maxQueryCount);
+    }
+    return new QueryExecution(request, services, runningQueryCount::decrementAndGet);
+  }
+
+  @Override
+  public List<String> explainQuery(Request request) {
+    try (CatalogSnapshot snapshot = services.catalog().openSnapshot(request.snapshotId())) {
+      return StagePrinter.formatStages(Fragmenter.createRootStage(request, snapshot, _ -> true));
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package io.loglake.query.coordinator;
+
+import io.loglake.core.cluster.Membership;
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.query.layout.LayoutService;
+import io.loglake.query.layout.ShardLayout;
+import io.loglake.query.worker.Protocol;
+import io.loglake.query.worker.Worker;
+import io.loglake.rpc.RpcClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Selects the node for each piece of work and sends tasks to it. Thread-safe. */
+public final class WorkerRouter {
+  /** How long a node is avoided after a call to it failed; the catalog marks it down meanwhile. */
+  private static final long SUSPICION_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final NodeInfo self;
+  private final Membership membership;
+  private final Worker localWorker;
+  private final RpcClient rpc;
+  private final Map<String, Long> failureNanosByNode = new ConcurrentHashMap<>();
+  private volatile View view = new View(List.of(), Map.of());
+
+  public WorkerRouter(NodeInfo self, Membership membership, Worker localWorker, RpcClient rpc) {
+    this.self = self;
+    this.membership = membership;
+    this.localWorker = localWorker;
+    this.rpc = rpc;
+  }
+
+  String getLocalNodeId() {
+    return self.nodeId();
+  }
+
+  /**
+   * Returns the owner, else the standby, else any other usable node, or null if all are excluded.
+   */
+  @Nullable NodeInfo selectNode(ShardLayout.Entry entry, Set<String> excludedNodeIds) {
+    Map<String, NodeInfo> workers = getWorkers();
+    for (String nodeId : List.of(entry.owner(), entry.standby())) {
+      if (workers.containsKey(nodeId) && isUsable(nodeId, excludedNodeIds)) {
+        return workers.get(nodeId);
+      }
+    }
+    List<NodeInfo> candidates = findCandidates(excludedNodeIds);
+    return candidates.isEmpty() ? null : LayoutService.selectFallback(entry.shard(), candidates);
+  }
+
+  /** Returns the usable workers, or this node if there is none and it is not excluded. */
+  List<NodeInfo> findCandidates(Set<String> excludedNodeIds) {
+    List<NodeInfo> candidates =
+        getWorkers().values().stream()
+            .filter(worker -> isUsable(worker.nodeId(), excludedNodeIds))
+            .toList();
+    return candidates.isEmpty() && !excludedNodeIds.contains(self.nodeId())
+        ? List.of(self)
+        : candidates;
+  }
+
+  CompletableFuture<byte[]> sendTask(NodeInfo worker, byte[] message, Duration timeout) {
+    return worker.nodeId().equals(self.nodeId())
+        ? localWorker.runTask(message)
+        : rpc.call(worker.rpcAddress(), Protocol.RUN_TASK, message, timeout);
+  }
+
+  void recordFailure(NodeInfo worker) {
+    failureNanosByNode.put(worker.nodeId(), System.nanoTime());
+  }
+
+  private boolean isUsable(String nodeId, Set<String> excludedNodeIds) {
+    Long failureNanos = failureNanosByNode.get(nodeId);
+    return !excludedNodeIds.contains(nodeId)
+        && (failureNanos == null || System.nanoTime() - failureNanos > SUSPICION_NANOS);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Membership returns a new list only when a node changes.
+  private Map<String, NodeInfo> getWorkers() {
+    List<NodeInfo> nodes = membership.getNodes();
+    View current = view;
+    if (current.nodes != nodes) {
+      current =
+          new View(
+              nodes,
+              LayoutService.findLiveWorkers(nodes).stream()
+                  .collect(Collectors.toMap(NodeInfo::nodeId, worker -> worker)));
+      view = current;
+    }
+    return current.workerById;
+  }
+
+  private record View(List<NodeInfo> nodes, Map<String, NodeInfo> workerById) {}
+}

@@ -1,0 +1,228 @@
+package io.loglake.query.layout;
+
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.Shard;
+import io.loglake.query.layout.ShardLayout.Entry;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Computes the next layout of a table. Before the first query, each node gets one contiguous run of
+ * buckets, which minimizes the pages that it reads from fresh files. Afterwards, a round changes
+ * few shards, because each change costs cache misses.
+ */
+final class LayoutPlanner {
+  /** A node is rebalanced once its load exceeds the mean by this factor. */
+  private static final double MAX_LOAD_RATIO = 1.08;
+
+  private static final long MAX_SPLIT_ROW_COUNT_PER_NODE = 16_000_000;
+  private static final int MAX_FRAGMENTATION = 4;
+
+  private final TableSize size;
+  private final Map<String, NodeInfo> workers = new LinkedHashMap<>();
+  private final Set<String> retainedNodeIds;
+  private final int coreCount;
+
+  /**
+   * @param liveWorkers the query nodes that take work; not empty
+   * @param retainedNodeIds nodes that keep their shards, including those expected back shortly
+   */
+  LayoutPlanner(TableSize size, List<NodeInfo> liveWorkers, Set<String> retainedNodeIds) {
+    this.size = size;
+    this.retainedNodeIds = retainedNodeIds;
+    liveWorkers.forEach(worker -> workers.put(worker.nodeId(), worker));
+    coreCount = liveWorkers.stream().mapToInt(NodeInfo::coreCount).sum();
+  }
+
+  /**
+   * {@code busyNanosByShard} is the measured load, or empty when the cluster is too idle to
+   * measure.
+   */
+  ShardLayout planLayout(ShardLayout previous, boolean isInUse, Map<Shard, Long> busyNanosByShard) {
+    int rangeCount = size.computeRangeCount(coreCount);
+    if (!previous.isInUse()
+        || previous.entries().size()
+            > MAX_FRAGMENTATION * (rangeCount + size.hotBucketRowCounts().size())) {
+      return isInUse && !previous.isInUse() && !previous.equals(ShardLayout.INITIAL)
+          ? new ShardLayout(previous.entries(), true)
+          : new ShardLayout(
+              assignStandbys(assignContiguously(splitFully(Shard.of(BucketRange.ALL), rangeCount))),
+              isInUse);
+    }
+    List<Entry> entries = new ArrayList<>();
+    long splitRowBudget = MAX_SPLIT_ROW_COUNT_PER_NODE * workers.size();
+    for (Entry entry : previous.entries()) {
+      List<Shard> parts =
+          splitRowBudget > 0 ? splitFully(entry.shard(), rangeCount) : List.of(entry.shard());
+      splitRowBudget -= parts.size() > 1 ? size.estimateRowCount(entry.shard()) : 0;
+      parts.forEach(part -> entries.add(settleOwner(entry.withShard(part))));
+    }
+    boolean isMeasured =
+        !busyNanosByShard.isEmpty()
+            && entries.stream().allMatch(entry -> busyNanosByShard.containsKey(entry.shard()));
+    if (!entries.equals(previous.entries())) {
+      return new ShardLayout(assignStandbys(entries), true);
+    }
+    // Without measurements, only a gross imbalance (such as a new node) moves shards.
+    moveShards(
+        entries,
+        isMeasured ? shard -> busyNanosByShard.getOrDefault(shard, 0L) : size::estimateRowCount,
+        isMeasured);
+    return new ShardLayout(assignStandbys(entries), true);
+  }
+
+  private List<Shard> splitFully(Shard shard, int rangeCount) {
+    List<Shard> parts = size.splitShard(shard, rangeCount);
+    return parts.size() == 1
+        ? parts
+        : parts.stream().flatMap(part -> splitFully(part, rangeCount).stream()).toList();
+  }
+
+  /**
+   * Deals out the stripes in turn, then fills each node up to its share with consecutive ranges.
+   */
+  private List<Entry> assignContiguously(List<Shard> shards) {
+    List<NodeInfo> nodes = List.copyOf(workers.values());
+    Map<Shard, String> ownerByShard = new HashMap<>();
+    double[] remainingRowCounts = new double[nodes.size()];
+    double rowsPerCore = shards.stream().mapToDouble(size::estimateRowCount).sum() / coreCount;
+    Arrays.setAll(remainingRowCounts, index -> rowsPerCore * nodes.get(index).coreCount());
+    int nodeIndex = 0;
+    for (Shard shard : shards.stream().filter(shard -> shard.stripeCount() > 1).toList()) {
+      ownerByShard.put(shard, nodes.get(nodeIndex).nodeId());
+      remainingRowCounts[nodeIndex] -= size.estimateRowCount(shard);
+      nodeIndex = (nodeIndex + 1) % nodes.size();
+    }
+    nodeIndex = 0;
+    for (Shard shard : shards.stream().filter(shard -> shard.stripeCount() == 1).toList()) {
+      long rowCount = size.estimateRowCount(shard);
+      while (nodeIndex < nodes.size() - 1 && remainingRowCounts[nodeIndex] < rowCount / 2.0) {
+        remainingRowCounts[nodeIndex + 1] += remainingRowCounts[nodeIndex];
+        nodeIndex++;
+      }
+      ownerByShard.put(shard, nodes.get(nodeIndex).nodeId());
+      remainingRowCounts[nodeIndex] -= rowCount;
+    }
+    return shards.stream()
+        .map(shard -> new Entry(shard, ownerByShard.getOrDefault(shard, ""), "", ""))
+        .toList();
+  }
+
+  /** Completes a move, and replaces an owner that has left. */
+  private Entry settleOwner(Entry entry) {
+    if (workers.containsKey(entry.nextOwner())) {
+      return new Entry(entry.shard(), entry.nextOwner(), entry.owner(), "");
+    }
+    if (retainedNodeIds.contains(entry.owner())) {
+      return new Entry(entry.shard(), entry.owner(), entry.standby(), "");
+    }
+    return new Entry(
+        entry.shard(),
+        workers.containsKey(entry.standby())
+            ? entry.standby()
+            : selectNode(entry.shard(), List.copyOf(workers.values())).nodeId(),
+        "",
+        "");
+  }
+
+  /** Pairs the busiest nodes with the idlest and starts one move per pair and core. */
+  private void moveShards(List<Entry> entries, ToLongFunction<Shard> getLoad, boolean isMeasured) {
+    Map<String, List<Integer>> indexesByOwner =
+        IntStream.range(0, entries.size())
+            .boxed()
+            .collect(Collectors.groupingBy(index -> entries.get(index).owner()));
+    List<NodeLoad> loads =
+        workers.values().stream()
+            .map(
+                worker ->
+                    new NodeLoad(
+                        worker,
+                        indexesByOwner.getOrDefault(worker.nodeId(), List.of()).stream()
+                                .mapToDouble(
+                                    index -> getLoad.applyAsLong(entries.get(index).shard()))
+                                .sum()
+                            / worker.coreCount()))
+            .sorted(Comparator.comparingDouble(NodeLoad::loadPerCore))
+            .toList();
+    double meanLoad =
+        loads.stream().mapToDouble(load -> load.loadPerCore * load.node.coreCount()).sum()
+            / coreCount;
+    for (int rank = 0; rank < loads.size() / 2; rank++) {
+      NodeLoad target = loads.get(rank);
+      NodeLoad source = loads.get(loads.size() - 1 - rank);
+      boolean isImbalanced =
+          isMeasured
+              ? source.loadPerCore > MAX_LOAD_RATIO * meanLoad
+                  || target.loadPerCore * MAX_LOAD_RATIO * MAX_LOAD_RATIO < meanLoad
+              : target.loadPerCore < meanLoad * 0.6;
+      double gap = source.loadPerCore - target.loadPerCore;
+      int remainingMoveCount = isImbalanced ? target.node.coreCount() : 0;
+      for (int index : indexesByOwner.getOrDefault(source.node.nodeId(), List.of())) {
+        Entry entry = entries.get(index);
+        double gapReduction =
+            getLoad.applyAsLong(entry.shard())
+                * (1.0 / source.node.coreCount() + 1.0 / target.node.coreCount());
+        if (remainingMoveCount > 0 && gapReduction < 1.3 * gap) {
+          entries.set(
+              index,
+              new Entry(entry.shard(), entry.owner(), entry.standby(), target.node.nodeId()));
+          gap -= gapReduction;
+          remainingMoveCount--;
+        }
+      }
+    }
+  }
+
+  /**
+   * Spreads the standbys of a node's shards over other nodes, in other zones where there are any.
+   */
+  private List<Entry> assignStandbys(List<Entry> entries) {
+    return entries.stream()
+        .map(
+            entry -> {
+              NodeInfo owner = workers.get(entry.owner());
+              if (owner == null
+                  || workers.size() == 1
+                  || retainedNodeIds.contains(entry.standby())) {
+                return entry;
+              }
+              List<NodeInfo> candidates =
+                  workers.values().stream()
+                      .filter(worker -> !worker.zone().equals(owner.zone()))
+                      .toList();
+              if (candidates.isEmpty()) {
+                candidates =
+                    workers.values().stream().filter(worker -> !worker.equals(owner)).toList();
+              }
+              return new Entry(
+                  entry.shard(),
+                  entry.owner(),
+                  selectNode(entry.shard(), candidates).nodeId(),
+                  entry.nextOwner());
+            })
+        .toList();
+  }
+
+  /** Selects one of {@code candidates} by rendezvous hashing. */
+  static NodeInfo selectNode(Shard shard, List<NodeInfo> candidates) {
+    long shardKey = (long) shard.buckets().start() << 16 | shard.stripeIndex();
+    return Collections.max(
+        candidates,
+        Comparator.comparingLong(
+            node -> HashCommon.murmurHash3(shardKey << 32 ^ node.nodeId().hashCode())));
+  }
+
+  private record NodeLoad(NodeInfo node, double loadPerCore) {}
+}

@@ -1,0 +1,71 @@
+package io.loglake.query.layout;
+
+import com.github.luben.zstd.Zstd;
+import io.loglake.core.Json;
+import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.Shard;
+import io.loglake.query.plan.Placement;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * The shards of one table and the query nodes that cache them. Any node can answer for any shard,
+ * so a stale layout costs cache misses and never changes a result.
+ *
+ * @param entries sorted by bucket range and covering every row exactly once
+ * @param isInUse whether queries have read the table, after which the layout changes gradually
+ */
+public record ShardLayout(List<Entry> entries, boolean isInUse) {
+  static final String PROPERTY_PREFIX = "query/layout/v1/";
+
+  /** The layout of a table that has none yet. */
+  static final ShardLayout INITIAL =
+      new ShardLayout(List.of(new Entry(Shard.of(BucketRange.ALL), "", "", "")), false);
+
+  /** A shard and node ids, each empty for none. {@code nextOwner} warms its cache to take over. */
+  public record Entry(Shard shard, String owner, String standby, String nextOwner) {
+    Entry withShard(Shard part) {
+      return new Entry(part, owner, standby, nextOwner);
+    }
+  }
+
+  /** Returns the entries that a stage with {@code placement} runs on. */
+  public List<Entry> selectEntries(Placement.Shards placement) {
+    Set<Integer> buckets = placement.buckets();
+    TreeSet<Integer> sortedBuckets = buckets == null ? null : new TreeSet<>(buckets);
+    List<Entry> selected = new ArrayList<>();
+    for (Entry entry : entries) {
+      Shard shard = entry.shard();
+      Integer bucket =
+          sortedBuckets == null
+              ? Integer.valueOf(shard.buckets().start())
+              : sortedBuckets.ceiling(shard.buckets().start());
+      boolean isStripe = shard.stripeCount() > 1;
+      if (bucket != null
+          && bucket < shard.buckets().end()
+          && switch (placement.selection()) {
+            case ALL -> true;
+            case WITHOUT_STRIPES -> !isStripe;
+            case ONLY_STRIPES -> isStripe;
+            case WHOLE_BUCKETS -> shard.stripeIndex() == 0;
+          }) {
+        selected.add(
+            placement.selection() == Placement.Selection.WHOLE_BUCKETS
+                ? entry.withShard(Shard.of(shard.buckets()))
+                : entry);
+      }
+    }
+    return selected;
+  }
+
+  String encode() {
+    return Base64.getEncoder().encodeToString(Zstd.compress(Json.encode(this), 9));
+  }
+
+  static ShardLayout decode(String text) {
+    return Json.decode(Zstd.decompress(Base64.getDecoder().decode(text)), ShardLayout.class);
+  }
+}

@@ -1,0 +1,97 @@
+package io.loglake.query.layout;
+
+import com.google.common.math.LongMath;
+import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.Buckets;
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.Shard;
+import io.loglake.core.table.TableSnapshot;
+import io.loglake.core.table.TimeRange;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** The row count of a table and the estimated row counts of its hot buckets. */
+record TableSize(long rowCount, Map<Integer, Long> hotBucketRowCounts) {
+  private static final int SHARDS_PER_CORE = 4;
+  private static final long MIN_SHARD_ROW_COUNT = 250_000;
+  private static final long MAX_SHARD_ROW_COUNT = 24_000_000;
+  private static final int MAX_SHARD_COUNT = 1 << 14;
+
+  /** Estimates hot buckets from the files of the last day, which bounds the metadata read. */
+  static TableSize measure(TableSnapshot table, long nowMillis) {
+    List<DataFile> files =
+        table.findFiles(
+            BucketRange.ALL,
+            new TimeRange(nowMillis - Duration.ofDays(1).toMillis(), Long.MAX_VALUE));
+    Map<Integer, Long> rowCounts = new HashMap<>();
+    for (DataFile file :
+        files.isEmpty() ? table.findFiles(BucketRange.ALL, TimeRange.ALL) : files) {
+      file.hotBucketRowCounts()
+          .forEach((bucket, count) -> rowCounts.merge(bucket, count, Long::sum));
+    }
+    return new TableSize(table.getRowCount(), rowCounts);
+  }
+
+  /**
+   * Returns the number of equal bucket ranges, a power of two, for a cluster of {@code coreCount}.
+   */
+  int computeRangeCount(int coreCount) {
+    long count =
+        Math.max(
+            Math.min(rowCount / MIN_SHARD_ROW_COUNT, (long) SHARDS_PER_CORE * coreCount * 3 / 4),
+            rowCount / MAX_SHARD_ROW_COUNT);
+    return (int) LongMath.ceilingPowerOfTwo(Math.clamp(count, 1, MAX_SHARD_COUNT));
+  }
+
+  long estimateRowCount(Shard shard) {
+    long hotRowCount = 0;
+    long allHotRowCount = 0;
+    for (Map.Entry<Integer, Long> entry : hotBucketRowCounts.entrySet()) {
+      allHotRowCount += entry.getValue();
+      hotRowCount += shard.buckets().contains(entry.getKey()) ? entry.getValue() : 0;
+    }
+    return 1
+        + (hotRowCount
+                + (rowCount - allHotRowCount)
+                    * shard.buckets().getBucketCount()
+                    / Buckets.BUCKET_COUNT)
+            / shard.stripeCount();
+  }
+
+  /** Returns the parts into which {@code shard} should be divided next, or the shard alone. */
+  List<Shard> splitShard(Shard shard, int rangeCount) {
+    BucketRange range = shard.buckets();
+    if (range.getBucketCount() > Buckets.BUCKET_COUNT / rangeCount) {
+      int half = Integer.highestOneBit(range.start() ^ (range.end() - 1));
+      return cutRange(range, (range.end() - 1) & -half);
+    }
+    long meanRowCount = Math.max(MIN_SHARD_ROW_COUNT, rowCount / rangeCount);
+    if (range.getBucketCount() == 1) {
+      int stripeCount = 2 * shard.stripeCount();
+      return estimateRowCount(shard) <= 2 * meanRowCount
+          ? List.of(shard)
+          : List.of(
+              new Shard(range, shard.stripeIndex(), stripeCount),
+              new Shard(range, shard.stripeIndex() + shard.stripeCount(), stripeCount));
+    }
+    return hotBucketRowCounts.entrySet().stream()
+        .filter(entry -> range.contains(entry.getKey()) && entry.getValue() > meanRowCount)
+        .findFirst()
+        .map(entry -> cutRange(range, entry.getKey(), entry.getKey() + 1))
+        .orElse(List.of(shard));
+  }
+
+  private static List<Shard> cutRange(BucketRange range, int... cuts) {
+    int[] bounds =
+        IntStream.concat(IntStream.of(range.start(), range.end()), IntStream.of(cuts))
+            .sorted()
+            .distinct()
+            .toArray();
+    return IntStream.range(1, bounds.length)
+        .mapToObj(index -> Shard.of(new BucketRange(bounds[index - 1], bounds[index])))
+        .toList();
+  }
+}

@@ -1,0 +1,96 @@
+package io.loglake.query.plan;
+
+import io.loglake.engine.plan.PlanNode.Join;
+import io.loglake.engine.plan.PlanNode.JoinType;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** Chooses between a co-located, a broadcast and a partitioned join. */
+final class JoinFragmenter {
+  private final StageBuilder builder;
+  private final Predicate<List<Stage>> canBroadcast;
+
+  JoinFragmenter(StageBuilder builder, Predicate<List<Stage>> canBroadcast) {
+    this.builder = builder;
+    this.canBroadcast = canBroadcast;
+  }
+
+  Relation distributeJoin(Join join, Relation left, Relation right) {
+    if (left.isOnCoordinator() && right.isOnCoordinator()) {
+      return createJoin(join, left, right, left.placement(), false);
+    }
+    if (left.placement() instanceof Placement.Shards leftShards
+        && right.placement() instanceof Placement.Shards rightShards
+        && joinsOnKeys(join, left, right)) {
+      Set<Integer> buckets =
+          keepsUnmatchedRight(join)
+              ? null
+              : leftShards.buckets() == null && join.type() == JoinType.INNER
+                  ? rightShards.buckets()
+                  : leftShards.buckets();
+      return createJoin(
+          join, left, right, Fragmenter.mergePlacements(leftShards, rightShards, buckets), true);
+    }
+    if (join.leftKeys().isEmpty() && (left.isOnCoordinator() || keepsUnmatchedRight(join))) {
+      return createJoin(
+          join, builder.gather(left), builder.gather(right), new Placement.Coordinator(), false);
+    }
+    if (left.isOnCoordinator() && !keepsUnmatchedRight(join)) {
+      // Only the right rows that match a left row need to leave their shard.
+      List<Stage> leftStages = builder.createStages(left);
+      Join semiJoin =
+          new Join(
+              JoinType.SEMI, right.plan(), left.plan(), join.rightKeys(), join.leftKeys(), null);
+      Relation matches =
+          canBroadcast.test(leftStages) ? createBroadcastJoin(semiJoin, right, leftStages) : right;
+      return createPartitionedJoin(join, leftStages, builder.createStages(matches));
+    }
+    List<Stage> rightStages = builder.createStages(right);
+    return !keepsUnmatchedRight(join)
+            && (canBroadcast.test(rightStages) || join.leftKeys().isEmpty())
+        ? createBroadcastJoin(join, left, rightStages)
+        : createPartitionedJoin(join, builder.createStages(left), rightStages);
+  }
+
+  private Relation createBroadcastJoin(Join join, Relation left, List<Stage> rightStages) {
+    return createJoin(join, left, builder.gather(rightStages), left.placement(), false);
+  }
+
+  private Relation createPartitionedJoin(
+      Join join, List<Stage> leftStages, List<Stage> rightStages) {
+    return createJoin(
+        join,
+        builder.repartition(leftStages, join.leftKeys()),
+        builder.repartition(rightStages, join.rightKeys()),
+        new Placement.HashPartitions(),
+        false);
+  }
+
+  private static Relation createJoin(
+      Join join, Relation left, Relation right, Placement placement, boolean needsWholeKeys) {
+    Map<Integer, StageInput> inputs = new HashMap<>(left.inputs());
+    inputs.putAll(right.inputs());
+    return new Relation(
+        join.withChildren(List.of(left.plan(), right.plan())),
+        placement,
+        inputs,
+        keepsUnmatchedRight(join) ? null : left.keys(),
+        needsWholeKeys || left.needsWholeKeys());
+  }
+
+  private static boolean joinsOnKeys(Join join, Relation left, Relation right) {
+    return IntStream.range(0, join.leftKeys().size())
+        .anyMatch(
+            index ->
+                left.getDisjointColumns().contains(join.leftKeys().get(index))
+                    && right.getDisjointColumns().contains(join.rightKeys().get(index)));
+  }
+
+  private static boolean keepsUnmatchedRight(Join join) {
+    return join.type() == JoinType.RIGHT || join.type() == JoinType.FULL;
+  }
+}

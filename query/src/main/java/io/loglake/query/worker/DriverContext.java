@@ -1,0 +1,113 @@
+package io.loglake.query.worker;
+
+import io.loglake.engine.QueryContext;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+
+/** The context of one thread of a task. It measures CPU time and yields to the scheduler. */
+final class DriverContext implements QueryContext {
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+  private final QueryAccount account;
+  private final SchedulingPolicy policy;
+  private final CpuScheduler scheduler;
+  private final AtomicLong taskDeadlineNanos;
+  private final Thread thread = Thread.currentThread();
+  private long sliceStartNanos = System.nanoTime();
+  private long sliceStartCpuNanos = THREADS.getCurrentThreadCpuTime();
+  private long busyNanos;
+  private boolean hasWaitedForIo;
+
+  DriverContext(
+      QueryAccount account,
+      SchedulingPolicy policy,
+      CpuScheduler scheduler,
+      AtomicLong taskDeadlineNanos) {
+    this.account = account;
+    this.policy = policy;
+    this.scheduler = scheduler;
+    this.taskDeadlineNanos = taskDeadlineNanos;
+  }
+
+  @Override
+  public void checkCanceled() {
+    account.checkCanceled();
+    if (thread.equals(Thread.currentThread())
+        && System.nanoTime() - sliceStartNanos > SchedulingPolicy.TIME_SLICE_NANOS) {
+      finishSlice();
+      if (scheduler.hasEarlierDeadline(taskDeadlineNanos.get())) {
+        suspend(false, () -> true);
+      }
+    }
+  }
+
+  @Override
+  public void reserveMemory(long bytes) {
+    account.reserveMemory(bytes);
+  }
+
+  @Override
+  public void releaseMemory(long bytes) {
+    account.releaseMemory(bytes);
+  }
+
+  @Override
+  public void addCount(Counter counter, long amount) {
+    account.addCount(counter, amount);
+  }
+
+  @Override
+  public <T> T await(CompletableFuture<T> future) {
+    if (future.isDone() || !thread.equals(Thread.currentThread())) {
+      return account.await(future);
+    }
+    hasWaitedForIo = true;
+    finishSlice();
+    return suspend(true, () -> account.await(future));
+  }
+
+  /** Waits until the consumer of the task's output has made room. */
+  void awaitConsumer(CompletableFuture<Boolean> hasRoom) {
+    if (!hasRoom.isDone()) {
+      finishSlice();
+      suspend(false, () -> account.await(hasRoom));
+    }
+  }
+
+  /**
+   * Returns how long this driver held a core since the previous call, or 0 if it waited for I/O.
+   */
+  long takeWarmBusyNanos() {
+    long sliceNanos = System.nanoTime() - sliceStartNanos;
+    long result = hasWaitedForIo ? 0 : busyNanos + sliceNanos;
+    busyNanos = -sliceNanos;
+    hasWaitedForIo = false;
+    return result;
+  }
+
+  /** Charges the time since the previous call to the task. */
+  void finishSlice() {
+    long nowNanos = System.nanoTime();
+    long cpuNanos = THREADS.getCurrentThreadCpuTime();
+    account.addCount(Counter.CPU_NANOS, cpuNanos - sliceStartCpuNanos);
+    taskDeadlineNanos.addAndGet(
+        policy.computeDelayNanos(
+            cpuNanos - sliceStartCpuNanos, account.getCount(Counter.CPU_NANOS)));
+    busyNanos += nowNanos - sliceStartNanos;
+    sliceStartNanos = nowNanos;
+    sliceStartCpuNanos = cpuNanos;
+  }
+
+  private <T> T suspend(boolean waitsForIo, Supplier<T> wait) {
+    scheduler.releaseCore(waitsForIo);
+    try {
+      return wait.get();
+    } finally {
+      scheduler.acquireCore(taskDeadlineNanos.get(), waitsForIo);
+      sliceStartNanos = System.nanoTime();
+    }
+  }
+}

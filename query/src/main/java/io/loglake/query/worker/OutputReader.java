@@ -1,0 +1,60 @@
+package io.loglake.query.worker;
+
+import io.loglake.core.Json;
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.BatchStream;
+import io.loglake.engine.QueryContext;
+import io.loglake.rpc.RpcClient;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the output of a task from the worker that holds it, one page ahead of the consumer. */
+public final class OutputReader implements BatchStream {
+  private final RpcClient rpc;
+  private final Protocol.OutputLocation location;
+  private final Protocol.@Nullable Partition partition;
+  private final Duration timeout;
+  private final QueryContext context;
+  private @Nullable CompletableFuture<byte[]> nextPage;
+  private BatchStream page = BatchStream.of(List.of());
+  private int pageIndex;
+
+  /** Requests the first page. Without {@code partition}, reads all rows. */
+  public OutputReader(
+      RpcClient rpc,
+      Protocol.OutputLocation location,
+      Protocol.@Nullable Partition partition,
+      Duration timeout,
+      QueryContext context) {
+    this.rpc = rpc;
+    this.location = location;
+    this.partition = partition;
+    this.timeout = timeout;
+    this.context = context;
+    nextPage = requestPage();
+  }
+
+  @Override
+  public @Nullable Batch readBatch() {
+    Batch batch = page.readBatch();
+    while (batch == null && nextPage != null) {
+      ByteBuffer message = ByteBuffer.wrap(context.await(nextPage));
+      context.addCount(QueryContext.Counter.EXCHANGE_BYTES, message.remaining());
+      nextPage = Protocol.readJson(message, Boolean.class) ? null : requestPage();
+      page = BatchStream.of(Protocol.readRows(message));
+      batch = page.readBatch();
+    }
+    return batch;
+  }
+
+  private CompletableFuture<byte[]> requestPage() {
+    return rpc.call(
+        location.address(),
+        Protocol.FETCH_OUTPUT,
+        Json.encode(new Protocol.FetchRequest(location.outputId(), partition, pageIndex++)),
+        timeout);
+  }
+}

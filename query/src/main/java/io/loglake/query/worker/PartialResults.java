@@ -1,0 +1,63 @@
+package io.loglake.query.worker;
+
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.BatchStream;
+import io.loglake.engine.Engine;
+import io.loglake.engine.QueryContext;
+import io.loglake.engine.plan.PlanNode;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Collects the outputs of a fragment and applies its combine plan whenever they have doubled. Not
+ * thread-safe.
+ */
+final class PartialResults {
+  private static final int MIN_COMBINE_ROW_COUNT = 1 << 17;
+
+  private final PlanNode combinePlan;
+  private List<Batch> batches = new ArrayList<>();
+  private long rowCount;
+  private long combinedRowCount;
+
+  PartialResults(PlanNode combinePlan) {
+    this.combinePlan = combinePlan;
+  }
+
+  void addBatch(Batch batch, QueryContext context) {
+    context.reserveMemory(batch.getSizeBytes());
+    batches.add(batch);
+    rowCount += batch.rowCount();
+  }
+
+  void combineIfLarge(QueryContext context) {
+    if (rowCount >= Math.max(MIN_COMBINE_ROW_COUNT, 4 * combinedRowCount)) {
+      combine(context);
+    }
+  }
+
+  /** Takes over the rows of {@code other} together with their memory reservation. */
+  void addAll(PartialResults other) {
+    batches.addAll(other.batches);
+    rowCount += other.rowCount;
+  }
+
+  void combine(QueryContext context) {
+    List<Batch> inputs = takeBatches(context);
+    Engine.execute(
+            combinePlan,
+            node -> node instanceof PlanNode.Input ? BatchStream.of(inputs) : null,
+            context)
+        .readAll()
+        .forEach(batch -> addBatch(batch, context));
+    combinedRowCount = rowCount;
+  }
+
+  List<Batch> takeBatches(QueryContext context) {
+    List<Batch> result = batches;
+    context.releaseMemory(Protocol.computeSizeBytes(result));
+    batches = new ArrayList<>();
+    rowCount = 0;
+    return result;
+  }
+}

@@ -1,0 +1,205 @@
+package io.loglake.query.worker;
+
+import io.loglake.catalog.Catalog;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.Json;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.NodeContext;
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.engine.BatchCodec;
+import io.loglake.query.worker.Protocol.FetchRequest;
+import io.loglake.query.worker.Protocol.TaskRequest;
+import io.loglake.query.worker.Protocol.TaskResponse;
+import io.loglake.rpc.RpcClient;
+import io.loglake.rpc.RpcServer;
+import io.loglake.scan.ScanService;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Runs the tasks that coordinators send to this node and holds their large outputs. */
+public final class Worker implements AutoCloseable {
+  private static final int MAX_TASK_COUNT = 4096;
+  private static final long MAX_IDLE_OUTPUT_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  /** An output larger than this many times its inline limit is not encoded just to measure it. */
+  private static final int MAX_ENCODING_RATIO = 16;
+
+  private final String address;
+  private final Task.Resources resources;
+  private final ExecutorService driverThreads =
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().name("query-driver-", 0).daemon().factory());
+  private final ExecutorService requestThreads = Executors.newVirtualThreadPerTaskExecutor();
+  private final Map<String, HeldOutput> heldOutputs = new ConcurrentHashMap<>();
+
+  public Worker(
+      NodeContext node,
+      Catalog catalog,
+      ScanService scans,
+      MemoryPool memory,
+      RpcServer server,
+      RpcClient rpc) {
+    address = server.getAddress();
+    resources =
+        new Task.Resources(
+            catalog,
+            scans,
+            rpc,
+            new SchedulingPolicy(node.coreCount(), driverThreads),
+            memory,
+            new LoadRecorder());
+    node.meterRegistry().gauge("loglake.query.tasks", resources.policy().getTaskCount());
+    server.registerHandler(Protocol.RUN_TASK, this::runTask);
+    server.registerHandler(
+        Protocol.FETCH_OUTPUT,
+        request ->
+            CompletableFuture.supplyAsync(
+                () -> fetchOutput(Json.decode(request, FetchRequest.class)), driverThreads));
+    server.registerHandler(
+        Protocol.TAKE_LOAD,
+        _ -> CompletableFuture.completedFuture(Json.encode(resources.load().takeReport())));
+    server.registerHandler(
+        Protocol.RELEASE_QUERY,
+        request -> {
+          String queryId = Json.decode(request, String.class);
+          releaseOutputs(held -> held.task.getRequest().queryId().equals(queryId));
+          return CompletableFuture.completedFuture(new byte[0]);
+        });
+  }
+
+  /** Handles {@link Protocol#RUN_TASK}. Canceling the future cancels the task. */
+  public CompletableFuture<byte[]> runTask(byte[] message) {
+    ByteBuffer frames = ByteBuffer.wrap(message);
+    Task task = new Task(Protocol.readJson(frames, TaskRequest.class), resources);
+    CompletableFuture<byte[]> response = new CompletableFuture<>();
+    var _ =
+        response.exceptionally(
+            _ -> {
+              task.close();
+              return new byte[0];
+            });
+    requestThreads.execute(
+        () -> {
+          try {
+            if (resources.policy().getTaskCount().get() >= MAX_TASK_COUNT
+                && !task.getRequest().isLookup()) {
+              throw new LogLakeException(
+                  ErrorCode.OVERLOADED,
+                  "Task queue of a worker is full; retry later: maxTaskCount=" + MAX_TASK_COUNT);
+            }
+            task.start(frames);
+            response.complete(
+                createResponse(
+                    task, task.getAccount().await(task.getOutput().getReadableSignal())));
+          } catch (RuntimeException | Error failure) {
+            LogLakeException cause = LogLakeException.from(failure);
+            task.close();
+            response.complete(
+                Protocol.encodeMessage(
+                    new TaskResponse(
+                        new Protocol.Failure(
+                            cause.getErrorCode(), String.valueOf(cause.getMessage())),
+                        null,
+                        task.getAccount().getCounts()),
+                    List.of()));
+          }
+        });
+    return response;
+  }
+
+  /**
+   * Drops the outputs that no coordinator will release: its node is down or its query has timed
+   * out.
+   */
+  public void releaseAbandonedOutputs() {
+    Set<String> downNodeIds =
+        heldOutputs.isEmpty()
+            ? Set.of()
+            : resources.catalog().getNodes().stream()
+                .filter(node -> node.state() == NodeInfo.State.DOWN)
+                .map(NodeInfo::nodeId)
+                .collect(Collectors.toSet());
+    releaseOutputs(
+        held ->
+            downNodeIds.contains(held.task.getRequest().coordinatorId())
+                || System.nanoTime() - held.lastAccessNanos.get()
+                    > Math.min(
+                        MAX_IDLE_OUTPUT_NANOS,
+                        TimeUnit.MILLISECONDS.toNanos(held.task.getRequest().timeoutMillis())));
+  }
+
+  public boolean isIdle() {
+    return heldOutputs.isEmpty() && resources.policy().getTaskCount().get() == 0;
+  }
+
+  private byte[] createResponse(Task task, boolean isComplete) {
+    long sizeBytes = task.getOutput().getSizeBytes();
+    int maxInlineBytes = task.getRequest().maxInlineBytes();
+    if (isComplete && sizeBytes <= (long) MAX_ENCODING_RATIO * maxInlineBytes) {
+      byte[] rows = BatchCodec.encode(task.getOutput().getAllRows());
+      if (rows.length <= maxInlineBytes) {
+        task.close();
+        return Protocol.encodeMessage(
+            new TaskResponse(null, null, task.getAccount().getCounts()), List.of(rows));
+      }
+    }
+    String outputId = UUID.randomUUID().toString();
+    heldOutputs.put(outputId, new HeldOutput(task, new AtomicLong(System.nanoTime())));
+    return Protocol.encodeMessage(
+        new TaskResponse(
+            null,
+            new Protocol.OutputLocation(address, outputId, sizeBytes),
+            task.getAccount().getCounts()),
+        List.of());
+  }
+
+  private byte[] fetchOutput(FetchRequest request) {
+    HeldOutput held = heldOutputs.get(request.outputId());
+    if (held == null) {
+      throw new LogLakeException(
+          ErrorCode.UNAVAILABLE, "Worker no longer holds a task output: address=" + address);
+    }
+    held.lastAccessNanos.set(System.nanoTime());
+    Protocol.Partition partition = request.partition();
+    OutputBuffer.Page page =
+        partition == null
+            ? held.task.getOutput().readPage(request.pageIndex())
+            : held.task.getOutput().readPartition(partition);
+    return Protocol.encodeMessage(page.isLast(), List.of(BatchCodec.encode(page.rows())));
+  }
+
+  private void releaseOutputs(Predicate<HeldOutput> predicate) {
+    heldOutputs.forEach(
+        (outputId, held) -> {
+          if (predicate.test(held)) {
+            heldOutputs.remove(outputId);
+            held.task
+                .getAccount()
+                .cancel(
+                    new LogLakeException(
+                        ErrorCode.UNAVAILABLE,
+                        "Worker released a task output: address=" + address));
+            held.task.close();
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    releaseOutputs(_ -> true);
+    driverThreads.shutdown();
+  }
+
+  private record HeldOutput(Task task, AtomicLong lastAccessNanos) {}
+}
