@@ -1,28 +1,43 @@
 package io.loglake.ingest;
 
 import io.loglake.catalog.Catalog;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Which writers read each source partition of a table. It only avoids duplicated work: the
  * catalog's offset check keeps the table correct when writers disagree about it.
  *
- * @param topicId the topic whose partitions these are
- * @param partitions the owners of each partition, by partition number
+ * @param partitionsByWriter the partitions that one writer reads alone
+ * @param stripesByPartition the partitions that several writers read
  */
-public record Assignment(String topicId, List<Owners> partitions) {
+public record Assignment(
+    String topicName,
+    String topicId,
+    int partitionCount,
+    Map<String, List<Integer>> partitionsByWriter,
+    Map<Integer, Stripes> stripesByPartition) {
   /**
-   * The writers of one partition. With several, offsets are cut into stripes of {@code
-   * stripeLength}, and stripe {@code i} belongs to {@code writerIds[i % writerIds.size()]}.
+   * Offsets {@code i * length} up to {@code (i + 1) * length} belong to writer {@code i %
+   * writerIds.size()}.
    */
-  public record Owners(List<String> writerIds, long stripeLength) {
-    public boolean isStriped() {
-      return writerIds.size() > 1;
-    }
-  }
+  public record Stripes(List<String> writerIds, long length) {}
 
   public static VersionedProperty<Assignment> openProperty(Catalog catalog, long tableId) {
     return new VersionedProperty<>(
-        catalog, "ingest/table/" + tableId + "/assignment", Assignment.class);
+        catalog, TableProperties.getKeyPrefix(tableId) + "assignment", Assignment.class);
+  }
+
+  /** Returns the writers of each partition, by partition number. */
+  public List<List<String>> listWriterIds() {
+    List<List<String>> writerIds = new ArrayList<>(Collections.nCopies(partitionCount, List.of()));
+    partitionsByWriter.forEach(
+        (writerId, partitions) ->
+            partitions.forEach(partition -> writerIds.set(partition, List.of(writerId))));
+    stripesByPartition.forEach(
+        (partition, stripes) -> writerIds.set(partition, stripes.writerIds()));
+    return writerIds;
   }
 }

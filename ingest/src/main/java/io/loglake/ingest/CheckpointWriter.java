@@ -4,12 +4,15 @@ import io.loglake.catalog.Catalog;
 import io.loglake.catalog.Checkpoint;
 import io.loglake.catalog.CommitResult;
 import io.loglake.core.ErrorCode;
+import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.vector.Batch;
+import io.loglake.format.DataFileWriter;
+import io.loglake.format.EncodedFile;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -49,7 +52,8 @@ public final class CheckpointWriter {
         table.tableId(),
         ranges,
         writeFile(table.tableId(), table.schema(), rows),
-        writeFile(table.tableId(), TableSchema.REJECTED_RECORDS, rejectedRows));
+        writeFile(table.tableId(), TableSchema.REJECTED_RECORDS, rejectedRows),
+        Checkpoint.computeParsingFingerprint(table));
   }
 
   /**
@@ -86,6 +90,15 @@ public final class CheckpointWriter {
     if (batches.stream().allMatch(batch -> batch.rowCount() == 0)) {
       return List.of();
     }
-    throw new UnsupportedOperationException("FORMAT");
+    String path = retryWhileUnavailable("path allocation", () -> catalog.allocateFilePath(tableId));
+    EncodedFile encoded =
+        DataFileWriter.writeFile(
+            schema, 0, path, batches.stream().filter(batch -> batch.rowCount() > 0).toList());
+    return retryWhileUnavailable(
+        "file upload",
+        () -> {
+          Futures.await(objectStore.writeObject(path, encoded.content()));
+          return List.of(encoded.file());
+        });
   }
 }

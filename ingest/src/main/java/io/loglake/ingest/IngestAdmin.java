@@ -2,6 +2,7 @@ package io.loglake.ingest;
 
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.catalog.CommitResult;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.SourcePosition;
@@ -52,8 +53,8 @@ public final class IngestAdmin {
   }
 
   /**
-   * Moves each stopped partition of a table to the first record that Kafka still has after the
-   * loss, and returns the number of partitions moved. Committed rows stay.
+   * Moves each stopped partition of a table to the first record that Kafka has and the table lacks,
+   * and returns the number of partitions moved. Committed rows stay.
    */
   public int resumePartitions(String tableName) {
     try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
@@ -64,54 +65,103 @@ public final class IngestAdmin {
                   () ->
                       new LogLakeException(
                           ErrorCode.UNDEFINED_TABLE, "Table does not exist: " + tableName));
+      topics.createTopicIfMissing(table.getDefinition());
+      SourceTopics.Topic topic =
+          topics
+              .findTopic(SourceTopics.getTopicName(table.getDefinition()))
+              .orElseThrow(
+                  () ->
+                      new LogLakeException(
+                          ErrorCode.UNAVAILABLE,
+                          "The topic of table " + tableName + " is not visible yet; retry"));
+      Map<Integer, Long> startOffsets =
+          topics.listOffsets(topic, OffsetSpec.earliest(), OFFSET_TIMEOUT);
+      Map<Integer, StoppedPartition> stoppedPartitions = StoppedPartition.findAll(catalog, table);
       Map<Integer, SourcePosition> expected = new HashMap<>();
       Map<Integer, SourcePosition> replacements = new HashMap<>();
-      for (StoppedPartition stopped : StoppedPartition.findAll(catalog, table).values()) {
-        expected.put(stopped.partition(), stopped.position());
-        replacements.put(stopped.partition(), stopped.resumePosition());
+      table
+          .getSourcePositions()
+          .forEach(
+              (partition, position) -> {
+                StoppedPartition stopped = stoppedPartitions.get(partition);
+                boolean isSameTopic = position.topicId().equals(topic.topicId());
+                if (!isSameTopic || stopped != null) {
+                  long resumeOffset = isSameTopic && stopped != null ? stopped.resumeOffset() : 0;
+                  expected.put(partition, position);
+                  replacements.put(
+                      partition,
+                      new SourcePosition(
+                          topic.topicId(),
+                          Math.max(resumeOffset, startOffsets.getOrDefault(partition, 0L)),
+                          -1));
+                }
+              });
+      long tableId = table.getDefinition().tableId();
+      if (!expected.isEmpty()
+          && catalog.resetSourcePositions(tableId, expected, replacements)
+              instanceof CommitResult.Conflict conflict) {
+        throw new LogLakeException(
+            ErrorCode.UNAVAILABLE,
+            "Source positions changed concurrently; retry: " + conflict.reason());
       }
-      if (expected.isEmpty()) {
-        return 0;
-      }
-      throw new UnsupportedOperationException("RESET");
+      stoppedPartitions.values().forEach(stopped -> stopped.delete(catalog, tableId));
+      return expected.size();
     }
+  }
+
+  /** Returns why no partition of {@code table} can be read from {@code topic}, if that is so. */
+  public static Optional<String> findTopicError(
+      TableSnapshot table, Optional<SourceTopics.Topic> topic) {
+    String topicName = SourceTopics.getTopicName(table.getDefinition());
+    return table.getSourcePositions().values().stream()
+        .findAny()
+        .map(SourcePosition::topicId)
+        .filter(topicId -> topic.isEmpty() || !topic.get().topicId().equals(topicId))
+        .map(
+            topicId ->
+                topic.isEmpty()
+                    ? "Topic %s was deleted: committedTopicId=%s".formatted(topicName, topicId)
+                    : "Topic %s was re-created or replaced: topicId=%s, committedTopicId=%s"
+                        .formatted(topicName, topic.get().topicId(), topicId));
   }
 
   private List<PartitionStatus> listPartitions(TableSnapshot table) {
     TableDefinition definition = table.getDefinition();
-    String topicName = SourceTopics.getTopicName(definition);
     Map<Integer, Long> endOffsets = Map.of();
-    String outage = "Partition has no reachable leader";
+    String outage = "The partition does not exist yet or has no reachable leader";
+    String topicError = null;
     try {
-      Optional<SourceTopics.Topic> topic = topics.findTopic(topicName);
+      Optional<SourceTopics.Topic> topic = topics.findTopic(SourceTopics.getTopicName(definition));
+      topicError = findTopicError(table, topic).orElse(null);
       if (topic.isPresent()) {
         endOffsets = topics.listOffsets(topic.get(), OffsetSpec.latest(), OFFSET_TIMEOUT);
-      } else {
-        outage = "Topic does not exist: " + topicName;
       }
     } catch (LogLakeException exception) {
       outage = exception.getMessage();
     }
     Assignment assignment = Assignment.openProperty(catalog, definition.tableId()).read().value();
-    List<Assignment.Owners> owners = assignment == null ? List.of() : assignment.partitions();
+    List<List<String>> writerIds = assignment == null ? List.of() : assignment.listWriterIds();
     Map<Integer, StoppedPartition> stoppedPartitions = StoppedPartition.findAll(catalog, table);
-    int partitionCount = Math.max(1, Math.max(owners.size(), endOffsets.size()));
+    int partitionCount = Math.max(1, Math.max(writerIds.size(), endOffsets.size()));
     List<PartitionStatus> statuses = new ArrayList<>();
     for (int partition = 0; partition < partitionCount; partition++) {
       SourcePosition position = table.getSourcePositions().get(partition);
       Long nextOffset = position == null ? null : position.nextOffset();
       Long endOffset = endOffsets.get(partition);
       StoppedPartition stopped = stoppedPartitions.get(partition);
+      String stopReason = topicError == null && stopped != null ? stopped.reason() : topicError;
       statuses.add(
           new PartitionStatus(
               definition.name(),
               partition,
-              partition < owners.size() ? owners.get(partition).writerIds() : List.of(),
+              partition < writerIds.size() ? writerIds.get(partition) : List.of(),
               nextOffset,
               endOffset,
-              nextOffset == null || endOffset == null ? null : Math.max(0, endOffset - nextOffset),
-              stopped != null ? "stopped" : endOffset == null ? "unavailable" : "running",
-              stopped != null ? stopped.reason() : endOffset == null ? outage : null));
+              nextOffset == null || endOffset == null || topicError != null
+                  ? null
+                  : Math.max(0, endOffset - nextOffset),
+              stopReason != null ? "stopped" : endOffset == null ? "unavailable" : "running",
+              stopReason == null && endOffset == null ? outage : stopReason));
     }
     return statuses;
   }

@@ -50,8 +50,8 @@ public final class IngestSettings {
   public static final Setting<Duration> TRIM_DELAY =
       Setting.ofDuration(
           "kafka.trim_delay",
-          "10m",
-          "Time for which committed records stay in a topic that LogLake created, so that a restored catalog can read them again.");
+          "2m",
+          "Time for which records stay in a topic that LogLake created after a catalog backup covers them.");
   public static final Setting<Duration> CHECKPOINT_INTERVAL =
       Setting.ofDuration(
           "writer.checkpoint_interval",

@@ -1,6 +1,7 @@
 package io.loglake.ingest;
 
 import io.loglake.catalog.Catalog;
+import io.loglake.catalog.TableOptions;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Settings;
@@ -57,7 +58,7 @@ public final class SourceTopics implements AutoCloseable {
   }
 
   public static String getTopicName(TableDefinition table) {
-    return table.options().getOrDefault("kafka_topic", table.name());
+    return TableOptions.parse(table).kafkaTopic();
   }
 
   /**
@@ -96,7 +97,7 @@ public final class SourceTopics implements AutoCloseable {
       return;
     }
     int replicaCount = Math.min(MAX_REPLICA_COUNT, countBrokers());
-    int partitionCount = Integer.parseInt(table.options().getOrDefault("kafka_partitions", "16"));
+    int partitionCount = TableOptions.parse(table).kafkaPartitions();
     NewTopic topic =
         new NewTopic(name, partitionCount, (short) replicaCount)
             .configs(

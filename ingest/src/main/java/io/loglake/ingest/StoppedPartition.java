@@ -5,19 +5,16 @@ import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableSnapshot;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The published reason why a source partition is not read. It applies only while {@code position}
  * is the partition's committed position.
  *
- * @param resumePosition where {@code ALTER TABLE ... RESUME INGEST} continues
+ * @param resumeOffset the lowest offset that holds no committed record
  */
 public record StoppedPartition(
-    int partition, SourcePosition position, SourcePosition resumePosition, String reason) {
-  public static String getKeyPrefix(long tableId) {
-    return "ingest/table/" + tableId + "/stopped/";
-  }
-
+    int partition, SourcePosition position, long resumeOffset, String reason) {
   /** Returns the stopped partitions of a table by partition number. */
   public static Map<Integer, StoppedPartition> findAll(Catalog catalog, TableSnapshot table) {
     Map<Integer, SourcePosition> positions = table.getSourcePositions();
@@ -27,11 +24,21 @@ public record StoppedPartition(
         .collect(Collectors.toMap(StoppedPartition::partition, stopped -> stopped));
   }
 
-  /** Returns whether this differs from what was published before. */
-  public boolean publish(Catalog catalog, long tableId) {
+  public void publish(Catalog catalog, long tableId) {
+    setProperty(catalog, tableId, this);
+  }
+
+  void delete(Catalog catalog, long tableId) {
+    setProperty(catalog, tableId, null);
+  }
+
+  private void setProperty(Catalog catalog, long tableId, @Nullable StoppedPartition value) {
     var property =
         new VersionedProperty<>(catalog, getKeyPrefix(tableId) + partition, StoppedPartition.class);
-    var current = property.read();
-    return !equals(current.value()) && property.compareAndSet(current.version(), this);
+    property.compareAndSet(property.read().version(), value);
+  }
+
+  private static String getKeyPrefix(long tableId) {
+    return TableProperties.getKeyPrefix(tableId) + "stopped/";
   }
 }

@@ -1,0 +1,133 @@
+package io.loglake.ingest.json;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Resolves the field names of records to columns. It remembers which names followed each name, so
+ * that with any stable field order a name costs three word comparisons and no hashing.
+ */
+final class FieldNames {
+  private static final int MAX_CACHED_NAMES = 4096;
+  private static final int MAX_CACHED_NAME_BYTES = 256;
+  private static final int INLINE_BYTES = 3 * Long.BYTES;
+  private static final int CACHE_SLOT_COUNT = 2 * MAX_CACHED_NAMES;
+
+  private final Map<String, ColumnBuffer> columnsByName = new HashMap<>();
+  private final Map<String, ColumnBuffer> columnsByFoldedName = new HashMap<>();
+  private final @Nullable Field[] cache = new Field[CACHE_SLOT_COUNT];
+  private int cachedCount;
+
+  /** The predecessor of a record's first field. */
+  final Field recordStart = new Field(new byte[] {'{'}, null, false);
+
+  /** The source text from the end of one value to the start of the next, such as {@code ,"id":}. */
+  static final class Field {
+    final byte[] text;
+    final @Nullable ColumnBuffer column;
+    final boolean isExactName;
+
+    /** The two fields that most recently followed this one. */
+    @Nullable Field next;
+
+    @Nullable Field alternateNext;
+
+    private final long word0;
+    private final long word1;
+    private final long word2;
+    private final long mask0;
+    private final long mask1;
+    private final long mask2;
+
+    private Field(byte[] text, @Nullable ColumnBuffer column, boolean isExactName) {
+      this.text = text;
+      this.column = column;
+      this.isExactName = isExactName;
+      byte[] words = Arrays.copyOf(text, INLINE_BYTES);
+      byte[] masks = new byte[INLINE_BYTES];
+      Arrays.fill(masks, 0, Math.min(text.length, INLINE_BYTES), (byte) -1);
+      word0 = JsonScanner.readWord(words, 0);
+      word1 = JsonScanner.readWord(words, 8);
+      word2 = JsonScanner.readWord(words, 16);
+      mask0 = JsonScanner.readWord(masks, 0);
+      mask1 = JsonScanner.readWord(masks, 8);
+      mask2 = JsonScanner.readWord(masks, 16);
+    }
+
+    /** The text has no zero byte, so it never matches across the end of a record. */
+    boolean matches(byte[] bytes, int position) {
+      long difference =
+          ((JsonScanner.readWord(bytes, position) ^ word0) & mask0)
+              | ((JsonScanner.readWord(bytes, position + 8) ^ word1) & mask1)
+              | ((JsonScanner.readWord(bytes, position + 16) ^ word2) & mask2);
+      return difference == 0
+          && (text.length <= INLINE_BYTES
+              || (position + text.length <= bytes.length
+                  && Arrays.equals(text, 0, text.length, bytes, position, position + text.length)));
+    }
+  }
+
+  FieldNames(List<ColumnBuffer> columns) {
+    for (ColumnBuffer column : columns) {
+      columnsByName.put(column.column.name(), column);
+      columnsByFoldedName.putIfAbsent(foldCase(column.column.name()), column);
+    }
+  }
+
+  /**
+   * Returns the field whose source text is {@code scanner.bytes[start..end)} and whose name the
+   * scanner scanned last, and records it as a successor of {@code previous}.
+   */
+  Field resolveField(Field previous, JsonScanner scanner, int start, int end) {
+    if (end - start > MAX_CACHED_NAME_BYTES) {
+      return createField(scanner, start, end);
+    }
+    byte[] bytes = scanner.bytes;
+    int hash = 0;
+    for (int position = start; position < end; position++) {
+      hash = (hash + bytes[position]) * 0x9e3779b1;
+    }
+    int slot = (hash >>> 16) & (CACHE_SLOT_COUNT - 1);
+    Field field = cache[slot];
+    while (field != null && !field.matches(bytes, start)) {
+      slot = (slot + 1) & (CACHE_SLOT_COUNT - 1);
+      field = cache[slot];
+    }
+    if (field == null) {
+      field = createField(scanner, start, end);
+      if (cachedCount == MAX_CACHED_NAMES) {
+        clearCache();
+        return field;
+      }
+      cache[slot] = field;
+      cachedCount++;
+    }
+    previous.alternateNext = previous.next;
+    previous.next = field;
+    return field;
+  }
+
+  private void clearCache() {
+    Arrays.fill(cache, null);
+    cachedCount = 0;
+    recordStart.next = null;
+    recordStart.alternateNext = null;
+  }
+
+  private Field createField(JsonScanner scanner, int start, int end) {
+    String name = scanner.getString();
+    ColumnBuffer exactColumn = columnsByName.get(name);
+    return new Field(
+        Arrays.copyOfRange(scanner.bytes, start, end),
+        exactColumn != null ? exactColumn : columnsByFoldedName.get(foldCase(name)),
+        exactColumn != null);
+  }
+
+  private static String foldCase(String name) {
+    return name.toUpperCase(Locale.ROOT).toLowerCase(Locale.ROOT);
+  }
+}

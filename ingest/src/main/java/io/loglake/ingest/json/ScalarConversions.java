@@ -1,0 +1,113 @@
+package io.loglake.ingest.json;
+
+import com.google.common.base.Ascii;
+import io.loglake.core.type.DataType;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.regex.Pattern;
+
+/**
+ * The general conversion of a number, boolean or string to a non-text type. It throws {@link
+ * InvalidRecordException} where the value would change. {@link ValueReader} handles the common
+ * spellings itself.
+ */
+final class ScalarConversions {
+  private static final Pattern NUMBER =
+      Pattern.compile("[+-]?(\\d++\\.?\\d*+|\\.\\d++)([eE][+-]?\\d{1,9})?");
+
+  /** Bounds the quadratic cost of BigDecimal. */
+  private static final int MAX_NUMBER_LENGTH = 1100;
+
+  private ScalarConversions() {}
+
+  /** Returns the value as a LongVector stores it, or the bits of a double. */
+  static long convertText(String text, DataType type, EpochUnit epochUnit) {
+    return switch (type.kind()) {
+      case BOOLEAN -> convertBoolean(text);
+      case INTEGER -> convertExactNumber(text, 0, Integer.MIN_VALUE, Integer.MAX_VALUE);
+      case BIGINT -> convertExactNumber(text, 0, Long.MIN_VALUE, Long.MAX_VALUE);
+      case DECIMAL -> {
+        long maxValue = Math.powExact(10L, type.precision()) - 1;
+        yield convertExactNumber(text, type.scale(), -maxValue, maxValue);
+      }
+      case DOUBLE -> Double.doubleToRawLongBits(convertDouble(text));
+      case DATE -> convertDate(text);
+      case TIMESTAMP -> convertTimestamp(text, epochUnit);
+      default -> throw new InvalidRecordException("is not a JSON object");
+    };
+  }
+
+  private static long convertBoolean(String text) {
+    return switch (Ascii.toLowerCase(text)) {
+      case "true" -> 1;
+      case "false" -> 0;
+      default -> throw new InvalidRecordException("is not true or false");
+    };
+  }
+
+  private static long convertExactNumber(String text, int scale, long minValue, long maxValue) {
+    BigDecimal unscaled = parseNumber(text).scaleByPowerOfTen(scale).stripTrailingZeros();
+    if (unscaled.scale() > 0) {
+      throw new InvalidRecordException(
+          scale == 0 ? "is not an integer" : "has more than " + scale + " decimal places");
+    }
+    if (unscaled.compareTo(BigDecimal.valueOf(minValue)) < 0
+        || unscaled.compareTo(BigDecimal.valueOf(maxValue)) > 0) {
+      throw new InvalidRecordException("is out of range");
+    }
+    return unscaled.longValueExact();
+  }
+
+  private static double convertDouble(String text) {
+    BigDecimal exact = parseNumber(text);
+    double value = Double.parseDouble(text);
+    if (Double.isInfinite(value) || (value == 0 && exact.signum() != 0)) {
+      throw new InvalidRecordException("is out of range");
+    }
+    return value;
+  }
+
+  private static long convertDate(String text) {
+    long millis = parseIsoMillis(text);
+    if (millis == IsoTimestamps.INVALID || millis % IsoTimestamps.MILLIS_PER_DAY != 0) {
+      throw new InvalidRecordException("is not a date of the form YYYY-MM-DD");
+    }
+    return millis / IsoTimestamps.MILLIS_PER_DAY;
+  }
+
+  private static long convertTimestamp(String text, EpochUnit epochUnit) {
+    if (!NUMBER.matcher(text).matches()) {
+      long millis = parseIsoMillis(text);
+      if (millis == IsoTimestamps.INVALID) {
+        throw new InvalidRecordException("is neither an epoch number nor an ISO 8601 timestamp");
+      }
+      return millis;
+    }
+    BigDecimal millis = parseNumber(text).scaleByPowerOfTen(epochUnit.millisExponent);
+    if (millis.compareTo(BigDecimal.valueOf(EpochUnit.MIN_MILLIS)) < 0
+        || millis.compareTo(BigDecimal.valueOf(EpochUnit.MAX_MILLIS + 1)) >= 0) {
+      throw new InvalidRecordException(
+          "is before 1980 or after 2200 with epoch_unit = '%s'; set the table option epoch_unit to s, ms, us or ns"
+              .formatted(Ascii.toLowerCase(epochUnit.name())));
+    }
+    return millis.setScale(0, RoundingMode.FLOOR).longValueExact();
+  }
+
+  private static long parseIsoMillis(String text) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    return IsoTimestamps.parseMillis(
+        Arrays.copyOf(bytes, bytes.length + JsonScanner.PADDING_BYTES), 0, bytes.length);
+  }
+
+  private static BigDecimal parseNumber(String text) {
+    if (text.length() > MAX_NUMBER_LENGTH) {
+      throw new InvalidRecordException("is longer than " + MAX_NUMBER_LENGTH + " characters");
+    }
+    if (!NUMBER.matcher(text).matches()) {
+      throw new InvalidRecordException("is not a number");
+    }
+    return new BigDecimal(text);
+  }
+}

@@ -1,0 +1,260 @@
+package io.loglake.ingest.json;
+
+import io.loglake.core.type.TypeKind;
+import java.nio.charset.StandardCharsets;
+import java.util.stream.LongStream;
+
+/** Reads one JSON value into a row of a column. */
+final class ValueReader {
+  private static final long[] POWERS_OF_TEN =
+      LongStream.iterate(1, power -> 10 * power).limit(19).toArray();
+  private static final int MAX_DIGITS = 19;
+  private static final int MAX_DECIMAL_DIGITS = 18;
+  private static final long MAX_EXACT_DOUBLE = 1L << 53;
+  private static final int MAX_QUOTED_VALUE_LENGTH = 80;
+
+  /** The result of a fast path that leaves the value to the general conversion. */
+  private static final int NOT_HANDLED = -1;
+
+  private final JsonScanner scanner;
+  private final EpochUnit epochUnit;
+
+  /** Whether any column's error was set since this was last reset. */
+  boolean hasConversionError;
+
+  /** The value that {@link #scanDigits} scanned last. Negative from 2^63 up. */
+  private long digitsValue;
+
+  ValueReader(JsonScanner scanner, EpochUnit epochUnit) {
+    this.scanner = scanner;
+    this.epochUnit = epochUnit;
+  }
+
+  /** Returns the position after the value at {@code start}. */
+  int readValue(ColumnBuffer column, int row, int start) {
+    byte[] bytes = scanner.bytes;
+    TypeKind kind = column.kind;
+    int end;
+    if (kind == TypeKind.VARCHAR) {
+      return readText(column, row, bytes, start);
+    } else if (kind == TypeKind.BIGINT || kind == TypeKind.INTEGER) {
+      end = readInteger(column, row, bytes, start);
+    } else if (kind == TypeKind.TIMESTAMP) {
+      end = readTimestamp(column, row, bytes, start);
+    } else if (kind == TypeKind.MAP) {
+      end = bytes[start] == '{' ? readMap(column, row, bytes, start) : NOT_HANDLED;
+    } else if (kind == TypeKind.DECIMAL || kind == TypeKind.DOUBLE) {
+      end = readFraction(column, row, bytes, start);
+    } else {
+      end = NOT_HANDLED;
+    }
+    if (end != NOT_HANDLED) {
+      return end;
+    }
+    return bytes[start] == 'n' ? scanner.skipScalar(start) : readGeneralValue(column, row, start);
+  }
+
+  private int readText(ColumnBuffer column, int row, byte[] bytes, int start) {
+    if (bytes[start] == '"') {
+      int end = JsonScanner.skipPlainText(bytes, start + 1);
+      if (bytes[end] == '"') {
+        column.setText(row, bytes, start + 1, end - start - 1);
+        return end + 1;
+      }
+      end = scanner.scanString(start);
+      column.setText(row, scanner.stringBytes, scanner.stringStart, scanner.stringLength);
+      return end;
+    }
+    int end = scanner.skipValue(start);
+    if (bytes[start] != 'n') {
+      column.setText(row, bytes, start, end - start);
+    }
+    return end;
+  }
+
+  /** Handles plain integers, also in quotes. */
+  private int readInteger(ColumnBuffer column, int row, byte[] bytes, int start) {
+    boolean isQuoted = bytes[start] == '"';
+    int signPosition = isQuoted ? start + 1 : start;
+    boolean isNegative = bytes[signPosition] == '-';
+    int digitsStart = isNegative ? signPosition + 1 : signPosition;
+    int end = scanDigits(bytes, digitsStart);
+    long value = digitsValue;
+    if (!isPlainInteger(bytes, digitsStart, end)
+        || value < 0
+        || value > column.maxMagnitude
+        || (isQuoted ? bytes[end] != '"' : continuesNumber(bytes[end]))) {
+      return NOT_HANDLED;
+    }
+    column.setNumber(row, isNegative ? -value : value);
+    return isQuoted ? end + 1 : end;
+  }
+
+  /** Handles epoch integers, and ISO 8601 strings without escapes. */
+  private int readTimestamp(ColumnBuffer column, int row, byte[] bytes, int start) {
+    if (bytes[start] == '"') {
+      int end = JsonScanner.skipPlainText(bytes, start + 1);
+      long millis =
+          bytes[end] == '"'
+              ? IsoTimestamps.parseMillis(bytes, start + 1, end)
+              : IsoTimestamps.INVALID;
+      if (millis == IsoTimestamps.INVALID) {
+        return NOT_HANDLED;
+      }
+      column.setNumber(row, millis);
+      return end + 1;
+    }
+    int end = scanDigits(bytes, start);
+    if (!isPlainInteger(bytes, start, end) || digitsValue < 0 || continuesNumber(bytes[end])) {
+      return NOT_HANDLED;
+    }
+    long millis = epochUnit.toMillis(digitsValue);
+    if (millis < EpochUnit.MIN_MILLIS || millis > EpochUnit.MAX_MILLIS) {
+      return NOT_HANDLED;
+    }
+    column.setNumber(row, millis);
+    return end;
+  }
+
+  /** Handles numbers of up to 18 digits without an exponent, for DECIMAL and DOUBLE. */
+  private int readFraction(ColumnBuffer column, int row, byte[] bytes, int start) {
+    boolean isNegative = bytes[start] == '-';
+    int digitsStart = isNegative ? start + 1 : start;
+    int integerEnd = scanDigits(bytes, digitsStart);
+    long integerPart = digitsValue;
+    if (!isPlainInteger(bytes, digitsStart, integerEnd)) {
+      return NOT_HANDLED;
+    }
+    boolean hasFraction = bytes[integerEnd] == '.';
+    int end = hasFraction ? scanDigits(bytes, integerEnd + 1) : integerEnd;
+    int fractionLength = hasFraction ? end - integerEnd - 1 : 0;
+    int integerLength = integerEnd - digitsStart;
+    if ((hasFraction && fractionLength == 0)
+        || continuesNumber(bytes[end])
+        || integerLength + fractionLength > MAX_DECIMAL_DIGITS) {
+      return NOT_HANDLED;
+    }
+    long mantissa =
+        hasFraction ? integerPart * POWERS_OF_TEN[fractionLength] + digitsValue : integerPart;
+    if (column.kind == TypeKind.DOUBLE) {
+      if (mantissa > MAX_EXACT_DOUBLE) {
+        return NOT_HANDLED;
+      }
+      // Both operands are exact, so the quotient is correctly rounded.
+      double value = (double) mantissa / (double) POWERS_OF_TEN[fractionLength];
+      column.setNumber(row, Double.doubleToRawLongBits(isNegative ? -value : value));
+      return end;
+    }
+    int scale = column.column.type().scale();
+    if (fractionLength > scale || integerLength + scale > MAX_DECIMAL_DIGITS) {
+      return NOT_HANDLED;
+    }
+    long unscaled = mantissa * POWERS_OF_TEN[scale - fractionLength];
+    if (unscaled > column.maxMagnitude) {
+      return NOT_HANDLED;
+    }
+    column.setNumber(row, isNegative ? -unscaled : unscaled);
+    return end;
+  }
+
+  private int readMap(ColumnBuffer column, int row, byte[] bytes, int start) {
+    MapBuffer entries = column.entries;
+    entries.startRow(row);
+    int position = scanner.skipWhitespace(start + 1);
+    boolean hasEntry = bytes[position] != '}';
+    while (hasEntry) {
+      position = scanner.scanString(position);
+      entries.appendKey(scanner.stringBytes, scanner.stringStart, scanner.stringLength);
+      int valueStart = scanner.skipPunctuation(position, ':');
+      if (bytes[valueStart] == '"') {
+        position = scanner.scanString(valueStart);
+        entries.appendValue(scanner.stringBytes, scanner.stringStart, scanner.stringLength);
+      } else {
+        position = scanner.skipValue(valueStart);
+        if (bytes[valueStart] == 'n') {
+          entries.appendNullValue();
+        } else {
+          entries.appendValue(bytes, valueStart, position - valueStart);
+        }
+      }
+      position = scanner.skipWhitespace(position);
+      hasEntry = bytes[position] != '}';
+      if (hasEntry) {
+        position = scanner.skipPunctuation(position, ',');
+      }
+    }
+    column.finishMap(row);
+    return position + 1;
+  }
+
+  private int readGeneralValue(ColumnBuffer column, int row, int start) {
+    byte first = scanner.bytes[start];
+    int end = scanner.skipValue(start);
+    if (column.kind == TypeKind.BOOLEAN && (first == 't' || first == 'f')) {
+      column.setNumber(row, first == 't' ? 1 : 0);
+      return end;
+    }
+    String text =
+        first == '"'
+            ? scanner.getString()
+            : new String(scanner.bytes, start, end - start, StandardCharsets.UTF_8);
+    try {
+      if (!text.isEmpty()) {
+        column.setNumber(
+            row, ScalarConversions.convertText(text.strip(), column.column.type(), epochUnit));
+      }
+    } catch (InvalidRecordException exception) {
+      hasConversionError = true;
+      String shownText =
+          new String(
+              scanner.bytes,
+              start,
+              Math.min(end - start, MAX_QUOTED_VALUE_LENGTH),
+              StandardCharsets.UTF_8);
+      column.error =
+          "Column %s (%s): %s%s %s"
+              .formatted(
+                  column.column.name(),
+                  column.column.type(),
+                  shownText,
+                  end - start > MAX_QUOTED_VALUE_LENGTH ? "..." : "",
+                  exception.getMessage());
+    }
+    return end;
+  }
+
+  /** Scans a run of digits, eight at a time. {@link #digitsValue} is exact for up to 19. */
+  private int scanDigits(byte[] bytes, int start) {
+    long value = 0;
+    for (int position = start; ; position += Long.BYTES) {
+      long digits = JsonScanner.readWord(bytes, position) ^ 0x3030303030303030L;
+      long nonDigitFlags = ((digits + 0x7676767676767676L) | digits) & 0x8080808080808080L;
+      if (nonDigitFlags != 0) {
+        int digitCount = Long.numberOfTrailingZeros(nonDigitFlags) >>> 3;
+        // Two shifts, because one shift by 64 would not clear the word.
+        digitsValue =
+            value * POWERS_OF_TEN[digitCount] + combineDigits(digits << (56 - 8 * digitCount) << 8);
+        return position + digitCount;
+      }
+      value = value * 100_000_000 + combineDigits(digits);
+    }
+  }
+
+  /**
+   * Returns the number whose eight decimal digits are the bytes of {@code digits}, lowest first.
+   */
+  private static long combineDigits(long digits) {
+    long pairs = ((digits * (1 + (10L << 8))) >>> 8) & 0x00ff00ff00ff00ffL;
+    long quads = ((pairs * (1 + (100L << 16))) >>> 16) & 0x0000ffff0000ffffL;
+    return (quads * (1 + (10_000L << 32))) >>> 32;
+  }
+
+  /** Returns whether the digits number 1 to 19 and have no leading zero. */
+  private static boolean isPlainInteger(byte[] bytes, int start, int end) {
+    return end > start && end - start <= MAX_DIGITS && (bytes[start] != '0' || end - start == 1);
+  }
+
+  private static boolean continuesNumber(byte next) {
+    return next == '.' || (next | 0x20) == 'e';
+  }
+}

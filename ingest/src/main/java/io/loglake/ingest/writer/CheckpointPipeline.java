@@ -1,0 +1,136 @@
+package io.loglake.ingest.writer;
+
+import io.loglake.core.table.TableDefinition;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The buffer that the readers of a table share. It seals a checkpoint on size or time; sealed
+ * checkpoints are written in parallel and committed in order. Thread-safe.
+ */
+final class CheckpointPipeline implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(CheckpointPipeline.class);
+
+  /** While this many checkpoints are uncommitted, only size seals another. */
+  private static final int MAX_TIMED_PENDING_COUNT = 2;
+
+  private static final int EXTRA_PENDING_COUNT = 3;
+
+  private final WriterContext context;
+  private final TableDefinition table;
+  private final long lingerNanos;
+  private final ExecutorService commitExecutor;
+  private final AtomicInteger pendingCount = new AtomicInteger();
+  private List<Segment> segments = new ArrayList<>();
+  private long bufferedBytes;
+  private boolean hasRecords;
+  private long firstAppendNanos;
+  private long nextSealNanos = System.nanoTime();
+  private volatile boolean isClosed;
+
+  /** {@code linger} is the least time that a first segment waits for more. */
+  CheckpointPipeline(WriterContext context, TableDefinition table, Duration linger) {
+    this.context = context;
+    this.table = table;
+    lingerNanos = linger.toNanos();
+    commitExecutor =
+        Executors.newSingleThreadExecutor(
+            Thread.ofVirtual().name("ingest-commit-" + table.name()).factory());
+  }
+
+  /** Returns whether readers must wait before they read more. */
+  boolean isFull() {
+    return context.memory().isExhausted()
+        || pendingCount.get() >= context.node().coreCount() + EXTRA_PENDING_COUNT;
+  }
+
+  boolean hasPendingCheckpoints() {
+    return pendingCount.get() > 0;
+  }
+
+  synchronized void appendSegment(Segment segment) {
+    if (isClosed) {
+      return;
+    }
+    if (segments.isEmpty()) {
+      firstAppendNanos = System.nanoTime();
+    }
+    long sizeBytes = segment.batches().getSizeBytes();
+    segments.add(segment);
+    hasRecords |=
+        segment.batches().rows().rowCount() + segment.batches().rejectedRows().rowCount() > 0;
+    bufferedBytes += sizeBytes;
+    context.memory().addBytes(sizeBytes);
+    if (bufferedBytes >= context.checkpointBytes()) {
+      sealCheckpoint();
+    }
+  }
+
+  synchronized void sealCheckpointIfDue() {
+    long nowNanos = System.nanoTime();
+    boolean isTimeUp = nowNanos - nextSealNanos >= 0 && nowNanos - firstAppendNanos >= lingerNanos;
+    int pending = pendingCount.get();
+    if ((isTimeUp && pending < MAX_TIMED_PENDING_COUNT)
+        || (pending == 0 && context.memory().isExhausted())) {
+      sealCheckpoint();
+    }
+  }
+
+  synchronized void sealCheckpoint() {
+    if (segments.isEmpty()) {
+      return;
+    }
+    PendingCheckpoint checkpoint = new PendingCheckpoint(context, table, segments, bufferedBytes);
+    if (hasRecords) {
+      nextSealNanos = System.nanoTime() + context.checkpointInterval().toNanos();
+    }
+    segments = new ArrayList<>();
+    bufferedBytes = 0;
+    hasRecords = false;
+    pendingCount.incrementAndGet();
+    Future<PendingCheckpoint.WrittenFiles> files =
+        context.encodingExecutor().submit(checkpoint::writeFiles);
+    commitExecutor.execute(() -> commitCheckpoint(checkpoint, files));
+  }
+
+  /** Drops what is not committed. */
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    context.memory().addBytes(-bufferedBytes);
+    bufferedBytes = 0;
+    segments.clear();
+    // Queued commits return at once now, after releasing their memory.
+    commitExecutor.shutdownNow().forEach(Runnable::run);
+  }
+
+  private void commitCheckpoint(
+      PendingCheckpoint checkpoint, Future<PendingCheckpoint.WrittenFiles> files) {
+    try {
+      if (!isClosed) {
+        checkpoint.commitFiles(files.get());
+      }
+    } catch (ExecutionException | InterruptedException | RuntimeException exception) {
+      checkpoint.invalidateSessions();
+      if (!isClosed) {
+        context.getCounter("failures", table).increment();
+        LOG.error(
+            "Checkpoint of table {} failed; its records will be read again",
+            table.name(),
+            exception);
+      }
+    } finally {
+      files.cancel(true);
+      checkpoint.releaseMemory();
+      pendingCount.decrementAndGet();
+    }
+  }
+}

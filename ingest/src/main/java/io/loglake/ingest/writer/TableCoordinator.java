@@ -1,0 +1,227 @@
+package io.loglake.ingest.writer;
+
+import io.loglake.core.table.SourcePosition;
+import io.loglake.core.table.TableDefinition;
+import io.loglake.core.table.TableSnapshot;
+import io.loglake.ingest.Assignment;
+import io.loglake.ingest.IngestAdmin;
+import io.loglake.ingest.IngestSettings;
+import io.loglake.ingest.SourceTopics;
+import io.loglake.ingest.StoppedPartition;
+import io.loglake.ingest.VersionedProperty;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Measures the partitions of one table and keeps its assignment complete and balanced. */
+final class TableCoordinator {
+  private static final Logger LOG = LoggerFactory.getLogger(TableCoordinator.class);
+  private static final Duration OFFSET_TIMEOUT = Duration.ofSeconds(1);
+
+  /** The time constant of the moving average of arrival rates. */
+  private static final double RATE_SECONDS = 10;
+
+  /** A backlog counts as the rate that would drain it in this time. */
+  private static final double DRAIN_SECONDS = 30;
+
+  /**
+   * A writer whose partitions all lag without a commit for this many checkpoint intervals is
+   * excluded.
+   */
+  private static final int STALL_INTERVAL_COUNT = 4;
+
+  private static final Duration MIN_STALL_TIME = Duration.ofSeconds(20);
+
+  private final WriterContext context;
+  private final VersionedProperty<Assignment> property;
+  private final Map<Integer, PartitionHistory> histories = new HashMap<>();
+  private final Map<String, Long> excludedUntilNanos = new HashMap<>();
+  private Set<String> previousWriterIds = Set.of();
+  private long nextRebalanceNanos = System.nanoTime();
+  private Optional<String> topicError = Optional.empty();
+  private volatile long lagRecords;
+  private volatile int stoppedPartitionCount;
+
+  private static final class PartitionHistory {
+    long endOffset = -1;
+    long sampleNanos;
+    double arrivalRate;
+    long committedOffset = -1;
+    long lagRecords;
+    long progressNanos = System.nanoTime();
+  }
+
+  TableCoordinator(WriterContext context, long tableId) {
+    this.context = context;
+    property = Assignment.openProperty(context.catalog(), tableId);
+  }
+
+  long getLagRecords() {
+    return lagRecords;
+  }
+
+  int getStoppedPartitionCount() {
+    return stoppedPartitionCount;
+  }
+
+  void coordinateTable(TableSnapshot table, Map<String, Integer> coreCountsByWriter) {
+    TableDefinition definition = table.getDefinition();
+    Optional<SourceTopics.Topic> foundTopic =
+        context.topics().findTopic(SourceTopics.getTopicName(definition));
+    Optional<String> error = IngestAdmin.findTopicError(table, foundTopic);
+    if (error.isPresent() && !error.equals(topicError)) {
+      LOG.error(
+          "Table {} is stopped until ALTER TABLE ... RESUME INGEST: {}",
+          definition.name(),
+          error.get());
+    }
+    topicError = error;
+    if (error.isPresent()) {
+      stoppedPartitionCount = table.getSourcePositions().size();
+      histories.clear();
+      return;
+    }
+    if (foundTopic.isEmpty()) {
+      context.topics().createTopicIfMissing(definition);
+      return;
+    }
+    SourceTopics.Topic topic = foundTopic.get();
+    double[] rates = measureRates(table, topic);
+    VersionedProperty.Entry<Assignment> entry = property.read();
+    Assignment previous = entry.value();
+    Map<String, Integer> writers = excludeStalledWriters(previous, coreCountsByWriter);
+    PartitionAssigner assigner =
+        new PartitionAssigner(
+            topic,
+            writers,
+            rates,
+            context.node().settings().get(IngestSettings.SPLIT_RATE),
+            context.checkpointInterval());
+    if (previous != null
+        && assigner.isComplete(previous)
+        && writers.keySet().equals(previousWriterIds)
+        && System.nanoTime() - nextRebalanceNanos < 0) {
+      return;
+    }
+    previousWriterIds = writers.keySet();
+    Assignment assignment = assigner.computeAssignment(previous);
+    if (!assignment.equals(previous) && property.compareAndSet(entry.version(), assignment)) {
+      nextRebalanceNanos =
+          System.nanoTime()
+              + context.checkpointInterval().multipliedBy(previous == null ? 0 : 2).toNanos();
+      histories.values().forEach(history -> history.progressNanos = System.nanoTime());
+      LOG.info(
+          "Assigned table {}: partitions={}, writers={}, stripes={}",
+          definition.name(),
+          topic.partitionCount(),
+          writers.size(),
+          assignment.stripesByPartition());
+    }
+  }
+
+  /**
+   * Returns the records a second to read from each partition; 0 for one that cannot be read yet.
+   */
+  private double[] measureRates(TableSnapshot table, SourceTopics.Topic topic) {
+    Map<Integer, Long> endOffsets =
+        context.topics().listOffsets(topic, OffsetSpec.latest(), OFFSET_TIMEOUT);
+    Set<Integer> stoppedPartitions = StoppedPartition.findAll(context.catalog(), table).keySet();
+    long nowNanos = System.nanoTime();
+    double intervalSeconds = context.checkpointInterval().toMillis() / 1000.0;
+    double[] rates = new double[topic.partitionCount()];
+    for (int partition = 0; partition < rates.length; partition++) {
+      PartitionHistory history = histories.computeIfAbsent(partition, _ -> new PartitionHistory());
+      Long endOffset = endOffsets.get(partition);
+      if (endOffset != null) {
+        double seconds = (nowNanos - history.sampleNanos) / 1e9;
+        double rate =
+            history.endOffset < 0 ? 0 : Math.max(0, endOffset - history.endOffset) / seconds;
+        history.arrivalRate +=
+            (rate - history.arrivalRate)
+                * (history.arrivalRate == 0 ? 1 : Math.min(1, seconds / RATE_SECONDS));
+        history.endOffset = endOffset;
+        history.sampleNanos = nowNanos;
+      }
+      SourcePosition position = table.getSourcePositions().get(partition);
+      long committedOffset = position == null ? -1 : position.nextOffset();
+      history.lagRecords = Math.max(0, history.endOffset - Math.max(0, committedOffset));
+      if (committedOffset != history.committedOffset
+          || history.lagRecords == 0
+          || endOffset == null
+          || stoppedPartitions.contains(partition)) {
+        history.progressNanos = nowNanos;
+      }
+      history.committedOffset = committedOffset;
+      if (position != null && !stoppedPartitions.contains(partition)) {
+        rates[partition] =
+            history.arrivalRate
+                + Math.max(0, history.lagRecords - 2 * intervalSeconds * history.arrivalRate)
+                    / DRAIN_SECONDS;
+      }
+    }
+    lagRecords = histories.values().stream().mapToLong(history -> history.lagRecords).sum();
+    stoppedPartitionCount = stoppedPartitions.size();
+    return rates;
+  }
+
+  /** Leaves out writers that send heartbeats but commit nothing, such as one cut off from Kafka. */
+  private Map<String, Integer> excludeStalledWriters(
+      @Nullable Assignment assignment, Map<String, Integer> writers) {
+    long nowNanos = System.nanoTime();
+    long stallNanos =
+        Math.max(
+            MIN_STALL_TIME.toNanos(),
+            STALL_INTERVAL_COUNT * context.checkpointInterval().toNanos());
+    excludedUntilNanos.values().removeIf(untilNanos -> nowNanos - untilNanos >= 0);
+    if (assignment != null) {
+      Predicate<Integer> isStalled =
+          partition ->
+              histories.get(partition) instanceof PartitionHistory history
+                  && nowNanos - history.progressNanos > stallNanos;
+      Predicate<Integer> hasLag =
+          partition ->
+              histories.get(partition) instanceof PartitionHistory history
+                  && history.lagRecords > 0;
+      assignment
+          .partitionsByWriter()
+          .forEach(
+              (writerId, partitions) -> {
+                if (partitions.stream().anyMatch(isStalled)
+                    && partitions.stream().filter(hasLag).allMatch(isStalled)) {
+                  excludedUntilNanos.putIfAbsent(writerId, nowNanos + 3 * stallNanos);
+                }
+              });
+      assignment
+          .stripesByPartition()
+          .forEach(
+              (partition, stripes) -> {
+                if (isStalled.test(partition)
+                    && histories.get(partition) instanceof PartitionHistory history) {
+                  excludedUntilNanos.putIfAbsent(
+                      stripes
+                          .writerIds()
+                          .get(
+                              (int)
+                                  (history.committedOffset
+                                      / stripes.length()
+                                      % stripes.writerIds().size())),
+                      nowNanos + 3 * stallNanos);
+                }
+              });
+    }
+    if (2 * excludedUntilNanos.size() > writers.size()) {
+      // When most writers stall, the cause lies elsewhere.
+      excludedUntilNanos.clear();
+    }
+    Map<String, Integer> working = new HashMap<>(writers);
+    working.keySet().removeAll(excludedUntilNanos.keySet());
+    return working;
+  }
+}
