@@ -8,6 +8,11 @@
   </parent>
   <artifactId>loglake-integration-tests</artifactId>
 
+  <properties>
+    <!-- Test classes that run at once. scripts/test sizes it to the machine. -->
+    <integration.forkCount>1</integration.forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.loglake</groupId>
@@ -31,4 +36,16 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <forkCount>${integration.forkCount}</forkCount>
+          <trimStackTrace>true</trimStackTrace>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -8,14 +8,14 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.config.NodeSettings;
 import io.loglake.core.config.Setting;
 import io.loglake.core.config.Settings;
+import io.loglake.rpc.Tls;
 import io.loglake.server.config.ServerSettings;
-import io.loglake.server.config.TlsContexts;
-import io.netty.handler.ssl.JdkSslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import javax.net.ssl.SSLContext;
 
 /**
  * An HTTP listener, with TLS if configured. A handler's exception becomes a JSON error response.
@@ -40,7 +40,7 @@ public final class HttpListener implements AutoCloseable {
     shutdownTimeout = settings.get(ServerSettings.SHUTDOWN_TIMEOUT);
     InetSocketAddress address =
         new InetSocketAddress(settings.get(NodeSettings.BIND_HOST), settings.get(portSetting));
-    JdkSslContext sslContext = TlsContexts.createServerContext(settings);
+    SSLContext sslContext = Tls.create(settings).getJdkServerContext().orElse(null);
     try {
       server =
           sslContext == null ? HttpServer.create(address, 1024) : HttpsServer.create(address, 1024);
@@ -48,7 +48,7 @@ public final class HttpListener implements AutoCloseable {
       throw ServerSettings.createBindFailure(portSetting, address, exception);
     }
     if (sslContext != null) {
-      ((HttpsServer) server).setHttpsConfigurator(new HttpsConfigurator(sslContext.context()));
+      ((HttpsServer) server).setHttpsConfigurator(new HttpsConfigurator(sslContext));
     }
     server.setExecutor(executor);
     server.start();

@@ -1,0 +1,91 @@
+package io.loglake.cli;
+
+import io.loglake.core.LogLakeException;
+import io.loglake.core.config.Units;
+import io.loglake.server.NodeProcess;
+import io.loglake.server.config.Logging;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.function.Function;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/**
+ * The {@code loglake} command. A failure prints one line and exits with 1, or 2 for wrong usage.
+ */
+@Command(
+    name = "loglake",
+    description = "A log warehouse: records from Kafka, exact answers in SQL.",
+    version = "LogLake 0.1.0",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    usageHelpAutoWidth = true,
+    subcommands = {
+      DemoCommand.class,
+      ClusterCommand.class,
+      ServerCommand.class,
+      SqlCommand.class,
+      ConfigCommand.class,
+      BenchCommand.class,
+    })
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    Logging.configureTool();
+    CommandLine commandLine =
+        createCommandLine()
+            .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
+            .setErr(new PrintWriter(System.err, true, StandardCharsets.UTF_8));
+    System.exit(commandLine.execute(arguments));
+  }
+
+  /** Returns the parser of all commands, for tests that run one in their own process. */
+  public static CommandLine createCommandLine() {
+    return new CommandLine(new Main())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .registerConverter(Duration.class, text -> convertValue(Units::parseDuration, text))
+        .setParameterExceptionHandler(
+            (exception, _) -> {
+              printFailure(
+                  exception.getCommandLine(),
+                  "%s (see %s --help)"
+                      .formatted(
+                          exception.getMessage(),
+                          exception.getCommandLine().getCommandSpec().qualifiedName()));
+              return CommandLine.ExitCode.USAGE;
+            })
+        .setExecutionExceptionHandler(
+            (exception, commandLine, _) -> {
+              printFailure(commandLine, describeFailure(exception));
+              if (System.getenv("LOGLAKE_STACK_TRACE") != null) {
+                exception.printStackTrace(commandLine.getErr());
+              }
+              return CommandLine.ExitCode.SOFTWARE;
+            });
+  }
+
+  static String describeFailure(Exception failure) {
+    return failure instanceof SQLException exception
+        ? exception.getMessage() + " (SQLSTATE " + exception.getSQLState() + ")"
+        : String.valueOf(LogLakeException.from(failure).getMessage());
+  }
+
+  static <T> T convertValue(Function<String, T> parser, String text) {
+    try {
+      return parser.apply(text);
+    } catch (IllegalArgumentException exception) {
+      throw new CommandLine.TypeConversionException(exception.getMessage());
+    }
+  }
+
+  private static void printFailure(CommandLine commandLine, String message) {
+    commandLine
+        .getErr()
+        .println(NodeProcess.FAILURE_PREFIX + message.replaceAll("\\s*\\R\\s*", "; "));
+  }
+}

@@ -1,0 +1,113 @@
+package io.loglake.server;
+
+import io.loglake.blob.BlobObjectStore;
+import io.loglake.catalog.CatalogClient;
+import io.loglake.catalog.CatalogSettings;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.Membership;
+import io.loglake.core.cluster.NodeContext;
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.config.NodeSettings;
+import io.loglake.core.config.Settings;
+import io.loglake.core.storage.ObjectStore;
+import io.loglake.rpc.NettyRpcClient;
+import io.loglake.rpc.RpcClient;
+import io.loglake.rpc.RpcOptions;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** A process's clients of the catalog and of the object store. Tools call {@link #open}. */
+public final class ClusterConnection implements AutoCloseable {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(30);
+
+  private final NodeContext context;
+  private final NettyRpcClient rpcClient;
+  private final CatalogClient catalog;
+
+  /** Does not wait for the catalog. {@code self} is null for a tool, which does not register. */
+  ClusterConnection(NodeContext context, @Nullable NodeInfo self) {
+    if (context.settings().get(CatalogSettings.ADDRESSES).isEmpty()) {
+      throw new LogLakeException(
+          ErrorCode.INVALID_CONFIGURATION, "The setting catalog.addresses is required");
+    }
+    this.context = context;
+    this.rpcClient = new NettyRpcClient(createRpcOptions(context));
+    this.catalog =
+        CatalogClient.start(
+            context,
+            self,
+            rpcClient,
+            membership -> createObjectStore(membership, self == null ? "" : self.rpcAddress()));
+  }
+
+  /** Connects as a tool and waits until the catalog's state is loaded. */
+  public static ClusterConnection open(Settings settings) {
+    Runtime runtime = Runtime.getRuntime();
+    NodeContext context =
+        new NodeContext(
+            "tool-" + UUID.randomUUID(),
+            Path.of(System.getProperty("java.io.tmpdir")),
+            settings,
+            runtime.availableProcessors(),
+            runtime.maxMemory(),
+            0,
+            Clock.systemUTC(),
+            new SimpleMeterRegistry());
+    ClusterConnection connection = new ClusterConnection(context, null);
+    try {
+      connection.catalog.awaitReady(CONNECT_TIMEOUT);
+      return connection;
+    } catch (RuntimeException failure) {
+      connection.close();
+      throw failure;
+    }
+  }
+
+  static RpcOptions createRpcOptions(NodeContext context) {
+    String secret = context.settings().get(NodeSettings.CLUSTER_SECRET);
+    if (secret.length() < 16) {
+      throw new LogLakeException(
+          ErrorCode.INVALID_CONFIGURATION,
+          "The setting cluster.secret needs at least 16 characters; loglake config generate makes one");
+    }
+    return RpcOptions.create(
+        secret, context.settings(), context.coreCount(), context.meterRegistry());
+  }
+
+  private ObjectStore createObjectStore(Membership membership, String localAddress) {
+    return new BlobObjectStore(membership, rpcClient, localAddress, context.meterRegistry());
+  }
+
+  public Settings getSettings() {
+    return context.settings();
+  }
+
+  /** Returns the whole process's cores, heap and meters. */
+  public NodeContext getContext() {
+    return context;
+  }
+
+  public CatalogClient getCatalog() {
+    return catalog;
+  }
+
+  public ObjectStore getObjectStore() {
+    return catalog.getObjectStore();
+  }
+
+  public RpcClient getRpcClient() {
+    return rpcClient;
+  }
+
+  @Override
+  public void close() {
+    try (rpcClient) {
+      catalog.close();
+    }
+  }
+}

@@ -1,0 +1,344 @@
+package io.loglake.server;
+
+import io.loglake.blob.BlobService;
+import io.loglake.catalog.CatalogClient;
+import io.loglake.catalog.CatalogService;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.NodeContext;
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.cluster.Role;
+import io.loglake.core.config.NodeSettings;
+import io.loglake.core.config.Settings;
+import io.loglake.core.security.ScramVerifier;
+import io.loglake.core.storage.ObjectStore;
+import io.loglake.ingest.SourceTopics;
+import io.loglake.ingest.broker.KafkaService;
+import io.loglake.ingest.writer.WriterService;
+import io.loglake.query.QueryService;
+import io.loglake.rpc.NettyRpcServer;
+import io.loglake.rpc.RpcClient;
+import io.loglake.rpc.RpcOptions;
+import io.loglake.rpc.RpcServer;
+import io.loglake.server.auth.Authenticator;
+import io.loglake.server.config.ResourcePlan;
+import io.loglake.server.config.ServerSettings;
+import io.loglake.server.http.ConsoleAssets;
+import io.loglake.server.http.HttpAuthenticator;
+import io.loglake.server.http.HttpListener;
+import io.loglake.server.http.MonitoringEndpoints;
+import io.loglake.server.http.QueryEndpoint;
+import io.loglake.server.http.StatusEndpoint;
+import io.loglake.server.local.PrivateFiles;
+import io.loglake.server.postgres.PostgresServer;
+import io.loglake.sql.SqlService;
+import io.loglake.sql.UserAccount;
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.Deque;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The services of any set of roles in one process. They share one RPC listener and one catalog
+ * client.
+ */
+public final class Node implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  private final Set<Role> roles;
+  private final Settings settings;
+  private final String nodeId;
+  private final ResourcePlan resources;
+  private final Path dataDirectory;
+  private final PrometheusMeterRegistry meterRegistry =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+
+  /** Closed in reverse order of their start. */
+  private final Deque<AutoCloseable> services = new ConcurrentLinkedDeque<>();
+
+  private volatile @Nullable CatalogClient catalog;
+  private volatile boolean isServing;
+
+  public Node(Set<Role> roles, Settings settings) {
+    this.roles = Set.copyOf(roles);
+    this.settings = settings;
+    this.nodeId = getNodeId(settings);
+    this.resources = ResourcePlan.create(this.roles, settings);
+    this.dataDirectory = Path.of(settings.get(ServerSettings.DATA_DIRECTORY)).toAbsolutePath();
+    if (settings.get(ServerSettings.ADMIN_PASSWORD).length() < 8) {
+      throw new LogLakeException(
+          ErrorCode.INVALID_CONFIGURATION,
+          "The setting auth.admin_password needs at least 8 characters; loglake config generate makes one");
+    }
+    if (Set.of("0.0.0.0", "::").contains(NodeSettings.getAdvertisedHost(settings))) {
+      throw new LogLakeException(
+          ErrorCode.INVALID_CONFIGURATION,
+          "The setting node.advertised_host is required when node.bind_host is a wildcard address");
+    }
+  }
+
+  static String getNodeId(Settings settings) {
+    String configuredId = settings.get(ServerSettings.NODE_ID);
+    return configuredId.isEmpty()
+        ? NodeSettings.getAdvertisedHost(settings) + "-" + settings.get(RpcOptions.PORT)
+        : configuredId;
+  }
+
+  /** Starts the services and returns when they serve. Waits for the catalog as long as it takes. */
+  public void start() {
+    LOG.info(
+        "Starting: roles={}, cores={}, memoryMiB={}, heapMiB={}, dataDirectory={}",
+        new TreeSet<>(roles),
+        resources.coreCount(),
+        resources.memoryBytes() >> 20,
+        Runtime.getRuntime().maxMemory() >> 20,
+        dataDirectory);
+    lockDataDirectory();
+    List.of(
+            new JvmMemoryMetrics(),
+            new JvmGcMetrics(),
+            new JvmThreadMetrics(),
+            new ProcessorMetrics(),
+            new FileDescriptorMetrics(),
+            new UptimeMetrics())
+        .forEach(binder -> binder.bindTo(meterRegistry));
+    NodeContext processContext =
+        new NodeContext(
+            nodeId,
+            createDirectory("client"),
+            settings,
+            resources.coreCount(),
+            Runtime.getRuntime().maxMemory(),
+            0,
+            Clock.systemUTC(),
+            meterRegistry);
+    Authenticator authenticator =
+        new Authenticator(settings.get(ServerSettings.ADMIN_PASSWORD), this::findStoredVerifier);
+    HttpAuthenticator httpAuthenticator = new HttpAuthenticator(authenticator);
+    HttpListener http = addService(new HttpListener(settings, ServerSettings.HTTP_PORT));
+    MonitoringEndpoints.register(http, httpAuthenticator, this::isReady, meterRegistry);
+    NettyRpcServer rpcServer =
+        addService(
+            new NettyRpcServer(
+                ClusterConnection.createRpcOptions(processContext),
+                settings.get(NodeSettings.BIND_HOST),
+                settings.get(RpcOptions.PORT),
+                NodeSettings.getAdvertisedHost(settings)));
+    ClusterConnection connection =
+        new ClusterConnection(
+            processContext,
+            new NodeInfo(
+                nodeId,
+                roles,
+                settings.get(NodeSettings.ZONE),
+                rpcServer.getAddress(),
+                resources.coreCount(),
+                NodeInfo.State.UP,
+                Map.of()));
+    CatalogClient catalogClient = connection.getCatalog();
+    catalog = catalogClient;
+    RpcClient rpcClient = connection.getRpcClient();
+    ObjectStore objectStore = connection.getObjectStore();
+    addService(connection);
+    if (roles.contains(Role.CATALOG)) {
+      addService(
+          CatalogService.start(createContext(Role.CATALOG), rpcServer, rpcClient, objectStore));
+    }
+    if (roles.contains(Role.BLOB)) {
+      addService(BlobService.start(createContext(Role.BLOB), catalogClient, rpcServer, rpcClient));
+    }
+    // Closed before the two services above, so that the other nodes learn at once that this one is
+    // down.
+    addService(catalogClient::close);
+    waitForCatalog(catalogClient);
+    if (roles.contains(Role.KAFKA)) {
+      addService(
+          KafkaService.start(createContext(Role.KAFKA), catalogClient, rpcServer, rpcClient));
+    }
+    if (roles.contains(Role.WRITER)) {
+      startWriter(connection, rpcServer);
+    }
+    if (roles.contains(Role.QUERY)) {
+      startQuery(connection, rpcServer, authenticator, http, httpAuthenticator);
+    }
+    isServing = true;
+    LOG.info("Ready: rpcAddress={}", rpcServer.getAddress());
+  }
+
+  private void startWriter(ClusterConnection connection, RpcServer rpcServer) {
+    NodeContext role = createContext(Role.WRITER);
+    NodeContext ingest =
+        new NodeContext(
+            nodeId,
+            role.dataDirectory(),
+            settings,
+            role.coreCount(),
+            role.heapBytes() * 6 / 10,
+            role.offHeapBytes(),
+            role.clock(),
+            meterRegistry);
+    NodeContext compaction =
+        new NodeContext(
+            nodeId,
+            createDirectory("compaction"),
+            settings,
+            role.coreCount(),
+            role.heapBytes() * 4 / 10,
+            0,
+            role.clock(),
+            meterRegistry);
+    addService(
+        WriterService.start(
+            ingest,
+            connection.getCatalog(),
+            connection.getObjectStore(),
+            rpcServer,
+            connection.getRpcClient()));
+  }
+
+  private void startQuery(
+      ClusterConnection connection,
+      RpcServer rpcServer,
+      Authenticator authenticator,
+      HttpListener http,
+      HttpAuthenticator httpAuthenticator) {
+    NodeContext context = createContext(Role.QUERY);
+    QueryService executor =
+        addService(
+            QueryService.start(
+                context,
+                connection.getCatalog(),
+                connection.getObjectStore(),
+                rpcServer,
+                connection.getRpcClient()));
+    SourceTopics topics = addService(new SourceTopics(settings, connection.getCatalog()));
+    SqlService sql =
+        new SqlService(
+            connection.getCatalog(),
+            executor,
+            connection.getObjectStore(),
+            settings,
+            topics::createTopicIfMissing);
+    sql.warmUp();
+    new QueryEndpoint(context, httpAuthenticator, sql::openSession).register(http);
+    new StatusEndpoint(context, connection.getCatalog(), topics).register(http, httpAuthenticator);
+    http.addHandler("/", new ConsoleAssets());
+    // Running HTTP queries must finish before the executor closes.
+    addService(http);
+    addService(new PostgresServer(context, authenticator, sql::openSession));
+  }
+
+  private static void waitForCatalog(CatalogClient client) {
+    while (true) {
+      try {
+        client.awaitReady(Duration.ofSeconds(10));
+        return;
+      } catch (LogLakeException failure) {
+        if (failure.getErrorCode() != ErrorCode.UNAVAILABLE) {
+          throw failure;
+        }
+        LOG.warn("Waiting for a majority of catalog.addresses: {}", failure.getMessage());
+      }
+    }
+  }
+
+  private boolean isReady() {
+    CatalogClient client = catalog;
+    return isServing && client != null && client.isReady();
+  }
+
+  private Optional<ScramVerifier> findStoredVerifier(String userName) {
+    return Optional.ofNullable(catalog)
+        .filter(CatalogClient::isReady)
+        .flatMap(client -> UserAccount.findUser(client, userName))
+        .flatMap(user -> ScramVerifier.parse(user.scramVerifier()));
+  }
+
+  private NodeContext createContext(Role role) {
+    return new NodeContext(
+        nodeId,
+        createDirectory(role.name().toLowerCase(Locale.ROOT)),
+        settings,
+        resources.getCoreCount(role),
+        resources.getHeapBytes(role, Runtime.getRuntime().maxMemory()),
+        resources.getOffHeapBytes(role),
+        Clock.systemUTC(),
+        meterRegistry);
+  }
+
+  private Path createDirectory(String name) {
+    Path directory = dataDirectory.resolve(name);
+    try {
+      PrivateFiles.createDirectory(directory);
+      return directory;
+    } catch (IOException exception) {
+      throw new LogLakeException(
+          ErrorCode.INVALID_CONFIGURATION,
+          "Cannot create %s (node.data_dir): %s".formatted(directory, exception),
+          exception);
+    }
+  }
+
+  private void lockDataDirectory() {
+    try {
+      if (addService(
+                  FileChannel.open(
+                      createDirectory("").resolve("node.lock"),
+                      StandardOpenOption.CREATE,
+                      StandardOpenOption.WRITE))
+              .tryLock()
+          == null) {
+        throw new LogLakeException(
+            ErrorCode.INVALID_CONFIGURATION, "Another node uses node.data_dir=" + dataDirectory);
+      }
+    } catch (IOException exception) {
+      throw new LogLakeException(
+          ErrorCode.INVALID_CONFIGURATION,
+          "Cannot lock node.data_dir=%s: %s".formatted(dataDirectory, exception),
+          exception);
+    }
+  }
+
+  private <T extends AutoCloseable> T addService(T service) {
+    services.push(service);
+    return service;
+  }
+
+  /** Reports "not ready", lets running statements finish, and stops the services. */
+  @Override
+  public void close() {
+    boolean wasServing = isServing;
+    isServing = false;
+    for (AutoCloseable service = services.poll(); service != null; service = services.poll()) {
+      try {
+        service.close();
+      } catch (Exception failure) {
+        LOG.warn("Cannot close {}", service.getClass().getSimpleName(), failure);
+      }
+    }
+    if (wasServing) {
+      LOG.info("Stopped");
+    }
+  }
+}

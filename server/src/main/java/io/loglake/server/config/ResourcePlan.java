@@ -1,0 +1,136 @@
+package io.loglake.server.config;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.loglake.core.cluster.Role;
+import io.loglake.core.config.Settings;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Divides a process's cores and memory among its roles. Memory given to no role is left to the JVM
+ * and the page cache.
+ */
+public record ResourcePlan(Set<Role> roles, int coreCount, long memoryBytes) {
+  private static final long MIB = 1L << 20;
+  private static final long GIB = 1L << 30;
+
+  /** The largest heap with compressed object pointers. */
+  private static final long MAX_HEAP_BYTES = 30 * GIB;
+
+  /** A role's claim on memory relative to the others, and how it uses its share. */
+  private record Profile(
+      int weight,
+      double heapFraction,
+      long minHeapBytes,
+      long maxHeapBytes,
+      double offHeapFraction) {}
+
+  private static Profile getProfile(Role role) {
+    return switch (role) {
+      case CATALOG -> new Profile(1, 0.60, 192 * MIB, 16 * GIB, 0.05);
+      case BLOB -> new Profile(1, 0.50, 256 * MIB, 4 * GIB, 0.15);
+      case KAFKA -> new Profile(1, 0.35, 384 * MIB, 4 * GIB, 0.05);
+      case WRITER -> new Profile(4, 0.70, 512 * MIB, MAX_HEAP_BYTES, 0.10);
+      case QUERY -> new Profile(6, 0.28, 384 * MIB, MAX_HEAP_BYTES, 0.52);
+    };
+  }
+
+  public static ResourcePlan create(Set<Role> roles, Settings settings) {
+    int coreCount = settings.get(ServerSettings.CORES);
+    long memoryBytes = settings.get(ServerSettings.MEMORY);
+    return new ResourcePlan(
+        roles,
+        coreCount > 0 ? coreCount : Runtime.getRuntime().availableProcessors(),
+        memoryBytes > 0 ? memoryBytes : getMachineMemoryBytes());
+  }
+
+  /** Returns the memory of the machine, or the limit of the container. */
+  public static long getMachineMemoryBytes() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+  }
+
+  public static int getMemoryWeight(Role role) {
+    return getProfile(role).weight();
+  }
+
+  /**
+   * The query role, else the writer role, may use every core. Roles that mostly wait for I/O
+   * overlap with it.
+   */
+  public int getCoreCount(Role role) {
+    boolean isPrimary =
+        roles.size() == 1
+            || role == Role.QUERY
+            || (role == Role.WRITER && !roles.contains(Role.QUERY));
+    return isPrimary ? coreCount : Math.ceilDiv(coreCount, role == Role.WRITER ? 2 : 4);
+  }
+
+  /**
+   * Returns the share of {@code role} in the JVM's actual heap, which a user's flag may have
+   * changed.
+   */
+  public long getHeapBytes(Role role, long actualHeapBytes) {
+    return (long)
+        ((double) actualHeapBytes
+            * planHeapBytes(role)
+            / roles.stream().mapToLong(this::planHeapBytes).sum());
+  }
+
+  public long getOffHeapBytes(Role role) {
+    return (long) (getShareBytes(role) * getProfile(role).offHeapFraction());
+  }
+
+  public List<String> getJvmOptions() {
+    long heapBytes = Math.min(MAX_HEAP_BYTES, roles.stream().mapToLong(this::planHeapBytes).sum());
+    long directBytes =
+        roles.stream().mapToLong(this::getOffHeapBytes).sum() + Math.max(heapBytes, 512 * MIB);
+    List<String> options =
+        new ArrayList<>(
+            List.of(
+                "--add-modules=jdk.incubator.vector",
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-Xmx" + heapBytes / MIB + "m",
+                "-Xms" + Math.min(heapBytes / 2, 512 * MIB) / MIB + "m",
+                "-XX:MaxDirectMemorySize=" + directBytes / MIB + "m",
+                "-XX:ActiveProcessorCount=" + coreCount,
+                "-XX:+UseCompactObjectHeaders",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-XX:+PerfDisableSharedMem"));
+    if (roles.contains(Role.QUERY) || roles.contains(Role.WRITER)) {
+      options.add("-XX:+UseTransparentHugePages");
+    }
+    if (coreCount == 1 && heapBytes <= 3 * GIB) {
+      options.add("-XX:+UseSerialGC");
+    } else if (roles.equals(Set.of(Role.WRITER))) {
+      // No request waits for a writer, so throughput counts and pauses do not.
+      options.add("-XX:+UseParallelGC");
+    } else {
+      // Large regions keep column batches and RPC messages out of humongous allocation.
+      options.addAll(
+          List.of(
+              "-XX:+UseG1GC",
+              "-XX:MaxGCPauseMillis=50",
+              "-XX:G1HeapRegionSize="
+                  + Math.clamp(Long.highestOneBit(heapBytes / MIB / 128), 2, 32)
+                  + "m"));
+    }
+    return options;
+  }
+
+  private long planHeapBytes(Role role) {
+    Profile profile = getProfile(role);
+    return Math.clamp(
+        (long) (getShareBytes(role) * profile.heapFraction()),
+        profile.minHeapBytes(),
+        profile.maxHeapBytes());
+  }
+
+  private long getShareBytes(Role role) {
+    return memoryBytes
+        * getMemoryWeight(role)
+        / roles.stream().mapToInt(ResourcePlan::getMemoryWeight).sum();
+  }
+}

@@ -1,0 +1,408 @@
+package io.loglake.server.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.Futures;
+import io.loglake.core.Json;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.Role;
+import io.loglake.core.config.NodeSettings;
+import io.loglake.core.config.Settings;
+import io.loglake.ingest.IngestSettings;
+import io.loglake.rpc.Tls;
+import io.loglake.server.auth.Authenticator;
+import io.loglake.server.config.Configuration;
+import io.loglake.server.config.ServerSettings;
+import io.loglake.server.local.ClusterLayout.Listener;
+import io.loglake.server.local.ClusterLayout.LocalNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * A cluster of one process per node on this machine, as {@code loglake cluster} manages it. All
+ * state is in the directory, so any number of instances and processes may refer to one cluster.
+ * Nodes are named {@code catalog-1}, {@code blob-1} and so on, and outlive this object.
+ */
+public final class LocalCluster {
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  /** Each group needs the later ones to shut down cleanly. */
+  private static final List<Set<Role>> STOP_ORDER =
+      List.of(Set.of(Role.QUERY, Role.WRITER), Set.of(Role.KAFKA, Role.BLOB), Set.of(Role.CATALOG));
+
+  private final Path directory;
+  private final LaunchCustomizer customizer;
+
+  public LocalCluster(Path directory) {
+    this(directory, LaunchCustomizer.NONE);
+  }
+
+  public LocalCluster(Path directory, LaunchCustomizer customizer) {
+    try {
+      this.directory = directory.toFile().getCanonicalFile().toPath();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    this.customizer = customizer;
+  }
+
+  public Path getDirectory() {
+    return directory;
+  }
+
+  public boolean exists() {
+    return Files.exists(getLayoutFile());
+  }
+
+  /** Returns the settings that all nodes share, with which a tool can connect. */
+  public Settings getSettings() {
+    readLayout();
+    return Configuration.validate(Configuration.readFile(getConfigurationFile()));
+  }
+
+  public Path getConfigurationFile() {
+    return directory.resolve("loglake.properties");
+  }
+
+  /**
+   * Creates the cluster if it is missing, starts the nodes that are not running, and waits until
+   * they serve.
+   */
+  public ClusterStatus start(ClusterOptions options) {
+    waitUntilReady(launchNodes(options, _ -> true));
+    return getStatus();
+  }
+
+  /** Starts those of {@code nodeIds} that are not running, and waits until they serve. */
+  public void startNodes(Collection<String> nodeIds) {
+    waitUntilReady(launchNodes(ClusterOptions.DEFAULTS, nodeIds::contains));
+  }
+
+  /**
+   * Starts those of {@code nodeIds} that are not running, without waiting: they may lack a quorum.
+   */
+  public void launchNodes(Collection<String> nodeIds) {
+    launchNodes(ClusterOptions.DEFAULTS, nodeIds::contains);
+  }
+
+  /** Returns the process of a node, which may be paused. */
+  public Optional<ProcessHandle> findProcess(String nodeId) {
+    return new NodeLauncher(directory, getNode(nodeId)).findProcess();
+  }
+
+  /** Shuts down every node gracefully. Data stays. */
+  public void stop() {
+    List<LocalNode> nodes = readLayout().nodes();
+    STOP_ORDER.forEach(
+        roles ->
+            stopNodes(
+                nodes.stream()
+                    .filter(node -> roles.contains(node.role()))
+                    .map(LocalNode::id)
+                    .toList()));
+  }
+
+  /**
+   * Sends SIGTERM and waits for the exit. A node that is paused or that overruns its shutdown
+   * timeout is killed.
+   */
+  public void stopNodes(Collection<String> nodeIds) {
+    List<ProcessHandle> processes =
+        nodeIds.stream().flatMap(id -> findProcess(id).stream()).toList();
+    processes.forEach(
+        process -> {
+          if (readProcessState(process) == 'T') {
+            process.destroyForcibly();
+          } else {
+            process.destroy();
+          }
+        });
+    waitForExit(processes, getSettings().get(ServerSettings.SHUTDOWN_TIMEOUT).plusSeconds(30));
+    killNodes(nodeIds);
+  }
+
+  /** Sends SIGKILL and waits for the exit. */
+  public void killNodes(Collection<String> nodeIds) {
+    List<ProcessHandle> processes =
+        nodeIds.stream().flatMap(id -> findProcess(id).stream()).toList();
+    processes.forEach(ProcessHandle::destroyForcibly);
+    waitForExit(processes, Duration.ofSeconds(30));
+  }
+
+  /** Kills every node, including any that another thread is launching. */
+  public void killAllNodes() {
+    synchronized (LocalCluster.class) {
+      killNodes(getNodeIds());
+    }
+  }
+
+  public List<String> getNodeIds() {
+    return readLayout().nodes().stream().map(LocalNode::id).toList();
+  }
+
+  public ClusterStatus getStatus() {
+    ClusterLayout layout = readLayout();
+    Settings settings = getSettings();
+    try (HttpClient client = createHttpClient(settings)) {
+      List<ClusterStatus.NodeStatus> nodes =
+          layout.nodes().stream().map(node -> probeNode(client, settings, node)).toList().stream()
+              .map(Futures::await)
+              .toList();
+      client.shutdownNow();
+      List<LocalNode> queryNodes = layout.getNodes(Role.QUERY);
+      String kafka =
+          layout.getNodes(Role.KAFKA).isEmpty()
+              ? settings.get(IngestSettings.BOOTSTRAP_SERVERS)
+              : layout.joinAddresses(Role.KAFKA, Listener.KAFKA);
+      return new ClusterStatus(
+          kafka,
+          queryNodes.stream().map(node -> getSqlUrl(settings, node)).toList(),
+          queryNodes.stream().map(node -> getHttpUrl(settings, node)).toList(),
+          nodes);
+    }
+  }
+
+  private CompletableFuture<ClusterStatus.NodeStatus> probeNode(
+      HttpClient client, Settings settings, LocalNode node) {
+    NodeLauncher launcher = new NodeLauncher(directory, node);
+    Optional<ProcessHandle> process = launcher.findProcess();
+    boolean isRunning = process.isPresent() && readProcessState(process.get()) != 'T';
+    return (isRunning
+            ? probe(client, getHttpUrl(settings, node) + "/health")
+            : CompletableFuture.completedFuture(false))
+        .thenApply(
+            isUp ->
+                new ClusterStatus.NodeStatus(
+                    node.id(),
+                    node.role().name().toLowerCase(Locale.ROOT),
+                    process.map(ProcessHandle::pid).orElse(null),
+                    isUp ? "up" : "down",
+                    launcher.getDataDirectory().toString(),
+                    node.role() == Role.QUERY ? getSqlUrl(settings, node) : null,
+                    getHttpUrl(settings, node),
+                    launcher.getLogFile().toString()));
+  }
+
+  private Map<LocalNode, Process> launchNodes(
+      ClusterOptions options, Predicate<String> isSelected) {
+    Configuration.validate(options.settings());
+    try {
+      PrivateFiles.createDirectory(directory);
+      // A file lock excludes other processes; within this one it would throw.
+      synchronized (LocalCluster.class) {
+        try (FileChannel lockFile =
+                FileChannel.open(
+                    directory.resolve("cluster.lock"),
+                    StandardOpenOption.CREATE,
+                    StandardOpenOption.WRITE);
+            var _ = lockFile.lock()) {
+          ClusterLayout layout = saveCluster(options);
+          Map<LocalNode, Process> processes = new LinkedHashMap<>();
+          for (LocalNode node : layout.nodes()) {
+            NodeLauncher launcher = new NodeLauncher(directory, node);
+            if (isSelected.test(node.id()) && launcher.findProcess().isEmpty()) {
+              Map<String, String> values = new HashMap<>(layout.getResourceSettings(node));
+              values.put(NodeSettings.BIND_HOST.key(), node.host());
+              values.putAll(getSettings().values());
+              values.putAll(LocalSettings.createNodeSettings(node, launcher.getDataDirectory()));
+              values.putAll(customizer.getSettings(node.id()));
+              processes.put(node, launcher.launch(new Settings(values), customizer));
+            }
+          }
+          return processes;
+        }
+      }
+    } catch (IOException exception) {
+      throw new LogLakeException(
+          ErrorCode.INVALID_CONFIGURATION,
+          "Cannot start a cluster in %s: %s".formatted(directory, exception),
+          exception);
+    }
+  }
+
+  private ClusterLayout saveCluster(ClusterOptions options) throws IOException {
+    boolean exists = exists();
+    ClusterLayout layout =
+        exists
+            ? readLayout().applyOptions(options, customizer)
+            : ClusterLayout.create(options, customizer);
+    if (!exists || !options.settings().isEmpty()) {
+      Map<String, String> values =
+          new HashMap<>(
+              exists ? getSettings().values() : LocalSettings.createClusterSettings(layout));
+      values.putAll(options.settings());
+      PrivateFiles.writeFile(getConfigurationFile(), Configuration.formatFile(values));
+    }
+    PrivateFiles.writeFile(
+        getLayoutFile(),
+        Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(layout) + "\n");
+    return layout;
+  }
+
+  /**
+   * If a node exits, the others that this call launched are killed, so a failed start leaves no
+   * process.
+   */
+  private void waitUntilReady(Map<LocalNode, Process> processes) {
+    Settings settings = getSettings();
+    Set<LocalNode> pendingNodes = new LinkedHashSet<>(processes.keySet());
+    Instant deadline = Instant.now().plus(START_TIMEOUT);
+    try (HttpClient client = createHttpClient(settings)) {
+      while (!pendingNodes.isEmpty()) {
+        Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+        for (LocalNode node : pendingNodes) {
+          if (!Objects.requireNonNull(processes.get(node)).isAlive()) {
+            processes.values().forEach(Process::destroyForcibly);
+            NodeLauncher launcher = new NodeLauncher(directory, node);
+            throw new LogLakeException(
+                ErrorCode.UNAVAILABLE,
+                "Node %s exited: %s (log: %s)"
+                    .formatted(node.id(), launcher.readFailure(), launcher.getLogFile()));
+          }
+        }
+        if (Instant.now().isAfter(deadline)) {
+          throw new LogLakeException(
+              ErrorCode.UNAVAILABLE,
+              "Nodes %s are not ready after %d s (logs: %s)"
+                  .formatted(
+                      pendingNodes.stream().map(LocalNode::id).toList(),
+                      START_TIMEOUT.toSeconds(),
+                      directory.resolve("logs")));
+        }
+        pendingNodes.removeAll(
+            pendingNodes.stream()
+                .takeWhile(
+                    node -> Futures.await(probe(client, getHttpUrl(settings, node) + "/ready")))
+                .collect(Collectors.toSet()));
+      }
+      client.shutdownNow();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private static void waitForExit(List<ProcessHandle> processes, Duration timeout) {
+    Instant deadline = Instant.now().plus(timeout);
+    // A zombie's other threads may still hold its sockets.
+    while (Instant.now().isBefore(deadline)
+        && processes.stream()
+            .anyMatch(
+                process ->
+                    process.isAlive()
+                        && (readProcessState(process) != 'Z' || countThreads(process) > 1))) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
+    }
+  }
+
+  private static int countThreads(ProcessHandle process) {
+    String[] threadIds = Path.of("/proc/" + process.pid(), "task").toFile().list();
+    return threadIds == null ? 0 : threadIds.length;
+  }
+
+  /** Returns the state letter of proc(5): T is paused, Z has exited. */
+  private static char readProcessState(ProcessHandle process) {
+    try {
+      String statistics =
+          Files.readString(Path.of("/proc/" + process.pid(), "stat"), StandardCharsets.ISO_8859_1);
+      return statistics.charAt(statistics.lastIndexOf(')') + 2);
+    } catch (IOException exited) {
+      return 'Z';
+    }
+  }
+
+  private static HttpClient createHttpClient(Settings settings) {
+    HttpClient.Builder builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY);
+    Tls.create(settings).getJdkClientContext().ifPresent(builder::sslContext);
+    return builder.build();
+  }
+
+  private static CompletableFuture<Boolean> probe(HttpClient client, String url) {
+    return client
+        .sendAsync(
+            HttpRequest.newBuilder(URI.create(url)).timeout(PROBE_TIMEOUT).build(),
+            HttpResponse.BodyHandlers.discarding())
+        .handle((response, failure) -> failure == null && response.statusCode() == 200);
+  }
+
+  private static String getHttpUrl(Settings settings, LocalNode node) {
+    return (NodeSettings.isTlsEnabled(settings) ? "https://" : "http://")
+        + node.getAddress(Listener.HTTP);
+  }
+
+  private static String getSqlUrl(Settings settings, LocalNode node) {
+    String url =
+        "postgresql://%s:%s@%s/loglake"
+            .formatted(
+                Authenticator.ADMIN_USER,
+                encodeUrlPart(settings.get(ServerSettings.ADMIN_PASSWORD)),
+                node.getAddress(Listener.SQL));
+    return NodeSettings.isTlsEnabled(settings)
+        ? url
+            + "?sslmode=verify-full&sslrootcert="
+            + encodeUrlPart(settings.get(NodeSettings.TLS_CA_FILE))
+        : url;
+  }
+
+  private static String encodeUrlPart(String text) {
+    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+  }
+
+  private LocalNode getNode(String nodeId) {
+    return readLayout().nodes().stream()
+        .filter(node -> node.id().equals(nodeId))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new LogLakeException(
+                    ErrorCode.UNDEFINED_OBJECT,
+                    "The cluster in %s has no node %s".formatted(directory, nodeId)));
+  }
+
+  private Path getLayoutFile() {
+    return directory.resolve("cluster.json");
+  }
+
+  private ClusterLayout readLayout() {
+    try {
+      return ClusterLayout.decode(Files.readAllBytes(getLayoutFile()));
+    } catch (IOException exception) {
+      throw new LogLakeException(
+          ErrorCode.INVALID_CONFIGURATION,
+          "No cluster in %s: cannot read cluster.json; create one with loglake cluster start"
+              .formatted(directory),
+          exception);
+    }
+  }
+}

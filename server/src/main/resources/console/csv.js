@@ -1,0 +1,18 @@
+import { isNumeric } from "./api.js";
+
+/** Quotes text. A spreadsheet runs a cell that starts like a formula, so such text gets an apostrophe. */
+function quoteText(text) {
+  const inertText = /^([\t\r\n]|\s*[=+\-@＝＋－＠])/.test(text) ? `'${text}` : text;
+  return `"${inertText.replaceAll('"', '""')}"`;
+}
+
+/**
+ * Returns RFC 4180 text. NULL is an empty field; the byte order mark makes spreadsheets read UTF-8.
+ * @param {import("./api.js").Result} result
+ */
+export function formatCsv({ columns, rows }) {
+  const isNumber = columns.map(isNumeric);
+  const formatField = (value, index) => (value === null ? "" : isNumber[index] ? value : quoteText(value));
+  const lines = [columns.map((column) => quoteText(column.name)), ...rows.map((row) => row.map(formatField))];
+  return `\uFEFF${lines.map((fields) => `${fields.join(",")}\r\n`).join("")}`;
+}

@@ -1,0 +1,185 @@
+package io.loglake.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.loglake.core.Json;
+import io.loglake.core.cluster.NodeContext;
+import io.loglake.core.config.Settings;
+import io.loglake.core.security.ScramVerifier;
+import io.loglake.server.FakeSession;
+import io.loglake.server.auth.Authenticator;
+import io.loglake.server.config.ServerSettings;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.util.Base64;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class QueryEndpointTest {
+  private static final String ADMIN =
+      "Basic "
+          + Base64.getEncoder().encodeToString("admin:pass:word".getBytes(StandardCharsets.UTF_8));
+
+  private final FakeSession.Probe probe = new FakeSession.Probe();
+  private final Settings settings =
+      new Settings(
+          Map.of(
+              "http.port",
+              "0",
+              "http.max_result_size",
+              "1MiB",
+              "server.max_request_size",
+              "64KiB"));
+  private final HttpListener listener = new HttpListener(settings, ServerSettings.HTTP_PORT);
+  private final HttpClient client = HttpClient.newHttpClient();
+
+  @BeforeEach
+  void registerEndpoint() {
+    HttpAuthenticator authenticator =
+        new HttpAuthenticator(
+            new Authenticator(
+                "pass:word",
+                name ->
+                    Optional.of(ScramVerifier.create("secret"))
+                        .filter(_ -> name.equals("analyst"))));
+    new QueryEndpoint(
+            new NodeContext(
+                "test",
+                Path.of("."),
+                settings,
+                1,
+                1 << 20,
+                0,
+                Clock.systemUTC(),
+                new SimpleMeterRegistry()),
+            authenticator,
+            (_, _) -> new FakeSession(probe))
+        .register(listener);
+  }
+
+  @AfterEach
+  void stopListener() {
+    client.shutdownNow();
+    listener.close();
+  }
+
+  private CompletableFuture<HttpResponse<String>> post(
+      String path, String body, String... headers) {
+    return client.sendAsync(
+        HttpRequest.newBuilder(
+                URI.create("http://127.0.0.1:" + listener.getAddress().getPort() + path))
+            .headers(headers)
+            .POST(HttpRequest.BodyPublishers.ofString(body))
+            .build(),
+        HttpResponse.BodyHandlers.ofString());
+  }
+
+  private HttpResponse<String> postQuery(String body) {
+    return post("/v1/query", body, "Authorization", ADMIN).join();
+  }
+
+  @Test
+  void returnsColumnsAndRows() throws IOException {
+    JsonNode result =
+        Json.MAPPER.readTree(
+            postQuery(
+                    "{\"sql\": \"echo $1 $2\", \"parameters\": [\"2026-01-02T03:04:05.5\", null]}")
+                .body());
+
+    assertThat(result.get("columns").get(0).toString())
+        .isEqualTo("{\"name\":\"value\",\"type\":\"TIMESTAMP(3)\"}");
+    assertThat(result.get("rows").toString()).isEqualTo("[[\"2026-01-02 03:04:05.5\",null]]");
+  }
+
+  @Test
+  void marksAResultThatMaxRowsCutShort() {
+    assertThat(
+            postQuery("{\"sql\": \"series 1000000000\", \"max_rows\": 2, \"text_values\": true}")
+                .body())
+        .contains("\"rows\":[[\"0\"],[\"1\"]],\"row_count\":2,\"truncated\":true");
+    assertThat(postQuery("{\"sql\": \"series 2\", \"max_rows\": 2}").body())
+        .contains("\"rows\":[[0],[1]],\"row_count\":2,\"truncated\":false");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      {"sql": "overload"}                  | 429 | 53000
+      {"sql": "fail 5000"}                 | 503 | 58030
+      {"sql": "nonsense"}                  | 400 | 42601
+      {"sql": "series 1; series 2"}        | 400 | 42601
+      {"sql": "series 1000000000"}         | 400 | 54000
+      {"sql": "echo $1"}                   | 400 | 08P01
+      {"sql": "series 1", "snapshotid": 4} | 400 | 08P01
+      {}                                   | 400 | 42601
+      null                                 | 400 | 08P01
+      SELECT 1                             | 400 | 08P01
+      """)
+  void answersFailuresWithAStatusAndNoRows(String body, int expectedStatus, String expectedSqlState)
+      throws IOException {
+    HttpResponse<String> response = postQuery(body);
+
+    assertThat(response.statusCode()).isEqualTo(expectedStatus);
+    assertThat(Json.MAPPER.readTree(response.body()).at("/error/sqlstate").asText())
+        .isEqualTo(expectedSqlState);
+    assertThat(probe.openResultCount()).hasValue(0);
+    assertThat(postQuery("{\"sql\": \"series 100000\"}").statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void refusesAnOversizedRequest() {
+    assertThat(postQuery(" ".repeat(1 << 20)).body()).contains("server.max_request_size");
+  }
+
+  @Test
+  void requiresCredentialsAndTheSameOrigin() {
+    String body = "{\"sql\": \"series 1\"}";
+
+    assertThat(post("/v1/query", body, "Accept", "*/*").join().statusCode()).isEqualTo(401);
+    assertThat(post("/v1/query", body, "Authorization", "Basic ===").join().statusCode())
+        .isEqualTo(401);
+    assertThat(post("/v1/query", body, "Authorization", "Bearer admin:").join().statusCode())
+        .isEqualTo(401);
+    assertThat(
+            post("/v1/query", body, "Authorization", "Bearer analyst:secret").join().statusCode())
+        .isEqualTo(200);
+    assertThat(
+            post("/v1/query", body, "Authorization", ADMIN, "Sec-Fetch-Site", "cross-site")
+                .join()
+                .statusCode())
+        .isEqualTo(403);
+  }
+
+  @Test
+  void cancelsOnlyTheCallersOwnRequest() {
+    var running =
+        post("/v1/query", "{\"sql\": \"sleep\", \"request_id\": \"r1\"}", "Authorization", ADMIN);
+    await().until(() -> probe.sleeperCount().get() == 1);
+
+    assertThat(
+            post("/v1/cancel", "{\"request_id\": \"r1\"}", "Authorization", "Bearer analyst:secret")
+                .join()
+                .body())
+        .contains("false");
+    assertThat(post("/v1/cancel", "{\"request_id\": \"r1\"}", "Authorization", ADMIN).join().body())
+        .contains("true");
+    assertThat(running.join().body()).contains("57014");
+  }
+}
