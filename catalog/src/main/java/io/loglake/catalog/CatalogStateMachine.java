@@ -143,8 +143,9 @@ final class CatalogStateMachine {
     CommandResult result;
     try {
       result = applyCommand(request.command(), pendingAppends);
-    } catch (LogLakeException exception) {
-      result = CommandResult.createError(exception);
+    } catch (RuntimeException exception) {
+      // A malformed command must not stop every member that applies it.
+      result = CommandResult.createError(LogLakeException.from(exception));
     }
     if (!request.requestId().isEmpty()) {
       String key = result.isApplied() && !contentKey.isEmpty() ? contentKey : request.requestId();

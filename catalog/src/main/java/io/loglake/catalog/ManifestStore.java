@@ -8,6 +8,8 @@ import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.DataFile;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
@@ -19,9 +21,14 @@ final class ManifestStore {
   private final AsyncLoadingCache<String, List<DataFile>> cache;
 
   ManifestStore(Supplier<ObjectStore> objectStore, long cacheBytes) {
+    this(objectStore, cacheBytes, ForkJoinPool.commonPool());
+  }
+
+  ManifestStore(Supplier<ObjectStore> objectStore, long cacheBytes, Executor decodeExecutor) {
     this.objectStore = objectStore;
     this.cache =
         Caffeine.newBuilder()
+            .executor(decodeExecutor)
             .maximumWeight(cacheBytes / HEAP_BYTES_PER_FILE)
             .weigher((String _, List<DataFile> files) -> files.size())
             .buildAsync(

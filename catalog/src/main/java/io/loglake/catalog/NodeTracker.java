@@ -89,6 +89,8 @@ final class NodeTracker {
             node -> node.state() != NodeInfo.State.DOWN && !reports.containsKey(node.nodeId()))) {
       return Usage.UNKNOWN;
     }
-    return reports.values().stream().map(Report::usage).reduce(Usage.NONE, Usage::combine);
+    // A node that registers later can open any snapshot that is retained now.
+    var futureNodes = new Usage(Long.MAX_VALUE, state.getHeader().firstRetainedSnapshotId());
+    return reports.values().stream().map(Report::usage).reduce(futureNodes, Usage::combine);
   }
 }

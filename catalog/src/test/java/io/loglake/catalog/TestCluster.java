@@ -1,0 +1,279 @@
+package io.loglake.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.NodeContext;
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.cluster.Role;
+import io.loglake.core.config.Settings;
+import io.loglake.core.storage.MemoryObjectStore;
+import io.loglake.rpc.NettyRpcClient;
+import io.loglake.rpc.NettyRpcServer;
+import io.loglake.rpc.RpcClient;
+import io.loglake.rpc.RpcMethod;
+import io.loglake.rpc.RpcOptions;
+import io.loglake.rpc.RpcServer;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Catalog members and clients in one process, on real sockets and directories, with links that a
+ * test can cut.
+ */
+final class TestCluster implements AutoCloseable {
+  final MemoryObjectStore objectStore = new MemoryObjectStore();
+  final Map<String, String> settings =
+      new HashMap<>(
+          Map.of(
+              "catalog.election_timeout",
+              "300ms",
+              "catalog.commit_interval",
+              "0ms",
+              "catalog.node_timeout",
+              "3s",
+              "catalog.request_timeout",
+              "30s"));
+  private final Path directory;
+  private final RpcOptions rpcOptions = RpcOptions.create("secret");
+  private final NettyRpcClient rpcClient = new NettyRpcClient(rpcOptions);
+  private final List<NettyRpcServer> servers = new ArrayList<>();
+  private final List<Map<String, Function<byte[], CompletableFuture<byte[]>>>> handlers =
+      new ArrayList<>();
+  private final Map<Integer, CatalogService> members = new ConcurrentHashMap<>();
+  private final List<CatalogClient> clients = new ArrayList<>();
+  private final Set<String> cutLinks = ConcurrentHashMap.newKeySet();
+  final AtomicInteger submitRepliesToLose = new AtomicInteger();
+
+  TestCluster(Path directory, int memberCount) throws IOException {
+    this.directory = directory;
+    for (int index = 0; index < memberCount; index++) {
+      servers.add(new NettyRpcServer(rpcOptions));
+      handlers.add(new ConcurrentHashMap<>());
+    }
+    settings.put(
+        "catalog.addresses",
+        servers.stream().map(RpcServer::getAddress).collect(Collectors.joining(",")));
+  }
+
+  static void waitUntil(BooleanSupplier condition) {
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(40);
+    while (!condition.getAsBoolean()) {
+      assertThat(System.nanoTime() - deadlineNanos)
+          .as("nanoseconds past the deadline")
+          .isNegative();
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
+    }
+  }
+
+  TestCluster startAll() {
+    IntStream.range(0, servers.size()).forEach(this::startMember);
+    return this;
+  }
+
+  void stopAll() {
+    List.copyOf(members.keySet()).forEach(this::stopMember);
+  }
+
+  void startMember(int index) {
+    startMember(index, Map.of());
+  }
+
+  void startMember(int index, Map<String, String> extraSettings) {
+    Map<String, String> values = new HashMap<>(extraSettings);
+    try {
+      values.put(
+          "catalog.witness_directory",
+          Files.createDirectories(directory.resolve("witness" + index)).toString());
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    RpcServer server =
+        new RpcServer() {
+          @Override
+          public void registerHandler(
+              RpcMethod method, Function<byte[], CompletableFuture<byte[]>> handler) {
+            if (handlers.get(index).put(method.name(), handler) == null) {
+              servers
+                  .get(index)
+                  .registerHandler(
+                      method, request -> handlers.get(index).get(method.name()).apply(request));
+            }
+          }
+
+          @Override
+          public String getAddress() {
+            return servers.get(index).getAddress();
+          }
+        };
+    members.put(
+        index,
+        CatalogService.start(
+            createContext("member" + index, values),
+            server,
+            createRpcClient("member" + index),
+            objectStore));
+  }
+
+  void stopMember(int index) {
+    members.remove(index).close();
+  }
+
+  /** Deletes what a reboot of the member's machine would. */
+  void deleteWitness(int index) throws IOException {
+    deleteDirectory(directory.resolve("witness" + index));
+  }
+
+  Path getDataDirectory(int index) {
+    return directory.resolve("member" + index);
+  }
+
+  void wipeDisk(int index) throws IOException {
+    deleteDirectory(getDataDirectory(index));
+  }
+
+  void copyDisk(int index) throws IOException {
+    Path source = getDataDirectory(index);
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, directory.resolve("copy" + index).resolve(source.relativize(path)));
+      }
+    }
+  }
+
+  void rollBackDisk(int index) throws IOException {
+    wipeDisk(index);
+    Files.move(directory.resolve("copy" + index), getDataDirectory(index));
+  }
+
+  int awaitLeader() {
+    var leader = new AtomicInteger(-1);
+    waitUntil(
+        () -> {
+          members.forEach(
+              (index, member) -> {
+                if (member.isLeader()) {
+                  leader.set(index);
+                }
+              });
+          return leader.get() >= 0;
+        });
+    return leader.get();
+  }
+
+  CatalogService getMember(int index) {
+    return members.get(index);
+  }
+
+  long getSnapshotId(int index) {
+    return members.get(index).getStateMachine().getState().getLatestSnapshot().snapshotId();
+  }
+
+  /** Makes calls from a member or client to a member fail. */
+  void cutLink(String sourceName, int targetIndex) {
+    cutLinks.add(sourceName + ">" + servers.get(targetIndex).getAddress());
+  }
+
+  void isolateMember(int index) {
+    members
+        .keySet()
+        .forEach(
+            other -> {
+              cutLink("member" + index, other);
+              cutLink("member" + other, index);
+            });
+  }
+
+  void healLinks() {
+    cutLinks.clear();
+  }
+
+  CatalogClient startClient(String nodeId) {
+    return startClient(nodeId, Map.of());
+  }
+
+  CatalogClient startClient(String nodeId, Map<String, String> extraSettings) {
+    var node =
+        new NodeInfo(
+            nodeId, Set.of(Role.QUERY), "zone", "127.0.0.1:1", 1, NodeInfo.State.UP, Map.of());
+    CatalogClient client =
+        CatalogClient.start(
+            createContext(nodeId, extraSettings), node, createRpcClient(nodeId), _ -> objectStore);
+    clients.add(client);
+    return client;
+  }
+
+  @Override
+  public void close() {
+    clients.forEach(CatalogClient::close);
+    stopAll();
+    rpcClient.close();
+    servers.forEach(NettyRpcServer::close);
+  }
+
+  private RpcClient createRpcClient(String sourceName) {
+    return (address, method, request, timeout) -> {
+      boolean isStopped =
+          IntStream.range(0, servers.size())
+              .anyMatch(
+                  index ->
+                      servers.get(index).getAddress().equals(address)
+                          && !members.containsKey(index));
+      if (isStopped || cutLinks.contains(sourceName + ">" + address)) {
+        return CompletableFuture.failedFuture(
+            new LogLakeException(ErrorCode.UNAVAILABLE, "Link is cut"));
+      }
+      return rpcClient
+          .call(address, method, request, timeout)
+          .thenApply(
+              reply -> {
+                if (method.equals(CatalogProtocol.SUBMIT)
+                    && submitRepliesToLose.getAndUpdate(count -> Math.max(0, count - 1)) > 0) {
+                  throw new LogLakeException(ErrorCode.UNAVAILABLE, "Reply is lost");
+                }
+                return reply;
+              });
+    };
+  }
+
+  private NodeContext createContext(String nodeId, Map<String, String> extraSettings) {
+    Map<String, String> values = new HashMap<>(settings);
+    values.putAll(extraSettings);
+    return new NodeContext(
+        nodeId,
+        directory.resolve(nodeId),
+        new Settings(values),
+        1,
+        256 << 20,
+        0,
+        Clock.systemUTC(),
+        new SimpleMeterRegistry());
+  }
+
+  private static void deleteDirectory(Path path) throws IOException {
+    MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+}
