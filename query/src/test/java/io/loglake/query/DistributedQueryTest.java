@@ -1,0 +1,186 @@
+package io.loglake.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.vector.BatchStream;
+import io.loglake.query.layout.LayoutService;
+import io.loglake.query.worker.Protocol;
+import io.loglake.rpc.NettyRpcServer;
+import io.loglake.workload.EventBatchBuilder;
+import io.loglake.workload.EventGenerator;
+import io.loglake.workload.EventSchema;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares distributed results with single-node results on a table whose hot bucket is striped. */
+@Timeout(120)
+class DistributedQueryTest {
+  private static final long START_MILLIS = 1_700_000_000_000L;
+  private static final String HIGH_CARDINALITY_QUERY =
+      "SELECT count(*), sum(n) FROM (SELECT url, count(*) AS n FROM events GROUP BY url) AS urls";
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws InterruptedException {
+    cluster = createCluster(directory, Map.of());
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  private static TestCluster createCluster(Path directory, Map<String, String> settings)
+      throws InterruptedException {
+    TestCluster result = new TestCluster();
+    EventGenerator generator = new EventGenerator(3, 1000, 5000, true, 0);
+    for (String table : List.of("events", "recent", "empty")) {
+      TestCluster.runStatement(result.openSession(), EventSchema.getCreateTableSql(table, 1));
+    }
+    for (int fileIndex = 0; fileIndex < 4; fileIndex++) {
+      // Repeating the bots' events makes their buckets large enough to be striped.
+      EventBatchBuilder builder = new EventBatchBuilder(600_000);
+      generator.generateEvents(
+          START_MILLIS + fileIndex * 150_000L,
+          START_MILLIS + (fileIndex + 1) * 150_000L,
+          _ -> true,
+          event -> {
+            for (int copy = 0; copy < (event.isBot() ? 20 : 1); copy++) {
+              builder.appendEvent(event, 0, builder.getRowCount());
+            }
+          });
+      result.appendFile("events", builder.build());
+    }
+    EventBatchBuilder builder = new EventBatchBuilder(10_000);
+    generator.generateEvents(
+        START_MILLIS + 599_000,
+        START_MILLIS + 602_000,
+        _ -> true,
+        event -> builder.appendEvent(event, 0, builder.getRowCount()));
+    result.appendFile("recent", builder.build());
+    result.startNodes(directory, 3, settings);
+    LayoutService layouts = new LayoutService(null, result.catalog, null);
+    long tableId =
+        result
+            .catalog
+            .openLatestSnapshot()
+            .findTable("events")
+            .orElseThrow()
+            .getDefinition()
+            .tableId();
+    while (layouts.getLayout(tableId).entries().size() == 1) {
+      Thread.sleep(50);
+    }
+    assertThat(layouts.getLayout(tableId).entries())
+        .anyMatch(entry -> entry.shard().stripeCount() > 1);
+    return result;
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*), count(DISTINCT user_id), sum(amount), min(page), avg(duration_ms) FROM events",
+        "SELECT count(*), count(DISTINCT user_id), sum(amount) FROM empty",
+        "SELECT page, count(*), count(DISTINCT user_id), sum(amount) FROM events WHERE channel = 'email' GROUP BY page",
+        "SELECT campaign_id, count(DISTINCT user_id) AS n FROM events GROUP BY 1 ORDER BY n DESC, 1 LIMIT 20",
+        "SELECT region, count(DISTINCT session_id), count(DISTINCT user_id), count(DISTINCT item_id) FROM events GROUP BY region",
+        "SELECT count(DISTINCT url) FROM events",
+        HIGH_CARDINALITY_QUERY,
+        "SELECT level, count(*) FROM (SELECT user_id, window_funnel(INTERVAL '1' MINUTE, event_time, event_type = 'item_view', event_type = 'add_to_cart', event_type = 'purchase') AS level FROM events GROUP BY user_id) AS u GROUP BY level",
+        "SELECT region, level, count(*) FROM (SELECT region, window_funnel(INTERVAL '15' SECOND, event_time, event_type = 'search', event_type = 'click', event_type = 'search', event_type = 'checkout') AS level FROM events GROUP BY user_id, region) AS u GROUP BY 1, 2",
+        "SELECT platform, window_funnel(INTERVAL '1' SECOND, event_time, event_type = 'purchase', event_type = 'checkout', event_type = 'purchase') FROM events GROUP BY platform",
+        "SELECT user_id, count(*) AS n FROM events GROUP BY user_id ORDER BY n DESC, user_id LIMIT 10 OFFSET 1",
+        "SELECT event_id, url FROM events WHERE user_id IS NULL ORDER BY event_time DESC, event_id LIMIT 100",
+        "SELECT count(*) FROM (SELECT event_id FROM events LIMIT 70000) AS sample",
+        "SELECT event_id, url, page FROM events WHERE platform <> 'ios'",
+        "SELECT platform, percentile_disc(0.9) WITHIN GROUP (ORDER BY duration_ms) FROM events GROUP BY platform",
+        "SELECT max(n), count(*) FROM (SELECT row_number() OVER (PARTITION BY user_id ORDER BY event_time) AS n FROM events) AS w",
+        "SELECT max(n), sum(n) FROM (SELECT count(*) OVER (PARTITION BY session_id) AS n FROM events) AS w",
+        "SELECT count(*) FROM events a JOIN events b ON a.user_id = b.user_id WHERE a.event_type = 'purchase' AND b.event_type = 'search'",
+        "SELECT count(*), count(r.url), count(DISTINCT e.user_id) FROM events e LEFT JOIN recent r ON e.event_id = r.event_id",
+        "SELECT count(*), count(r.url), count(e.url) FROM events e FULL JOIN recent r ON e.event_id = r.event_id",
+        "SELECT count(*), count(e.user_id) FROM (SELECT DISTINCT user_id FROM events WHERE event_type = 'purchase') e FULL JOIN recent r ON e.user_id = r.user_id",
+        "SELECT v.name, count(e.page) FROM (VALUES ('web'), ('none')) AS v(name) LEFT JOIN events e ON e.platform = v.name GROUP BY 1",
+        "SELECT count(*) FROM events WHERE item_id IN (SELECT item_id FROM recent) AND duration_ms > (SELECT avg(duration_ms) FROM recent)",
+        "SELECT count(*), count(DISTINCT user_id) FROM (SELECT user_id FROM events UNION ALL SELECT user_id FROM recent) AS u",
+        "SELECT count(DISTINCT id) FROM (SELECT user_id AS id FROM events UNION ALL SELECT item_id FROM recent UNION ALL SELECT 1) AS u"
+      })
+  void returnsTheSingleNodeResult(String sql) {
+    assertMatchesReference(cluster, sql);
+  }
+
+  @Test
+  void survivesTheLossOfAWorkerThatHoldsAnIntermediateResult(@TempDir Path directory)
+      throws InterruptedException {
+    try (TestCluster faultyCluster = createCluster(directory, Map.of())) {
+      NettyRpcServer victim = faultyCluster.servers.getLast();
+      AtomicBoolean isStopped = new AtomicBoolean();
+      faultyCluster.callObserver =
+          (address, method) -> {
+            if (method.equals(Protocol.FETCH_OUTPUT)
+                && address.equals(victim.getAddress())
+                && !isStopped.getAndSet(true)) {
+              victim.close();
+            }
+          };
+
+      assertMatchesReference(faultyCluster, HIGH_CARDINALITY_QUERY);
+
+      assertThat(isStopped).isTrue();
+      assertMatchesReference(
+          faultyCluster, "SELECT page, count(DISTINCT user_id) FROM events GROUP BY page");
+    }
+  }
+
+  @Test
+  void refusesQueriesPastTheLimitsAndFreesTheirMemory(@TempDir Path directory)
+      throws InterruptedException {
+    try (TestCluster smallCluster =
+        createCluster(
+            directory, Map.of("query.max_memory", "4MiB", "query.max_concurrency", "1"))) {
+      assertThatThrownBy(
+              () -> TestCluster.runStatement(smallCluster.openSession(), HIGH_CARDINALITY_QUERY))
+          .isInstanceOfSatisfying(
+              LogLakeException.class,
+              failure -> assertThat(failure.getErrorCode()).isEqualTo(ErrorCode.OUT_OF_MEMORY));
+      try (BatchStream _ =
+          smallCluster
+              .openSession()
+              .prepareStatement("SELECT url FROM events", List.of())
+              .execute(List.of())
+              .rows()) {
+        assertThatThrownBy(
+                () ->
+                    TestCluster.runStatement(
+                        smallCluster.openSession(), "SELECT count(*) FROM events"))
+            .isInstanceOfSatisfying(
+                LogLakeException.class,
+                failure -> assertThat(failure.getErrorCode()).isEqualTo(ErrorCode.OVERLOADED));
+      }
+
+      assertMatchesReference(smallCluster, "SELECT count(*) FROM events");
+      while (smallCluster.registries.stream()
+          .anyMatch(registry -> registry.get("loglake.query.memory.bytes").gauge().value() > 0)) {
+        Thread.sleep(20);
+      }
+    }
+  }
+
+  private static void assertMatchesReference(TestCluster target, String sql) {
+    List<String> expectedRows = TestCluster.runStatement(target.openReferenceSession(), sql);
+    assertThat(expectedRows).isNotEmpty();
+    assertThat(TestCluster.runStatement(target.openSession(), sql)).isEqualTo(expectedRows);
+  }
+}

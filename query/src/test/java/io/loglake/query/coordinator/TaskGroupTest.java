@@ -1,0 +1,107 @@
+package io.loglake.query.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.cluster.Role;
+import io.loglake.core.vector.Batch;
+import io.loglake.query.worker.MemoryPool;
+import io.loglake.query.worker.QueryAccount;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class TaskGroupTest {
+  private static final List<NodeInfo> NODES =
+      Stream.of("a", "b", "c")
+          .map(id -> new NodeInfo(id, Set.of(Role.QUERY), "", id, 1, NodeInfo.State.UP, Map.of()))
+          .toList();
+  private static final List<Integer> UNITS = List.of(0, 1, 2, 3, 4, 5);
+  private static final LogLakeException UNREACHABLE =
+      new LogLakeException(ErrorCode.UNAVAILABLE, "unreachable");
+
+  @Test
+  void runsTheUnitsOfAFailedNodeElsewhere() {
+    assertThat(
+            runUnits(
+                (node, result) ->
+                    node.equals("c")
+                        ? CompletableFuture.completedFuture(result)
+                        : CompletableFuture.failedFuture(UNREACHABLE)))
+        .isEqualTo(UNITS);
+  }
+
+  @Test
+  void countsAHedgedTaskOnceAndCancelsTheOtherAttempt() {
+    CompletableFuture<TaskResult> stalledTask = new CompletableFuture<>();
+
+    assertThat(
+            runUnits(
+                (node, result) ->
+                    node.equals("a") ? stalledTask : CompletableFuture.completedFuture(result)))
+        .isEqualTo(UNITS);
+    assertThat(stalledTask).isCancelled();
+  }
+
+  @Test
+  void failsWhenEveryNodeFails() {
+    assertThatThrownBy(() -> runUnits((_, _) -> CompletableFuture.failedFuture(UNREACHABLE)))
+        .hasMessage("unreachable");
+  }
+
+  @Test
+  void doesNotRetryAnErrorOfTheQuery() {
+    CompletableFuture<TaskResult> otherTask = new CompletableFuture<>();
+
+    assertThatThrownBy(
+            () ->
+                runUnits(
+                    (node, _) ->
+                        node.equals("a")
+                            ? CompletableFuture.failedFuture(
+                                new LogLakeException(
+                                    ErrorCode.DIVISION_BY_ZERO, "division by zero"))
+                            : otherTask))
+        .hasMessage("division by zero");
+    assertThat(otherTask).isCancelled();
+  }
+
+  /**
+   * Returns the sorted units of all results. Each unit is reported as the row count of one batch.
+   */
+  private static List<Integer> runUnits(
+      BiFunction<String, TaskResult, CompletableFuture<TaskResult>> respond) {
+    TaskGroup.Transport<Integer> transport =
+        new TaskGroup.Transport<>() {
+          @Override
+          public NodeInfo selectNode(Integer unit, Set<String> excludedNodeIds) {
+            List<NodeInfo> candidates =
+                NODES.stream().filter(node -> !excludedNodeIds.contains(node.nodeId())).toList();
+            return candidates.isEmpty() ? null : candidates.get(unit % candidates.size());
+          }
+
+          @Override
+          public CompletableFuture<TaskResult> runTask(
+              NodeInfo node, List<Integer> units, int taskCount) {
+            return respond.apply(
+                node.nodeId(),
+                new TaskResult(
+                    units.stream().map(unit -> new Batch(List.of(), unit)).toList(), null));
+          }
+        };
+    return new TaskGroup<>(transport, new QueryAccount(new MemoryPool(1, 1)), new Semaphore(1))
+        .runUnits(UNITS).stream()
+            .flatMap(result -> result.rows().stream())
+            .map(Batch::rowCount)
+            .sorted()
+            .toList();
+  }
+}
