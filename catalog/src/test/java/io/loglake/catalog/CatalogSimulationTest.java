@@ -1,0 +1,67 @@
+package io.loglake.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class CatalogSimulationTest {
+  /** Set {@code -Dsimulation.seeds=10000} for a long run. */
+  private static final int SEED_COUNT = Integer.getInteger("simulation.seeds", 100);
+
+  private static final Logger CACHE_LOGGER = Logger.getLogger("com.github.benmanes.caffeine");
+
+  @BeforeEach
+  void silenceInjectedReadFailures() {
+    CACHE_LOGGER.setLevel(Level.OFF);
+  }
+
+  @Test
+  void keepsInvariantsUnderRaces() {
+    Map<String, Integer> eventCounts = new ConcurrentHashMap<>();
+
+    LongStream.range(0, SEED_COUNT)
+        .parallel()
+        .forEach(
+            seed -> {
+              try {
+                new CatalogSimulation(seed, eventCounts).run();
+              } catch (AssertionError | RuntimeException failure) {
+                throw new AssertionError("Simulation failed: seed=" + seed, failure);
+              }
+            });
+
+    System.out.println("seedCount=" + SEED_COUNT + ", eventCounts=" + new TreeMap<>(eventCounts));
+    assertThat(
+            List.of(
+                "append",
+                "append conflict",
+                "compact",
+                "compact conflict",
+                "fenced",
+                "settle",
+                "drop",
+                "node down",
+                "deleted replaced",
+                "deleted orphan"))
+        .allSatisfy(event -> assertThat(eventCounts.get(event)).as(event).isPositive());
+  }
+
+  @Test
+  void repeatsRunOfSameSeed() {
+    Map<String, Integer> firstCounts = new HashMap<>();
+    Map<String, Integer> secondCounts = new HashMap<>();
+
+    assertThat(new CatalogSimulation(7, firstCounts).run())
+        .isEqualTo(new CatalogSimulation(7, secondCounts).run());
+    assertThat(firstCounts).isEqualTo(secondCounts);
+  }
+}
