@@ -41,6 +41,7 @@ final class ColumnChunkWriter {
   private final DictionaryBuilder dictionary;
   private final ValueBounds bounds;
   private final List<byte[]> pages = new ArrayList<>();
+  private final List<DataPageHeader> pageHeaders = new ArrayList<>();
   private final Set<Encoding> usedEncodings = EnumSet.of(Encoding.RLE);
   private final ByteSink levels = new ByteSink();
   private byte[] dictionaryPage = new byte[0];
@@ -61,6 +62,10 @@ final class ColumnChunkWriter {
 
   long getSizeBytes() {
     return sizeBytes;
+  }
+
+  DataPageHeader getPageHeader(int page) {
+    return pageHeaders.get(page);
   }
 
   int getPageBytes(int page) {
@@ -202,6 +207,7 @@ final class ColumnChunkWriter {
             .setData_page_header(
                 new DataPageHeader(pageLevelCount, encoding, Encoding.RLE, Encoding.RLE));
     pages.add(finishPage(header, codec));
+    pageHeaders.add(header.getData_page_header());
     usedEncodings.add(encoding);
     levelCount += pageLevelCount;
   }

@@ -269,10 +269,16 @@ public final class DataFileReader {
             file.path(),
             codec -> {
               PageCodec.Page page = codec.readPage(bytes, 0, bytes.length);
-              return TextCodec.decode(
-                  Encoding.PLAIN,
-                  page.body(),
-                  page.header().getDictionary_page_header().getNum_values());
+              BytesVector entries =
+                  TextCodec.decode(
+                      Encoding.PLAIN,
+                      page.body(),
+                      page.header().getDictionary_page_header().getNum_values());
+              if (page.body().getPosition() != page.header().getUncompressed_page_size()) {
+                throw new IllegalStateException(
+                    "Dictionary size differs from its header: header=" + page.header());
+              }
+              return entries;
             });
     sizeBytes.addAndGet(dictionary.getSizeBytes());
     return dictionary;

@@ -16,10 +16,23 @@ import org.jspecify.annotations.Nullable;
 record FetchedChunk(
     int maxDefinitionLevel, List<Page> pages, @Nullable Supplier<BytesVector> dictionary) {
   /** A compressed page, of which {@code rows} are selected. */
-  record Page(byte[] bytes, int offset, int length, int rowCount, List<RowRange> rows) {}
+  record Page(byte[] bytes, int offset, int length, int tag, int rowCount, List<RowRange> rows) {
+    PageCodec.Page decompress(PageCodec codec) {
+      PageCodec.Page content = codec.readPage(bytes, offset, length);
+      if (IndexSegment.createPageTag(content.header().getData_page_header(), rowCount) != tag) {
+        throw new IllegalStateException(
+            "Page header differs from the index: header=" + content.header());
+      }
+      return content;
+    }
+  }
 
   /** The values of a text page, one for each definition level that is at least a map entry's. */
   private record TextPage(ColumnVector values, int[] repetitionLevels, int[] definitionLevels) {}
+
+  FetchedChunk selectPage(int index) {
+    return new FetchedChunk(maxDefinitionLevel, List.of(pages.get(index)), dictionary);
+  }
 
   /** Decodes a fixed-width column; a double is its bits. */
   LongVector decodeNumbers(int valueBytes, int rowCount, PageCodec codec) {
@@ -30,7 +43,7 @@ record FetchedChunk(
     boolean[] nulls = null;
     int position = 0;
     for (Page page : pages) {
-      PageCodec.Page content = codec.readPage(page.bytes, page.offset, page.length);
+      PageCodec.Page content = page.decompress(codec);
       Encoding encoding = content.header().getData_page_header().getEncoding();
       int valueCount = page.rowCount;
       if (maxDefinitionLevel > 0) {
@@ -116,7 +129,7 @@ record FetchedChunk(
   }
 
   private TextPage decodeTextPage(Page page, boolean isRepeated, int entryLevel, PageCodec codec) {
-    PageCodec.Page content = codec.readPage(page.bytes, page.offset, page.length);
+    PageCodec.Page content = page.decompress(codec);
     ByteSource body = content.body();
     int levelCount =
         isRepeated ? content.header().getData_page_header().getNum_values() : page.rowCount;

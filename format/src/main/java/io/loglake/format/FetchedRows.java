@@ -1,5 +1,6 @@
 package io.loglake.format;
 
+import com.google.common.collect.Maps;
 import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
@@ -41,6 +42,24 @@ public final class FetchedRows {
   /** Returns the size of the data pages, without index segments and dictionaries. */
   public long getFetchedBytes() {
     return fetchedBytes;
+  }
+
+  /**
+   * Returns the rows of each page apart, so that they can be decoded in bounded memory. The file
+   * must have a requested column.
+   */
+  public List<FetchedRows> splitByPage() {
+    List<FetchedChunk.Page> pages = chunksByFieldId.values().iterator().next().pages();
+    return IntStream.range(0, pages.size())
+        .mapToObj(
+            index ->
+                new FetchedRows(
+                    path,
+                    columns,
+                    RowRange.countRows(pages.get(index).rows()),
+                    Maps.transformValues(chunksByFieldId, chunk -> chunk.selectPage(index)),
+                    fetchedBytes / pages.size()))
+        .toList();
   }
 
   public Batch decodeBatch() {

@@ -133,11 +133,15 @@ final class IndexBuilder {
     for (int first = 0; first < pages.size(); first += IndexSegment.PAGE_COUNT) {
       int end = Math.min(pages.size(), first + IndexSegment.PAGE_COUNT);
       int[][] pageOffsets = new int[chunks.size()][end - first + 1];
+      int[][] pageTags = new int[chunks.size()][end - first];
       for (int chunk = 0; chunk < chunks.size(); chunk++) {
         pageOffsets[chunk][0] = nextOffsets[chunk];
         for (int page = first; page < end; page++) {
           nextOffsets[chunk] += writers.get(chunk).getPageBytes(page);
           pageOffsets[chunk][page - first + 1] = nextOffsets[chunk];
+          pageTags[chunk][page - first] =
+              IndexSegment.createPageTag(
+                  writers.get(chunk).getPageHeader(page), pages.get(page).rows().getRowCount());
         }
       }
       RowRange rows =
@@ -150,7 +154,8 @@ final class IndexBuilder {
               pages.subList(first, end),
               Arrays.copyOfRange(buckets, firstBucket, lastBucket + 1),
               endRows,
-              pageOffsets)
+              pageOffsets,
+              pageTags)
           .write(codec.startBody());
       byte[] block = codec.finishBlock();
       segments.add(

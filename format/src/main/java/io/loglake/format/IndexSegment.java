@@ -4,6 +4,7 @@ import io.loglake.core.table.TimeRange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.parquet.format.DataPageHeader;
 
 /**
  * The index of up to {@link #PAGE_COUNT} consecutive pages. All columns start pages at the same
@@ -12,12 +13,19 @@ import java.util.List;
  * @param buckets the buckets that have rows in these pages, ascending
  * @param bucketEndRows for each bucket, the end of its rows within these pages
  * @param pageOffsets for each column chunk, the file offset of each page and the end of the last
+ * @param pageTags for each column chunk, {@link #createPageTag} of each page
  */
-record IndexSegment(List<Page> pages, int[] buckets, int[] bucketEndRows, int[][] pageOffsets) {
+record IndexSegment(
+    List<Page> pages, int[] buckets, int[] bucketEndRows, int[][] pageOffsets, int[][] pageTags) {
   static final int PAGE_COUNT = 32;
 
   /** The rows of a page. The key bounds are those of {@link SortKeys#createKeyBound}. */
   record Page(RowRange rows, TimeRange times, byte[] firstKey, byte[] lastKey) {}
+
+  /** Packs the header fields that decoding depends on, which the page CRC does not cover. */
+  static int createPageTag(DataPageHeader header, int rowCount) {
+    return (header.getNum_values() - rowCount) << 4 | header.getEncoding().getValue();
+  }
 
   /** Returns the first row of this segment whose bucket is at least {@code bucket}, or its end. */
   int findFirstRow(int bucket) {
@@ -27,7 +35,7 @@ record IndexSegment(List<Page> pages, int[] buckets, int[] bucketEndRows, int[][
   }
 
   long getSizeBytes() {
-    return (160L + 4L * pageOffsets.length) * pages.size() + 8L * buckets.length;
+    return (160L + 8L * pageOffsets.length) * pages.size() + 8L * buckets.length;
   }
 
   void write(ByteSink sink) {
@@ -45,6 +53,9 @@ record IndexSegment(List<Page> pages, int[] buckets, int[] bucketEndRows, int[][
     writeDeltas(bucketEndRows, sink);
     for (int[] offsets : pageOffsets) {
       writeDeltas(offsets, sink);
+    }
+    for (int[] tags : pageTags) {
+      Arrays.stream(tags).forEach(sink::writeVarLong);
     }
   }
 
@@ -67,7 +78,11 @@ record IndexSegment(List<Page> pages, int[] buckets, int[] bucketEndRows, int[][
     int[] bucketEndRows = readDeltas(source);
     int[][] pageOffsets = new int[chunkCount][];
     Arrays.setAll(pageOffsets, _ -> readDeltas(source));
-    return new IndexSegment(pages, buckets, bucketEndRows, pageOffsets);
+    int[][] pageTags = new int[chunkCount][pages.size()];
+    for (int[] tags : pageTags) {
+      Arrays.setAll(tags, _ -> source.readVarInt());
+    }
+    return new IndexSegment(pages, buckets, bucketEndRows, pageOffsets, pageTags);
   }
 
   private static void writeDeltas(int[] values, ByteSink sink) {

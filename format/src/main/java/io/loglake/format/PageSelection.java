@@ -84,6 +84,7 @@ final class PageSelection {
               parts.get(part),
               offset - partOffset,
               page.getEnd(chunkId) - offset,
+              page.segment.pageTags()[chunkId][page.number % IndexSegment.PAGE_COUNT],
               page.rowCount,
               page.rows));
     }

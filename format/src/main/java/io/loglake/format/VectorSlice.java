@@ -25,6 +25,17 @@ public record VectorSlice(ColumnVector vector, int start, int end) {
     return end - start;
   }
 
+  /**
+   * Returns the rows of {@code batch} from {@code start} (inclusive) to {@code end} (exclusive).
+   */
+  public static Batch sliceBatch(Batch batch, int start, int end) {
+    return new Batch(
+        batch.columns().stream()
+            .map(column -> concatenate(List.of(new VectorSlice(column, start, end))))
+            .toList(),
+        end - start);
+  }
+
   /** Returns the column at {@code columnIndex} of all {@code batches} as one vector. */
   public static ColumnVector concatenateColumn(List<Batch> batches, int columnIndex) {
     return concatenate(

@@ -1,0 +1,148 @@
+package io.loglake.compaction;
+
+import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.TimeRange;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** Decides which files to merge next. It is a function of the files and their ages alone. */
+final class CompactionPolicy {
+  static final int FINAL_LEVEL = 2;
+
+  /** Bounds the memory of a task, which holds a page and the dictionaries of each input. */
+  static final int MAX_INPUT_COUNT = 128;
+
+  private static final int SMALL_FILE_MERGE_COUNT = 8;
+
+  /** A table is idle after this many level-0 delays without a new level-0 file. */
+  private static final int IDLE_DELAY_FACTOR = 3;
+
+  /** A file that spans more than this holds late rows, and is merged only with others like it. */
+  private static final Duration MAX_NARROW_SPAN = Duration.ofHours(6);
+
+  private static final Comparator<DataFile> TIME_ORDER =
+      Comparator.comparingLong((DataFile file) -> file.times().maxMillis())
+          .thenComparing(DataFile::path);
+  private final CompactionSettings settings;
+
+  /** A file that no job is using, and the time since the planner first saw it. */
+  record Candidate(DataFile file, long ageMillis) {}
+
+  /**
+   * Level-1 files merge only within a group, which keeps the bucket and time ranges of the output
+   * narrow.
+   */
+  private record GroupKey(BucketRange node, boolean isWide, long day) {}
+
+  CompactionPolicy(CompactionSettings settings) {
+    this.settings = settings;
+  }
+
+  /** Returns whether {@code file} can ever be the input of a merge. */
+  boolean isCandidate(DataFile file) {
+    return file.level() < FINAL_LEVEL || settings.isSmall(file);
+  }
+
+  Optional<JobPlan> planLevel0Merge(List<Candidate> candidates) {
+    List<Candidate> files =
+        candidates.stream().filter(candidate -> candidate.file.level() == 0).toList();
+    boolean isDue =
+        files.size() >= MAX_INPUT_COUNT
+            || files.stream().mapToLong(candidate -> candidate.file.sizeBytes()).sum()
+                >= settings.getMaxJobBytes()
+            || isOverdue(files, settings.level0Delay());
+    return isDue
+        ? Optional.of(
+            JobPlan.createMerge(selectOldest(files, MAX_INPUT_COUNT, settings.getMaxJobBytes()), 1))
+        : Optional.empty();
+  }
+
+  /** {@code idleMillis} is the time since the last level-0 file arrived. */
+  Optional<JobPlan> planFinalMerge(List<Candidate> candidates, long idleMillis) {
+    boolean isIdle =
+        idleMillis >= IDLE_DELAY_FACTOR * settings.level0Delay().toMillis()
+            && candidates.stream().noneMatch(candidate -> candidate.file.level() == 0);
+    Map<GroupKey, List<Candidate>> groups =
+        candidates.stream()
+            .filter(candidate -> candidate.file.level() == 1)
+            .collect(
+                Collectors.groupingBy(
+                    candidate -> createGroupKey(candidate.file),
+                    LinkedHashMap::new,
+                    Collectors.toList()));
+    List<Candidate> smallFiles =
+        new ArrayList<>(
+            candidates.stream()
+                .filter(candidate -> candidate.file.level() == FINAL_LEVEL)
+                .toList());
+    for (List<Candidate> group : groups.values()) {
+      if (group.size() < settings.mergeFactor()
+          && !isIdle
+          && !isOverdue(group, settings.level1Delay())) {
+        continue;
+      }
+      if (group.size() > 1) {
+        return Optional.of(
+            JobPlan.createMerge(
+                selectOldest(
+                    group, Math.min(MAX_INPUT_COUNT, settings.mergeFactor()), Long.MAX_VALUE),
+                FINAL_LEVEL));
+      }
+      group.stream().filter(candidate -> settings.isSmall(candidate.file)).forEach(smallFiles::add);
+    }
+    // Retention separates rows with a NULL time from the others; merging them again would undo
+    // that.
+    return smallFiles.stream()
+        .collect(
+            Collectors.partitioningBy(
+                candidate -> RetentionPolicy.hasOnlyNullTimes(candidate.file)))
+        .values()
+        .stream()
+        .filter(files -> files.size() >= (isIdle ? 2 : SMALL_FILE_MERGE_COUNT))
+        .findFirst()
+        .map(
+            files ->
+                JobPlan.createMerge(
+                    selectOldest(files, MAX_INPUT_COUNT, settings.targetFileBytes()), FINAL_LEVEL));
+  }
+
+  private GroupKey createGroupKey(DataFile file) {
+    TimeRange times = file.times();
+    boolean isWide =
+        (double) times.maxMillis() - (double) times.minMillis() > MAX_NARROW_SPAN.toMillis();
+    if (settings.isSmall(file) && !RetentionPolicy.hasOnlyNullTimes(file)) {
+      return new GroupKey(BucketRange.ALL, isWide, 0);
+    }
+    return new GroupKey(
+        BucketPartitioner.findEnclosingNode(file.buckets()),
+        isWide,
+        Math.floorDiv(times.maxMillis(), Duration.ofDays(1).toMillis()));
+  }
+
+  private static boolean isOverdue(List<Candidate> candidates, Duration delay) {
+    return candidates.stream().anyMatch(candidate -> candidate.ageMillis >= delay.toMillis());
+  }
+
+  /** Returns the files with the oldest rows, within both limits but at least one. */
+  private static List<DataFile> selectOldest(
+      List<Candidate> candidates, int maxCount, long maxBytes) {
+    List<DataFile> selected = new ArrayList<>();
+    long sizeBytes = 0;
+    for (DataFile file :
+        candidates.stream().map(Candidate::file).sorted(TIME_ORDER).limit(maxCount).toList()) {
+      sizeBytes += file.sizeBytes();
+      if (sizeBytes > maxBytes && !selected.isEmpty()) {
+        break;
+      }
+      selected.add(file);
+    }
+    return selected;
+  }
+}

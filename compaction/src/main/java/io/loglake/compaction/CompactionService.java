@@ -1,0 +1,134 @@
+package io.loglake.compaction;
+
+import io.loglake.catalog.Catalog;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.NodeContext;
+import io.loglake.core.config.Setting;
+import io.loglake.core.storage.ObjectStore;
+import io.loglake.rpc.RpcClient;
+import io.loglake.rpc.RpcServer;
+import io.micrometer.core.instrument.Gauge;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compaction and retention on a writer node. Every writer runs merge tasks; the one with the lease
+ * plans them.
+ */
+public final class CompactionService implements AutoCloseable {
+  public static final List<Setting<?>> SETTINGS = CompactionSettings.SETTINGS;
+  private static final Logger LOGGER = LoggerFactory.getLogger(CompactionService.class);
+  private static final String LEASE_NAME = "compaction";
+  private static final Duration LEASE_DURATION = Duration.ofSeconds(20);
+  private static final Duration LEASE_INTERVAL = Duration.ofSeconds(6);
+  private static final Duration PLANNING_INTERVAL = Duration.ofMillis(500);
+  private final Catalog catalog;
+  private final MergeWorker worker;
+  private final Supplier<CompactionPlanner> plannerFactory;
+
+  /** Two threads, so that the lease is renewed while the planner loads manifests. */
+  private final ScheduledExecutorService scheduler =
+      Executors.newScheduledThreadPool(
+          2, Thread.ofPlatform().daemon().name("compaction-planner-", 0).factory());
+
+  private volatile @Nullable CompactionPlanner planner;
+  private volatile boolean holdsLease;
+
+  private CompactionService(
+      NodeContext context, Catalog catalog, ObjectStore store, RpcClient client) {
+    CompactionSettings settings = CompactionSettings.parse(context.settings());
+    this.catalog = catalog;
+    worker = new MergeWorker(context, settings, catalog, store);
+    plannerFactory =
+        () ->
+            new CompactionPlanner(
+                context,
+                settings,
+                catalog,
+                store,
+                client,
+                () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+  }
+
+  public static CompactionService start(
+      NodeContext context, Catalog catalog, ObjectStore store, RpcServer server, RpcClient client) {
+    CompactionService service = new CompactionService(context, catalog, store, client);
+    server.registerHandler(MergeWorker.MERGE, service.worker::handleRequest);
+    if (context.settings().get(CompactionSettings.ENABLED)) {
+      catalog.addChangeListener(
+          change -> {
+            if (service.planner instanceof CompactionPlanner current) {
+              current.enqueueChange(change);
+            }
+          });
+      Gauge.builder(
+              "loglake.compaction.debt",
+              () -> service.planner instanceof CompactionPlanner current ? current.getMaxDebt() : 0)
+          .register(context.meterRegistry());
+      service.scheduleStep(
+          () -> service.holdsLease = catalog.tryAcquireLease(LEASE_NAME, LEASE_DURATION),
+          LEASE_INTERVAL);
+      service.scheduleStep(service::planJobs, PLANNING_INTERVAL);
+    }
+    return service;
+  }
+
+  private void scheduleStep(Runnable step, Duration interval) {
+    var _ =
+        scheduler.scheduleWithFixedDelay(
+            () -> {
+              try {
+                step.run();
+              } catch (LogLakeException exception) {
+                LOGGER.warn("Compaction is delayed: cause={}", exception.getMessage());
+              } catch (RuntimeException | OutOfMemoryError failure) {
+                LOGGER.error("Compaction planning failed", failure);
+              }
+            },
+            0,
+            interval.toMillis(),
+            TimeUnit.MILLISECONDS);
+  }
+
+  private void planJobs() {
+    if (!holdsLease) {
+      stopPlanner();
+      return;
+    }
+    CompactionPlanner current = planner;
+    if (current == null) {
+      current = plannerFactory.get();
+      planner = current;
+    }
+    current.planJobs();
+  }
+
+  private void stopPlanner() {
+    if (planner instanceof CompactionPlanner current) {
+      planner = null;
+      current.close();
+    }
+  }
+
+  @Override
+  public void close() {
+    scheduler.shutdownNow();
+    scheduler.close();
+    stopPlanner();
+    worker.close();
+    if (holdsLease) {
+      try {
+        catalog.releaseLease(LEASE_NAME);
+      } catch (LogLakeException exception) {
+        LOGGER.info("The compaction lease will expire by itself: cause={}", exception.getMessage());
+      }
+    }
+  }
+}

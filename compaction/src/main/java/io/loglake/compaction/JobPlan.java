@@ -1,0 +1,32 @@
+package io.loglake.compaction;
+
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.TableChange.Operation;
+import java.util.List;
+
+/**
+ * One commit: the files that it replaces and how.
+ *
+ * @param outputLevel the level of merged files; retention keeps each file's level
+ * @param expiryMillis for RETENTION, the start of the oldest time partition that is kept
+ */
+record JobPlan(Operation operation, List<DataFile> inputs, int outputLevel, long expiryMillis) {
+  static JobPlan createMerge(List<DataFile> inputs, int outputLevel) {
+    return new JobPlan(Operation.COMPACT, inputs, outputLevel, Long.MIN_VALUE);
+  }
+
+  static JobPlan createRetention(List<DataFile> inputs, long expiryMillis) {
+    return new JobPlan(Operation.RETENTION, inputs, 0, expiryMillis);
+  }
+
+  /**
+   * Returns whether queries or ingest wait for this job: level-0 files are the costly ones to read.
+   */
+  boolean isUrgent() {
+    return outputLevel < CompactionPolicy.FINAL_LEVEL;
+  }
+
+  long estimateTaskCount(long targetFileBytes) {
+    return Math.ceilDiv(inputs.stream().mapToLong(DataFile::sizeBytes).sum(), targetFileBytes);
+  }
+}

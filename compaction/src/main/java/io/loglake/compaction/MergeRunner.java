@@ -1,0 +1,177 @@
+package io.loglake.compaction;
+
+import io.loglake.core.ErrorCode;
+import io.loglake.core.Futures;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.storage.ObjectStore;
+import io.loglake.core.storage.ObjectStore.ReadPriority;
+import io.loglake.core.table.DataFile;
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.LongVector;
+import io.loglake.format.DataFileReader;
+import io.loglake.format.DataFileWriter;
+import io.loglake.format.EncodedFile;
+import io.loglake.format.RowChecksum;
+import io.loglake.format.RowRange;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Runs one {@link MergeTask} on the calling thread. */
+final class MergeRunner {
+  /**
+   * The decoded size of the rows that are sorted at once; one column of them fits the CPU cache.
+   */
+  static final long MAX_CHUNK_BYTES = 32 << 20;
+
+  /** The size of one fetch from all inputs together; two fetches are in memory at a time. */
+  static final long FETCH_BYTES = 24 << 20;
+
+  private static final String RETURNED_PATH = "returned";
+  private final MergeTask task;
+  private final ObjectStore inputStore;
+  private final ObjectStore outputStore;
+  private final Supplier<String> pathAllocator;
+  private final BooleanSupplier isCanceled;
+  private final List<DataFile> storedFiles = new ArrayList<>();
+  private CompletableFuture<Void> upload = CompletableFuture.completedFuture(null);
+  private long expiredRowCount;
+  private long expiredChecksum;
+
+  private record Input(DataFileReader reader, List<RowRange> pages) {
+    double estimateBytes() {
+      return RowRange.countRows(pages) * PageCursor.getRowBytes(reader.getFile());
+    }
+  }
+
+  MergeRunner(
+      MergeTask task,
+      ObjectStore inputStore,
+      ObjectStore outputStore,
+      Supplier<String> pathAllocator,
+      BooleanSupplier isCanceled) {
+    this.task = task;
+    this.inputStore = inputStore;
+    this.outputStore = outputStore;
+    this.pathAllocator = pathAllocator;
+    this.isCanceled = isCanceled;
+  }
+
+  MergeTask.Result runTask() {
+    List<Input> inputs =
+        task.inputs().stream().map(this::openInput).toList().stream().map(Futures::await).toList();
+    double inputBytes = inputs.stream().mapToDouble(Input::estimateBytes).sum();
+    long rowCount = inputs.stream().mapToLong(input -> RowRange.countRows(input.pages)).sum();
+    long rowsPerFile =
+        Math.ceilDiv(
+            rowCount, Math.max(1, (long) Math.ceil(inputBytes / (1.2 * task.targetFileBytes()))));
+    long chunkBytes = Math.min(MAX_CHUNK_BYTES, task.targetFileBytes() / 3);
+    ChunkMerger merger =
+        new ChunkMerger(
+            task.schema(),
+            inputs.stream()
+                .map(
+                    input ->
+                        new PageCursor(
+                            input.reader,
+                            task.schema().columns(),
+                            input.pages,
+                            (long) (FETCH_BYTES * input.estimateBytes() / inputBytes)))
+                .toList(),
+            chunkBytes);
+    RollingWriter mainWriter = new RollingWriter(task, rowsPerFile, chunkBytes, this::storeFile);
+    RollingWriter outlierWriter = new RollingWriter(task, rowsPerFile, chunkBytes, this::storeFile);
+    for (List<Batch> chunk = merger.readChunk(); !chunk.isEmpty(); chunk = merger.readChunk()) {
+      if (isCanceled.getAsBoolean()) {
+        throw new LogLakeException(
+            ErrorCode.QUERY_CANCELED, "Merge was canceled: tableId=" + task.tableId());
+      }
+      List<Batch> mainRows = new ArrayList<>();
+      List<Batch> outliers = new ArrayList<>();
+      chunk.forEach(batch -> routeRows(batch, mainRows, outliers));
+      mainWriter.addChunk(mainRows);
+      outlierWriter.addChunk(outliers);
+    }
+    mainWriter.finish().ifPresent(this::storeFile);
+    List<EncodedFile> returnedFiles = new ArrayList<>();
+    outlierWriter
+        .finish()
+        .ifPresent(
+            writer -> {
+              if (task.returnsOutliers() && writer.getSizeBytes() < task.targetFileBytes() / 16) {
+                returnedFiles.add(
+                    writer.finishFile(RETURNED_PATH + "/" + task.buckets().getFirst().start()));
+              } else {
+                storeFile(writer);
+              }
+            });
+    Futures.await(upload);
+    return new MergeTask.Result(storedFiles, returnedFiles, expiredRowCount, expiredChecksum);
+  }
+
+  private CompletableFuture<Input> openInput(DataFile file) {
+    return DataFileReader.open(inputStore, file, ReadPriority.BACKGROUND)
+        .thenCompose(
+            reader -> {
+              var pages =
+                  task.buckets().stream()
+                      .map(buckets -> reader.findPages(buckets, ReadPriority.BACKGROUND))
+                      .toList();
+              return CompletableFuture.allOf(pages.toArray(CompletableFuture[]::new))
+                  .thenApply(
+                      _ ->
+                          new Input(
+                              reader,
+                              pages.stream().flatMap(future -> future.join().stream()).toList()));
+            });
+  }
+
+  private void routeRows(Batch batch, List<Batch> mainRows, List<Batch> outliers) {
+    LongVector times =
+        (LongVector) batch.getColumn(task.schema().getColumnIndex(task.schema().timeFieldId()));
+    int[] main = new int[batch.rowCount()];
+    int mainCount = 0;
+    IntStream.Builder outlierPositions = IntStream.builder();
+    IntStream.Builder expiredPositions = IntStream.builder();
+    for (int row = 0; row < batch.rowCount(); row++) {
+      long time = times.isNull(row) ? Long.MIN_VALUE : times.values()[row];
+      if (time < task.expiryMillis() && !times.isNull(row)) {
+        expiredPositions.add(row);
+      } else if (time < task.mainTimes().minMillis() || time > task.mainTimes().maxMillis()) {
+        outlierPositions.add(row);
+      } else {
+        main[mainCount++] = row;
+      }
+    }
+    if (mainCount == batch.rowCount()) {
+      mainRows.add(batch);
+      return;
+    }
+    gatherRows(batch, Arrays.copyOf(main, mainCount)).ifPresent(mainRows::add);
+    gatherRows(batch, outlierPositions.build().toArray()).ifPresent(outliers::add);
+    gatherRows(batch, expiredPositions.build().toArray())
+        .ifPresent(
+            expired -> {
+              expiredRowCount += expired.rowCount();
+              expiredChecksum += RowChecksum.computeChecksum(task.schema().columns(), expired);
+            });
+  }
+
+  private static Optional<Batch> gatherRows(Batch batch, int[] positions) {
+    return positions.length == 0
+        ? Optional.empty()
+        : Optional.of(batch.gather(positions, positions.length));
+  }
+
+  private void storeFile(DataFileWriter writer) {
+    Futures.await(upload);
+    EncodedFile encoded = writer.finishFile(pathAllocator.get());
+    upload = outputStore.writeObject(encoded.file().path(), encoded.content());
+    storedFiles.add(encoded.file());
+  }
+}

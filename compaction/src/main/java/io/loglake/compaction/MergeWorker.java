@@ -1,0 +1,70 @@
+package io.loglake.compaction;
+
+import io.loglake.catalog.Catalog;
+import io.loglake.core.Json;
+import io.loglake.core.cluster.NodeContext;
+import io.loglake.core.storage.ObjectStore;
+import io.loglake.rpc.RpcMethod;
+import io.micrometer.core.instrument.Counter;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/**
+ * Runs the merge tasks that the planner sends to this node, as many at once as cores and heap
+ * allow.
+ */
+final class MergeWorker implements AutoCloseable {
+  /** Not a bulk method: requests are file lists, and returned files are small. */
+  static final RpcMethod MERGE = new RpcMethod("compaction.merge", false);
+
+  private final Catalog catalog;
+  private final ObjectStore store;
+  private final ExecutorService executor;
+  private final Counter rowCounter;
+  private final Counter byteCounter;
+
+  MergeWorker(
+      NodeContext context, CompactionSettings settings, Catalog catalog, ObjectStore store) {
+    this.catalog = catalog;
+    this.store = store;
+    long taskHeapBytes =
+        2 * (settings.targetFileBytes() + MergeRunner.MAX_CHUNK_BYTES + MergeRunner.FETCH_BYTES);
+    executor =
+        Executors.newFixedThreadPool(
+            Math.clamp(context.heapBytes() / taskHeapBytes, 1, Math.max(1, context.coreCount())),
+            Thread.ofPlatform().daemon().name("compaction-merge-", 0).factory());
+    rowCounter = context.meterRegistry().counter("loglake.compaction.rows.written");
+    byteCounter = context.meterRegistry().counter("loglake.compaction.bytes.written");
+  }
+
+  CompletableFuture<byte[]> handleRequest(byte[] request) {
+    CompletableFuture<byte[]> response = new CompletableFuture<>();
+    return response.completeAsync(
+        () -> {
+          MergeTask task = Json.decode(request, MergeTask.class);
+          MergeTask.Result result =
+              new MergeRunner(
+                      task,
+                      store,
+                      store,
+                      () -> catalog.allocateFilePath(task.tableId()),
+                      response::isDone)
+                  .runTask();
+          result
+              .storedFiles()
+              .forEach(
+                  file -> {
+                    rowCounter.increment((double) file.rowCount());
+                    byteCounter.increment((double) file.sizeBytes());
+                  });
+          return Json.encode(result);
+        },
+        executor);
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+  }
+}

@@ -1,0 +1,214 @@
+package io.loglake.compaction;
+
+import io.loglake.blob.BlobObjectStore;
+import io.loglake.blob.ReplicaReport;
+import io.loglake.catalog.Catalog;
+import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.Futures;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.storage.ObjectStore;
+import io.loglake.core.storage.ObjectStore.ReadPriority;
+import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.Column;
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.SourcePosition;
+import io.loglake.core.table.TableSchema;
+import io.loglake.core.table.TableSnapshot;
+import io.loglake.core.table.TimeRange;
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.LongVector;
+import io.loglake.format.DataFileReader;
+import io.loglake.format.RowChecksum;
+import io.loglake.format.SortKeys;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+
+/** Reads every file of a table at one snapshot and checks it against the catalog. */
+public final class TableVerifier {
+  private static final long FETCH_BYTES = 8 << 20;
+  private final ObjectStore store;
+  private final Map<Integer, SourcePosition> positions;
+  private final OffsetCoverage coverage = new OffsetCoverage();
+
+  /**
+   * The result of a verification.
+   *
+   * @param skippedOffsetCount committed offsets without a row or a rejected record, from each
+   *     partition's first row on. Transaction markers, aborted records, topic compaction and
+   *     retention cause them.
+   * @param problems one line for each failed check; empty if the table is intact
+   */
+  public record Report(
+      String tableName,
+      long snapshotId,
+      long fileCount,
+      long sizeBytes,
+      long rowCount,
+      long rejectedRecordCount,
+      long skippedOffsetCount,
+      List<String> problems) {
+    public boolean isIntact() {
+      return problems.isEmpty();
+    }
+  }
+
+  private TableVerifier(ObjectStore store, Map<Integer, SourcePosition> positions) {
+    this.store = store;
+    this.positions = positions;
+  }
+
+  /** Verifies the latest snapshot with {@code threadCount} files in progress at once. */
+  public static Report verifyTable(
+      Catalog catalog, ObjectStore store, String tableName, int threadCount) {
+    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot();
+        ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
+      TableSnapshot table =
+          snapshot
+              .findTable(tableName)
+              .orElseThrow(
+                  () ->
+                      new LogLakeException(
+                          ErrorCode.UNDEFINED_TABLE,
+                          "Table \"%s\" does not exist".formatted(tableName)));
+      TableVerifier verifier = new TableVerifier(store, table.getSourcePositions());
+      List<DataFile> files = table.findFiles(BucketRange.ALL, TimeRange.ALL);
+      List<Future<List<String>>> checks = new ArrayList<>();
+      // In time order, blocks of offsets complete early and free their memory.
+      files.stream()
+          .sorted(Comparator.comparingLong(file -> file.times().maxMillis()))
+          .forEach(
+              file ->
+                  checks.add(
+                      executor.submit(
+                          () -> verifier.verifyFile(table.getDefinition().schema(), file))));
+      table
+          .getRejectedFiles()
+          .forEach(
+              file ->
+                  checks.add(
+                      executor.submit(
+                          () -> verifier.verifyFile(TableSchema.REJECTED_RECORDS, file))));
+      List<String> problems =
+          new ArrayList<>(checks.stream().flatMap(check -> Futures.await(check).stream()).toList());
+      long rowCount = files.stream().mapToLong(DataFile::rowCount).sum();
+      if (rowCount != table.getRowCount()) {
+        problems.add(
+            "Row counts differ: tableRowCount=%d, fileRowCount=%d"
+                .formatted(table.getRowCount(), rowCount));
+      }
+      long skippedOffsetCount =
+          table.getSourcePositions().entrySet().stream()
+              .mapToLong(
+                  entry ->
+                      verifier.coverage.countMissingOffsets(
+                          entry.getKey(), entry.getValue().nextOffset()))
+              .sum();
+      return new Report(
+          tableName,
+          snapshot.getSnapshotId(),
+          files.size(),
+          files.stream().mapToLong(DataFile::sizeBytes).sum(),
+          rowCount,
+          table.getRejectedFiles().stream().mapToLong(DataFile::rowCount).sum(),
+          skippedOffsetCount,
+          problems);
+    }
+  }
+
+  /** Returns the first failure of each kind of check. */
+  private List<String> verifyFile(TableSchema schema, DataFile file) {
+    Map<String, String> problems = new LinkedHashMap<>();
+    try {
+      if (store instanceof BlobObjectStore blobs) {
+        ReplicaReport replicas = Futures.await(blobs.checkReplicas(file.path()));
+        if (!replicas.isFullyReplicated() || !replicas.corruptNodeIds().isEmpty()) {
+          problems.put(
+              "Replicas are missing or corrupted",
+              "expectedCount=%d, intactNodes=%s, corruptNodes=%s, unreachableNodes=%s"
+                  .formatted(
+                      replicas.expectedCount(),
+                      replicas.intactNodeIds(),
+                      replicas.corruptNodeIds(),
+                      replicas.unreachableNodeIds()));
+        }
+      }
+      verifyRows(schema, file, problems);
+    } catch (LogLakeException exception) {
+      problems.put("File is unreadable", "cause=" + exception.getMessage());
+    }
+    return problems.entrySet().stream()
+        .map(
+            problem ->
+                "%s: path=%s, %s".formatted(problem.getKey(), file.path(), problem.getValue()))
+        .toList();
+  }
+
+  private void verifyRows(TableSchema schema, DataFile file, Map<String, String> problems) {
+    DataFileReader reader =
+        Futures.await(DataFileReader.open(store, file, ReadPriority.BACKGROUND));
+    PageCursor cursor =
+        new PageCursor(
+            reader,
+            schema.columns(),
+            Futures.await(reader.findPages(BucketRange.ALL, ReadPriority.BACKGROUND)),
+            FETCH_BYTES);
+    long rowCount = 0;
+    long checksum = 0;
+    SortKeys previousKeys = null;
+    int previousRow = 0;
+    for (Batch batch = cursor.readBatch(); batch != null; batch = cursor.readBatch()) {
+      SortKeys keys = new SortKeys(schema, List.of(batch));
+      for (int row = 0; row < batch.rowCount(); row++, rowCount++) {
+        if (previousKeys != null && previousKeys.compareRows(previousRow, keys, row) > 0) {
+          problems.putIfAbsent("Rows are not sorted", "row=" + rowCount);
+        }
+        if (!file.buckets().contains(keys.computeBucket(row))
+            || keys.getTime(row) < file.times().minMillis()
+            || keys.getTime(row) > file.times().maxMillis()) {
+          problems.putIfAbsent(
+              "A row is outside the file's bucket or time range", "row=" + rowCount);
+        }
+        previousKeys = keys;
+        previousRow = row;
+      }
+      verifyOffsets(schema, batch, problems);
+      checksum += RowChecksum.computeChecksum(schema.columns(), batch);
+    }
+    if (rowCount != file.rowCount() || checksum != file.rowChecksum()) {
+      problems.put(
+          "Rows differ from the catalog entry",
+          "expectedRowCount=%d, actualRowCount=%d, expectedChecksum=%x, actualChecksum=%x"
+              .formatted(file.rowCount(), rowCount, file.rowChecksum(), checksum));
+    }
+  }
+
+  private void verifyOffsets(TableSchema schema, Batch batch, Map<String, String> problems) {
+    long[] partitions =
+        ((LongVector) batch.getColumn(schema.getColumnIndex(Column.SOURCE_PARTITION.fieldId())))
+            .values();
+    long[] offsets =
+        ((LongVector) batch.getColumn(schema.getColumnIndex(Column.SOURCE_OFFSET.fieldId())))
+            .values();
+    for (int row = 0; row < batch.rowCount(); row++) {
+      int partition = (int) partitions[row];
+      long offset = offsets[row];
+      SourcePosition position = positions.get(partition);
+      Function<String, String> location =
+          _ -> "partition=%d, offset=%d".formatted(partition, offset);
+      if (position == null || offset >= position.nextOffset()) {
+        problems.computeIfAbsent("A row has an offset that is not committed", location);
+      }
+      if (!coverage.addOffset(partition, offset)) {
+        problems.computeIfAbsent("A source offset has two rows", location);
+      }
+    }
+  }
+}
