@@ -8,5 +8,6 @@ import picocli.CommandLine.Command;
     description = "Run the load generator, the benchmarks and the fault runner.",
     subcommands = {
       // One subcommand a line.
+      io.loglake.bench.peak.PeakCommand.class,
     })
 final class BenchCommand {}

@@ -155,7 +155,11 @@ public final class Node implements AutoCloseable {
                 rpcServer.getAddress(),
                 resources.coreCount(),
                 NodeInfo.State.UP,
-                Map.of()));
+                Map.of(
+                    ServerSettings.SQL_PORT.key(),
+                    settings.get(ServerSettings.SQL_PORT).toString(),
+                    ServerSettings.HTTP_PORT.key(),
+                    settings.get(ServerSettings.HTTP_PORT).toString())));
     CatalogClient catalogClient = connection.getCatalog();
     catalog = catalogClient;
     RpcClient rpcClient = connection.getRpcClient();

@@ -1,0 +1,212 @@
+package io.loglake.bench.peak;
+
+import com.google.common.net.HostAndPort;
+import io.loglake.bench.query.Dataset;
+import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.Json;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.cluster.Role;
+import io.loglake.core.config.NodeSettings;
+import io.loglake.core.config.Setting;
+import io.loglake.core.config.Settings;
+import io.loglake.core.table.TableDefinition;
+import io.loglake.core.table.TableSnapshot;
+import io.loglake.ingest.CheckpointWriter;
+import io.loglake.ingest.SourceTopics;
+import io.loglake.server.ClusterConnection;
+import io.loglake.server.auth.Authenticator;
+import io.loglake.server.config.ServerSettings;
+import io.loglake.server.local.SqlConnections;
+import io.loglake.workload.EventSchema;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.apache.kafka.clients.admin.OffsetSpec;
+
+/**
+ * The benchmark table of a running cluster. Its {@link Dataset} is a catalog property, so all
+ * machines agree on it.
+ */
+public final class BenchmarkTable implements AutoCloseable {
+  private static final Duration CREATION_TIMEOUT = Duration.ofMinutes(3);
+
+  private final ClusterConnection cluster;
+  private final SourceTopics topics;
+  private final TableDefinition definition;
+  private final Description description;
+
+  /** A backfill can be resumed only with the same {@code backfillPartCount}. */
+  private record Description(Dataset dataset, int backfillPartCount) {}
+
+  private BenchmarkTable(
+      ClusterConnection cluster, TableDefinition definition, Description description) {
+    this.cluster = cluster;
+    this.definition = definition;
+    this.description = description;
+    topics = new SourceTopics(cluster.getSettings(), cluster.getCatalog());
+  }
+
+  /** Opens the table, which part 0 creates if it is missing. */
+  static BenchmarkTable create(
+      ClusterConnection cluster, String name, DatasetOptions options, Part part)
+      throws SQLException {
+    Dataset requested = options.createDataset(name, System.currentTimeMillis());
+    if (part.index == 0 && findDefinition(cluster, name).isEmpty()) {
+      try (Connection connection = SqlConnections.connect(listSqlUrls(cluster).getFirst());
+          Statement statement = connection.createStatement()) {
+        statement.execute(EventSchema.getCreateTableSql(name, requested.partitionCount()));
+      }
+      cluster
+          .getCatalog()
+          .compareAndSetProperty(
+              getPropertyKey(findDefinition(cluster, name).orElseThrow()),
+              0,
+              new String(
+                  Json.encode(new Description(requested, part.count)), StandardCharsets.UTF_8));
+    }
+    long deadlineMillis =
+        System.currentTimeMillis() + (part.index == 0 ? 5000 : CREATION_TIMEOUT.toMillis());
+    while (findDefinition(cluster, name).flatMap(table -> findDescription(cluster, table)).isEmpty()
+        && System.currentTimeMillis() < deadlineMillis) {
+      Schedule.sleepUntil(System.currentTimeMillis() + 500);
+    }
+    BenchmarkTable table = open(cluster, name);
+    Description expected =
+        new Description(
+            options.createDataset(name, table.getDataset().liveStartMillis()), part.count);
+    PeakCommand.requireValid(
+        expected.equals(table.description),
+        "Table %s was created with other flags; use another --table: expected %s, found %s"
+            .formatted(name, expected, table.description));
+    return table;
+  }
+
+  static BenchmarkTable open(ClusterConnection cluster, String name) {
+    return findDefinition(cluster, name)
+        .flatMap(
+            table ->
+                findDescription(cluster, table)
+                    .map(description -> new BenchmarkTable(cluster, table, description)))
+        .orElseThrow(
+            () ->
+                new LogLakeException(
+                    ErrorCode.UNDEFINED_TABLE,
+                    "Table %s is missing or was not created by loglake bench peak backfill"
+                        .formatted(name)));
+  }
+
+  private static Optional<TableDefinition> findDefinition(ClusterConnection cluster, String name) {
+    try (CatalogSnapshot snapshot = cluster.getCatalog().openLatestSnapshot()) {
+      return snapshot.findTable(name).map(TableSnapshot::getDefinition);
+    }
+  }
+
+  private static Optional<Description> findDescription(
+      ClusterConnection cluster, TableDefinition table) {
+    return Optional.ofNullable(
+            cluster.getCatalog().getProperties(getPropertyKey(table)).get(getPropertyKey(table)))
+        .map(
+            property ->
+                Json.decode(property.value().getBytes(StandardCharsets.UTF_8), Description.class));
+  }
+
+  private static String getPropertyKey(TableDefinition table) {
+    return "bench/dataset/" + table.tableId();
+  }
+
+  ClusterConnection getCluster() {
+    return cluster;
+  }
+
+  SourceTopics getTopics() {
+    return topics;
+  }
+
+  TableDefinition getDefinition() {
+    return definition;
+  }
+
+  public Dataset getDataset() {
+    return description.dataset();
+  }
+
+  SourceTopics.Topic getTopic() {
+    return CheckpointWriter.retryWhileUnavailable(
+        "topic lookup",
+        () ->
+            topics
+                .findTopic(definition.name())
+                .orElseThrow(
+                    () ->
+                        new LogLakeException(
+                            ErrorCode.UNAVAILABLE,
+                            "The topic does not exist yet: " + definition.name())));
+  }
+
+  /** Returns the end offset of each Kafka partition. */
+  long[] fetchEndOffsets() {
+    SourceTopics.Topic topic = getTopic();
+    return CheckpointWriter.retryWhileUnavailable(
+        "offset listing",
+        () -> {
+          Map<Integer, Long> offsets =
+              new TreeMap<>(topics.listOffsets(topic, OffsetSpec.latest(), Duration.ofSeconds(15)));
+          if (offsets.size() < topic.partitionCount()) {
+            throw new LogLakeException(ErrorCode.UNAVAILABLE, "A Kafka partition has no leader");
+          }
+          return offsets.values().stream().mapToLong(Long::longValue).toArray();
+        });
+  }
+
+  /** Returns the URLs of the query nodes that are up. */
+  static List<String> listSqlUrls(ClusterConnection cluster) {
+    Settings settings = cluster.getSettings();
+    String options =
+        NodeSettings.isTlsEnabled(settings)
+            ? "?sslmode=verify-full&sslrootcert="
+                + encodeUrlPart(settings.get(NodeSettings.TLS_CA_FILE))
+            : "?sslmode=disable";
+    List<String> urls =
+        cluster.getCatalog().getNodes().stream()
+            .filter(node -> node.roles().contains(Role.QUERY) && node.state() == NodeInfo.State.UP)
+            .map(
+                node ->
+                    "postgresql://%s:%s@%s/loglake%s"
+                        .formatted(
+                            Authenticator.ADMIN_USER,
+                            encodeUrlPart(settings.get(ServerSettings.ADMIN_PASSWORD)),
+                            getListenerAddress(node, settings, ServerSettings.SQL_PORT),
+                            options))
+            .toList();
+    if (urls.isEmpty()) {
+      throw new LogLakeException(ErrorCode.UNAVAILABLE, "No query node is up");
+    }
+    return urls;
+  }
+
+  static String getListenerAddress(NodeInfo node, Settings settings, Setting<Integer> port) {
+    return HostAndPort.fromParts(
+            HostAndPort.fromString(node.rpcAddress()).getHost(),
+            Integer.parseInt(
+                node.attributes().getOrDefault(port.key(), settings.get(port).toString())))
+        .toString();
+  }
+
+  private static String encodeUrlPart(String text) {
+    return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
+  }
+
+  @Override
+  public void close() {
+    topics.close();
+  }
+}

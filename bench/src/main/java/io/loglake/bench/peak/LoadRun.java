@@ -1,0 +1,99 @@
+package io.loglake.bench.peak;
+
+import io.loglake.bench.query.Dataset;
+import io.loglake.core.Futures;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** Runs one part's share of the load against a running cluster. */
+final class LoadRun {
+  private LoadRun() {}
+
+  /**
+   * @param startMillis the time at which all parts start, or 0 to start once connected
+   * @param scheduleListener runs on its own thread once the schedule is known
+   */
+  static LoadResult runLoad(
+      BenchmarkTable table,
+      LoadOptions options,
+      Part part,
+      long startMillis,
+      Consumer<Schedule> scheduleListener) {
+    Dataset dataset = table.getDataset();
+    ErrorLog errors = new ErrorLog();
+    List<String> urls = BenchmarkTable.listSqlUrls(table.getCluster());
+    IngestLoad ingest = new IngestLoad(table, part, options.ingestFactor, errors);
+    ClusterMonitor monitor = new ClusterMonitor(table);
+    try (QueryLoad queries = new QueryLoad(dataset, urls, options, part, errors);
+        ExecutorService executor = Executors.newCachedThreadPool()) {
+      Schedule schedule =
+          Schedule.create(
+              startMillis > 0 ? startMillis : System.currentTimeMillis(),
+              ingest.getStartArrivalMillis(),
+              options);
+      PeakCommand.printProgress(
+          "Opened %d connections to %d query nodes; the measurement runs from %s to %s"
+              .formatted(
+                  queries.getConnectionCount(),
+                  urls.size(),
+                  Instant.ofEpochMilli(schedule.measureStartMillis()),
+                  Instant.ofEpochMilli(schedule.endMillis())));
+      List<Runnable> tasks =
+          new ArrayList<>(
+              List.of(
+                  () -> queries.runClients(schedule),
+                  () -> ingest.runProducers(schedule, new SqlClient(urls, part.index)),
+                  () -> scheduleListener.accept(schedule)));
+      if (part.index == 0) {
+        Collections.addAll(
+            tasks,
+            () -> monitor.recordTable(schedule),
+            () -> monitor.recordCounters(schedule),
+            () -> printProgress(queries, schedule));
+      }
+      tasks.stream().map(executor::submit).toList().forEach(Futures::await);
+      return new LoadResult(
+          part.index,
+          part.count,
+          dataset,
+          schedule,
+          ingest.getLastArrivalMillis(),
+          queries.getScanClientCount(),
+          queries.getConnectionCount(),
+          queries.getTimings(),
+          ingest.getProbes(),
+          ingest.getStates(),
+          monitor.getStates(),
+          monitor.getCounterDeltas(),
+          queries.getSamples(),
+          errors.getErrors());
+    }
+  }
+
+  private static void printProgress(QueryLoad queries, Schedule schedule) {
+    for (long timeMillis = schedule.startMillis() + TimeSeries.INTERVAL_MILLIS;
+        timeMillis <= schedule.endMillis();
+        timeMillis += TimeSeries.INTERVAL_MILLIS) {
+      Schedule.sleepUntil(timeMillis);
+      long intervalStartMillis = timeMillis - TimeSeries.INTERVAL_MILLIS;
+      var byClass =
+          queries.getTimings().stream()
+              .filter(timing -> timing.getEndMillis() >= intervalStartMillis)
+              .collect(
+                  Collectors.groupingBy(
+                      LoadResult.QueryTiming::queryClass,
+                      TreeMap::new,
+                      Collectors.collectingAndThen(
+                          Collectors.toList(), Latencies::summarizeQueries)));
+      PeakCommand.printProgress(
+          "%ds %s".formatted((timeMillis - schedule.startMillis()) / 1000, byClass));
+    }
+  }
+}

@@ -1,0 +1,227 @@
+package io.loglake.bench.peak;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import io.loglake.bench.oracle.Oracle;
+import io.loglake.bench.oracle.PartialAnswer;
+import io.loglake.bench.oracle.Sample;
+import io.loglake.bench.peak.LoadResult.ErrorCount;
+import io.loglake.bench.peak.LoadResult.FreshnessProbe;
+import io.loglake.bench.peak.LoadResult.QueryTiming;
+import io.loglake.bench.peak.LoadResult.TableState;
+import io.loglake.bench.query.Dataset;
+import io.loglake.bench.query.WorkloadQuery.QueryClass;
+import io.loglake.core.Json;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * The merged result of a run. Times are seconds.
+ *
+ * @param scanP99Seconds the worse of the funnel and the campaign p99
+ * @param longScans the scans of more than half the starting rows: 10 billion at full scale
+ * @param freshness that of the partition with the worst p99
+ * @param coresByRole the mean number of busy cores
+ */
+record PeakReport(
+    Dataset dataset,
+    int nodeCount,
+    int minLiveNodeCount,
+    double measuredSeconds,
+    int scanClientCount,
+    int connectionCount,
+    long startRowCount,
+    double bytesPerRow,
+    double scanP99Seconds,
+    Latencies funnel,
+    Latencies campaign,
+    Latencies longScans,
+    Latencies lookup,
+    Latencies freshness,
+    double scansPerSecond,
+    double lookupsPerSecond,
+    double coreSecondsPerScan,
+    Map<String, Double> coresByRole,
+    double recordsPerSecond,
+    double scheduledRecordsPerSecond,
+    long startLagRecordCount,
+    long endLagRecordCount,
+    double filesPerDay,
+    int sampleCount,
+    int verifiedCount,
+    List<String> wrongAnswers,
+    Map<String, ErrorCount> errors,
+    Map<String, Long> failuresByCoordinator,
+    Map<String, Map<String, Double>> counterDeltas,
+    List<TimeSeries.Point> series) {
+  static final ObjectMapper MAPPER =
+      Json.MAPPER.copy().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+  private static final String CPU_COUNTER = "process_cpu_time_ns_total";
+
+  /**
+   * {@code oracleParts} holds each oracle part's contributions, or nothing if the oracle has not
+   * run.
+   */
+  static PeakReport create(List<LoadResult> parts, List<List<PartialAnswer>> oracleParts) {
+    LoadResult first = parts.getFirst();
+    Schedule schedule = first.schedule();
+    double seconds = schedule.getMeasuredSeconds();
+    List<QueryTiming> queries =
+        parts.stream()
+            .flatMap(part -> part.queries().stream())
+            .filter(timing -> timing.getEndMillis() >= schedule.measureStartMillis())
+            .toList();
+    Function<Predicate<QueryTiming>, Latencies> summarize =
+        filter -> Latencies.summarizeQueries(queries.stream().filter(filter).toList());
+    Latencies funnel = summarize.apply(timing -> timing.queryClass() == QueryClass.FUNNEL);
+    Latencies campaign = summarize.apply(timing -> timing.queryClass() == QueryClass.CAMPAIGN);
+    Map<Boolean, Long> finishedCounts =
+        queries.stream()
+            .filter(
+                timing -> timing.failure().isEmpty() && schedule.isMeasured(timing.getEndMillis()))
+            .collect(
+                Collectors.partitioningBy(
+                    timing -> timing.queryClass() == QueryClass.LOOKUP, Collectors.counting()));
+    double scansPerSecond = finishedCounts.getOrDefault(false, 0L) / seconds;
+    Map<String, Double> coresByRole = new TreeMap<>();
+    first
+        .counterDeltas()
+        .forEach(
+            (role, deltas) ->
+                coresByRole.put(role, deltas.getOrDefault(CPU_COUNTER, 0.0) / 1e9 / seconds));
+    double queryCores =
+        coresByRole.entrySet().stream()
+            .filter(entry -> entry.getKey().contains("query"))
+            .mapToDouble(Map.Entry::getValue)
+            .sum();
+    Map<String, ErrorCount> errors = new TreeMap<>();
+    parts.forEach(
+        part ->
+            part.errors()
+                .forEach((kind, count) -> errors.merge(kind, count, ErrorCount::addCount)));
+    List<Sample> samples = listSamples(parts);
+    List<String> wrongAnswers =
+        oracleParts.isEmpty() ? List.of() : findWrongAnswers(first.dataset(), samples, oracleParts);
+    TableState startState = first.tableStates().getFirst();
+    long quarterMillis = (long) (seconds * 250);
+    return new PeakReport(
+        first.dataset(),
+        startState.liveNodeCount(),
+        first.tableStates().stream().mapToInt(TableState::liveNodeCount).min().orElseThrow(),
+        seconds,
+        parts.stream().mapToInt(LoadResult::scanClientCount).sum(),
+        parts.stream().mapToInt(LoadResult::connectionCount).sum(),
+        startState.rowCount(),
+        (double) startState.sizeBytes() / startState.rowCount(),
+        Math.max(funnel.p99(), campaign.p99()),
+        funnel,
+        campaign,
+        summarize.apply(
+            timing ->
+                timing.rangeRowCount()
+                    > first.dataset().estimateRowCount(first.dataset().historyMillis() / 2)),
+        summarize.apply(timing -> timing.queryClass() == QueryClass.LOOKUP),
+        summarizeFreshness(parts, schedule),
+        scansPerSecond,
+        finishedCounts.getOrDefault(true, 0L) / seconds,
+        queryCores / scansPerSecond,
+        coresByRole,
+        parts.stream()
+            .mapToDouble(
+                part ->
+                    computeRate(
+                        part.ingestStates(),
+                        schedule,
+                        LoadResult.IngestState::timeMillis,
+                        LoadResult.IngestState::acknowledgedCount))
+            .sum(),
+        first.dataset().generator().recordsPerSecond() * schedule.ingestFactor(),
+        TimeSeries.computeMeanLag(
+            parts, schedule.measureStartMillis(), schedule.measureStartMillis() + quarterMillis),
+        TimeSeries.computeMeanLag(
+            parts, schedule.endMillis() - quarterMillis, schedule.endMillis()),
+        computeRate(
+                first.tableStates(), schedule, TableState::timeMillis, TableState::createdFileCount)
+            * Duration.ofDays(1).toSeconds(),
+        samples.size(),
+        oracleParts.isEmpty() ? 0 : samples.size() - wrongAnswers.size(),
+        wrongAnswers,
+        errors,
+        queries.stream()
+            .filter(timing -> !timing.failure().isEmpty())
+            .collect(
+                Collectors.groupingBy(
+                    QueryTiming::coordinator, TreeMap::new, Collectors.counting())),
+        first.counterDeltas(),
+        TimeSeries.createPoints(parts));
+  }
+
+  static List<Sample> listSamples(List<LoadResult> parts) {
+    return parts.stream().flatMap(part -> part.samples().stream()).toList();
+  }
+
+  private static List<String> findWrongAnswers(
+      Dataset dataset, List<Sample> samples, List<List<PartialAnswer>> oracleParts) {
+    return IntStream.range(0, samples.size())
+        .boxed()
+        .flatMap(
+            index -> {
+              Sample sample = samples.get(index);
+              return Oracle.findDifference(
+                  Oracle.combineAnswers(
+                      sample.query(),
+                      oracleParts.stream().map(answers -> answers.get(index)).toList()),
+                  sample.rows())
+                  .map(
+                      difference ->
+                          "snapshot %d, %s, in: %s"
+                              .formatted(
+                                  sample.snapshotId(),
+                                  difference,
+                                  sample.query().toSql(dataset.table(), "")))
+                  .stream();
+            })
+        .toList();
+  }
+
+  private static Latencies summarizeFreshness(List<LoadResult> parts, Schedule schedule) {
+    return parts.stream()
+        .flatMap(part -> part.probes().stream())
+        .filter(probe -> schedule.isMeasured(probe.acknowledgedMillis()))
+        .collect(Collectors.groupingBy(FreshnessProbe::partition))
+        .values()
+        .stream()
+        .map(probes -> Latencies.summarize(probes.stream().mapToDouble(FreshnessProbe::getSeconds)))
+        .max(Comparator.comparingDouble(Latencies::p99))
+        .orElse(Latencies.summarizeQueries(List.of()));
+  }
+
+  /**
+   * Returns the increase per second of a counter between its first and last observation in the
+   * measured time.
+   */
+  private static <T> double computeRate(
+      List<T> states, Schedule schedule, ToLongFunction<T> getMillis, ToLongFunction<T> getCount) {
+    List<T> measured =
+        states.stream()
+            .filter(
+                state ->
+                    getMillis.applyAsLong(state) >= schedule.measureStartMillis()
+                        && getMillis.applyAsLong(state) <= schedule.endMillis() + 200)
+            .toList();
+    return measured.size() < 2
+        ? Double.NaN
+        : 1000.0
+            * (getCount.applyAsLong(measured.getLast()) - getCount.applyAsLong(measured.getFirst()))
+            / (getMillis.applyAsLong(measured.getLast())
+                - getMillis.applyAsLong(measured.getFirst()));
+  }
+}

@@ -1,0 +1,282 @@
+package io.loglake.bench.peak;
+
+import io.loglake.bench.oracle.Sample;
+import io.loglake.bench.peak.LoadResult.QueryTiming;
+import io.loglake.bench.query.Dataset;
+import io.loglake.bench.query.QueryGenerator;
+import io.loglake.bench.query.WorkloadQuery;
+import io.loglake.bench.query.WorkloadQuery.QueryClass;
+import io.loglake.core.Futures;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+
+/**
+ * One part's query clients. The load continues until the last measured query has finished, so that
+ * it gains nothing from the end.
+ */
+final class QueryLoad implements AutoCloseable {
+  private static final long RETRY_DELAY_MILLIS = 200;
+
+  private final Dataset dataset;
+  private final LoadOptions options;
+  private final Part part;
+  private final ErrorLog errors;
+  private final List<SqlClient> clients = new ArrayList<>();
+  private final int scanClientCount;
+  private final Queue<QueryTiming> timings = new java.util.concurrent.ConcurrentLinkedQueue<>();
+  private final Queue<Sample> samples = new java.util.concurrent.ConcurrentLinkedQueue<>();
+  private final Map<QueryClass, AtomicInteger> sampleCounts =
+      new java.util.EnumMap<>(QueryClass.class);
+  private final AtomicInteger runningCount = new AtomicInteger();
+  private volatile boolean isStopped;
+
+  /** Opens this part's connections, spread over {@code urls}. */
+  QueryLoad(Dataset dataset, List<String> urls, LoadOptions options, Part part, ErrorLog errors) {
+    this.dataset = dataset;
+    this.options = options;
+    this.part = part;
+    this.errors = errors;
+    scanClientCount = part.getShare(options.scanClientCount);
+    int lookupClientCount =
+        Math.max(
+            part.getShare(options.connectionCount) - scanClientCount,
+            (int) Math.ceil(options.lookupsPerSecond / part.count));
+    for (int index = 0; index < scanClientCount + lookupClientCount; index++) {
+      clients.add(
+          new SqlClient(
+              urls,
+              part.index
+                      * Math.ceilDiv(
+                          index < scanClientCount
+                              ? options.scanClientCount
+                              : options.connectionCount,
+                          part.count)
+                  + index));
+    }
+    Arrays.stream(QueryClass.values())
+        .forEach(queryClass -> sampleCounts.put(queryClass, new AtomicInteger()));
+    try (ExecutorService executor = Executors.newFixedThreadPool(16)) {
+      clients.stream()
+          .map(client -> executor.submit(client::connect))
+          .toList()
+          .forEach(Futures::await);
+    }
+  }
+
+  int getScanClientCount() {
+    return scanClientCount;
+  }
+
+  int getConnectionCount() {
+    return clients.size();
+  }
+
+  List<QueryTiming> getTimings() {
+    return List.copyOf(timings);
+  }
+
+  List<Sample> getSamples() {
+    return List.copyOf(samples);
+  }
+
+  void runClients(Schedule schedule) {
+    Schedule.sleepUntil(schedule.startMillis());
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int index = 0; index < scanClientCount; index++) {
+        SqlClient client = clients.get(index);
+        int number = index * part.count + part.index;
+        QueryClass queryClass = number % 5 % 2 == 0 ? QueryClass.CAMPAIGN : QueryClass.FUNNEL;
+        executor.execute(
+            () ->
+                runScans(
+                    client,
+                    queryClass,
+                    new QueryGenerator(dataset, schedule.startMillis() * 31 + number),
+                    schedule));
+      }
+      if (options.lookupsPerSecond > 0) {
+        Thread.ofPlatform()
+            .name("lookup-dispatcher")
+            .daemon()
+            .start(() -> dispatchLookups(schedule));
+      }
+      Schedule.sleepUntil(schedule.endMillis());
+      while (runningCount.get() > 0 && System.currentTimeMillis() < schedule.deadlineMillis()) {
+        Schedule.sleepUntil(System.currentTimeMillis() + 50);
+      }
+      close();
+    }
+    // Aborted lookups record themselves as unfinished.
+    for (int attempt = 0; attempt < 200 && runningCount.get() > 0; attempt++) {
+      Schedule.sleepUntil(System.currentTimeMillis() + 50);
+    }
+  }
+
+  private void runScans(
+      SqlClient client, QueryClass queryClass, QueryGenerator generator, Schedule schedule) {
+    while (!isStopped) {
+      long nowMillis = System.currentTimeMillis();
+      if (!runQuery(
+          () -> client,
+          generator.drawQuery(queryClass, schedule.getArrivalMillis(nowMillis)),
+          System.nanoTime(),
+          schedule)) {
+        Schedule.sleepUntil(System.currentTimeMillis() + RETRY_DELAY_MILLIS);
+      }
+    }
+  }
+
+  /**
+   * Starts lookups at Poisson arrival times. Latency counts from that time, also when no connection
+   * is free.
+   */
+  private void dispatchLookups(Schedule schedule) {
+    BlockingQueue<SqlClient> idleClients =
+        new LinkedBlockingQueue<>(clients.subList(scanClientCount, clients.size()));
+    QueryGenerator generator =
+        new QueryGenerator(dataset, -schedule.startMillis() * 31 - part.index);
+    for (long dueNanos = System.nanoTime();
+        !isStopped;
+        dueNanos +=
+            (long)
+                (ThreadLocalRandom.current().nextExponential()
+                    * 1e9
+                    * part.count
+                    / options.lookupsPerSecond)) {
+      WorkloadQuery query =
+          generator.drawQuery(
+              QueryClass.LOOKUP, schedule.getArrivalMillis(System.currentTimeMillis()));
+      com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly(
+          dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+      long startNanos = dueNanos;
+      Thread.startVirtualThread(
+          () -> {
+            Supplier<SqlClient> client =
+                com.google.common.base.Suppliers.memoize(
+                    () ->
+                        com.google.common.util.concurrent.Uninterruptibles.takeUninterruptibly(
+                            idleClients));
+            runQuery(client, query, startNanos, schedule);
+            idleClients.add(client.get());
+          });
+    }
+  }
+
+  /** Runs and records one query, and returns whether it succeeded. */
+  private boolean runQuery(
+      Supplier<SqlClient> clientSupplier, WorkloadQuery query, long startNanos, Schedule schedule) {
+    long startMillis =
+        System.currentTimeMillis() - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    boolean isRecorded = startMillis < schedule.endMillis();
+    runningCount.addAndGet(isRecorded ? 1 : 0);
+    SqlClient client = clientSupplier.get();
+    boolean isSampled = claimSample(query.getQueryClass(), startMillis, schedule);
+    List<List<String>> rows = List.of();
+    String failure = "";
+    try {
+      if (isSampled) {
+        rows =
+            client.fetchRows(
+                query.toSql(
+                    dataset.table(),
+                    ", current_snapshot_id('" + dataset.table() + "') AS snapshot_id"));
+      } else {
+        client.execute(query.toSql(dataset.table(), ""));
+      }
+    } catch (SQLException exception) {
+      failure = isStopped ? "unfinished" : String.valueOf(exception.getSQLState());
+      if (isRecorded) {
+        errors.recordError(
+            failure, exception.getMessage() + " in: " + query.toSql(dataset.table(), ""));
+      }
+    }
+    if (isRecorded) {
+      timings.add(
+          new QueryTiming(
+              query.getQueryClass(),
+              startMillis,
+              TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos),
+              getRangeRowCount(query),
+              client.getCoordinator(),
+              failure));
+    }
+    if (isSampled && (!failure.isEmpty() || !keepSample(client, query, rows))) {
+      getSampleCount(query.getQueryClass()).decrementAndGet();
+    }
+    runningCount.addAndGet(isRecorded ? -1 : 0);
+    return failure.isEmpty();
+  }
+
+  private static long getRangeRowCount(WorkloadQuery query) {
+    return switch (query) {
+      case WorkloadQuery.Lookup _ -> 0;
+      case WorkloadQuery.Campaign campaign -> campaign.range().rowCount();
+      case WorkloadQuery.Funnel funnel -> funnel.range().rowCount();
+    };
+  }
+
+  private AtomicInteger getSampleCount(QueryClass queryClass) {
+    return Objects.requireNonNull(sampleCounts.get(queryClass));
+  }
+
+  /** Spreads the samples of each class evenly over the measured time. */
+  private boolean claimSample(QueryClass queryClass, long startMillis, Schedule schedule) {
+    int classSampleCount =
+        Math.ceilDiv(options.sampleCount, part.count * QueryClass.values().length);
+    double dueCount =
+        classSampleCount
+            * (startMillis - schedule.measureStartMillis())
+            / 1000.0
+            / schedule.getMeasuredSeconds();
+    return schedule.isMeasured(startMillis)
+        && getSampleCount(queryClass).getAndUpdate(count -> count < dueCount ? count + 1 : count)
+            < dueCount;
+  }
+
+  /**
+   * Stores an answer with the offsets of its snapshot. An empty answer names no snapshot, so it
+   * must be empty on the starting rows too.
+   */
+  private boolean keepSample(SqlClient client, WorkloadQuery query, List<List<String>> rows) {
+    if (rows.isEmpty()) {
+      return samples.add(
+          new Sample(query, -1, Collections.nCopies(dataset.partitionCount(), 0L), rows));
+    }
+    long snapshotId = Long.parseLong(rows.getFirst().getLast());
+    try {
+      client.execute("SET snapshot_id = " + snapshotId);
+      long[] offsets = client.fetchNextOffsets(dataset);
+      client.execute("RESET snapshot_id");
+      return samples.add(
+          new Sample(
+              query,
+              snapshotId,
+              Arrays.stream(offsets).boxed().toList(),
+              rows.stream().map(row -> row.subList(0, row.size() - 1)).toList()));
+    } catch (SQLException exception) {
+      errors.recordError("sample", exception.getMessage());
+      client.disconnect();
+      return false;
+    }
+  }
+
+  @Override
+  public void close() {
+    isStopped = true;
+    clients.forEach(SqlClient::close);
+  }
+}

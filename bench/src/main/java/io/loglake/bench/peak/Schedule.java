@@ -1,0 +1,48 @@
+package io.loglake.bench.peak;
+
+import java.time.Duration;
+
+/**
+ * The phases of a run in wall-clock epoch milliseconds, and the clock of its records. That clock
+ * continues from the last produced record, so the table has no gap in time however long the
+ * backfill took.
+ *
+ * @param startArrivalMillis the arrival time of the records that are due at {@code startMillis}
+ */
+record Schedule(
+    long startMillis,
+    long measureStartMillis,
+    long endMillis,
+    long deadlineMillis,
+    long startArrivalMillis,
+    double ingestFactor) {
+  static Schedule create(long startMillis, long startArrivalMillis, LoadOptions options) {
+    long measureStartMillis = startMillis + options.warmup.toMillis();
+    long endMillis = measureStartMillis + options.duration.toMillis();
+    return new Schedule(
+        startMillis,
+        measureStartMillis,
+        endMillis,
+        endMillis + options.grace.toMillis(),
+        startArrivalMillis,
+        options.ingestFactor);
+  }
+
+  long getArrivalMillis(long wallMillis) {
+    return startArrivalMillis
+        + (long) ((Math.clamp(wallMillis, startMillis, endMillis) - startMillis) * ingestFactor);
+  }
+
+  boolean isMeasured(long wallMillis) {
+    return wallMillis >= measureStartMillis && wallMillis < endMillis;
+  }
+
+  double getMeasuredSeconds() {
+    return (endMillis - measureStartMillis) / 1000.0;
+  }
+
+  static void sleepUntil(long wallMillis) {
+    com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly(
+        Duration.ofMillis(Math.max(0, wallMillis - System.currentTimeMillis())));
+  }
+}

@@ -1,0 +1,144 @@
+package io.loglake.bench.query;
+
+import io.loglake.bench.query.WorkloadQuery.Campaign;
+import io.loglake.bench.query.WorkloadQuery.Condition;
+import io.loglake.bench.query.WorkloadQuery.Funnel;
+import io.loglake.bench.query.WorkloadQuery.Lookup;
+import io.loglake.bench.query.WorkloadQuery.Measure;
+import io.loglake.bench.query.WorkloadQuery.QueryClass;
+import io.loglake.bench.query.WorkloadQuery.Range;
+import io.loglake.workload.EventGenerator;
+import io.loglake.workload.EventSchema;
+import io.loglake.workload.Session;
+import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Draws the reference queries with fresh literals. Values are drawn by traffic. Not thread-safe.
+ */
+public final class QueryGenerator {
+  /** The longest range over the shortest: 20 billion rows over 100 million. */
+  private static final double RANGE_RATIO = 200;
+
+  private static final List<Integer> FUNNEL_STEPS =
+      Stream.of(
+              "impression",
+              "page_view",
+              "search",
+              "click",
+              "item_view",
+              "add_to_cart",
+              "checkout",
+              "purchase")
+          .map(EventSchema.EVENT_TYPES::indexOf)
+          .toList();
+  private static final List<Integer> WINDOW_MINUTES = List.of(1, 5, 10, 30, 60);
+  private static final List<Attribute> CAMPAIGN_GROUPS =
+      List.of(Attribute.MINUTE, Attribute.PAGE, Attribute.REGION, Attribute.EVENT_TYPE);
+  private static final List<Attribute> FUNNEL_CONDITIONS =
+      List.of(Attribute.PLATFORM, Attribute.REGION, Attribute.CAMPAIGN, Attribute.CATEGORY);
+  private static final List<Attribute> FUNNEL_GROUPS =
+      List.of(Attribute.PLATFORM, Attribute.CHANNEL, Attribute.APP_VERSION, Attribute.REGION);
+
+  private final Dataset dataset;
+  private final Random random;
+
+  public QueryGenerator(Dataset dataset, long seed) {
+    this.dataset = dataset;
+    random = new Random(new SplittableRandom(seed).nextLong());
+  }
+
+  /** {@code nowMillis} is the arrival time of the newest records. */
+  public WorkloadQuery drawQuery(QueryClass queryClass, long nowMillis) {
+    return switch (queryClass) {
+      case LOOKUP ->
+          new Lookup(
+              drawSession(
+                      nowMillis, session -> !session.isBot() && session.getUserId() != Session.NULL)
+                  .getUserId(),
+              random.nextBoolean());
+      case CAMPAIGN -> drawCampaign(nowMillis);
+      case FUNNEL -> drawFunnel(nowMillis);
+    };
+  }
+
+  private Campaign drawCampaign(long nowMillis) {
+    Range range = drawRange(nowMillis);
+    double shape = random.nextDouble();
+    if (shape < 0.15) {
+      return new Campaign(
+          range,
+          new Condition(Attribute.CAMPAIGN, List.of()),
+          Attribute.CAMPAIGN,
+          drawElement(List.of(Measure.values())));
+    }
+    Condition condition =
+        shape < 0.35
+            ? drawCondition(Attribute.CHANNEL, 1, nowMillis)
+            : drawCondition(Attribute.CAMPAIGN, random.nextInt(1, 6), nowMillis);
+    return new Campaign(range, condition, drawElement(CAMPAIGN_GROUPS), null);
+  }
+
+  private Funnel drawFunnel(long nowMillis) {
+    List<Integer> steps =
+        random
+            .ints(0, FUNNEL_STEPS.size())
+            .distinct()
+            .limit(random.nextInt(3, 6))
+            .sorted()
+            .mapToObj(FUNNEL_STEPS::get)
+            .toList();
+    return new Funnel(
+        drawRange(nowMillis),
+        steps,
+        drawElement(WINDOW_MINUTES),
+        random.nextBoolean() ? drawCondition(drawElement(FUNNEL_CONDITIONS), 1, nowMillis) : null,
+        random.nextInt(4) == 0 ? drawElement(FUNNEL_GROUPS) : null);
+  }
+
+  private Range drawRange(long nowMillis) {
+    long durationMillis =
+        Math.max(1, (long) (dataset.historyMillis() / Math.pow(RANGE_RATIO, random.nextDouble())));
+    long rowCount = dataset.estimateRowCount(durationMillis);
+    if (random.nextInt(5) > 0) {
+      return new Range(nowMillis - durationMillis, Range.OPEN, rowCount);
+    }
+    long endMillis = random.nextLong(dataset.getStartMillis() + durationMillis, nowMillis + 1);
+    return new Range(endMillis - durationMillis, endMillis, rowCount);
+  }
+
+  private Condition drawCondition(Attribute attribute, int valueCount, long nowMillis) {
+    return new Condition(
+        attribute,
+        Stream.generate(
+                () ->
+                    attribute.getValue(
+                        drawSession(
+                            nowMillis,
+                            session ->
+                                session.advance() && attribute.getValue(session) != Session.NULL)))
+            .limit(valueCount)
+            .distinct()
+            .toList());
+  }
+
+  private Session drawSession(long nowMillis, Predicate<Session> isEligible) {
+    EventGenerator generator = dataset.generator();
+    long firstIndex = generator.findSessionIndex(dataset.getStartMillis());
+    // A tiny table may have no eligible session of its own.
+    long endIndex = Math.max(firstIndex + 100, generator.findSessionIndex(nowMillis));
+    while (true) {
+      Session session = generator.openSession(random.nextLong(firstIndex, endIndex));
+      if (isEligible.test(session)) {
+        return session;
+      }
+    }
+  }
+
+  private <T> T drawElement(List<T> values) {
+    return values.get(random.nextInt(values.size()));
+  }
+}
