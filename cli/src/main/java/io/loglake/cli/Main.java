@@ -28,7 +28,9 @@ import picocli.CommandLine.ScopeType;
       ClusterCommand.class,
       ServerCommand.class,
       SqlCommand.class,
+      VerifyCommand.class,
       ConfigCommand.class,
+      NodeCommand.class,
       BenchCommand.class,
     })
 public final class Main {

@@ -7,6 +7,7 @@ import io.loglake.server.config.Configuration;
 import io.loglake.server.local.LocalCluster;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -29,6 +30,10 @@ public final class ClusterLocation {
     return directory != null
         ? new LocalCluster(directory).getSettings()
         : Configuration.load(configurationFile, System.getenv(), Map.of());
+  }
+
+  public Optional<LocalCluster> findLocalCluster() {
+    return Optional.ofNullable(directory).map(LocalCluster::new);
   }
 
   public ClusterConnection connect() {

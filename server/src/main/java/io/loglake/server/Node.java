@@ -3,6 +3,7 @@ package io.loglake.server;
 import io.loglake.blob.BlobService;
 import io.loglake.catalog.CatalogClient;
 import io.loglake.catalog.CatalogService;
+import io.loglake.compaction.CompactionService;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeContext;
@@ -169,9 +170,12 @@ public final class Node implements AutoCloseable {
       addService(
           CatalogService.start(createContext(Role.CATALOG), rpcServer, rpcClient, objectStore));
     }
-    if (roles.contains(Role.BLOB)) {
-      addService(BlobService.start(createContext(Role.BLOB), catalogClient, rpcServer, rpcClient));
-    }
+    BlobService blob =
+        roles.contains(Role.BLOB)
+            ? addService(
+                BlobService.start(createContext(Role.BLOB), catalogClient, rpcServer, rpcClient))
+            : null;
+    Decommissioner.registerHandlers(rpcServer, () -> blob == null ? 0 : blob.getObjectCount());
     // Closed before the two services above, so that the other nodes learn at once that this one is
     // down.
     addService(catalogClient::close);
@@ -212,6 +216,13 @@ public final class Node implements AutoCloseable {
             0,
             role.clock(),
             meterRegistry);
+    addService(
+        CompactionService.start(
+            compaction,
+            connection.getCatalog(),
+            connection.getObjectStore(),
+            rpcServer,
+            connection.getRpcClient()));
     addService(
         WriterService.start(
             ingest,

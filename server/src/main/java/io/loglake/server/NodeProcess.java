@@ -41,11 +41,11 @@ public final class NodeProcess {
 
   /** Returns only by throwing, if the node cannot start. */
   public static void run(Set<Role> roles, Settings settings) {
+    Node node = new Node(roles, settings);
     Logging.configureNode(settings, Node.getNodeId(settings));
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, failure) ->
             LOG.error("Uncaught exception in thread {}", thread.getName(), failure));
-    Node node = new Node(roles, settings);
     Duration exitTimeout = settings.get(ServerSettings.SHUTDOWN_TIMEOUT).plusSeconds(30);
     Runtime.getRuntime()
         .addShutdownHook(

@@ -2,6 +2,7 @@ package io.loglake.server.config;
 
 import io.loglake.blob.BlobService;
 import io.loglake.catalog.CatalogSettings;
+import io.loglake.compaction.CompactionService;
 import io.loglake.core.config.NodeSettings;
 import io.loglake.core.config.Setting;
 import io.loglake.ingest.IngestSettings;
@@ -28,6 +29,7 @@ public final class SettingRegistry {
                       BlobService.SETTINGS,
                       CatalogSettings.SETTINGS,
                       IngestSettings.SETTINGS,
+                      CompactionService.SETTINGS,
                       QueryService.SETTINGS,
                       SqlService.SETTINGS)
                   .flatMap(List::stream)

@@ -13,11 +13,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
-/**
- * The nodes of a local cluster, stored as {@code cluster.json}. Node {@code i} has the ten ports
- * from {@code basePort + 10 * i}.
- */
+/** The nodes of a local cluster, stored as {@code cluster.json}. Each node has ten ports. */
 record ClusterLayout(
     int formatVersion, int basePort, int coreCount, long memoryBytes, List<LocalNode> nodes) {
   static final int FORMAT_VERSION = 1;
@@ -97,11 +95,19 @@ record ClusterLayout(
       requireValid(
           count - currentCount <= PORT_COUNT / PORTS_PER_NODE - allNodes.size(),
           "A local cluster has at most 100 nodes");
-      for (int number = currentCount + 1; number <= count; number++) {
+      int lastNumber =
+          getNodes(role).stream()
+              .mapToInt(node -> Integer.parseInt(node.id().substring(roleName.length() + 1)))
+              .max()
+              .orElse(0);
+      for (int number = lastNumber + 1; number <= lastNumber + count - currentCount; number++) {
         String id = roleName + "-" + number;
-        allNodes.add(
-            new LocalNode(
-                id, role, customizer.getHost(id), basePort + PORTS_PER_NODE * allNodes.size()));
+        int firstPort =
+            IntStream.iterate(basePort, port -> port + PORTS_PER_NODE)
+                .filter(port -> allNodes.stream().noneMatch(node -> node.firstPort() == port))
+                .findFirst()
+                .orElseThrow();
+        allNodes.add(new LocalNode(id, role, customizer.getHost(id), firstPort));
       }
     }
     return new ClusterLayout(
@@ -110,6 +116,15 @@ record ClusterLayout(
         Objects.requireNonNullElse(options.coreCount(), coreCount),
         Objects.requireNonNullElse(options.memoryBytes(), memoryBytes),
         allNodes);
+  }
+
+  ClusterLayout withoutNode(String nodeId) {
+    return new ClusterLayout(
+        formatVersion,
+        basePort,
+        coreCount,
+        memoryBytes,
+        nodes.stream().filter(node -> !node.id().equals(nodeId)).toList());
   }
 
   List<LocalNode> getNodes(Role role) {

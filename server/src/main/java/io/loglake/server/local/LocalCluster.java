@@ -165,6 +165,16 @@ public final class LocalCluster {
     }
   }
 
+  /** Stops a decommissioned node and forgets it, so that {@link #start} does not start it again. */
+  public void removeNode(String nodeId) {
+    stopNodes(List.of(nodeId));
+    try {
+      writeLayout(readLayout().withoutNode(nodeId));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
   public List<String> getNodeIds() {
     return readLayout().nodes().stream().map(LocalNode::id).toList();
   }
@@ -262,10 +272,14 @@ public final class LocalCluster {
       values.putAll(options.settings());
       PrivateFiles.writeFile(getConfigurationFile(), Configuration.formatFile(values));
     }
+    writeLayout(layout);
+    return layout;
+  }
+
+  private void writeLayout(ClusterLayout layout) throws IOException {
     PrivateFiles.writeFile(
         getLayoutFile(),
         Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(layout) + "\n");
-    return layout;
   }
 
   /**

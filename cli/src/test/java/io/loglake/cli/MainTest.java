@@ -1,0 +1,97 @@
+package io.loglake.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MainTest {
+  private final StringWriter output = new StringWriter();
+  private final StringWriter errorOutput = new StringWriter();
+  @TempDir Path directory;
+
+  private int runCommand(String line) {
+    return Main.createCommandLine()
+        .setOut(new PrintWriter(output, true))
+        .setErr(new PrintWriter(errorOutput, true))
+        .execute(
+            Arrays.stream(line.split(" "))
+                .map(word -> word.replace("DIRECTORY", directory.toString()))
+                .toArray(String[]::new));
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      clutser                                                | Unmatched argument
+      cluster start                                          | Missing required option: '--dir=D'
+      cluster start --dir DIRECTORY --set sql.prot=1         | Unknown setting sql.prot
+      cluster start --dir DIRECTORY --catalog 0              | at least one catalog node
+      cluster start --dir DIRECTORY --query -1               | Expected at least 0 query nodes, got -1
+      cluster start --dir DIRECTORY --query 1000             | at most 100 nodes
+      cluster start --dir DIRECTORY --base-port 65000        | base port
+      cluster start --dir DIRECTORY --memory lots            | a size such as
+      cluster status --dir DIRECTORY --json                  | No cluster in
+      cluster stop --dir DIRECTORY                           | No cluster in
+      server --role reader                                   | expected one of
+      server --role query --sql.prot=1                       | Unknown setting sql.prot
+      server --role query --sql.port many                    | Invalid value of setting sql.port
+      server --role query --config DIRECTORY/absent          | no such file
+      server --role query                                    | auth.admin_password
+      sql -c x                                               | exactly one of --dir and --url
+      sql --url mysql://x                                    | Expected a URL
+      demo --duration soon                                   | a duration such as
+      verify --table t                                       | exactly one of --dir and --config
+      """)
+  void failsWithOneLine(String line, String expectedText) {
+    assertThat(runCommand(line)).isNotZero();
+
+    assertThat(errorOutput.toString().lines())
+        .singleElement()
+        .asString()
+        .startsWith("loglake: ")
+        .contains(expectedText);
+    assertThat(directory.resolve("cluster.json")).doesNotExist();
+  }
+
+  @Test
+  void generatesAPrivateConfigurationFileOnce() throws IOException {
+    String line = "config generate --output DIRECTORY/settings --catalog a,b:1,c";
+
+    assertThat(runCommand(line)).isZero();
+    String content = Files.readString(directory.resolve("settings"));
+    assertThat(runCommand(line)).isEqualTo(1);
+
+    assertThat(content)
+        .contains("catalog.addresses=a:7400,b:1,c:7400\n")
+        .containsPattern("cluster.secret=\\p{XDigit}{36}\n");
+    assertThat(directory.resolve("settings")).hasContent(content);
+    assertThat(
+            PosixFilePermissions.toString(
+                Files.getPosixFilePermissions(directory.resolve("settings"))))
+        .isEqualTo("rw-------");
+  }
+
+  @Test
+  void configurationPageListsEverySetting() throws IOException {
+    assertThat(runCommand("config reference")).isZero();
+
+    assertThat(
+            Files.readString(Path.of("../docs/configuration.md"))
+                .lines()
+                .dropWhile(line -> !line.startsWith("| Setting |")))
+        .as("docs/configuration.md; run scripts/update-configuration-reference")
+        .containsExactlyElementsOf(output.toString().lines().toList());
+  }
+}
