@@ -46,7 +46,12 @@ public final class IngestSettings {
       Setting.ofInteger(
           "kafka.controller_count",
           "3",
-          "Number of `kafka` nodes, 1 to 3, that are also controllers. A new cluster waits for that many nodes.");
+          "Number of `kafka` nodes, 1 or 3, that are also controllers. A new cluster waits for that many nodes.");
+  public static final Setting<Boolean> ACCEPT_DATA_LOSS =
+      Setting.ofBoolean(
+          "kafka.accept_data_loss",
+          "false",
+          "Start a `kafka` node with an emptied or rolled-back disk without waiting for the others. Only for when a majority is gone for good.");
   public static final Setting<Duration> TRIM_DELAY =
       Setting.ofDuration(
           "kafka.trim_delay",
@@ -79,6 +84,7 @@ public final class IngestSettings {
           PORT,
           CONTROLLER_PORT,
           CONTROLLER_COUNT,
+          ACCEPT_DATA_LOSS,
           TRIM_DELAY,
           CHECKPOINT_INTERVAL,
           CHECKPOINT_SIZE,

@@ -191,7 +191,8 @@ public final class SourceTopics implements AutoCloseable {
         : awaitResult(getAdmin().describeCluster().nodes()).size();
   }
 
-  private synchronized Admin getAdmin() {
+  /** Returns the shared admin client, which {@link #close} closes. */
+  public synchronized Admin getAdmin() {
     if (admin == null) {
       Map<String, Object> properties = createClientProperties();
       properties.put("default.api.timeout.ms", CALL_TIMEOUT_MILLIS);

@@ -38,10 +38,10 @@ final class BrokerProperties {
               + bindHost);
     }
     int controllerCount = settings.get(IngestSettings.CONTROLLER_COUNT);
-    if (controllerCount < 1 || controllerCount > 3) {
+    if (controllerCount != 1 && controllerCount != 3) {
       throw new LogLakeException(
           ErrorCode.INVALID_CONFIGURATION,
-          "Expected 1 <= kafka.controller_count <= 3, got " + controllerCount);
+          "Expected kafka.controller_count to be 1 or 3, got " + controllerCount);
     }
   }
 
@@ -73,6 +73,8 @@ final class BrokerProperties {
     properties.put("log.index.size.max.bytes", 256 << 10);
     properties.put("log.retention.check.interval.ms", 10_000);
     properties.put("log.segment.delete.delay.ms", 5_000);
+    properties.put("metadata.log.segment.bytes", 16 << 20);
+    properties.put("metadata.max.retention.bytes", 32 << 20);
     properties.put("log.cleaner.dedupe.buffer.size", 4 << 20);
     // A dead or paused node stops delaying producers after these timeouts.
     properties.put("broker.heartbeat.interval.ms", 500);

@@ -9,6 +9,7 @@ import io.loglake.core.config.Settings;
 import io.loglake.ingest.CheckpointWriter;
 import io.loglake.ingest.IngestSettings;
 import io.loglake.ingest.KafkaRegistry;
+import io.loglake.ingest.SourceTopics;
 import io.loglake.ingest.VersionedProperty;
 import io.loglake.rpc.RpcClient;
 import io.loglake.rpc.RpcServer;
@@ -22,6 +23,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
 import kafka.tools.StorageTool;
@@ -39,26 +43,60 @@ public final class KafkaService implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final int POLLS_PER_LOG_MESSAGE = 100;
 
-  private final KafkaRaftServer server;
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(2);
 
-  private KafkaService(KafkaRaftServer server) {
-    this.server = server;
+  private final KafkaRaftServer server;
+  private final SourceTopics topics;
+  private final ScheduledExecutorService executor =
+      Executors.newScheduledThreadPool(
+          2, Thread.ofPlatform().daemon().name("kafka-maintenance-", 0).factory());
+
+  private KafkaService(
+      NodeContext context, Catalog catalog, RpcServer rpcServer, RpcClient rpcClient)
+      throws IOException, InterruptedException {
+    BrokerProperties.validateSettings(context.settings());
+    Files.createDirectories(context.dataDirectory());
+    CheckpointWriter.retryWhileUnavailable("catalog read", catalog::openLatestSnapshot).close();
+    KafkaRegistry registry = registerNode(context, catalog, rpcServer.getAddress());
+    int brokerId = registry.findBrokerId(context.nodeId());
+    boolean isController = brokerId <= registry.controllerCount();
+    LogDirectory logDirectory =
+        new LogDirectory(
+            context.dataDirectory().toAbsolutePath().resolve("log"), rpcServer, rpcClient);
+    KafkaConfig configuration =
+        KafkaConfig.fromProps(
+            BrokerProperties.createProperties(context, registry, logDirectory.getPath()), false);
+    topics = new SourceTopics(context.settings(), catalog);
+    ReplicaRecovery recovery = new ReplicaRecovery(topics, catalog, logDirectory, brokerId);
+    DiskGeneration generation = new DiskGeneration(context, catalog);
+    formatStorage(configuration, registry, logDirectory.getPath());
+    if (generation.isDiskOutdated()) {
+      LOG.warn("The Kafka data directory was emptied or rolled back: {}", context.dataDirectory());
+      boolean isOnlyController = isController && registry.controllerCount() == 1;
+      if (!isOnlyController && !context.settings().get(IngestSettings.ACCEPT_DATA_LOSS)) {
+        recovery.waitUntilSafeToStart(isController);
+        logDirectory.requireLogRecovery();
+      }
+    }
+    while (!CheckpointWriter.retryWhileUnavailable("disk generation update", generation::advance)) {
+      Thread.sleep(POLL_INTERVAL);
+    }
+    server = new KafkaRaftServer(configuration, Time.SYSTEM);
+    server.startup();
+    scheduleRepeatedly(generation::advance);
+    if (isController && registry.controllerCount() > 1) {
+      scheduleRepeatedly(recovery::electMissingLeaders);
+    }
   }
 
-  /** Registers this node in the catalog, and returns once the broker serves clients. */
+  /**
+   * Registers this node in the catalog, and returns once the broker serves clients. With an emptied
+   * or rolled-back disk, that waits for the other nodes.
+   */
   public static KafkaService start(
       NodeContext context, Catalog catalog, RpcServer rpcServer, RpcClient rpcClient) {
     try {
-      BrokerProperties.validateSettings(context.settings());
-      KafkaRegistry registry = registerNode(context, catalog, rpcServer.getAddress());
-      Path logDirectory = context.dataDirectory().toAbsolutePath().resolve("log");
-      KafkaConfig configuration =
-          KafkaConfig.fromProps(
-              BrokerProperties.createProperties(context, registry, logDirectory), false);
-      formatStorage(configuration, registry, logDirectory);
-      KafkaRaftServer server = new KafkaRaftServer(configuration, Time.SYSTEM);
-      server.startup();
-      return new KafkaService(server);
+      return new KafkaService(context, catalog, rpcServer, rpcClient);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     } catch (InterruptedException exception) {
@@ -69,8 +107,25 @@ public final class KafkaService implements AutoCloseable {
 
   @Override
   public void close() {
+    executor.shutdown();
+    topics.close();
     server.shutdown();
     server.awaitShutdown();
+  }
+
+  private void scheduleRepeatedly(Runnable action) {
+    Runnable loggingAction =
+        () -> {
+          try {
+            action.run();
+          } catch (RuntimeException exception) {
+            LOG.info("Kafka maintenance will be retried: {}", exception.toString());
+          }
+        };
+    long intervalMillis = MAINTENANCE_INTERVAL.toMillis();
+    var _ =
+        executor.scheduleWithFixedDelay(
+            loggingAction, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
   }
 
   /** Returns the registry once it holds this node and every controller. */

@@ -1,0 +1,61 @@
+package io.loglake.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TruncatedLogTest {
+  @Test
+  void stopsAtALostOrRewrittenTailUntilResumed(@TempDir Path directory) throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, Map.of())) {
+      cluster.createTable("events", 2);
+      cluster.produceIds("events", 2, 0, 10);
+      Map<Path, byte[]> oldSegments = new HashMap<>();
+      for (int partition = 0; partition < 2; partition++) {
+        Path segment =
+            directory.resolve("kafka/log/events-" + partition + "/00000000000000000000.log");
+        oldSegments.put(segment, Files.readAllBytes(segment));
+      }
+      cluster.produceIds("events", 2, 10, 20);
+      cluster.startWriter("a");
+      cluster.assertIds("events", LongStream.range(0, 20));
+      cluster.stopWriter("a");
+      cluster.stopKafka();
+      for (Map.Entry<Path, byte[]> segment : oldSegments.entrySet()) {
+        Files.write(segment.getKey(), segment.getValue());
+        try (Stream<Path> files = Files.list(segment.getKey().getParent())) {
+          for (Path file :
+              files.filter(path -> path.toString().matches(".*(index|snapshot)")).toList()) {
+            Files.delete(file);
+          }
+        }
+      }
+      cluster.startKafka();
+      // Partition 0 grows past its committed offset again, and partition 1 stays short.
+      cluster.produceIds("events", 1, 20, 40);
+
+      cluster.startWriter("a");
+
+      TestCluster.waitUntil(
+          "two stopped partitions",
+          () ->
+              cluster.admin.listPartitions().stream()
+                  .allMatch(status -> status.state().equals("stopped")));
+      assertThat(cluster.admin.listPartitions())
+          .allSatisfy(
+              status -> assertThat(status.error()).contains("truncated the log to offset 5"));
+      cluster.produceIds("events", 2, 40, 60);
+      cluster.assertIds("events", LongStream.range(0, 20));
+      assertThat(cluster.admin.resumePartitions("events")).isEqualTo(2);
+      cluster.assertIds("events", LongStream.range(0, 60));
+    }
+  }
+}
