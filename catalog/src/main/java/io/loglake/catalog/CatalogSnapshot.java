@@ -14,6 +14,11 @@ public interface CatalogSnapshot extends AutoCloseable {
 
   Optional<TableSnapshot> findTable(long tableId);
 
+  /**
+   * Returns the paths of all data files, rejected files and manifests. May block to load manifests.
+   */
+  List<String> listObjectPaths();
+
   @Override
   void close();
 }

@@ -2,6 +2,7 @@ package io.loglake.catalog;
 
 import com.google.common.collect.TreeMultiset;
 import io.loglake.core.table.TableSnapshot;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +74,13 @@ final class OpenSnapshots {
     @Override
     public Optional<TableSnapshot> findTable(long tableId) {
       return Optional.ofNullable(snapshot.tables().get(tableId));
+    }
+
+    @Override
+    public List<String> listObjectPaths() {
+      List<String> paths = new ArrayList<>();
+      snapshot.tables().values().forEach(table -> table.visitObjectPaths(paths::add));
+      return paths;
     }
 
     @Override

@@ -45,7 +45,7 @@ import java.util.stream.Stream;
  * test can cut.
  */
 final class TestCluster implements AutoCloseable {
-  final MemoryObjectStore objectStore = new MemoryObjectStore();
+  final MemoryObjectStore objectStore;
   final Map<String, String> settings =
       new HashMap<>(
           Map.of(
@@ -68,7 +68,10 @@ final class TestCluster implements AutoCloseable {
   private final Set<String> cutLinks = ConcurrentHashMap.newKeySet();
   final AtomicInteger submitRepliesToLose = new AtomicInteger();
 
-  TestCluster(Path directory, int memberCount) throws IOException {
+  TestCluster(Path directory, int memberCount) { this(directory, memberCount, new MemoryObjectStore()); }
+
+TestCluster(Path directory, int memberCount, MemoryObjectStore objectStore) {
+this.objectStore = objectStore;
     this.directory = directory;
     for (int index = 0; index < memberCount; index++) {
       servers.add(new NettyRpcServer(rpcOptions));
@@ -267,7 +270,7 @@ final class TestCluster implements AutoCloseable {
         directory.resolve(nodeId),
         new Settings(values),
         1,
-        256 << 20,
+        1L << 30,
         0,
         Clock.systemUTC(),
         new SimpleMeterRegistry());

@@ -1,5 +1,8 @@
 package io.loglake.cli;
 
+import io.loglake.bench.catalog.NodesCommand;
+import io.loglake.bench.faults.FaultsCommand;
+import io.loglake.bench.peak.PeakCommand;
 import picocli.CommandLine.Command;
 
 /** {@code loglake bench}, the parent of the benchmarks. */
@@ -8,6 +11,8 @@ import picocli.CommandLine.Command;
     description = "Run the load generator, the benchmarks and the fault runner.",
     subcommands = {
       // One subcommand a line.
-      io.loglake.bench.peak.PeakCommand.class,
+      FaultsCommand.class,
+      NodesCommand.class,
+      PeakCommand.class,
     })
 final class BenchCommand {}

@@ -29,6 +29,7 @@ import picocli.CommandLine.ScopeType;
       ServerCommand.class,
       SqlCommand.class,
       VerifyCommand.class,
+      CatalogCommand.class,
       ConfigCommand.class,
       NodeCommand.class,
       BenchCommand.class,

@@ -1,0 +1,77 @@
+package io.loglake.bench.faults;
+
+import com.google.common.hash.Hashing;
+import io.loglake.core.Json;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that clients sent and received in one run. Times are monotonic microseconds since its
+ * start.
+ *
+ * @param sends the outcome of each record, by id
+ * @param finalRows the table and its rejected records once the run has converged
+ */
+record History(
+    int formatVersion,
+    TestRecord.Generator generator,
+    List<Send> sends,
+    List<Read> reads,
+    List<Fault> faults,
+    List<Row> finalRows) {
+  static final int FORMAT_VERSION = 1;
+
+  /**
+   * {@code offset} is -1 if Kafka did not report one; the record may then be in the topic or not.
+   */
+  record Send(int partition, long offset, long completedMicros) {}
+
+  /**
+   * One statement.
+   *
+   * @param snapshotId the pinned id, or the one that a COVERAGE query returned (0 if it returned no
+   *     row)
+   * @param sqlState null if it succeeded; {@code rows} otherwise holds the error message
+   */
+  record Read(
+      String client,
+      Query query,
+      long startMicros,
+      long endMicros,
+      long snapshotId,
+      List<String> rows,
+      @Nullable String sqlState) {}
+
+  /** {@code endMicros} is when the affected nodes served again. */
+  record Fault(FaultKind kind, String description, long startMicros, long endMicros) {}
+
+  /** {@code contentHash} covers all columns of a row, or the payload of a rejected record. */
+  record Row(int partition, long offset, long id, boolean isRejected, long contentHash) {
+    static Row of(int partition, long offset, TestRecord record) {
+      return new Row(
+          partition,
+          offset,
+          record.id(),
+          record.isMalformed(),
+          hashContent(
+              record.isMalformed()
+                  ? new String(record.encodeJson(), StandardCharsets.UTF_8)
+                  : record.formatRow()));
+    }
+
+    static long hashContent(String content) {
+      return Hashing.murmur3_128().hashUnencodedChars(content).asLong();
+    }
+  }
+
+  void writeFile(Path path) throws IOException {
+    try (var output = new GZIPOutputStream(Files.newOutputStream(path))) {
+      Json.MAPPER.writeValue(output, this);
+    }
+  }
+}

@@ -1,0 +1,327 @@
+package io.loglake.bench.faults;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
+import io.loglake.bench.faults.History.Read;
+import io.loglake.bench.faults.History.Row;
+import io.loglake.bench.faults.History.Send;
+import io.loglake.bench.faults.Violation.Kind;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks a history against the promises. The final table is checked against Kafka's
+ * acknowledgements, and then defines the content of every snapshot: the records below that
+ * snapshot's source offsets.
+ */
+final class HistoryChecker {
+  static final Duration MAX_FRESHNESS = Duration.ofMinutes(5);
+
+  /** How long after a fault a statement may still fail. */
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(20);
+
+  private static final Set<String> FAULT_STATES =
+      Set.of("58030", "57P01", "57P03", "57014", "53100", "72000");
+  private static final String OVERLOAD_STATE = "53000";
+
+  private final History history;
+  private final boolean knowsAllFaults;
+  private final List<TestRecord> records;
+  private final @Nullable Row[] rowsById;
+  private final Map<Integer, NavigableMap<Long, Prefix>> prefixesByPartition = new TreeMap<>();
+  private final Map<Long, Map<Integer, Long>> nextOffsetsBySnapshot = new TreeMap<>();
+  private final Queue<Violation> violations = new ConcurrentLinkedQueue<>();
+
+  /** The rows of a partition up to and including {@code lastOffset}. */
+  private record Prefix(long lastOffset, long rowCount, long idSum) {}
+
+  /**
+   * Freshness runs from Kafka's acknowledgement to the end of the first query that covers the
+   * record.
+   */
+  record Report(
+      int recordCount,
+      long acknowledgedCount,
+      long checkedReadCount,
+      Map<String, Long> errorCounts,
+      double freshnessP50Seconds,
+      double freshnessP99Seconds,
+      double freshnessMaxSeconds,
+      List<Violation> violations) {}
+
+  private HistoryChecker(History history, boolean knowsAllFaults) {
+    this.history = history;
+    this.knowsAllFaults = knowsAllFaults;
+    this.records =
+        LongStream.range(0, history.sends().size())
+            .mapToObj(history.generator()::createRecord)
+            .toList();
+    this.rowsById = new Row[records.size()];
+  }
+
+  /**
+   * If {@code knowsAllFaults}, a statement that fails outside the recorded faults is a violation.
+   */
+  static Report checkHistory(History history, boolean knowsAllFaults) {
+    var checker = new HistoryChecker(history, knowsAllFaults);
+    List<Read> successes =
+        history.reads().stream().filter(read -> read.sqlState() == null).toList();
+    List<Read> coverages =
+        successes.stream()
+            .filter(read -> read.query().kind() == Query.Kind.COVERAGE)
+            .sorted(Comparator.comparingLong(Read::endMicros))
+            .toList();
+    checker.checkFinalRows();
+    successes.stream()
+        .filter(read -> read.query().kind() == Query.Kind.OFFSETS)
+        .forEach(checker::recordOffsets);
+    coverages.forEach(checker::checkCoverage);
+    checker.checkSnapshotOrder(coverages);
+    successes.parallelStream()
+        .filter(
+            read ->
+                read.query().kind() != Query.Kind.COVERAGE
+                    && read.query().kind() != Query.Kind.OFFSETS)
+        .forEach(checker::checkAnswer);
+    Map<String, Long> errorCounts = checker.checkErrors();
+    double[] freshness = checker.measureFreshness(coverages);
+    if (coverages.isEmpty() || freshness.length == 0) {
+      checker.addViolation(Kind.NO_RECOVERY, "No acknowledged record was ever read");
+    }
+    return new Report(
+        history.sends().size(),
+        history.sends().stream().filter(send -> send.offset() >= 0).count(),
+        successes.size(),
+        errorCounts,
+        getQuantile(freshness, 0.5),
+        getQuantile(freshness, 0.99),
+        getQuantile(freshness, 1),
+        List.copyOf(checker.violations));
+  }
+
+  private void checkFinalRows() {
+    for (Row row :
+        history.finalRows().stream().sorted(Comparator.comparingLong(Row::offset)).toList()) {
+      if (row.id() < 0 || row.id() >= records.size()) {
+        addViolation(Kind.UNSENT_RECORD, row.toString());
+        continue;
+      }
+      int id = (int) row.id();
+      Send send = history.sends().get(id);
+      if (rowsById[id] != null) {
+        addViolation(Kind.DUPLICATED_RECORD, row + " and " + rowsById[id]);
+        continue;
+      }
+      Row expected =
+          send.offset() < 0
+              ? Row.of(row.partition(), row.offset(), records.get(id))
+              : Row.of(send.partition(), send.offset(), records.get(id));
+      if (!row.equals(expected)) {
+        addViolation(Kind.CHANGED_RECORD, "expected=%s, actual=%s".formatted(expected, row));
+      }
+      rowsById[id] = row;
+      if (!row.isRejected()) {
+        NavigableMap<Long, Prefix> prefixes =
+            prefixesByPartition.computeIfAbsent(row.partition(), _ -> new TreeMap<>());
+        Prefix previous =
+            prefixes.isEmpty() ? new Prefix(-1, 0, 0) : prefixes.lastEntry().getValue();
+        prefixes.put(
+            row.offset(), new Prefix(row.offset(), previous.rowCount() + 1, previous.idSum() + id));
+      }
+    }
+    for (int id = 0; id < records.size(); id++) {
+      if (rowsById[id] == null && history.sends().get(id).offset() >= 0) {
+        addViolation(Kind.LOST_RECORD, "id=%d, %s".formatted(id, history.sends().get(id)));
+      }
+    }
+  }
+
+  private void recordOffsets(Read read) {
+    Map<Integer, Long> nextOffsets = new TreeMap<>();
+    read.rows().stream()
+        .map(HistoryChecker::parseNumbers)
+        .forEach(values -> nextOffsets.put((int) values[0], values[1]));
+    Map<Integer, Long> earlier = nextOffsetsBySnapshot.putIfAbsent(read.snapshotId(), nextOffsets);
+    if (earlier != null && !earlier.equals(nextOffsets)) {
+      addViolation(
+          Kind.PARTIAL_SNAPSHOT,
+          "One snapshot has two sets of offsets: earlier=%s, %s".formatted(earlier, read));
+    }
+  }
+
+  /** Without the snapshot's offsets, each partition must still be a complete prefix. */
+  private void checkCoverage(Read read) {
+    Map<Integer, Prefix> actual = parseCoverage(read);
+    Map<Integer, Long> nextOffsets =
+        nextOffsetsBySnapshot.getOrDefault(
+            read.snapshotId(), Maps.transformValues(actual, prefix -> prefix.lastOffset() + 1));
+    Map<Integer, Prefix> expected = new TreeMap<>();
+    prefixesByPartition.forEach(
+        (partition, prefixes) -> {
+          Map.Entry<Long, Prefix> last =
+              prefixes.lowerEntry(nextOffsets.getOrDefault(partition, 0L));
+          if (last != null) {
+            expected.put(partition, last.getValue());
+          }
+        });
+    if (!actual.equals(expected)
+        || actual.size() != read.rows().size()
+        || read.rows().stream().anyMatch(row -> parseNumbers(row)[0] != read.snapshotId())) {
+      addViolation(Kind.PARTIAL_SNAPSHOT, "expected=%s, %s".formatted(expected, read));
+    }
+  }
+
+  /**
+   * A read is at least as new as every read that ended before it began, and a newer snapshot has
+   * all rows of an older one.
+   */
+  private void checkSnapshotOrder(List<Read> coveragesByEnd) {
+    NavigableMap<Long, Long> maxSnapshotIdByTime = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
+    for (Read read : coveragesByEnd) {
+      long requiredId =
+          Objects.requireNonNull(maxSnapshotIdByTime.lowerEntry(read.startMicros())).getValue();
+      if (read.snapshotId() < requiredId) {
+        addViolation(Kind.STALE_SNAPSHOT, "requiredSnapshotId=%d, %s".formatted(requiredId, read));
+      }
+      maxSnapshotIdByTime.put(
+          read.endMicros(),
+          Math.max(read.snapshotId(), maxSnapshotIdByTime.lastEntry().getValue()));
+    }
+    List<Read> coveragesById =
+        coveragesByEnd.stream().sorted(Comparator.comparingLong(Read::snapshotId)).toList();
+    for (int index = 1; index < coveragesById.size(); index++) {
+      Read older = coveragesById.get(index - 1);
+      Read newer = coveragesById.get(index);
+      Map<Integer, Prefix> olderRows = parseCoverage(older);
+      Map<Integer, Prefix> newerRows = parseCoverage(newer);
+      boolean isConsistent =
+          older.snapshotId() == newer.snapshotId()
+              ? olderRows.equals(newerRows)
+              : olderRows.entrySet().stream()
+                  .allMatch(
+                      entry ->
+                          newerRows.getOrDefault(entry.getKey(), new Prefix(-1, 0, 0)).lastOffset()
+                              >= entry.getValue().lastOffset());
+      if (!isConsistent) {
+        addViolation(Kind.PARTIAL_SNAPSHOT, "%s contradicts %s".formatted(newer, older));
+      }
+    }
+  }
+
+  private void checkAnswer(Read read) {
+    Map<Integer, Long> nextOffsets =
+        Objects.requireNonNull(
+            nextOffsetsBySnapshot.get(read.snapshotId()),
+            "The workload reads a snapshot's offsets before it queries that snapshot");
+    Query query = read.query();
+    List<String> expected =
+        query.evaluate(
+            IntStream.range((int) query.firstId(), (int) Math.min(query.endId(), records.size()))
+                .filter(
+                    id -> {
+                      Row row = rowsById[id];
+                      return row != null
+                          && !row.isRejected()
+                          && row.offset() < nextOffsets.getOrDefault(row.partition(), 0L);
+                    })
+                .mapToObj(records::get));
+    if (!expected.equals(read.rows().stream().sorted().toList())) {
+      addViolation(Kind.WRONG_ANSWER, "expected=%s, %s".formatted(expected, read));
+    }
+  }
+
+  private Map<String, Long> checkErrors() {
+    Map<String, Long> errorCounts = new TreeMap<>();
+    for (Read read : history.reads()) {
+      String sqlState = read.sqlState();
+      if (sqlState == null) {
+        continue;
+      }
+      errorCounts.merge(sqlState, 1L, Long::sum);
+      boolean isDuringFault =
+          !knowsAllFaults
+              || history.faults().stream()
+                  .anyMatch(
+                      fault ->
+                          read.endMicros() >= fault.startMicros()
+                              && read.startMicros()
+                                  <= fault.endMicros()
+                                      + TimeUnit.MICROSECONDS.convert(RECOVERY_TIMEOUT));
+      if (!sqlState.equals(OVERLOAD_STATE)
+          && !(isDuringFault && (sqlState.startsWith("08") || FAULT_STATES.contains(sqlState)))) {
+        addViolation(Kind.UNEXPECTED_ERROR, read.toString());
+      }
+    }
+    return errorCounts;
+  }
+
+  /** Returns the sorted freshness, in seconds, of the acknowledged rows that a query covered. */
+  private double[] measureFreshness(List<Read> coveragesByEnd) {
+    Map<Integer, NavigableMap<Long, Long>> firstReadMicros = new HashMap<>();
+    for (Read read : coveragesByEnd) {
+      parseCoverage(read)
+          .forEach(
+              (partition, prefix) -> {
+                NavigableMap<Long, Long> microsByOffset =
+                    firstReadMicros.computeIfAbsent(partition, _ -> new TreeMap<>());
+                if (microsByOffset.ceilingKey(prefix.lastOffset()) == null) {
+                  microsByOffset.put(prefix.lastOffset(), read.endMicros());
+                }
+              });
+    }
+    var samples = DoubleStream.builder();
+    for (int id = 0; id < records.size(); id++) {
+      Send send = history.sends().get(id);
+      Map.Entry<Long, Long> firstRead =
+          firstReadMicros
+              .getOrDefault(send.partition(), Collections.emptyNavigableMap())
+              .ceilingEntry(send.offset());
+      if (send.offset() >= 0 && !records.get(id).isMalformed() && firstRead != null) {
+        double seconds = Math.max(0, firstRead.getValue() - send.completedMicros()) / 1e6;
+        samples.add(seconds);
+        if (seconds > MAX_FRESHNESS.toSeconds()) {
+          addViolation(Kind.LATE_RECORD, "id=%d, seconds=%.1f, %s".formatted(id, seconds, send));
+        }
+      }
+    }
+    return samples.build().sorted().toArray();
+  }
+
+  private static Map<Integer, Prefix> parseCoverage(Read read) {
+    Map<Integer, Prefix> prefixes = new TreeMap<>();
+    read.rows().stream()
+        .map(HistoryChecker::parseNumbers)
+        .forEach(
+            values -> prefixes.put((int) values[1], new Prefix(values[2], values[3], values[4])));
+    return prefixes;
+  }
+
+  static long[] parseNumbers(String row) {
+    return Splitter.on('|').splitToStream(row).mapToLong(Long::parseLong).toArray();
+  }
+
+  private static double getQuantile(double[] sortedValues, double quantile) {
+    return sortedValues.length == 0
+        ? 0
+        : sortedValues[(int) Math.ceil(quantile * sortedValues.length) - 1];
+  }
+
+  private void addViolation(Kind kind, String detail) {
+    violations.add(new Violation(kind, detail));
+  }
+}

@@ -1,0 +1,17 @@
+package io.loglake.bench.faults;
+
+/** A broken promise. */
+record Violation(Kind kind, String detail) {
+  enum Kind {
+    LOST_RECORD,
+    DUPLICATED_RECORD,
+    CHANGED_RECORD,
+    UNSENT_RECORD,
+    PARTIAL_SNAPSHOT,
+    STALE_SNAPSHOT,
+    WRONG_ANSWER,
+    LATE_RECORD,
+    UNEXPECTED_ERROR,
+    NO_RECOVERY
+  }
+}

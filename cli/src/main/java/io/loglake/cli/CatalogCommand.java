@@ -1,0 +1,33 @@
+package io.loglake.cli;
+
+import io.loglake.server.ClusterConnection;
+import io.loglake.server.ClusterLocation;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code loglake catalog}: disaster recovery of the catalog. */
+@Command(name = "catalog", description = "Recover the catalog.")
+final class CatalogCommand {
+  @Spec private @Nullable CommandSpec specification;
+
+  @Command(
+      name = "restore",
+      description = "Load a backup from the object store into a catalog that has no tables.")
+  void restoreBackup(
+      @Mixin ClusterLocation location,
+      @Option(
+              names = "--backup",
+              paramLabel = "PATH",
+              description = "Default: the newest backup of the earlier catalog.")
+          @Nullable String backupPath) {
+    try (ClusterConnection connection = location.connect()) {
+      String path = connection.getCatalog().restoreBackup(backupPath);
+      Objects.requireNonNull(specification).commandLine().getOut().println("Restored " + path);
+    }
+  }
+}
