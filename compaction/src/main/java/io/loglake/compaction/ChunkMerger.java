@@ -41,7 +41,7 @@ final class ChunkMerger {
     for (long sizeBytes = 0; !heads.isEmpty(); ) {
       Head head = heads.remove();
       chunk.add(head.batch);
-      sizeBytes += head.batch.getSizeBytes();
+      sizeBytes += VectorSlice.estimateFlatBytes(List.of(head.batch));
       addHead(head.stream, head.stream.readBatch());
       if (sizeBytes >= chunkBytes) {
         takeRowsBefore(head, chunk);

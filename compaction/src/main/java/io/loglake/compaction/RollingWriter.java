@@ -3,6 +3,7 @@ package io.loglake.compaction;
 import io.loglake.core.vector.Batch;
 import io.loglake.format.DataFileWriter;
 import io.loglake.format.RowSorter;
+import io.loglake.format.VectorSlice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -32,7 +33,7 @@ final class RollingWriter {
   /** Adds rows that all follow the rows of earlier calls in sort order. */
   void addChunk(List<Batch> batches) {
     pendingBatches.addAll(batches);
-    pendingBytes += batches.stream().mapToLong(Batch::getSizeBytes).sum();
+    pendingBytes += VectorSlice.estimateFlatBytes(batches);
     if (pendingBytes >= chunkBytes / 2) {
       writePendingRows();
     }

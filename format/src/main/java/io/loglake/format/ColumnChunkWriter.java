@@ -61,7 +61,10 @@ final class ColumnChunkWriter {
   }
 
   long getSizeBytes() {
-    return sizeBytes;
+    return sizeBytes
+        + (dictionaryPage.length == 0
+            ? dictionary.getEntries().offsets()[dictionary.getEntries().size()]
+            : 0);
   }
 
   DataPageHeader getPageHeader(int page) {

@@ -84,7 +84,7 @@ public final class DataFileWriter {
     return rowCount;
   }
 
-  /** Returns the size of the pages written so far. */
+  /** Returns the size of the pages written so far, with dictionaries not yet compressed. */
   public long getSizeBytes() {
     return writers.stream().mapToLong(ColumnChunkWriter::getSizeBytes).sum();
   }
@@ -99,7 +99,7 @@ public final class DataFileWriter {
     }
     long rowBytes =
         1
-            + batches.stream().mapToLong(Batch::getSizeBytes).sum()
+            + VectorSlice.estimateFlatBytes(batches)
                 / batches.stream().mapToLong(Batch::rowCount).sum();
     int pageCount =
         Math.ceilDiv(

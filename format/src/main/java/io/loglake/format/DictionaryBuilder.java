@@ -7,9 +7,16 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The dictionary of one text column of a file. It stops accepting values once it is full. */
+/**
+ * The dictionary of one text column of a file. It stops accepting values once it is full or
+ * useless.
+ */
 final class DictionaryBuilder {
   private static final int MAX_ENTRY_COUNT = 1 << 16;
+
+  /** A larger dictionary is kept only while its entries are used twice on average. */
+  private static final int MAX_UNCONDITIONAL_ENTRY_COUNT = 64;
+
   private final int maxBytes;
   private final ByteSink bytes = new ByteSink();
 
@@ -23,6 +30,7 @@ final class DictionaryBuilder {
   private long[] hashes = new long[64];
   private int[] slots = new int[256];
   private int entryCount;
+  private long valueCount;
   private boolean isFull;
   private BytesVector acceptedEntries = new BytesVector(new byte[0], new int[1], null, 0);
 
@@ -55,6 +63,11 @@ final class DictionaryBuilder {
         return null;
       }
       position += slice.size();
+    }
+    valueCount += codes.length;
+    if (entryCount > MAX_UNCONDITIONAL_ENTRY_COUNT && entryCount > valueCount / 2) {
+      isFull = true;
+      return null;
     }
     acceptedEntries = new BytesVector(bytes.getArray(), offsets, null, entryCount);
     return new DictionaryVector(codes, acceptedEntries, codes.length);

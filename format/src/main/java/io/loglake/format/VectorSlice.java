@@ -36,6 +36,30 @@ public record VectorSlice(ColumnVector vector, int start, int end) {
         end - start);
   }
 
+  /**
+   * Estimates the size of the values of {@code batches} without dictionaries, spare capacity and
+   * NULL flags.
+   */
+  public static long estimateFlatBytes(List<Batch> batches) {
+    return batches.stream()
+        .flatMap(batch -> batch.columns().stream())
+        .mapToLong(VectorSlice::estimateFlatBytes)
+        .sum();
+  }
+
+  private static long estimateFlatBytes(ColumnVector vector) {
+    long size = vector.size();
+    return switch (vector) {
+      case BytesVector text ->
+          Integer.BYTES * size + text.offsets()[text.size()] - text.offsets()[0];
+      case DictionaryVector encoded ->
+          size * estimateFlatBytes(encoded.dictionary()) / Math.max(1, encoded.dictionary().size());
+      case MapVector maps ->
+          Integer.BYTES * size + estimateFlatBytes(maps.keys()) + estimateFlatBytes(maps.values());
+      default -> Long.BYTES * size;
+    };
+  }
+
   /** Returns the column at {@code columnIndex} of all {@code batches} as one vector. */
   public static ColumnVector concatenateColumn(List<Batch> batches, int columnIndex) {
     return concatenate(

@@ -1,0 +1,146 @@
+package io.loglake.compaction;
+
+import static io.loglake.core.Futures.await;
+import static io.loglake.core.storage.ObjectStore.ReadPriority.SCAN;
+
+import io.loglake.core.storage.MemoryObjectStore;
+import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.Buckets;
+import io.loglake.core.table.Column;
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.TableSchema;
+import io.loglake.core.table.TimeRange;
+import io.loglake.core.vector.Batch;
+import io.loglake.format.DataFileReader;
+import io.loglake.format.DataFileWriter;
+import io.loglake.format.EncodedFile;
+import io.loglake.workload.EventBatchBuilder;
+import io.loglake.workload.EventGenerator;
+import io.loglake.workload.EventSchema;
+import io.loglake.workload.EventStream;
+import io.loglake.workload.Session;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Prints the single-thread CPU cost and the output size of both merges on the reference workload.
+ */
+final class CompactionBenchmark {
+  private static final TableSchema SCHEMA = EventSchema.TABLE_SCHEMA;
+  private static final int BATCH_ROWS = 16_384;
+  private static final long TARGET_BYTES = 128 << 20;
+  private final MemoryObjectStore store = new MemoryObjectStore();
+  private int fileCount;
+
+  private CompactionBenchmark() {}
+
+  /**
+   * Arguments: records per second, minutes of traffic, and the inverse share of the buckets to
+   * generate.
+   */
+  public static void main(String[] arguments) {
+    new CompactionBenchmark()
+        .run(
+            Double.parseDouble(arguments[0]),
+            Integer.parseInt(arguments[1]),
+            Integer.parseInt(arguments[2]));
+  }
+
+  private void run(double recordsPerSecond, int minutes, int shareDivisor) {
+    long millis = 1_800_000_000_000L;
+    BucketRange buckets = new BucketRange(0, Buckets.BUCKET_COUNT / shareDivisor);
+    EventStream stream =
+        new EventStream(
+            EventGenerator.create(1, recordsPerSecond),
+            millis,
+            session ->
+                buckets.contains(
+                    session.getUserId() == Session.NULL
+                        ? Math.floorMod(session.getSessionId(), Buckets.BUCKET_COUNT)
+                        : Buckets.computeBucket(session.getUserId())));
+    long[] nextOffsets = new long[16];
+    List<DataFile> level1Files = new ArrayList<>();
+    for (int minute = 0; minute < minutes; minute++) {
+      List<DataFile> level0Files = new ArrayList<>();
+      for (int checkpoint = 0; checkpoint < 6; checkpoint++) {
+        List<Batch> batches = new ArrayList<>();
+        EventBatchBuilder[] builder = {new EventBatchBuilder(BATCH_ROWS)};
+        millis += 10_000;
+        stream.advanceTo(
+            millis,
+            event -> {
+              int partition = Math.floorMod(event.getUserId(), nextOffsets.length);
+              // The rows of the buckets that are not generated take the offsets in between.
+              nextOffsets[partition] +=
+                  1 + Math.floorMod(event.getEventId() * 31 >> 3, 2 * shareDivisor - 1);
+              builder[0].appendEvent(event, partition, nextOffsets[partition]);
+              if (builder[0].getRowCount() == BATCH_ROWS) {
+                batches.add(builder[0].build());
+                builder[0] = new EventBatchBuilder(BATCH_ROWS);
+              }
+            });
+        batches.add(builder[0].build());
+        EncodedFile encoded = DataFileWriter.writeFile(SCHEMA, 0, "file-" + fileCount++, batches);
+        await(store.writeObject(encoded.file().path(), encoded.content()));
+        level0Files.add(encoded.file());
+      }
+      level1Files.addAll(
+          mergeFiles(level0Files, 1, TimeSampler.estimateMainTimes(store, SCHEMA, level0Files)));
+    }
+    printColumnSizes(mergeFiles(level1Files, 2, TimeRange.ALL));
+  }
+
+  private List<DataFile> mergeFiles(List<DataFile> inputs, int level, TimeRange mainTimes) {
+    long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    List<DataFile> outputs =
+        BucketPartitioner.partitionBuckets(inputs, TARGET_BYTES).stream()
+            .map(
+                buckets ->
+                    new MergeTask(
+                        1,
+                        SCHEMA,
+                        inputs,
+                        buckets,
+                        level,
+                        TARGET_BYTES,
+                        Long.MIN_VALUE,
+                        mainTimes,
+                        false))
+            .flatMap(
+                task ->
+                    new MergeRunner(task, store, store, () -> "file-" + fileCount++, () -> false)
+                        .runTask().storedFiles().stream())
+            .toList();
+    double rowCount = inputs.stream().mapToLong(DataFile::rowCount).sum();
+    System.out.printf(
+        "level %d: %.0f rows, %d -> %d files, %.2f -> %.2f B/row, %.0f ns/row%n",
+        level,
+        rowCount,
+        inputs.size(),
+        outputs.size(),
+        inputs.stream().mapToLong(DataFile::sizeBytes).sum() / rowCount,
+        outputs.stream().mapToLong(DataFile::sizeBytes).sum() / rowCount,
+        (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos) / rowCount);
+    inputs.forEach(file -> await(store.deleteObject(file.path())));
+    return outputs;
+  }
+
+  private void printColumnSizes(List<DataFile> files) {
+    double rowCount = files.stream().mapToLong(DataFile::rowCount).sum();
+    for (Column column : SCHEMA.columns()) {
+      long sizeBytes =
+          files.stream()
+              .mapToLong(
+                  file ->
+                      await(
+                              await(DataFileReader.open(store, file, SCAN))
+                                  .fetchBuckets(
+                                      List.of(column), BucketRange.ALL, TimeRange.ALL, SCAN))
+                          .getFetchedBytes())
+              .sum();
+      System.out.printf("%s %.2f, ", column.name(), sizeBytes / rowCount);
+    }
+    System.out.println("B/row");
+  }
+}

@@ -1,0 +1,76 @@
+package io.loglake.compaction;
+
+import static io.loglake.compaction.CompactionHarness.DAY_MILLIS;
+import static io.loglake.compaction.CompactionHarness.NOW_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.TableChange;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class RetentionTest {
+  /** The harness's clock is at noon, so a retention of three days keeps three and a half. */
+  private static final long EXPIRY_MILLIS = NOW_MILLIS - 3 * DAY_MILLIS - DAY_MILLIS / 2;
+
+  @Test
+  void dropsExactlyTheExpiredDaysInOneCommitAndKeepsNullTimes() {
+    try (CompactionHarness harness = new CompactionHarness(Map.of())) {
+      Random random = new Random(3);
+      for (int index = 0; index < 20; index++) {
+        harness.appendRows(
+            1000,
+            random::nextLong,
+            () -> random.nextInt(50) == 0 ? null : NOW_MILLIS - random.nextLong(6 * DAY_MILLIS));
+      }
+      harness.runUntilIdle();
+      harness.appendRows(5, random::nextLong, () -> EXPIRY_MILLIS - 1);
+      harness.appendRows(5, random::nextLong, () -> EXPIRY_MILLIS);
+      List<List<Object>> expected =
+          harness.readRows().stream()
+              .filter(row -> row.get(1) == null || (Long) row.get(1) >= EXPIRY_MILLIS)
+              .toList();
+      harness.catalog.setTableOptions("events", Map.of("retention", "3d"));
+      harness.runJobs(Duration.ofSeconds(1));
+      assertThat(harness.readRows()).hasSizeBetween(10_000, 14_000).isEqualTo(expected);
+      assertThat(harness.catalog.listSnapshots())
+          .filteredOn(snapshot -> snapshot.operation() == TableChange.Operation.RETENTION)
+          .hasSize(1);
+      harness.runUntilIdle();
+      long version = harness.getTable().getVersion();
+      harness.runUntilIdle();
+      assertThat(harness.getTable().getVersion()).isEqualTo(version);
+      assertThat(harness.readRows()).isEqualTo(expected);
+      assertThat(harness.verifyTable().problems()).isEmpty();
+    }
+  }
+
+  @Test
+  void dropsExpiredFilesWithoutReadingThem() {
+    try (CompactionHarness harness = new CompactionHarness(Map.of("retention", "3d"))) {
+      harness.appendRows(100, NOW_MILLIS - 10 * DAY_MILLIS);
+      DataFile kept = harness.appendRows(100, NOW_MILLIS);
+      harness.runJobs(Duration.ofSeconds(1));
+      assertThat(harness.listFiles()).containsExactly(kept);
+      assertThat(harness.callCounts).isEmpty();
+    }
+  }
+
+  @Test
+  void choosesPartitionLengthFromRetention() {
+    long nowMillis = Instant.parse("2027-01-20T12:34:56Z").toEpochMilli();
+    assertThat(
+            Stream.of(Duration.ofDays(2), Duration.ofDays(1), Duration.ofHours(1))
+                .map(
+                    retention ->
+                        Instant.ofEpochMilli(
+                                RetentionPolicy.computeExpiryMillis(retention, nowMillis))
+                            .toString()))
+        .containsExactly("2027-01-18T00:00:00Z", "2027-01-19T12:00:00Z", "2027-01-20T11:34:00Z");
+  }
+}
