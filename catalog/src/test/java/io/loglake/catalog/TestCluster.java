@@ -68,10 +68,12 @@ final class TestCluster implements AutoCloseable {
   private final Set<String> cutLinks = ConcurrentHashMap.newKeySet();
   final AtomicInteger submitRepliesToLose = new AtomicInteger();
 
-  TestCluster(Path directory, int memberCount) { this(directory, memberCount, new MemoryObjectStore()); }
+  TestCluster(Path directory, int memberCount) {
+    this(directory, memberCount, new MemoryObjectStore());
+  }
 
-TestCluster(Path directory, int memberCount, MemoryObjectStore objectStore) {
-this.objectStore = objectStore;
+  TestCluster(Path directory, int memberCount, MemoryObjectStore objectStore) {
+    this.objectStore = objectStore;
     this.directory = directory;
     for (int index = 0; index < memberCount; index++) {
       servers.add(new NettyRpcServer(rpcOptions));

@@ -119,7 +119,7 @@ final class RatisInstance implements AutoCloseable {
   }
 
   CompletableFuture<Void> awaitApplied(long index) {
-    return stateMachine.queryStale(Message.EMPTY, index).thenAccept(_ -> {});
+    return stateMachine.awaitApplied(index);
   }
 
   CompletableFuture<RaftClientReply> submitEntry(byte[] entry) throws IOException {

@@ -5,6 +5,10 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -29,6 +33,7 @@ final class RatisStateMachine extends BaseStateMachine {
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final ReplicatedState state;
   private final Runnable beforeApply;
+  private final NavigableMap<Long, CompletableFuture<Void>> futuresByIndex = new TreeMap<>();
   private volatile boolean hasLogFailed;
 
   RatisStateMachine(ReplicatedState state, Runnable beforeApply) {
@@ -44,6 +49,31 @@ final class RatisStateMachine extends BaseStateMachine {
 
   boolean hasLogFailed() {
     return hasLogFailed;
+  }
+
+  /**
+   * Completes once the entry at {@code index} is applied. The futures of {@code queryStale} never
+   * do.
+   */
+  CompletableFuture<Void> awaitApplied(long index) {
+    synchronized (futuresByIndex) {
+      return getLastAppliedTermIndex().getIndex() >= index
+          ? CompletableFuture.completedFuture(null)
+          : futuresByIndex.computeIfAbsent(index, _ -> new CompletableFuture<>());
+    }
+  }
+
+  @Override
+  protected boolean updateLastAppliedTermIndex(TermIndex applied) {
+    boolean hasAdvanced = super.updateLastAppliedTermIndex(applied);
+    List<CompletableFuture<Void>> futures;
+    synchronized (futuresByIndex) {
+      Map<Long, CompletableFuture<Void>> reached = futuresByIndex.headMap(applied.getIndex(), true);
+      futures = List.copyOf(reached.values());
+      reached.clear();
+    }
+    futures.forEach(future -> future.complete(null));
+    return hasAdvanced;
   }
 
   @Override
