@@ -28,6 +28,7 @@ import picocli.CommandLine.ScopeType;
       ClusterCommand.class,
       ServerCommand.class,
       SqlCommand.class,
+      ImportCommand.class,
       VerifyCommand.class,
       CatalogCommand.class,
       ConfigCommand.class,

@@ -125,7 +125,7 @@ public final class IngestAdmin {
                         .formatted(topicName, topic.get().topicId(), topicId));
   }
 
-  private List<PartitionStatus> listPartitions(TableSnapshot table) {
+  public List<PartitionStatus> listPartitions(TableSnapshot table) {
     TableDefinition definition = table.getDefinition();
     Map<Integer, Long> endOffsets = Map.of();
     String outage = "The partition does not exist yet or has no reachable leader";

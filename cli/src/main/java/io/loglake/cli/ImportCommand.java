@@ -1,0 +1,76 @@
+package io.loglake.cli;
+
+import io.loglake.ingest.SourceTopics;
+import io.loglake.ingest.importer.FileImporter;
+import io.loglake.ingest.importer.ImportOptions;
+import io.loglake.server.ClusterConnection;
+import io.loglake.server.ClusterLocation;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code loglake import}. */
+@Command(
+    name = "import",
+    description = "Load JSON Lines or CSV files, plain or gzip, into a table.")
+@SuppressWarnings("NullAway.Init") // Picocli sets the fields.
+final class ImportCommand implements Callable<Integer> {
+  @Spec private CommandSpec command;
+  @Mixin private ClusterLocation location;
+
+  @Option(names = "--table", required = true, paramLabel = "T", description = "Table to load.")
+  private String tableName;
+
+  @Option(
+      names = "--format",
+      paramLabel = "F",
+      description = "json or csv. Default: by file name and content.")
+  private ImportOptions.@Nullable Format format;
+
+  @Option(
+      names = "--encoding",
+      paramLabel = "E",
+      description = "Encoding of files without a byte order mark. Default: UTF-8.")
+  private Charset charset = ImportOptions.DEFAULTS.charset();
+
+  @Option(
+      names = "--null",
+      paramLabel = "TEXT",
+      description = "CSV cell that means NULL, besides the empty one.")
+  private String nullText = ImportOptions.DEFAULTS.nullText();
+
+  @Option(names = "--decimal-comma", description = "CSV numbers are written like 1.234,5.")
+  private boolean hasDecimalComma;
+
+  @Parameters(arity = "1..*", paramLabel = "FILE", description = "Files to load.")
+  private List<Path> files;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (ClusterConnection connection = location.connect();
+        SourceTopics topics = new SourceTopics(connection.getSettings(), connection.getCatalog())) {
+      FileImporter.Result result =
+          new FileImporter(connection.getCatalog(), topics, command.commandLine().getErr()::println)
+              .importFiles(
+                  tableName, files, new ImportOptions(format, charset, nullText, hasDecimalComma));
+      command
+          .commandLine()
+          .getOut()
+          .printf(
+              "Saved %d records, rejected %d%s%n",
+              result.savedCount(),
+              result.rejectedCount(),
+              result.rejectedCount() > 0 ? " (see system.rejected_records)" : "");
+    }
+    return 0;
+  }
+}
