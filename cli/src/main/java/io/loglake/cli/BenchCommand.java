@@ -14,5 +14,7 @@ import picocli.CommandLine.Command;
       FaultsCommand.class,
       NodesCommand.class,
       PeakCommand.class,
+      io.loglake.bench.peak.PeakCommand.class,
+      io.loglake.bench.peers.PeersCommand.class,
     })
 final class BenchCommand {}

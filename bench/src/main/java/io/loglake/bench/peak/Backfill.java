@@ -16,6 +16,8 @@ import io.loglake.format.DataFileWriter;
 import io.loglake.format.EncodedFile;
 import io.loglake.format.RowSorter;
 import io.loglake.ingest.CheckpointWriter;
+import io.loglake.server.ClusterConnection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -54,6 +56,17 @@ public final class Backfill {
     catalog = table.getCluster().getCatalog();
     sourcePartition = FIRST_SOURCE_PARTITION + part.index;
     topicId = table.getTopic().topicId();
+  }
+
+  /** Creates a table unless it exists, and writes all its missing starting rows. */
+  public static Dataset prepareTable(
+      ClusterConnection cluster, String name, DatasetOptions dataset, BackfillOptions options)
+      throws SQLException {
+    Part part = new Part();
+    try (BenchmarkTable table = BenchmarkTable.create(cluster, name, dataset, part)) {
+      new Backfill(table, options, part).writeRows();
+      return table.getDataset();
+    }
   }
 
   void writeRows() {

@@ -5,6 +5,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import io.loglake.core.cluster.Role;
 import io.loglake.core.config.Units;
 import io.loglake.server.ClusterConnection;
+import io.loglake.server.config.ResourcePlan;
 import io.loglake.server.local.ClusterOptions;
 import io.loglake.server.local.ClusterStatus;
 import io.loglake.server.local.LocalCluster;
@@ -109,6 +110,14 @@ public final class BenchmarkCluster {
     }
   }
 
+  public int getCoreCount(int defaultCount) {
+    return coreCount == null ? defaultCount : coreCount;
+  }
+
+  public long getMemoryBytes() {
+    return memory == null ? ResourcePlan.getMachineMemoryBytes() / 4 * 3 : Units.parseBytes(memory);
+  }
+
   /** Starts a cluster for a table of {@code rowCount} rows. Flags override {@code defaults}. */
   public Running start(ClusterOptions defaults, long rowCount) throws IOException {
     Running running =
@@ -137,7 +146,7 @@ public final class BenchmarkCluster {
             new ClusterOptions(
                 basePort,
                 counts,
-                coreCount == null ? defaults.coreCount() : coreCount,
+                coreCount,
                 memory == null ? null : Units.parseBytes(memory),
                 values));
     PeakCommand.printProgress(

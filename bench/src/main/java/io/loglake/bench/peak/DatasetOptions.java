@@ -14,7 +14,7 @@ public final class DatasetOptions {
       paramLabel = "S",
       description =
           "Multiplies the ingest rate, the table size and the ranges. Default: ${DEFAULT-VALUE}.")
-  double scale = 0.0625;
+  double scale;
 
   @Option(
       names = "--history",
@@ -42,6 +42,10 @@ public final class DatasetOptions {
       paramLabel = "N",
       description = "Kafka partitions. Default: 256 times the scale, at least 16.")
   int partitionCount;
+
+  public DatasetOptions(double defaultScale) {
+    scale = defaultScale;
+  }
 
   Dataset createDataset(String table, long liveStartMillis) {
     PeakCommand.requireValid(

@@ -31,9 +31,12 @@ import picocli.CommandLine.Option;
       PeakSteps.ReportStep.class
     })
 public final class PeakCommand implements Callable<Integer> {
+  /** One 32-core machine. */
+  static final double DEFAULT_SCALE = 0.0625;
+
   @Mixin private BenchmarkCluster cluster = new BenchmarkCluster();
   @Mixin private TableOption table = new TableOption();
-  @Mixin private DatasetOptions dataset = new DatasetOptions();
+  @Mixin private DatasetOptions dataset = new DatasetOptions(DEFAULT_SCALE);
   @Mixin private BackfillOptions backfill = new BackfillOptions();
   @Mixin private LoadOptions load = new LoadOptions();
   @Mixin private ReportOptions report = new ReportOptions();
@@ -90,6 +93,11 @@ public final class PeakCommand implements Callable<Integer> {
   public static void printProgress(String message) {
     System.err.println(
         LocalTime.now(ZoneOffset.UTC).truncatedTo(ChronoUnit.SECONDS) + " " + message);
+  }
+
+  /** Returns a report as indented JSON with snake_case keys. */
+  public static String formatJson(Object report) throws IOException {
+    return PeakReport.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(report);
   }
 
   public static void requireValid(boolean condition, String message) {

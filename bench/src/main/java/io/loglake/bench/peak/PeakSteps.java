@@ -62,7 +62,7 @@ final class PeakSteps {
   static final class BackfillStep implements Callable<Integer> {
     @Mixin ClusterLocation location = new ClusterLocation();
     @Mixin TableOption table = new TableOption();
-    @Mixin DatasetOptions dataset = new DatasetOptions();
+    @Mixin DatasetOptions dataset = new DatasetOptions(PeakCommand.DEFAULT_SCALE);
     @Mixin BackfillOptions backfill = new BackfillOptions();
     @Mixin Part part = new Part();
 

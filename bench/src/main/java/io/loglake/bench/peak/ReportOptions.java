@@ -36,7 +36,7 @@ final class ReportOptions {
    * wrong.
    */
   void publishReport(PeakReport report, @Nullable Path directory) throws IOException {
-    String json = PeakReport.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(report);
+    String json = PeakCommand.formatJson(report);
     String text = formatTable(report) + formatDetails(report);
     if (directory != null) {
       Files.writeString(Files.createDirectories(directory).resolve("report.json"), json + "\n");
