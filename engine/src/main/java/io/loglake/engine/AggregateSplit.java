@@ -1,32 +1,82 @@
 package io.loglake.engine;
 
+import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.PlanNode;
+import io.loglake.engine.plan.PlanNode.Aggregate;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /** An aggregation as a partial plan per shard, a repeatable combine step and a finishing step. */
 public final class AggregateSplit {
+  private final PlanNode partial;
+  private final int groupColumnCount;
+  private final List<AggregateCall> combineCalls;
+  private final UnaryOperator<PlanNode> regrouping;
+  private final boolean isFinishRowWise;
+  private final UnaryOperator<PlanNode> projection;
+
+  AggregateSplit(
+      PlanNode partial,
+      int groupColumnCount,
+      List<AggregateCall> combineCalls,
+      UnaryOperator<PlanNode> regrouping,
+      boolean isFinishRowWise,
+      UnaryOperator<PlanNode> projection) {
+    this.partial = partial;
+    this.groupColumnCount = groupColumnCount;
+    this.combineCalls = combineCalls;
+    this.regrouping = regrouping;
+    this.isFinishRowWise = isFinishRowWise;
+    this.projection = projection;
+  }
+
+  /**
+   * Returns the plan for one shard. With DISTINCT calls it may read the aggregation's input several
+   * times.
+   */
   public PlanNode getPartial() {
-    throw new UnsupportedOperationException();
+    return partial;
   }
 
+  /** Returns the leading columns of the partial output, by which it may be hash-partitioned. */
   public List<Integer> getGroupColumns() {
-    throw new UnsupportedOperationException();
+    return IntStream.range(0, groupColumnCount).boxed().toList();
   }
 
+  /** Merges partial or combined rows into one row per group, with the same column types. */
   public PlanNode createCombine(PlanNode partialRows) {
-    throw new UnsupportedOperationException();
+    return new Aggregate(partialRows, getGroupColumns(), combineCalls);
   }
 
+  /** Computes the aggregation's output from the output of one last combine step. */
   public PlanNode createFinish(PlanNode combinedRows) {
-    throw new UnsupportedOperationException();
+    return projection.apply(regrouping.apply(combinedRows));
   }
 
+  /** Returns whether the finishing step may run separately on each hash partition. */
   public boolean isFinishRowWise() {
-    throw new UnsupportedOperationException();
+    return isFinishRowWise;
   }
 
+  /**
+   * Splits a finishing step that is not row-wise; the new partial plan runs on each hash partition.
+   */
   public Optional<AggregateSplit> splitFinish(PlanNode combinedPartition) {
-    throw new UnsupportedOperationException();
+    if (isFinishRowWise || !(regrouping.apply(combinedPartition) instanceof Aggregate aggregate)) {
+      return Optional.empty();
+    }
+    return AggregateSplitter.split(aggregate, Set.of())
+        .map(
+            inner ->
+                new AggregateSplit(
+                    inner.partial,
+                    inner.groupColumnCount,
+                    inner.combineCalls,
+                    inner.regrouping,
+                    inner.isFinishRowWise,
+                    rows -> projection.apply(inner.projection.apply(rows))));
   }
 }

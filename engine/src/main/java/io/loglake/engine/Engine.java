@@ -1,22 +1,29 @@
 package io.loglake.engine;
 
 import io.loglake.core.vector.BatchStream;
+import io.loglake.engine.operator.JoinTable;
+import io.loglake.engine.operator.OperatorFactory;
 import io.loglake.engine.plan.PlanNode;
 
 /** Executes plans on the calling thread, one batch at a time. */
 public final class Engine {
   private Engine() {}
 
-  /** Opens {@code plan}. Closing the stream releases all memory that its operators reserved. */
+  /**
+   * Returns the output of {@code plan}. Work starts with the first read. Closing the stream
+   * releases all memory that its operators reserved.
+   */
   public static BatchStream execute(PlanNode plan, PlanSource source, QueryContext context) {
-    throw new UnsupportedOperationException();
+    return new OperatorFactory(
+            source,
+            context,
+            (join, rightInput, memory) -> new JoinTable(rightInput.get(), join, memory))
+        .open(plan);
   }
 
-  /**
-   * Opens {@code plan} and takes the hash tables of its broadcast joins from {@code joinTables}.
-   */
+  /** Takes the hash tables of broadcast joins from {@code joinTables}. */
   public static BatchStream execute(
       PlanNode plan, PlanSource source, QueryContext context, SharedJoinTables joinTables) {
-    throw new UnsupportedOperationException();
+    return new OperatorFactory(source, context, joinTables::getTable).open(plan);
   }
 }

@@ -1,16 +1,83 @@
 package io.loglake.engine;
 
+import io.loglake.core.LogLakeException;
+import io.loglake.core.type.DataType;
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.Vectors;
+import io.loglake.engine.expression.NodeFactory;
+import io.loglake.engine.function.ScalarRegistry;
 import io.loglake.engine.plan.Expression;
+import io.loglake.engine.plan.Expression.Call;
+import io.loglake.engine.plan.Expression.Literal;
+import java.util.List;
+import java.util.stream.Stream;
 
-/** Compiles expressions to evaluators. */
+/** Compiles expressions to evaluators, and folds their constant parts. */
 public final class ExpressionCompiler {
+  private static final Batch SINGLE_ROW = new Batch(List.of(), 1);
+
   private ExpressionCompiler() {}
 
+  /**
+   * A function of one text column is evaluated once per dictionary entry. CASE, COALESCE, AND and
+   * OR evaluate their operands in order and raise no error for rows that an earlier operand
+   * decided.
+   */
   public static Evaluator compile(Expression expression) {
-    throw new UnsupportedOperationException();
+    return NodeFactory.createNode(expression);
   }
 
+  /**
+   * Replaces constant subexpressions with literals. One that fails is kept, to fail only if a row
+   * reaches it.
+   */
   public static Expression foldConstants(Expression expression) {
-    throw new UnsupportedOperationException();
+    return expression instanceof Call call
+        ? foldCall(
+            new Call(
+                call.function(),
+                call.arguments().stream().map(ExpressionCompiler::foldConstants).toList(),
+                call.type()))
+        : expression;
+  }
+
+  /** Folds a call whose arguments are already folded. */
+  static Expression foldCall(Call call) {
+    if (call.function().equals("and") || call.function().equals("or")) {
+      long decidingValue = call.function().equals("or") ? 1 : 0;
+      Literal deciding = new Literal(decidingValue, DataType.BOOLEAN);
+      Literal neutral = new Literal(1 - decidingValue, DataType.BOOLEAN);
+      List<Expression> operands =
+          call.arguments().stream()
+              .flatMap(
+                  operand ->
+                      operand instanceof Call nested && nested.function().equals(call.function())
+                          ? nested.arguments().stream()
+                          : Stream.of(operand))
+              .filter(operand -> !operand.equals(neutral))
+              .toList();
+      if (operands.contains(deciding)) {
+        return deciding;
+      }
+      return operands.isEmpty()
+          ? neutral
+          : operands.size() == 1
+              ? operands.getFirst()
+              : evaluateIfConstant(new Call(call.function(), operands, call.type()));
+    }
+    return evaluateIfConstant(call);
+  }
+
+  private static Expression evaluateIfConstant(Call call) {
+    if (ScalarRegistry.isVolatile(call.function())
+        || !call.arguments().stream().allMatch(Literal.class::isInstance)) {
+      return call;
+    }
+    try {
+      return new Literal(
+          Vectors.getValue(compile(call).evaluate(SINGLE_ROW), call.type(), 0), call.type());
+    } catch (LogLakeException _) {
+      return call;
+    }
   }
 }

@@ -1,23 +1,192 @@
 package io.loglake.engine;
 
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.Json;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
+import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.Vectors;
+import io.loglake.engine.value.ArrayText;
+import io.loglake.engine.value.IntervalText;
+import io.loglake.engine.value.Numbers;
+import io.loglake.engine.value.TemporalText;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** PostgreSQL's text form of boxed values. */
+/** PostgreSQL's text form of values, which are boxed as {@code Vectors} defines. */
 public final class ValueText {
+  private static final Pattern INTEGER_PATTERN = Pattern.compile("[+-]?[0-9]++");
+  private static final Pattern NUMBER_PATTERN =
+      Pattern.compile("[+-]?(?:[0-9]++\\.?[0-9]*+|\\.[0-9]++)(?:[eE][+-]?[0-9]{1,8})?");
+
   private ValueText() {}
-
-  public static String format(Object value, DataType type) {
-    throw new UnsupportedOperationException();
-  }
-
-  public static Object parse(String text, DataType type) {
-    throw new UnsupportedOperationException();
-  }
 
   /** An interval's calendar months and its fixed-length remainder. */
   public record Interval(int months, long millis) {}
 
+  /** Returns the text at {@code position} of {@code vector}, or null for NULL. */
+  public static @Nullable String format(ColumnVector vector, DataType type, int position) {
+    Object value = Vectors.getValue(vector, type, position);
+    return value == null ? null : format(value, type);
+  }
+
+  /** Formats as the wire protocol does: a BOOLEAN is {@code t} or {@code f}, and a map is JSON. */
+  public static String format(Object value, DataType type) {
+    return switch (type.kind()) {
+      case BOOLEAN -> (Long) value != 0 ? "t" : "f";
+      case INTEGER, BIGINT, VARCHAR -> value.toString();
+      case DOUBLE -> formatDouble((Double) value);
+      case DECIMAL -> BigDecimal.valueOf((Long) value, type.scale()).toPlainString();
+      case NUMERIC -> ((BigDecimal) value).toPlainString();
+      case BINARY -> "\\x" + HexFormat.of().formatHex((byte[]) value);
+      case DATE -> TemporalText.formatDate((Long) value);
+      case TIMESTAMP -> TemporalText.formatTimestamp((Long) value);
+      case INTERVAL -> IntervalText.format((Long) value);
+      case MAP -> formatMap(value);
+      case ARRAY -> ArrayText.format((List<?>) value, requireNonNull(type.elementType()));
+    };
+  }
+
+  /** Parses {@code text}, or throws an error of class 22. DECIMAL values are rounded to scale. */
+  public static Object parse(String text, DataType type) {
+    return switch (type.kind()) {
+      case BOOLEAN -> parseBoolean(text);
+      case INTEGER, BIGINT -> Numbers.toStoredValue(parseNumber(text, INTEGER_PATTERN, type), type);
+      case DECIMAL -> Numbers.toStoredValue(parseNumber(text, NUMBER_PATTERN, type), type);
+      case NUMERIC -> parseNumber(text, NUMBER_PATTERN, type);
+      case DOUBLE -> parseDouble(text);
+      case VARCHAR -> text;
+      case BINARY -> parseBinary(text);
+      case DATE -> TemporalText.parseDate(text);
+      case TIMESTAMP -> TemporalText.parseTimestamp(text);
+      case INTERVAL -> parseFixedInterval(text);
+      case MAP -> parseMap(text);
+      case ARRAY -> ArrayText.parse(text, requireNonNull(type.elementType()));
+    };
+  }
+
   public static Interval parseInterval(String text) {
-    throw new UnsupportedOperationException();
+    return IntervalText.parse(text);
+  }
+
+  private static long parseFixedInterval(String text) {
+    Interval interval = parseInterval(text);
+    if (interval.months() != 0) {
+      throw new LogLakeException(
+          ErrorCode.FEATURE_NOT_SUPPORTED,
+          "An interval with months or years can only be added to or subtracted from a date or timestamp: \"%s\""
+              .formatted(text));
+    }
+    return interval.millis();
+  }
+
+  private static String formatDouble(double value) {
+    if (!Double.isFinite(value)) {
+      return Double.toString(value);
+    }
+    if (value == 0) {
+      return 1 / value < 0 ? "-0" : "0";
+    }
+    BigDecimal decimal = BigDecimal.valueOf(value).stripTrailingZeros();
+    int exponent = decimal.precision() - decimal.scale() - 1;
+    if (exponent >= -4 && exponent < 15) {
+      return decimal.toPlainString();
+    }
+    return decimal.scaleByPowerOfTen(-exponent).toPlainString()
+        + String.format(Locale.ROOT, "e%+03d", exponent);
+  }
+
+  private static String formatMap(Object value) {
+    try {
+      return Json.MAPPER.writeValueAsString(value);
+    } catch (JsonProcessingException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private static long parseBoolean(String text) {
+    return switch (text.strip().toLowerCase(Locale.ROOT)) {
+      case "t", "tr", "tru", "true", "y", "ye", "yes", "on", "1" -> 1;
+      case "f", "fa", "fal", "fals", "false", "n", "no", "of", "off", "0" -> 0;
+      default -> throw createSyntaxError(text, DataType.BOOLEAN);
+    };
+  }
+
+  private static BigDecimal parseNumber(String text, Pattern pattern, DataType type) {
+    String trimmed = text.strip();
+    if (!pattern.matcher(trimmed).matches()) {
+      throw createSyntaxError(text, type);
+    }
+    if (trimmed.length() > 2 * Numbers.MAX_NUMERIC_DIGITS) {
+      throw Numbers.createOverflowError(type);
+    }
+    return Numbers.checkNumeric(new BigDecimal(trimmed));
+  }
+
+  private static double parseDouble(String text) {
+    String trimmed = text.strip();
+    if (NUMBER_PATTERN.matcher(trimmed).matches()) {
+      double value = Double.parseDouble(trimmed);
+      if (Double.isInfinite(value)) {
+        throw Numbers.createOverflowError(DataType.DOUBLE);
+      }
+      return value;
+    }
+    return switch (trimmed.toLowerCase(Locale.ROOT)) {
+      case "nan" -> Double.NaN;
+      case "inf", "+inf", "infinity", "+infinity" -> Double.POSITIVE_INFINITY;
+      case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
+      default -> throw createSyntaxError(text, DataType.DOUBLE);
+    };
+  }
+
+  private static byte[] parseBinary(String text) {
+    if (!text.startsWith("\\x")) {
+      return text.getBytes(StandardCharsets.UTF_8);
+    }
+    try {
+      return HexFormat.of().parseHex(text, 2, text.length());
+    } catch (IllegalArgumentException _) {
+      throw createSyntaxError(text, DataType.BINARY);
+    }
+  }
+
+  private static Map<String, @Nullable String> parseMap(String text) {
+    JsonNode object;
+    try {
+      object = Json.MAPPER.reader(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).readTree(text);
+    } catch (JsonProcessingException _) {
+      throw createSyntaxError(text, DataType.MAP);
+    }
+    if (!object.isObject()) {
+      throw createSyntaxError(text, DataType.MAP);
+    }
+    Map<String, @Nullable String> entries = new LinkedHashMap<>();
+    for (Map.Entry<String, JsonNode> field : object.properties()) {
+      JsonNode value = field.getValue();
+      entries.put(
+          field.getKey(),
+          value.isNull() || value.isTextual() ? value.textValue() : value.toString());
+    }
+    return entries;
+  }
+
+  private static LogLakeException createSyntaxError(String text, DataType type) {
+    return new LogLakeException(
+        ErrorCode.INVALID_TEXT_REPRESENTATION,
+        "Invalid input syntax for type %s: \"%s\"".formatted(type, text));
   }
 }

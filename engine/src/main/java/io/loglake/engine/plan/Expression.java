@@ -1,8 +1,12 @@
 package io.loglake.engine.plan;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.loglake.core.type.DataType;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A typed scalar expression over the columns of an input batch. */
@@ -14,7 +18,31 @@ public sealed interface Expression {
   record ColumnReference(int index, DataType type) implements Expression {}
 
   /** A constant, boxed as {@code Vectors} defines. */
-  record Literal(@Nullable Object value, DataType type) implements Expression {}
+  @JsonIgnoreProperties("value")
+  record Literal(@Nullable Object value, DataType type) implements Expression {
+    @JsonCreator
+    static Literal decodeJson(
+        @JsonProperty("json") @Nullable Object json, @JsonProperty("type") DataType type) {
+      return new Literal(LiteralJson.decode(json, type), type);
+    }
+
+    @JsonProperty("json")
+    @Nullable Object encodeJson() {
+      return LiteralJson.encode(value);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Literal literal
+          && type.equals(literal.type)
+          && Objects.equals(encodeJson(), literal.encodeJson());
+    }
+
+    @Override
+    public int hashCode() {
+      return Objects.hash(encodeJson(), type);
+    }
+  }
 
   /**
    * A function call; the planner has already cast the arguments to the function's signature.

@@ -1,0 +1,339 @@
+package io.loglake.engine.aggregate;
+
+import static io.loglake.core.type.DataType.BIGINT;
+import static io.loglake.core.type.DataType.BOOLEAN;
+import static io.loglake.core.type.DataType.DOUBLE;
+import static io.loglake.core.type.DataType.INTEGER;
+import static io.loglake.core.type.DataType.INTERVAL;
+import static io.loglake.core.type.DataType.NUMERIC;
+import static io.loglake.core.type.DataType.TIMESTAMP;
+import static io.loglake.core.type.DataType.VARCHAR;
+
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.type.DataType;
+import io.loglake.engine.FunctionCatalog;
+import io.loglake.engine.FunctionCatalog.Signature;
+import io.loglake.engine.aggregate.LongFoldAccumulator.Operator;
+import io.loglake.engine.function.TypeRules;
+import io.loglake.engine.memory.MemoryAccount;
+import io.loglake.engine.plan.AggregateCall;
+import io.loglake.engine.plan.Expression;
+import io.loglake.engine.plan.SortKey;
+import io.loglake.engine.sort.RadixSorter;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The signatures, accumulators and distribution rules of all aggregate functions. */
+public final class AggregateRegistry {
+  private static final DataType FRACTION_ARRAY = DataType.createArray(DOUBLE);
+  private static final Set<String> ORDER_STATISTICS =
+      Set.of("percentile_cont", "percentile_disc", "median", "mode");
+  private static final Set<String> SELF_COMBINING =
+      Set.of(
+          "min",
+          "max",
+          "any_value",
+          "bool_and",
+          "bool_or",
+          "every",
+          "bit_and",
+          "bit_or",
+          "bit_xor",
+          "string_agg",
+          "array_concat_agg");
+  private static final Set<String> NAMES =
+      Stream.of(
+              ORDER_STATISTICS,
+              SELF_COMBINING,
+              MomentsState.UNARY_NAMES,
+              MomentsState.BINARY_NAMES,
+              List.of(
+                  "count",
+                  "sum",
+                  "avg",
+                  "array_agg",
+                  "single_value",
+                  "window_funnel",
+                  "approx_count_distinct",
+                  "approx_percentile"))
+          .flatMap(Collection::stream)
+          .collect(Collectors.toUnmodifiableSet());
+
+  private AggregateRegistry() {}
+
+  public static Set<String> listNames() {
+    return NAMES;
+  }
+
+  public static boolean isConstantArgument(String name, int argumentIndex) {
+    return switch (name) {
+      case "window_funnel", "percentile_cont", "percentile_disc" -> argumentIndex == 0;
+      case "string_agg", "approx_percentile" -> argumentIndex == 1;
+      default -> false;
+    };
+  }
+
+  /** Returns null if {@code name} does not accept {@code types}. */
+  public static @Nullable Signature resolve(String name, List<? extends @Nullable DataType> types) {
+    DataType first =
+        types.isEmpty() ? VARCHAR : Objects.requireNonNullElse(types.getFirst(), VARCHAR);
+    DataType last =
+        types.isEmpty() ? VARCHAR : Objects.requireNonNullElse(types.getLast(), VARCHAR);
+    boolean isAdditive = TypeRules.isNumber(last) || last.equals(INTERVAL);
+    DataType interpolatedType = last.equals(INTERVAL) ? INTERVAL : DOUBLE;
+    Signature signature =
+        switch (name) {
+          case "count" -> new Signature(name, types.isEmpty() ? List.of() : List.of(first), BIGINT);
+          case "approx_count_distinct" -> new Signature(name, List.of(first), BIGINT);
+          case "sum" -> isAdditive ? new Signature(name, List.of(first), getSumType(first)) : null;
+          case "avg" ->
+              isAdditive
+                  ? new Signature(name, List.of(first), TypeRules.isExact(first) ? NUMERIC : first)
+                  : null;
+          case "min", "max", "any_value", "single_value", "mode" ->
+              new Signature(name, List.of(first), first);
+          case "bool_and", "bool_or", "every" -> new Signature(name, List.of(BOOLEAN), BOOLEAN);
+          case "bit_and", "bit_or", "bit_xor" ->
+              TypeRules.isInteger(first) ? new Signature(name, List.of(first), first) : null;
+          case "string_agg" -> new Signature(name, List.of(VARCHAR, VARCHAR), VARCHAR);
+          case "array_agg" ->
+              first.elementType() == null
+                  ? new Signature(name, List.of(first), DataType.createArray(first))
+                  : null;
+          case "array_concat_agg" ->
+              first.elementType() != null ? new Signature(name, List.of(first), first) : null;
+          case "median" ->
+              isAdditive ? new Signature(name, List.of(first), interpolatedType) : null;
+          case "percentile_cont" ->
+              isAdditive ? resolvePercentile(name, first, last, interpolatedType) : null;
+          case "percentile_disc" -> resolvePercentile(name, first, last, last);
+          case "approx_percentile" ->
+              new Signature(
+                  name,
+                  List.of(DOUBLE, last.elementType() == null ? DOUBLE : FRACTION_ARRAY),
+                  last.elementType() == null ? DOUBLE : FRACTION_ARRAY);
+          case "window_funnel" -> resolveFunnel(types.size() - 2);
+          default ->
+              MomentsState.UNARY_NAMES.contains(name)
+                  ? new Signature(name, List.of(DOUBLE), DOUBLE)
+                  : MomentsState.BINARY_NAMES.contains(name)
+                      ? new Signature(
+                          name,
+                          List.of(DOUBLE, DOUBLE),
+                          name.equals("regr_count") ? BIGINT : DOUBLE)
+                      : null;
+        };
+    return signature != null && TypeRules.areCoercible(types, signature.argumentTypes())
+        ? signature
+        : null;
+  }
+
+  private static Signature resolvePercentile(
+      String name, DataType fractionType, DataType valueType, DataType resultType) {
+    return fractionType.elementType() == null
+        ? new Signature(name, List.of(DOUBLE, valueType), resultType)
+        : new Signature(name, List.of(FRACTION_ARRAY, valueType), DataType.createArray(resultType));
+  }
+
+  private static Signature resolveFunnel(int conditionCount) {
+    if (conditionCount < 1 || conditionCount > FunnelAccumulator.MAX_CONDITION_COUNT) {
+      throw new LogLakeException(
+          ErrorCode.UNDEFINED_FUNCTION,
+          "window_funnel takes an interval, a timestamp and 1 to 32 conditions: conditionCount="
+              + Math.max(0, conditionCount));
+    }
+    return new Signature(
+        "window_funnel",
+        Stream.concat(
+                Stream.of(INTERVAL, TIMESTAMP),
+                Collections.nCopies(conditionCount, BOOLEAN).stream())
+            .toList(),
+        INTEGER);
+  }
+
+  public static DataType getSumType(DataType inputType) {
+    return inputType.equals(INTEGER) ? BIGINT : TypeRules.isExact(inputType) ? NUMERIC : inputType;
+  }
+
+  /** Returns the expression for {@code avg}; the sum is NULL where the count is 0. */
+  public static Expression createAverage(Expression sum, Expression count) {
+    return FunctionCatalog.createCall(
+        "/",
+        List.of(
+            TypeRules.isExact(sum.type()) ? FunctionCatalog.createCast(sum, NUMERIC) : sum, count));
+  }
+
+  /**
+   * Returns the function that combines partial results of {@code name}, or null if they need more
+   * than that.
+   */
+  public static @Nullable String findCombiningFunction(String name) {
+    return name.equals("count") || name.equals("sum")
+        ? "sum"
+        : name.equals("array_agg")
+            ? "array_concat_agg"
+            : SELF_COMBINING.contains(name) ? name : null;
+  }
+
+  /**
+   * Returns the function whose mergeable state also serves {@code name}, or null if it has no such
+   * state.
+   */
+  public static @Nullable String findStateFunction(String name) {
+    String function = AggregateStep.removeSuffix(name);
+    if (ORDER_STATISTICS.contains(function)) {
+      return "mode";
+    }
+    return MomentsState.UNARY_NAMES.contains(function)
+            || MomentsState.BINARY_NAMES.contains(function)
+        ? "corr"
+        : function.startsWith("approx_") ? function : null;
+  }
+
+  /** Returns whether the result depends on the order in which rows arrive. */
+  public static boolean isOrderSensitive(AggregateCall call) {
+    return !call.ordering().isEmpty()
+        && Set.of("string_agg", "array_agg", "array_concat_agg", "any_value")
+            .contains(call.function());
+  }
+
+  /** Returns the input columns that the accumulator of {@code call} receives. */
+  public static List<Integer> listInputColumns(AggregateCall call) {
+    return isOrderSensitive(call)
+        ? Stream.concat(call.arguments().stream(), call.ordering().stream().map(SortKey::column))
+            .toList()
+        : call.arguments();
+  }
+
+  /**
+   * The caller applies the FILTER clause. Without {@code isGrouped}, every row belongs to group 0.
+   */
+  public static Accumulator createAccumulator(
+      AggregateCall call, List<DataType> inputTypes, boolean isGrouped, MemoryAccount memory) {
+    List<DataType> types = listInputColumns(call).stream().map(inputTypes::get).toList();
+    Accumulator accumulator =
+        createFunction(
+            call,
+            AggregateStep.parseStep(call.function()).readsStates()
+                ? call.constants().getLast().type()
+                : types.isEmpty() ? BIGINT : types.getFirst(),
+            memory);
+    boolean sortsDistinctValues =
+        call.distinct() && call.function().endsWith("_agg") && call.ordering().isEmpty();
+    if (isOrderSensitive(call)) {
+      List<SortKey> keys =
+          call.ordering().stream()
+              .map(
+                  key ->
+                      new SortKey(
+                          listInputColumns(call).indexOf(key.column()),
+                          key.descending(),
+                          key.nullsFirst()))
+              .toList();
+      accumulator =
+          new OrderedAccumulator(accumulator, types, call.arguments().size(), keys, memory);
+    }
+    if (sortsDistinctValues) {
+      // PostgreSQL removes duplicates by sorting, and users rely on the resulting order.
+      accumulator =
+          new OrderedAccumulator(
+              accumulator, types, 1, List.of(new SortKey(0, false, false)), memory);
+    }
+    return call.distinct()
+        ? new DistinctAccumulator(accumulator, types, isGrouped, memory)
+        : accumulator;
+  }
+
+  static Accumulator createSum(DataType inputType, DataType resultType, MemoryAccount memory) {
+    return inputType.equals(DOUBLE)
+        ? new DoubleSumAccumulator(memory)
+        : new ExactSumAccumulator(inputType, resultType, memory);
+  }
+
+  private static Accumulator createFunction(
+      AggregateCall call, DataType type, MemoryAccount memory) {
+    String function = AggregateStep.removeSuffix(call.function());
+    Object constant = call.constants().isEmpty() ? null : call.constants().getFirst().value();
+    return switch (function) {
+      case "count" -> new CountAccumulator(memory);
+      case "sum" -> createSum(type, call.type(), memory);
+      case "avg" -> new AverageAccumulator(type, memory);
+      case "min", "bool_and", "every" ->
+          type.isLongBacked()
+              ? new LongFoldAccumulator(Operator.MIN, memory)
+              : new ExtremumAccumulator(type, -1, memory);
+      case "max", "bool_or" ->
+          type.isLongBacked()
+              ? new LongFoldAccumulator(Operator.MAX, memory)
+              : new ExtremumAccumulator(type, 1, memory);
+      case "any_value" ->
+          type.isLongBacked()
+              ? new LongFoldAccumulator(Operator.FIRST, memory)
+              : new ExtremumAccumulator(type, 0, memory);
+      case "bit_and" -> new LongFoldAccumulator(Operator.AND, memory);
+      case "bit_or" -> new LongFoldAccumulator(Operator.OR, memory);
+      case "bit_xor" -> new LongFoldAccumulator(Operator.XOR, memory);
+      case "window_funnel" -> {
+        if (constant == null) {
+          throw new LogLakeException(
+              ErrorCode.INVALID_PARAMETER_VALUE, "The window of window_funnel must not be NULL");
+        }
+        yield new FunnelAccumulator((Long) constant, call.arguments().size() - 1, memory);
+      }
+      default ->
+          new StateAccumulator(
+              createStateFactory(call, function, type, constant, memory),
+              call,
+              function.equals("array_agg") || function.equals("single_value"),
+              memory);
+    };
+  }
+
+  private static Supplier<GroupState> createStateFactory(
+      AggregateCall call,
+      String function,
+      DataType type,
+      @Nullable Object constant,
+      MemoryAccount memory) {
+    OrderStatistic statistic =
+        new OrderStatistic(
+            function,
+            type,
+            function.equals("median") ? (Object) 0.5 : constant,
+            !call.ordering().isEmpty() && call.ordering().getFirst().descending());
+    if (ORDER_STATISTICS.contains(function)) {
+      RadixSorter sorter = new RadixSorter(memory);
+      return () ->
+          type.isLongBacked() || type.equals(DOUBLE)
+              ? new NumberCountsState(statistic, sorter, memory)
+              : new ObjectCountsState(statistic, memory);
+    }
+    return switch (function) {
+      case "string_agg" ->
+          () -> new CollectionStates.JoinedText(constant == null ? "" : (String) constant, memory);
+      case "array_agg", "array_concat_agg" ->
+          () -> new CollectionStates.Elements(type, function.equals("array_concat_agg"), memory);
+      case "single_value" -> () -> new CollectionStates.SingleValue(type, memory);
+      case "approx_count_distinct" -> () -> new SketchStates.DistinctCount(memory);
+      case "approx_percentile" ->
+          () -> {
+            memory.reserve(SketchStates.Quantiles.getMaxSizeBytes());
+            return new SketchStates.Quantiles(statistic.fractions());
+          };
+      default -> {
+        if (findStateFunction(function) == null) {
+          throw TypeRules.createUndefinedError(function, List.of(type));
+        }
+        yield () -> new MomentsState(function);
+      }
+    };
+  }
+}

@@ -1,0 +1,101 @@
+package io.loglake.engine.expression;
+
+import io.loglake.core.type.DataType;
+import io.loglake.core.type.TypeKind;
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.BytesVector;
+import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.DictionaryVector;
+import io.loglake.core.vector.VectorBuilder;
+import io.loglake.engine.hash.DictionaryCache;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Evaluates a function of one text value once per dictionary entry. An entry is evaluated when a
+ * selected row first uses it, so unused entries cost nothing and cannot raise errors.
+ */
+final class DictionaryNode implements ExpressionNode {
+  private final ExpressionNode source;
+
+  /** The function, which reads column 0. */
+  private final ExpressionNode function;
+
+  private final DataType type;
+  private final DictionaryCache cache = new DictionaryCache();
+
+  /** Per dictionary entry, the position of its value in {@code results}, or -1 for NULL. */
+  private int @Nullable [] resultPositions;
+
+  private VectorBuilder resultBuilder;
+  private ColumnVector results;
+
+  DictionaryNode(ExpressionNode source, ExpressionNode function, DataType type) {
+    this.source = source;
+    this.function = function;
+    this.type = type;
+    resultBuilder = new VectorBuilder(type);
+    results = resultBuilder.build();
+  }
+
+  @Override
+  public ColumnVector evaluateRows(Selection rows) {
+    int count = rows.count();
+    ColumnVector input = source.evaluateRows(rows);
+    int[] slots =
+        input instanceof DictionaryVector encoded
+            ? cache.findSlots(encoded.dictionary(), count)
+            : null;
+    if (slots == null) {
+      return function.evaluate(new Batch(List.of(input), count));
+    }
+    if (slots != resultPositions) {
+      resultPositions = slots;
+      resultBuilder = new VectorBuilder(type);
+      results = resultBuilder.build();
+    }
+    DictionaryVector encoded = (DictionaryVector) input;
+    int[] positions = new int[count];
+    if (!mapCodes(encoded.codes(), slots, positions)) {
+      evaluateNewEntries(encoded, count, slots);
+      mapCodes(encoded.codes(), slots, positions);
+    }
+    return type.kind() == TypeKind.VARCHAR
+        ? new DictionaryVector(positions, (BytesVector) results, count)
+        : results.gather(positions, count);
+  }
+
+  /** Returns whether every entry has a result. */
+  private static boolean mapCodes(int[] codes, int[] slots, int[] positions) {
+    int min = 0;
+    for (int row = 0; row < positions.length; row++) {
+      positions[row] = slots[DictionaryCache.toSlot(codes[row])];
+      min = Math.min(min, positions[row]);
+    }
+    return min != DictionaryCache.EMPTY;
+  }
+
+  private void evaluateNewEntries(DictionaryVector encoded, int count, int[] slots) {
+    IntArrayList codes = new IntArrayList();
+    for (int row = 0; row < count; row++) {
+      int slot = DictionaryCache.toSlot(encoded.codes()[row]);
+      if (slots[slot] == DictionaryCache.EMPTY) {
+        slots[slot] = -1;
+        codes.add(slot - 1);
+      }
+    }
+    ColumnVector values =
+        function.evaluate(
+            new Batch(
+                List.of(encoded.dictionary().gather(codes.elements(), codes.size())),
+                codes.size()));
+    for (int index = 0; index < codes.size(); index++) {
+      if (!values.isNull(index)) {
+        slots[DictionaryCache.toSlot(codes.getInt(index))] = resultBuilder.size();
+        resultBuilder.appendFrom(values, index);
+      }
+    }
+    results = resultBuilder.build();
+  }
+}

@@ -1,0 +1,34 @@
+package io.loglake.engine.expression;
+
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.LongVector;
+import io.loglake.engine.Evaluator;
+import io.loglake.engine.memory.Batches;
+
+/**
+ * A compiled expression that reads only the selected rows, so that other rows cannot raise errors.
+ */
+@FunctionalInterface
+public interface ExpressionNode extends Evaluator {
+  /** Returns one value per selected row. */
+  ColumnVector evaluateRows(Selection rows);
+
+  /**
+   * Writes the indexes, within {@code rows}, at which this predicate is true and returns their
+   * count.
+   */
+  default int selectTrue(Selection rows, int[] indexes) {
+    return Batches.selectTrue((LongVector) evaluateRows(rows), rows.count(), indexes);
+  }
+
+  @Override
+  default ColumnVector evaluate(Batch batch) {
+    return evaluateRows(Selection.selectAll(batch));
+  }
+
+  @Override
+  default int selectRows(Batch batch, int[] positions) {
+    return selectTrue(Selection.selectAll(batch), positions);
+  }
+}

@@ -1,0 +1,140 @@
+package io.loglake.engine.function;
+
+import static io.loglake.core.type.DataType.BOOLEAN;
+import static io.loglake.core.type.DataType.DATE;
+import static io.loglake.core.type.DataType.DOUBLE;
+import static io.loglake.core.type.DataType.NUMERIC;
+import static io.loglake.core.type.DataType.TIMESTAMP;
+import static io.loglake.core.type.DataType.VARCHAR;
+import static java.util.Objects.requireNonNull;
+
+import io.loglake.core.type.DataType;
+import io.loglake.core.vector.DoubleVector;
+import io.loglake.core.vector.LongVector;
+import io.loglake.engine.ValueText;
+import io.loglake.engine.plan.Expression.Call;
+import io.loglake.engine.value.Numbers;
+import io.loglake.engine.value.Timestamps;
+import java.math.BigDecimal;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Explicit conversions between types. */
+public final class Casts {
+  private Casts() {}
+
+  public static boolean isSupported(DataType source, DataType target) {
+    if (source.elementType() != null && target.elementType() != null) {
+      return isSupported(source.elementType(), target.elementType());
+    }
+    return source.equals(VARCHAR)
+        || target.equals(VARCHAR)
+        || TypeRules.findCommonType(List.of(source, target)) != null
+        || (source.equals(BOOLEAN) && TypeRules.isInteger(target))
+        || (target.equals(BOOLEAN) && TypeRules.isInteger(source));
+  }
+
+  /** Returns whether the cast leaves every stored value unchanged and cannot fail. */
+  public static boolean isIdentity(DataType source, DataType target) {
+    return source.equals(target)
+        || (source.isLongBacked()
+            && target.isLongBacked()
+            && TypeRules.isExact(source)
+            && source.scale() == target.scale()
+            && target.equals(TypeRules.findCommonType(List.of(source, target))));
+  }
+
+  static Kernel createKernel(Call call) {
+    DataType source = Kernels.getArgumentType(call, 0);
+    DataType target = call.type();
+    if (isIdentity(source, target)) {
+      return (arguments, _) -> arguments.getFirst();
+    }
+    if (source.isLongBacked() && target.isLongBacked()) {
+      return Kernels.mapLongs(value -> convertLong(value, source, target));
+    }
+    if (source.isLongBacked() && target.equals(DOUBLE)) {
+      return (arguments, count) -> {
+        LongVector input = (LongVector) arguments.getFirst();
+        double[] results = new double[count];
+        for (int row = 0; row < count; row++) {
+          results[row] =
+              source.scale() == 0
+                  ? (double) input.values()[row]
+                  : Numbers.toDouble(input.values()[row], source.scale());
+        }
+        return new DoubleVector(results, input.nulls(), count);
+      };
+    }
+    return Kernels.mapRows(
+        call, false, arguments -> convertValue(arguments.getValue(0), source, target));
+  }
+
+  /** Converts a boxed value between types for which {@link #isSupported} holds. */
+  public static Object convertValue(Object value, DataType source, DataType target) {
+    if (source.equals(target)) {
+      return value;
+    }
+    if (target.equals(VARCHAR)) {
+      return source.equals(BOOLEAN)
+          ? Boolean.toString((Long) value != 0)
+          : ValueText.format(value, source);
+    }
+    return switch (value) {
+      case String text -> ValueText.parse(text, target);
+      case Long number when target.isLongBacked() -> convertLong(number, source, target);
+      case Long number -> convertNumeric(BigDecimal.valueOf(number, source.scale()), target);
+      case Double number when TypeRules.isInteger(target) -> Numbers.roundToLong(number, target);
+      case Double number -> convertNumeric(Numbers.toNumeric(number), target);
+      case BigDecimal number -> convertNumeric(number, target);
+      default ->
+          ((List<?>) value)
+              .stream()
+                  .<@Nullable Object>map(
+                      element ->
+                          element == null
+                              ? null
+                              : convertValue(
+                                  element,
+                                  requireNonNull(source.elementType()),
+                                  requireNonNull(target.elementType())))
+                  .toList();
+    };
+  }
+
+  private static Object convertNumeric(BigDecimal number, DataType target) {
+    if (target.isLongBacked()) {
+      return Numbers.toStoredValue(number, target);
+    }
+    if (target.equals(NUMERIC)) {
+      return number;
+    }
+    double converted = number.doubleValue();
+    if (Double.isInfinite(converted)) {
+      throw Numbers.createOverflowError(target);
+    }
+    return converted;
+  }
+
+  private static long convertLong(long value, DataType source, DataType target) {
+    return switch (target.kind()) {
+      case BOOLEAN -> value == 0 ? 0 : 1;
+      case DATE -> Timestamps.toEpochDay(value);
+      case TIMESTAMP -> value * Timestamps.DAY_MILLIS;
+      default ->
+          Numbers.checkRange(rescale(value, target.scale() - source.scale(), target), target);
+    };
+  }
+
+  private static long rescale(long value, int addedDigits, DataType target) {
+    long factor = Numbers.getPowerOfTen(Math.abs(addedDigits));
+    if (addedDigits < 0) {
+      return (value + Long.signum(value) * (factor / 2)) / factor;
+    }
+    long product = value * factor;
+    if (Math.multiplyHigh(value, factor) != product >> 63) {
+      throw Numbers.createOverflowError(target);
+    }
+    return product;
+  }
+}

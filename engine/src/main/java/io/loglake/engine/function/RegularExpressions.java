@@ -1,0 +1,142 @@
+package io.loglake.engine.function;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.re2j.Matcher;
+import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntaxException;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Compiles PostgreSQL regular expressions with RE2/J, which matches in linear time. */
+final class RegularExpressions {
+  private static final int MAX_PATTERN_LENGTH = 4096;
+  private static final int MAX_EXPANDED_LENGTH = 100_000;
+  private static final Pattern REPETITION_PATTERN =
+      Pattern.compile("^\\{(?:\\d{1,4},)?(\\d{1,4}),?\\}");
+  private static final Pattern NON_GREEDY_PATTERN = Pattern.compile("[*+?}]\\?");
+  private static final Cache<List<String>, Pattern> CACHE =
+      CacheBuilder.newBuilder().maximumSize(128).build();
+
+  private RegularExpressions() {}
+
+  /** Returns a compiler for one kernel, which remembers the last pattern. */
+  static BiFunction<String, String, Pattern> createCompiler() {
+    return new BiFunction<>() {
+      private String lastText = "";
+      private String lastFlags = "";
+      private @Nullable Pattern lastPattern;
+
+      @Override
+      public Pattern apply(String text, String flags) {
+        if (lastPattern == null || !text.equals(lastText) || !flags.equals(lastFlags)) {
+          lastPattern =
+              CACHE.asMap().computeIfAbsent(List.of(text, flags), _ -> compile(text, flags));
+          lastText = text;
+          lastFlags = flags;
+        }
+        return lastPattern;
+      }
+    };
+  }
+
+  private static Pattern compile(String text, String flags) {
+    // A POSIX expression takes the longest match unless it has a non-greedy quantifier.
+    int options =
+        Pattern.DOTALL | (NON_GREEDY_PATTERN.matcher(text).find() ? 0 : Pattern.LONGEST_MATCH);
+    for (char flag : flags.toCharArray()) {
+      options =
+          switch (flag) {
+            case 'i' -> options | Pattern.CASE_INSENSITIVE;
+            case 'c' -> options & ~Pattern.CASE_INSENSITIVE;
+            case 'n', 'm' -> (options & ~Pattern.DOTALL) | Pattern.MULTILINE;
+            case 'g', 's' -> options;
+            default ->
+                throw Kernels.createArgumentError("Invalid regular expression flag: \"%s\"", flag);
+          };
+    }
+    try {
+      return Pattern.compile(translatePattern(text), options);
+    } catch (PatternSyntaxException exception) {
+      throw Kernels.createArgumentError(
+          "Invalid regular expression (backreferences and lookaround are not supported): %s",
+          exception.getMessage());
+    }
+  }
+
+  /**
+   * Translates the word-boundary escapes, and refuses patterns whose repetitions expand too far.
+   */
+  private static String translatePattern(String text) {
+    checkLength(text.length(), MAX_PATTERN_LENGTH);
+    StringBuilder translated = new StringBuilder();
+    Deque<Long> groupStarts = new ArrayDeque<>();
+    long expandedLength = 0;
+    long operandLength = 1;
+    boolean isInClass = false;
+    for (int index = 0; index < text.length(); index++) {
+      char character = text.charAt(index);
+      translated.append(character);
+      long previousOperandLength = operandLength;
+      operandLength = 1;
+      if (character == '\\' && index + 1 < text.length()) {
+        int escapeIndex = "ymMYZ".indexOf(text.charAt(++index));
+        translated.append(escapeIndex < 0 ? text.charAt(index) : "bbbBz".charAt(escapeIndex));
+      } else if (isInClass || character == '[') {
+        isInClass =
+            character != ']'
+                || text.startsWith("[", index - 1)
+                || text.startsWith("[^", index - 2)
+                || (text.startsWith(":", index - 1)
+                    && text.lastIndexOf("[:", index) > text.lastIndexOf(']', index - 1));
+      } else if (character == '(') {
+        groupStarts.push(expandedLength);
+      } else if (character == ')' && !groupStarts.isEmpty()) {
+        operandLength = expandedLength - groupStarts.pop();
+      } else if (character == '{') {
+        Matcher repetition = REPETITION_PATTERN.matcher(text.substring(index));
+        expandedLength +=
+            repetition.find() ? previousOperandLength * Long.parseLong(repetition.group(1)) : 0;
+      }
+      checkLength(++expandedLength, MAX_EXPANDED_LENGTH);
+    }
+    return translated.toString();
+  }
+
+  private static void checkLength(long length, int maxLength) {
+    if (length > maxLength) {
+      throw new LogLakeException(
+          ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+          "Regular expression is too large: length=%d, maxLength=%d".formatted(length, maxLength));
+    }
+  }
+
+  /** Translates a SIMILAR TO pattern. */
+  static String translateSimilar(String pattern, String escape) {
+    int escapeCodePoint = LikePattern.parseEscape(escape);
+    StringBuilder translated = new StringBuilder("^(?:");
+    boolean isEscaped = false;
+    boolean isInClass = false;
+    for (int codePoint : pattern.codePoints().toArray()) {
+      if (isEscaped) {
+        translated.append('\\').appendCodePoint(codePoint);
+      } else if (codePoint != escapeCodePoint) {
+        isInClass = codePoint == '[' || (isInClass && codePoint != ']');
+        translated.append(
+            switch (isInClass ? 0 : codePoint) {
+              case '%' -> ".*";
+              case '_' -> ".";
+              case '.', '^', '$', '\\' -> "\\" + (char) codePoint;
+              default -> Character.toString(codePoint);
+            });
+      }
+      isEscaped = !isEscaped && codePoint == escapeCodePoint;
+    }
+    return translated.append(")$").toString();
+  }
+}

@@ -1,0 +1,118 @@
+package io.loglake.engine.hash;
+
+import io.loglake.core.type.DataType;
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.ColumnVector;
+import io.loglake.engine.memory.Batches;
+import io.loglake.engine.memory.MemoryAccount;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Assigns dense group ids, in order of first appearance, to rows of key columns. NULL equals NULL.
+ * Once insertion has ended, several threads may each use their own {@link Finder}.
+ */
+public final class GroupTable {
+  private final List<KeyCodec> codecs;
+  private final TupleTable tuples;
+
+  /** Whether the only key's codes are the group ids, which makes {@code tuples} unnecessary. */
+  private final boolean usesCodesAsIds;
+
+  private final Finder inserter;
+
+  /** Without key columns there is exactly one group. */
+  public GroupTable(List<DataType> keyTypes, MemoryAccount memory) {
+    codecs = keyTypes.stream().map(type -> KeyCodec.create(type, memory)).toList();
+    tuples = new TupleTable(codecs.size(), memory);
+    usesCodesAsIds = codecs.size() == 1 && codecs.getFirst().getDenseCodeCount() >= 0;
+    inserter = new Finder(true);
+  }
+
+  public int getGroupCount() {
+    return codecs.isEmpty()
+        ? 1
+        : usesCodesAsIds ? codecs.getFirst().getDenseCodeCount() : tuples.size;
+  }
+
+  /**
+   * Returns the group id of each row, adding groups as needed. The next call overwrites the array.
+   */
+  public int[] insertRows(Batch keys) {
+    return inserter.findGroups(keys);
+  }
+
+  /**
+   * Returns the group ids of all rows of a batch of any size, in an array that {@code memory}
+   * accounts for.
+   */
+  public int[] insertAllRows(Batch keys, MemoryAccount memory) {
+    int[] groups = memory.grow(new int[0], keys.rowCount());
+    for (int start = 0; start < groups.length; start += Batches.MAX_ROW_COUNT) {
+      memory.getContext().checkCanceled();
+      int count = Math.min(Batches.MAX_ROW_COUNT, groups.length - start);
+      System.arraycopy(insertRows(Batches.slice(keys, start, count)), 0, groups, start, count);
+    }
+    return groups;
+  }
+
+  public Finder createFinder() {
+    return new Finder(false);
+  }
+
+  /** Returns the key columns of the groups {@code start..start + count}. */
+  public List<ColumnVector> getKeys(int start, int count) {
+    List<ColumnVector> columns = new ArrayList<>();
+    for (int column = 0; column < codecs.size(); column++) {
+      long[] codes = new long[count];
+      for (int index = 0; index < count; index++) {
+        codes[index] = usesCodesAsIds ? start + index : tuples.getValue(start + index, column);
+      }
+      columns.add(codecs.get(column).decode(codes, count));
+    }
+    return columns;
+  }
+
+  /** The buffers and caches of one thread's lookups. */
+  public final class Finder {
+    private final boolean insertsAbsent;
+    private final List<KeyCodec.Encoder> encoders;
+    private final RangeCache rangeCache = new RangeCache(codecs.size());
+    private final long[][] codes = new long[codecs.size()][];
+    private long[][] buffers = new long[0][];
+    private long[] hashes = new long[0];
+    private int[] groups = new int[0];
+
+    private Finder(boolean insertsAbsent) {
+      this.insertsAbsent = insertsAbsent;
+      encoders = codecs.stream().map(codec -> codec.createEncoder(insertsAbsent)).toList();
+    }
+
+    /**
+     * Returns the group id of each row, or -1 if it has none. The next call overwrites the array.
+     */
+    public int[] findGroups(Batch keys) {
+      int count = keys.rowCount();
+      if (groups.length < count) {
+        groups = new int[count];
+        buffers = new long[codecs.size()][count];
+        hashes = new long[codecs.isEmpty() ? 0 : count];
+      }
+      if (count == 0 || codecs.isEmpty()) {
+        return groups;
+      }
+      for (int column = 0; column < codes.length; column++) {
+        codes[column] = encoders.get(column).encode(keys.getColumn(column), count, buffers[column]);
+      }
+      if (usesCodesAsIds) {
+        long[] ids = codes[0];
+        for (int row = 0; row < count; row++) {
+          groups[row] = (int) ids[row];
+        }
+      } else if (!rangeCache.tryFindIds(tuples, codes, count, insertsAbsent, groups)) {
+        tuples.findIds(codes, count, insertsAbsent, hashes, groups);
+      }
+      return groups;
+    }
+  }
+}

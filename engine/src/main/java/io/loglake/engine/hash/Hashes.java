@@ -1,0 +1,83 @@
+package io.loglake.engine.hash;
+
+import io.loglake.core.type.DataType;
+import io.loglake.core.vector.BytesVector;
+import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.DictionaryVector;
+import io.loglake.core.vector.DoubleVector;
+import io.loglake.core.vector.LongVector;
+import io.loglake.core.vector.MapVector;
+import io.loglake.core.vector.ObjectVector;
+import io.loglake.core.vector.Vectors;
+import io.loglake.engine.value.ValueOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Objects;
+
+/** Fixed 64-bit hash functions, equal on every node. */
+public final class Hashes {
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long FIRST_MULTIPLIER = 0x9E3779B97F4A7C15L;
+  private static final long SECOND_MULTIPLIER = 0xD6E8FEB86659FD93L;
+  private static final long NULL_HASH = 0x5BD1E9955BD1E995L;
+
+  private Hashes() {}
+
+  /** A bijection whose high 32 bits depend on every input bit. */
+  public static long mix(long value) {
+    long product = (value ^ (value >>> 32)) * FIRST_MULTIPLIER;
+    return (product ^ (product >>> 29)) * SECOND_MULTIPLIER;
+  }
+
+  public static long hashBytes(byte[] bytes, int start, int end) {
+    long hash = (end - start) * SECOND_MULTIPLIER;
+    if (end - start < Long.BYTES) {
+      long word = 0;
+      for (int offset = start; offset < end; offset++) {
+        word = word << Byte.SIZE | (bytes[offset] & 0xFF);
+      }
+      return mix(hash ^ word);
+    }
+    for (int offset = start; offset < end - Long.BYTES; offset += Long.BYTES) {
+      hash = (hash ^ (long) LONG_VIEW.get(bytes, offset)) * FIRST_MULTIPLIER;
+      hash ^= hash >>> 32;
+    }
+    return mix(hash ^ (long) LONG_VIEW.get(bytes, end - Long.BYTES));
+  }
+
+  /** Hashes one value; equal SQL values have equal hashes in every vector encoding. */
+  public static long hashValue(ColumnVector vector, int position) {
+    if (vector.isNull(position)) {
+      return NULL_HASH;
+    }
+    return switch (vector) {
+      case LongVector longs -> mix(longs.values()[position]);
+      case DoubleVector doubles -> mix(ValueOrder.toSortableLong(doubles.values()[position]));
+      case BytesVector bytes ->
+          hashBytes(bytes.bytes(), bytes.offsets()[position], bytes.offsets()[position + 1]);
+      case DictionaryVector encoded -> hashValue(encoded.dictionary(), encoded.codes()[position]);
+      case ObjectVector _, MapVector _ ->
+          mix(
+              Objects.hashCode(
+                  ValueOrder.normalize(Vectors.getValue(vector, DataType.MAP, position))));
+    };
+  }
+
+  /** Folds the hash of each value of {@code vector} into {@code hashes}. */
+  public static void combineHashes(ColumnVector vector, long[] hashes) {
+    if (vector instanceof LongVector(long[] values, boolean[] nulls, _)) {
+      for (int position = 0; position < hashes.length; position++) {
+        hashes[position] =
+            mix(
+                hashes[position]
+                    + (nulls != null && nulls[position] ? NULL_HASH : mix(values[position])));
+      }
+    } else {
+      for (int position = 0; position < hashes.length; position++) {
+        hashes[position] = mix(hashes[position] + hashValue(vector, position));
+      }
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package io.loglake.engine.hash;
+
+import io.loglake.core.vector.BytesVector;
+import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.DictionaryVector;
+import io.loglake.engine.memory.MemoryAccount;
+
+/** Interns byte strings, hashing each entry of a dictionary at most once. */
+final class TextKeyCodec implements KeyCodec {
+  private final BytesTable table;
+
+  TextKeyCodec(MemoryAccount memory) {
+    table = new BytesTable(memory);
+  }
+
+  @Override
+  public int getDenseCodeCount() {
+    return table.size;
+  }
+
+  @Override
+  public Encoder createEncoder(boolean insertsAbsent) {
+    DictionaryCache cache = new DictionaryCache();
+    return (vector, count, buffer) -> {
+      if (vector instanceof DictionaryVector encoded) {
+        encodeDictionary(encoded, count, buffer, cache, insertsAbsent);
+      } else {
+        table.findIds((BytesVector) vector, count, insertsAbsent, buffer);
+      }
+      return buffer;
+    };
+  }
+
+  private void encodeDictionary(
+      DictionaryVector vector,
+      int count,
+      long[] buffer,
+      DictionaryCache cache,
+      boolean insertsAbsent) {
+    int[] codes = vector.codes();
+    BytesVector dictionary = vector.dictionary();
+    int[] cachedIds = cache.findSlots(dictionary, count);
+    for (int row = 0; row < count; row++) {
+      int code = codes[row];
+      int slot = DictionaryCache.toSlot(code);
+      int id = cachedIds == null ? DictionaryCache.EMPTY : cachedIds[slot];
+      if (id == DictionaryCache.EMPTY) {
+        id =
+            code < 0
+                ? table.findNullId(insertsAbsent)
+                : table.findId(dictionary, code, insertsAbsent);
+        if (cachedIds != null) {
+          cachedIds[slot] = id;
+        }
+      }
+      buffer[row] = id;
+    }
+  }
+
+  @Override
+  public ColumnVector decode(long[] codes, int count) {
+    int[] ids = new int[count];
+    for (int row = 0; row < count; row++) {
+      ids[row] = codes[row] == table.getNullId() ? -1 : (int) codes[row];
+    }
+    DictionaryVector vector = new DictionaryVector(ids, table.getEntries(), count);
+    return table.size < count ? vector : vector.flatten();
+  }
+}

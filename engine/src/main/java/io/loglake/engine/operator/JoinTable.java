@@ -1,0 +1,73 @@
+package io.loglake.engine.operator;
+
+import io.loglake.core.type.DataType;
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.BatchStream;
+import io.loglake.core.vector.BytesVector;
+import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.DictionaryVector;
+import io.loglake.engine.hash.GroupIndex;
+import io.loglake.engine.hash.GroupTable;
+import io.loglake.engine.memory.Batches;
+import io.loglake.engine.memory.MemoryAccount;
+import io.loglake.engine.memory.RowBuffer;
+import io.loglake.engine.plan.PlanNode;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The rows of a join's right side, indexed by key. Immutable, so several threads may probe it. */
+public final class JoinTable {
+  private static final int MAX_DICTIONARY_SIZE = 1 << 16;
+  final Batch rows;
+  final GroupTable keys;
+
+  /** The rows of each key; rows with a NULL key are in no group. */
+  final GroupIndex index;
+
+  final int outputRowLimit;
+  final boolean hasUniqueKeys;
+
+  /** Reads and closes {@code input}. */
+  public JoinTable(BatchStream input, PlanNode.Join join, MemoryAccount memory) {
+    List<DataType> types = join.right().getOutputTypes();
+    Batch allRows = RowBuffer.materialize(input, types, memory);
+    Batch keyColumns = Batches.selectColumns(allRows, join.rightKeys());
+    keys = new GroupTable(join.rightKeys().stream().map(types::get).toList(), memory);
+    int[] groups = keys.insertAllRows(keyColumns, memory);
+    boolean[] nulls = Batches.combineNulls(keyColumns.columns(), groups.length);
+    for (int row = 0; nulls != null && row < groups.length; row++) {
+      groups[row] = nulls[row] ? -1 : groups[row];
+    }
+    memory.reserve((long) Integer.BYTES * keys.getGroupCount());
+    index = GroupIndex.create(groups, groups.length, keys.getGroupCount());
+    int[] offsets = index.offsets();
+    hasUniqueKeys =
+        IntStream.range(1, offsets.length)
+            .allMatch(group -> offsets[group] - offsets[group - 1] <= 1);
+    rows =
+        new Batch(
+            IntStream.range(0, types.size())
+                .mapToObj(
+                    column ->
+                        types.get(column).equals(DataType.VARCHAR)
+                            ? encodeSmallText(allRows.getColumn(column), memory)
+                            : allRows.getColumn(column))
+                .toList(),
+            allRows.rowCount());
+    outputRowLimit = Batches.computeRowLimit(rows);
+  }
+
+  /**
+   * Makes a small text column its own dictionary, so that matches copy a code instead of the bytes.
+   */
+  private static ColumnVector encodeSmallText(ColumnVector column, MemoryAccount memory) {
+    if (!(column instanceof BytesVector text) || text.size() > MAX_DICTIONARY_SIZE) {
+      return column;
+    }
+    int[] codes = memory.grow(new int[0], text.size());
+    Arrays.setAll(codes, row -> text.isNull(row) ? -1 : row);
+    return new DictionaryVector(
+        codes, new BytesVector(text.bytes(), text.offsets(), null, text.size()), text.size());
+  }
+}

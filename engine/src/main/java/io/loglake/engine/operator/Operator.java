@@ -1,0 +1,56 @@
+package io.loglake.engine.operator;
+
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.BatchStream;
+import io.loglake.engine.QueryContext;
+import io.loglake.engine.memory.MemoryAccount;
+import org.jspecify.annotations.Nullable;
+
+/** A stream that owns an input and a memory account, and frees both when it ends or is closed. */
+abstract class Operator implements BatchStream {
+  final BatchStream input;
+  final MemoryAccount memory;
+  private boolean isClosed;
+
+  Operator(BatchStream input, QueryContext context) {
+    this.input = input;
+    memory = new MemoryAccount(context);
+  }
+
+  /** Returns the next batch, which may be empty, or null at the end. */
+  abstract @Nullable Batch computeBatch();
+
+  /** Drops the references to large state, whose memory is about to be released. */
+  void clearState() {}
+
+  @Override
+  public final @Nullable Batch readBatch() {
+    while (!isClosed) {
+      memory.getContext().checkCanceled();
+      Batch batch = computeBatch();
+      if (batch == null) {
+        close();
+      } else if (batch.rowCount() > 0) {
+        return batch;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the next batch of the input, after checking for cancellation. */
+  final @Nullable Batch readInput() {
+    memory.getContext().checkCanceled();
+    return input.readBatch();
+  }
+
+  @Override
+  public final void close() {
+    if (!isClosed) {
+      isClosed = true;
+      try (memory;
+          input) {
+        clearState();
+      }
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package io.loglake.engine.operator;
+
+import io.loglake.core.vector.BatchStream;
+import io.loglake.engine.PlanSource;
+import io.loglake.engine.QueryContext;
+import io.loglake.engine.aggregate.AggregateRegistry;
+import io.loglake.engine.memory.MemoryAccount;
+import io.loglake.engine.plan.AggregateCall;
+import io.loglake.engine.plan.Expression;
+import io.loglake.engine.plan.Expressions;
+import io.loglake.engine.plan.PlanNode;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Translates plan nodes to operators. A node is offered to the source when its first batch is read.
+ */
+public final class OperatorFactory {
+  /** Returns a join's table, built in {@code memory} unless it is shared. */
+  @FunctionalInterface
+  public interface JoinTableProvider {
+    JoinTable getTable(PlanNode.Join join, Supplier<BatchStream> rightInput, MemoryAccount memory);
+  }
+
+  private final PlanSource source;
+  private final QueryContext context;
+  private final JoinTableProvider joinTables;
+
+  public OperatorFactory(PlanSource source, QueryContext context, JoinTableProvider joinTables) {
+    this.source = source;
+    this.context = context;
+    this.joinTables = joinTables;
+  }
+
+  public BatchStream open(PlanNode node) {
+    return open(node, null);
+  }
+
+  /** The consumer reads only {@code usedColumns}, or all columns if that is null. */
+  private BatchStream open(PlanNode node, @Nullable BitSet usedColumns) {
+    return new LazyStream(
+        List.of(
+            () -> {
+              BatchStream stream = source.tryOpen(node);
+              return stream == null ? createOperator(node, usedColumns) : stream;
+            }));
+  }
+
+  private BatchStream createOperator(PlanNode node, @Nullable BitSet usedColumns) {
+    return switch (node) {
+      case PlanNode.TableScan _, PlanNode.Input _ ->
+          throw new IllegalStateException("The plan source has no rows for leaf " + node);
+      case PlanNode.Filter filter ->
+          createProject(
+              filter.input(),
+              filter.predicate(),
+              Expressions.createReferences(filter.getOutputTypes()));
+      case PlanNode.Project project when project.input() instanceof PlanNode.Filter filter -> {
+        BatchStream filtered = source.tryOpen(filter);
+        yield filtered == null
+            ? createProject(filter.input(), filter.predicate(), project.expressions())
+            : createProjectOver(filtered, project);
+      }
+      case PlanNode.Project project -> createProject(project.input(), null, project.expressions());
+      case PlanNode.Aggregate aggregate ->
+          new AggregateOperator(
+              open(aggregate.input(), findColumns(aggregate)), aggregate, context);
+      case PlanNode.Sort sort ->
+          sort.keys().isEmpty()
+              ? new LimitOperator(open(sort.input()), sort.offset(), sort.limit(), context)
+              : new SortOperator(open(sort.input()), sort, context);
+      case PlanNode.Join join ->
+          new JoinOperator(
+              open(join.left()),
+              memory -> joinTables.getTable(join, () -> open(join.right()), memory),
+              join,
+              usedColumns == null ? selectAllColumns(join) : usedColumns,
+              context);
+      case PlanNode.Window window -> new WindowOperator(open(window.input()), window, context);
+      case PlanNode.UnionAll union ->
+          new LazyStream(
+              union.inputs().stream()
+                  .<Supplier<BatchStream>>map(input -> () -> open(input))
+                  .toList());
+    };
+  }
+
+  private BatchStream createProject(
+      PlanNode input, @Nullable Expression predicate, List<Expression> expressions) {
+    BitSet usedColumns = predicate == null ? new BitSet() : Expressions.findColumns(predicate);
+    expressions.forEach(expression -> usedColumns.or(Expressions.findColumns(expression)));
+    return new ProjectOperator(open(input, usedColumns), predicate, expressions, context);
+  }
+
+  private BatchStream createProjectOver(BatchStream openInput, PlanNode.Project project) {
+    LazyStream input = new LazyStream(openInput);
+    try {
+      return new ProjectOperator(input, null, project.expressions(), context);
+    } catch (RuntimeException exception) {
+      input.close();
+      throw exception;
+    }
+  }
+
+  private static BitSet findColumns(PlanNode.Aggregate aggregate) {
+    BitSet columns = new BitSet();
+    aggregate.groupColumns().forEach(columns::set);
+    for (AggregateCall call : aggregate.calls()) {
+      AggregateRegistry.listInputColumns(call).forEach(columns::set);
+      if (call.filterColumn() >= 0) {
+        columns.set(call.filterColumn());
+      }
+    }
+    return columns;
+  }
+
+  private static BitSet selectAllColumns(PlanNode node) {
+    BitSet columns = new BitSet();
+    columns.set(0, node.getOutputTypes().size());
+    return columns;
+  }
+}

@@ -1,0 +1,68 @@
+package io.loglake.engine.operator;
+
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.BatchStream;
+import io.loglake.core.vector.ColumnVector;
+import io.loglake.engine.Evaluator;
+import io.loglake.engine.ExpressionCompiler;
+import io.loglake.engine.QueryContext;
+import io.loglake.engine.memory.Batches;
+import io.loglake.engine.plan.Expression;
+import io.loglake.engine.plan.Expression.Call;
+import io.loglake.engine.plan.Expressions;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Filters rows and computes expressions. Columns that only the predicate reads are not copied. */
+final class ProjectOperator extends Operator {
+  private final @Nullable Evaluator predicate;
+  private final List<Evaluator> evaluators;
+  private final BitSet usedColumns = new BitSet();
+  private final List<Expression> expressions;
+  private int[] positions = new int[0];
+  private long outputBytes;
+
+  ProjectOperator(
+      BatchStream input,
+      @Nullable Expression predicate,
+      List<Expression> expressions,
+      QueryContext context) {
+    super(input, context);
+    this.predicate = predicate == null ? null : ExpressionCompiler.compile(predicate);
+    this.expressions = expressions;
+    evaluators = expressions.stream().map(ExpressionCompiler::compile).toList();
+    expressions.forEach(expression -> usedColumns.or(Expressions.findColumns(expression)));
+  }
+
+  @Override
+  @Nullable Batch computeBatch() {
+    Batch batch = input.readBatch();
+    if (batch == null) {
+      return null;
+    }
+    if (predicate != null && batch.rowCount() > 0) {
+      positions = memory.grow(positions, batch.rowCount());
+      int count = predicate.selectRows(batch, positions);
+      batch =
+          count == batch.rowCount()
+              ? batch
+              : Batches.gatherColumns(batch, usedColumns, positions, count);
+    }
+    if (batch.rowCount() == 0) {
+      return batch;
+    }
+    ColumnVector[] columns = new ColumnVector[evaluators.size()];
+    long bytes = 0;
+    for (int index = 0; index < columns.length; index++) {
+      columns[index] = evaluators.get(index).evaluate(batch);
+      bytes += expressions.get(index) instanceof Call ? columns[index].getSizeBytes() : 0;
+      if (bytes > outputBytes) {
+        memory.reserve(bytes - outputBytes);
+        outputBytes = bytes;
+      }
+    }
+    return new Batch(Arrays.asList(columns), batch.rowCount());
+  }
+}

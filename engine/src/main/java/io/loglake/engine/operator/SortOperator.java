@@ -1,0 +1,122 @@
+package io.loglake.engine.operator;
+
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.BatchStream;
+import io.loglake.core.vector.LongVector;
+import io.loglake.engine.QueryContext;
+import io.loglake.engine.memory.Batches;
+import io.loglake.engine.memory.MemoryAccount;
+import io.loglake.engine.memory.RowBuffer;
+import io.loglake.engine.plan.PlanNode;
+import io.loglake.engine.plan.SortKey;
+import io.loglake.engine.sort.PositionSorter;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sorts its input. With a limit it keeps only the best rows and discards rows beyond the last of
+ * them early.
+ */
+final class SortOperator extends Operator {
+  private static final Batch NO_ROWS = new Batch(List.of(), 0);
+  private final PlanNode.Sort node;
+  private final long keptRowCount;
+  private Batch rows = NO_ROWS;
+  private int @Nullable [] positions;
+  private long nextIndex;
+  private int outputRowLimit;
+
+  SortOperator(BatchStream input, PlanNode.Sort node, QueryContext context) {
+    super(input, context);
+    this.node = node;
+    keptRowCount =
+        node.limit() < 0
+            ? Long.MAX_VALUE
+            : com.google.common.math.LongMath.saturatedAdd(node.offset(), node.limit());
+    nextIndex = node.offset();
+  }
+
+  @Override
+  @Nullable Batch computeBatch() {
+    if (node.limit() == 0) {
+      return null;
+    }
+    if (positions == null) {
+      rows = collectRows();
+      positions = PositionSorter.sortPositions(rows, node.keys(), memory);
+      outputRowLimit = Batches.computeRowLimit(rows);
+    }
+    long count = Math.min(outputRowLimit, Math.min(keptRowCount, positions.length) - nextIndex);
+    if (count <= 0) {
+      return null;
+    }
+    int[] batchPositions =
+        Arrays.copyOfRange(positions, (int) nextIndex, (int) (nextIndex + count));
+    nextIndex += count;
+    return rows.gather(batchPositions, batchPositions.length);
+  }
+
+  private Batch collectRows() {
+    try (RowBuffer buffer = new RowBuffer(node.getOutputTypes(), memory)) {
+      Batch boundary = null;
+      for (Batch batch = readInput(); batch != null; batch = readInput()) {
+        buffer.addBatch(boundary == null ? batch : selectRowsBefore(batch, boundary));
+        if (buffer.getRowCount() / 2 > keptRowCount
+            && buffer.getRowCount() >= Batches.MAX_ROW_COUNT / 4) {
+          boundary = discardExcessRows(buffer);
+        }
+      }
+      input.close();
+      return buffer.drain(memory);
+    }
+  }
+
+  /** Keeps the first rows in sort order and returns the last of them. */
+  private Batch discardExcessRows(RowBuffer buffer) {
+    try (MemoryAccount sortMemory = new MemoryAccount(memory.getContext())) {
+      Batch candidates = buffer.drain(sortMemory);
+      Batch kept =
+          candidates.gather(
+              PositionSorter.sortPositions(candidates, node.keys(), sortMemory),
+              (int) keptRowCount);
+      buffer.addBatch(kept);
+      return Batches.slice(kept, kept.rowCount() - 1, 1);
+    }
+  }
+
+  private Batch selectRowsBefore(Batch batch, Batch boundary) {
+    SortKey firstKey = node.keys().getFirst();
+    int[] selected = new int[batch.rowCount()];
+    int candidateCount = 0;
+    if (batch.getColumn(firstKey.column()) instanceof LongVector(long[] values, boolean[] nulls, _)
+        && boundary.getColumn(firstKey.column()) instanceof LongVector bound
+        && !bound.isNull(0)) {
+      long inversion = firstKey.descending() ? -1 : 0;
+      long limit = bound.values()[0] ^ inversion;
+      for (int row = 0; row < selected.length; row++) {
+        if (nulls != null && nulls[row]
+            ? firstKey.nullsFirst()
+            : (values[row] ^ inversion) <= limit) {
+          selected[candidateCount++] = row;
+        }
+      }
+    } else {
+      Arrays.setAll(selected, row -> row);
+      candidateCount = selected.length;
+    }
+    int count = 0;
+    for (int index = 0; index < candidateCount; index++) {
+      if (PositionSorter.compareRows(node.keys(), batch, selected[index], boundary, 0) < 0) {
+        selected[count++] = selected[index];
+      }
+    }
+    return count == 0 ? NO_ROWS : batch.gather(selected, count);
+  }
+
+  @Override
+  void clearState() {
+    rows = NO_ROWS;
+    positions = null;
+  }
+}

@@ -1,0 +1,83 @@
+package io.loglake.engine.value;
+
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.type.DataType;
+import io.loglake.engine.ValueText;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
+/** PostgreSQL's text form of one-dimensional arrays, such as <code>{1,"a b",NULL}</code>. */
+public final class ArrayText {
+  private ArrayText() {}
+
+  public static String format(List<?> elements, DataType elementType) {
+    StringJoiner text = new StringJoiner(",", "{", "}");
+    for (Object element : elements) {
+      text.add(element == null ? "NULL" : quoteElement(ValueText.format(element, elementType)));
+    }
+    return text.toString();
+  }
+
+  private static String quoteElement(String text) {
+    boolean needsQuotes =
+        text.isEmpty()
+            || text.equalsIgnoreCase("NULL")
+            || text.chars().anyMatch(character -> "{},\"\\ \t\n\r\f\u000b".indexOf(character) >= 0);
+    return needsQuotes ? '"' + text.replace("\\", "\\\\").replace("\"", "\\\"") + '"' : text;
+  }
+
+  public static List<@Nullable Object> parse(String text, DataType elementType) {
+    String trimmed = text.strip();
+    if (!trimmed.startsWith("{") || !trimmed.endsWith("}")) {
+      throw createSyntaxError(text);
+    }
+    List<@Nullable Object> elements = new ArrayList<>();
+    String body = trimmed.substring(1, trimmed.length() - 1).strip();
+    if (body.isEmpty()) {
+      return elements;
+    }
+    StringBuilder element = new StringBuilder();
+    boolean isInQuotes = false;
+    // The length of the element up to its last quoted or escaped character; -1 if it has none.
+    int quotedLength = -1;
+    for (int index = 0; index <= body.length(); index++) {
+      char character = index < body.length() ? body.charAt(index) : ',';
+      if (character == '\\' && index + 1 < body.length()) {
+        quotedLength = element.append(body.charAt(++index)).length();
+      } else if (character == '"') {
+        isInQuotes = !isInQuotes;
+        quotedLength = element.length();
+      } else if (isInQuotes) {
+        element.append(character);
+      } else if (character == '{'
+          || character == '}'
+          || (character == ',' && quotedLength < 0 && element.isEmpty())) {
+        throw createSyntaxError(text);
+      } else if (character == ',') {
+        String value =
+            element.substring(
+                0, Math.max(quotedLength, element.toString().stripTrailing().length()));
+        elements.add(
+            quotedLength < 0 && value.equalsIgnoreCase("NULL")
+                ? null
+                : ValueText.parse(value, elementType));
+        element.setLength(0);
+        quotedLength = -1;
+      } else if (!element.isEmpty() || !Character.isWhitespace(character)) {
+        element.append(character);
+      }
+    }
+    if (isInQuotes) {
+      throw createSyntaxError(text);
+    }
+    return elements;
+  }
+
+  private static LogLakeException createSyntaxError(String text) {
+    return new LogLakeException(
+        ErrorCode.INVALID_TEXT_REPRESENTATION, "Malformed array literal: \"%s\"".formatted(text));
+  }
+}
