@@ -3,6 +3,7 @@ package io.loglake.cli;
 import io.loglake.bench.catalog.NodesCommand;
 import io.loglake.bench.faults.FaultsCommand;
 import io.loglake.bench.peak.PeakCommand;
+import io.loglake.bench.peers.PeersCommand;
 import picocli.CommandLine.Command;
 
 /** {@code loglake bench}, the parent of the benchmarks. */
@@ -14,7 +15,6 @@ import picocli.CommandLine.Command;
       FaultsCommand.class,
       NodesCommand.class,
       PeakCommand.class,
-      io.loglake.bench.peak.PeakCommand.class,
-      io.loglake.bench.peers.PeersCommand.class,
+      PeersCommand.class,
     })
 final class BenchCommand {}

@@ -1,10 +1,14 @@
 package io.loglake.bench.catalog;
 
-import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
-import java.util.concurrent.locks.LockSupport;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.math.Quantiles;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.loglake.catalog.Catalog.ColumnDefinition;
 import io.loglake.catalog.CatalogClient;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.Checkpoint;
+import io.loglake.catalog.Checkpoint.SourceRange;
 import io.loglake.catalog.CommitResult;
 import io.loglake.core.Futures;
 import io.loglake.core.cluster.NodeContext;
@@ -25,7 +29,9 @@ import io.loglake.rpc.RpcOptions;
 import io.loglake.server.local.ClusterOptions;
 import io.loglake.server.local.LocalCluster;
 import io.loglake.server.local.PortRange;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -39,39 +45,42 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-
-import io.loglake.catalog.Catalog.ColumnDefinition;
-import io.loglake.catalog.Checkpoint.SourceRange;
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
-import com.google.common.math.Quantiles;
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.io.PrintWriter;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
+
 /** {@code loglake bench nodes}: the control plane under many lightweight nodes. */
-@Command(name = "nodes", description = "Measure three catalog processes that serve many nodes. Each node is a catalog client with its own connections and replica, in this process.")
+@Command(
+    name = "nodes",
+    description =
+        "Measure three catalog processes that serve many nodes. Each node is a catalog client with its own connections and replica, in this process.")
 public final class NodesCommand implements Callable<Integer> {
   private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(10);
   private static final int NODES_PER_WRITER = 10;
   private static final int READS_PER_SECOND = 500;
 
   @Spec private @Nullable CommandSpec specification;
-  @Option(names = "--count", description = "Number of nodes; a tenth of them commit checkpoints. Default: 1000.") private int nodeCount = 1000;
-  @Option(names = "--duration", description = "Length of each of the two phases. Default: 30s.") private Duration duration = Duration.ofSeconds(30);
+
+  @Option(
+      names = "--count",
+      description = "Number of nodes; a tenth of them commit checkpoints. Default: 1000.")
+  private int nodeCount = 1000;
+
+  @Option(names = "--duration", description = "Length of each of the two phases. Default: 30s.")
+  private Duration duration = Duration.ofSeconds(30);
 
   private final List<CatalogClient> clients = new ArrayList<>();
   private final List<NettyRpcClient> rpcClients = new ArrayList<>();
@@ -80,56 +89,136 @@ public final class NodesCommand implements Callable<Integer> {
   private final Map<String, Queue<Double>> millisByMeasure = new ConcurrentHashMap<>();
   private final Set<String> downNodeIds = ConcurrentHashMap.newKeySet();
 
-  @Override public Integer call() throws IOException {
+  @Override
+  public Integer call() throws IOException {
     PrintWriter output = Objects.requireNonNull(specification).commandLine().getOut();
     var cluster = new LocalCluster(Files.createTempDirectory("loglake-nodes-"));
-    try (PortRange ports = PortRange.reserve(); ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      cluster.start(new ClusterOptions(ports.getBasePort(), Map.of(Role.BLOB, 1, Role.WRITER, 0, Role.QUERY, 0, Role.KAFKA, 0), 8, 6L << 30, Map.of()));
+    try (PortRange ports = PortRange.reserve();
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      cluster.start(
+          new ClusterOptions(
+              ports.getBasePort(),
+              Map.of(Role.BLOB, 1, Role.WRITER, 0, Role.QUERY, 0, Role.KAFKA, 0),
+              8,
+              6L << 30,
+              Map.of()));
       long startNanos = System.nanoTime();
       Settings settings = cluster.getSettings();
       IntStream.range(0, nodeCount).forEach(index -> startClient("node-" + index, settings));
-      while (!clients.stream().allMatch(CatalogClient::isReady)) { Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50)); }
-      output.printf(Locale.ROOT, "nodes=%d registered_s=%.1f received_MB=%.1f%n", nodeCount, (System.nanoTime() - startNanos) / 1e9, receivedBytes.sum() / 1e6);
+      while (!clients.stream().allMatch(CatalogClient::isReady)) {
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
+      }
+      output.printf(
+          Locale.ROOT,
+          "nodes=%d registered_s=%.1f received_MB=%.1f%n",
+          nodeCount,
+          (System.nanoTime() - startNanos) / 1e9,
+          receivedBytes.sum() / 1e6);
       CatalogClient observer = clients.getFirst();
-      long tableId = observer.createTable("events", List.of(new ColumnDefinition("id", DataType.BIGINT, false)), Map.of()).tableId();
-      observer.addMetadataListener(() -> observer.getNodes().stream().filter(node -> node.state() == NodeInfo.State.DOWN).forEach(node -> downNodeIds.add(node.nodeId())));
+      long tableId =
+          observer
+              .createTable(
+                  "events", List.of(new ColumnDefinition("id", DataType.BIGINT, false)), Map.of())
+              .tableId();
+      observer.addMetadataListener(
+          () ->
+              observer.getNodes().stream()
+                  .filter(node -> node.state() == NodeInfo.State.DOWN)
+                  .forEach(node -> downNodeIds.add(node.nodeId())));
       runPhase(executor, tableId);
       String leaderId = measurePhase("steady", cluster, executor, tableId, output);
       cluster.killNodes(List.of(leaderId));
-      measurePhase("after SIGKILL of the busiest member, " + leaderId, cluster, executor, tableId, output);
+      measurePhase(
+          "after SIGKILL of the busiest member, " + leaderId, cluster, executor, tableId, output);
       return 0;
     } finally {
       clients.parallelStream().forEach(CatalogClient::close);
       rpcClients.parallelStream().forEach(NettyRpcClient::close);
-      if (cluster.exists()) { cluster.killAllNodes(); }
+      if (cluster.exists()) {
+        cluster.killAllNodes();
+      }
       MoreFiles.deleteRecursively(cluster.getDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
     }
   }
 
   private void startClient(String nodeId, Settings settings) {
     var meters = new CompositeMeterRegistry();
-    var rpcClient = new NettyRpcClient(RpcOptions.create(settings.get(NodeSettings.CLUSTER_SECRET), settings, 1, meters));
-    RpcClient countingClient = (address, method, request, timeout) -> rpcClient.call(address, method, request, timeout).thenApply(reply -> { receivedBytes.add(reply.length); return reply; });
-    CatalogClient client = CatalogClient.start(new NodeContext(nodeId, Path.of(""), settings, 1, 0, 0, Clock.systemUTC(), meters),
-        new NodeInfo(nodeId, Set.of(Role.QUERY), "default", "127.0.0.1:1", 1, NodeInfo.State.UP, Map.of()), countingClient, _ -> new MemoryObjectStore());
-    client.addChangeListener(change -> recordSince("delivery after the first node", firstDeliveryNanos.computeIfAbsent(change.snapshotId(), _ -> System.nanoTime())));
+    var rpcClient =
+        new NettyRpcClient(
+            RpcOptions.create(settings.get(NodeSettings.CLUSTER_SECRET), settings, 1, meters));
+    RpcClient countingClient =
+        (address, method, request, timeout) ->
+            rpcClient
+                .call(address, method, request, timeout)
+                .thenApply(
+                    reply -> {
+                      receivedBytes.add(reply.length);
+                      return reply;
+                    });
+    CatalogClient client =
+        CatalogClient.start(
+            new NodeContext(nodeId, Path.of(""), settings, 1, 0, 0, Clock.systemUTC(), meters),
+            new NodeInfo(
+                nodeId,
+                Set.of(Role.QUERY),
+                "default",
+                "127.0.0.1:1",
+                1,
+                NodeInfo.State.UP,
+                Map.of()),
+            countingClient,
+            _ -> new MemoryObjectStore());
+    client.addChangeListener(
+        change ->
+            recordSince(
+                "delivery after the first node",
+                firstDeliveryNanos.computeIfAbsent(change.snapshotId(), _ -> System.nanoTime())));
     rpcClients.add(rpcClient);
     clients.add(client);
   }
 
   /** Returns the id of the member that used the most CPU time, which is the leader. */
-  private String measurePhase(String name, LocalCluster cluster, ExecutorService executor, long tableId, PrintWriter output) {
+  private String measurePhase(
+      String name,
+      LocalCluster cluster,
+      ExecutorService executor,
+      long tableId,
+      PrintWriter output) {
     millisByMeasure.clear();
     receivedBytes.reset();
     Map<String, Duration> cpuBefore = readCpuTimes(cluster);
     runPhase(executor, tableId);
     Map<String, Long> cpuPercents = new TreeMap<>();
-    readCpuTimes(cluster).forEach((nodeId, cpuTime) -> cpuPercents.put(nodeId, cpuTime.minus(cpuBefore.getOrDefault(nodeId, Duration.ZERO)).multipliedBy(100).dividedBy(duration)));
-    output.printf(Locale.ROOT, "%s: core_percent=%s sent_MB_per_s=%.2f down_nodes=%s%n", name, cpuPercents, receivedBytes.sum() / 1e3 / duration.toMillis(), downNodeIds);
-    new TreeMap<>(millisByMeasure).forEach((measure, millis) -> {
-      Map<Integer, Double> percentiles = Quantiles.percentiles().indexes(50, 99, 100).compute(List.copyOf(millis));
-      output.printf(Locale.ROOT, "  %s: count=%d p50=%.1f ms p99=%.1f ms max=%.1f ms%n", measure, millis.size(), percentiles.get(50), percentiles.get(99), percentiles.get(100));
-    });
+    readCpuTimes(cluster)
+        .forEach(
+            (nodeId, cpuTime) ->
+                cpuPercents.put(
+                    nodeId,
+                    cpuTime
+                        .minus(cpuBefore.getOrDefault(nodeId, Duration.ZERO))
+                        .multipliedBy(100)
+                        .dividedBy(duration)));
+    output.printf(
+        Locale.ROOT,
+        "%s: core_percent=%s sent_MB_per_s=%.2f down_nodes=%s%n",
+        name,
+        cpuPercents,
+        receivedBytes.sum() / 1e3 / duration.toMillis(),
+        downNodeIds);
+    new TreeMap<>(millisByMeasure)
+        .forEach(
+            (measure, millis) -> {
+              Map<Integer, Double> percentiles =
+                  Quantiles.percentiles().indexes(50, 99, 100).compute(List.copyOf(millis));
+              output.printf(
+                  Locale.ROOT,
+                  "  %s: count=%d p50=%.1f ms p99=%.1f ms max=%.1f ms%n",
+                  measure,
+                  millis.size(),
+                  percentiles.get(50),
+                  percentiles.get(99),
+                  percentiles.get(100));
+            });
     return Collections.max(cpuPercents.entrySet(), Map.Entry.comparingByValue()).getKey();
   }
 
@@ -142,7 +231,13 @@ public final class NodesCommand implements Callable<Integer> {
       long dueNanos = TimeUnit.SECONDS.toNanos(readCount) / READS_PER_SECOND;
       LockSupport.parkNanos(startNanos + dueNanos - System.nanoTime());
       CatalogClient reader = clients.get(ThreadLocalRandom.current().nextInt(nodeCount));
-      operations.add(executor.submit(() -> { long readNanos = System.nanoTime(); reader.openLatestSnapshot().close(); recordSince("linearizable read", readNanos); }));
+      operations.add(
+          executor.submit(
+              () -> {
+                long readNanos = System.nanoTime();
+                reader.openLatestSnapshot().close();
+                recordSince("linearizable read", readNanos);
+              }));
       if (checkpointCount * CHECKPOINT_INTERVAL.toNanos() <= dueNanos * writerCount) {
         int writerIndex = (int) (checkpointCount++ % writerCount);
         operations.add(executor.submit(() -> commitCheckpoint(writerIndex, tableId)));
@@ -154,23 +249,56 @@ public final class NodesCommand implements Callable<Integer> {
   private void commitCheckpoint(int writerIndex, long tableId) {
     CatalogClient writer = clients.get(writerIndex);
     try (CatalogSnapshot snapshot = writer.openLocalSnapshot()) {
-      Map<Integer, SourcePosition> positions = snapshot.findTable(tableId).map(TableSnapshot::getSourcePositions).orElse(Map.of());
-      List<SourceRange> ranges = IntStream.range(writerIndex * 4, writerIndex * 4 + 4).mapToObj(partition -> {
-        long startOffset = positions.getOrDefault(partition, new SourcePosition("", 0, 0)).nextOffset();
-        return new SourceRange(partition, startOffset, new SourcePosition("topic", startOffset + 50_000, 0));
-      }).toList();
-      var file = new DataFile(writer.allocateFilePath(tableId), 0, 200_000, 7 << 20, 50_000, BucketRange.ALL, TimeRange.ALL, ThreadLocalRandom.current().nextLong(), Map.of());
+      Map<Integer, SourcePosition> positions =
+          snapshot.findTable(tableId).map(TableSnapshot::getSourcePositions).orElse(Map.of());
+      List<SourceRange> ranges =
+          IntStream.range(writerIndex * 4, writerIndex * 4 + 4)
+              .mapToObj(
+                  partition -> {
+                    long startOffset =
+                        positions
+                            .getOrDefault(partition, new SourcePosition("", 0, 0))
+                            .nextOffset();
+                    return new SourceRange(
+                        partition,
+                        startOffset,
+                        new SourcePosition("topic", startOffset + 50_000, 0));
+                  })
+              .toList();
+      var file =
+          new DataFile(
+              writer.allocateFilePath(tableId),
+              0,
+              200_000,
+              7 << 20,
+              50_000,
+              BucketRange.ALL,
+              TimeRange.ALL,
+              ThreadLocalRandom.current().nextLong(),
+              Map.of());
       long startNanos = System.nanoTime();
-      CommitResult result = writer.commitCheckpoint(new Checkpoint(tableId, ranges, List.of(file), List.of()));
+      CommitResult result =
+          writer.commitCheckpoint(new Checkpoint(tableId, ranges, List.of(file), List.of()));
       recordSince(result instanceof CommitResult.Committed ? "commit" : "conflict", startNanos);
     }
   }
 
-  private void recordSince(String measure, long startNanos) { millisByMeasure.computeIfAbsent(measure, _ -> new ConcurrentLinkedQueue<>()).add((System.nanoTime() - startNanos) / 1e6); }
+  private void recordSince(String measure, long startNanos) {
+    millisByMeasure
+        .computeIfAbsent(measure, _ -> new ConcurrentLinkedQueue<>())
+        .add((System.nanoTime() - startNanos) / 1e6);
+  }
 
   private static Map<String, Duration> readCpuTimes(LocalCluster cluster) {
     Map<String, Duration> cpuTimes = new TreeMap<>();
-    cluster.getNodeIds().stream().filter(nodeId -> nodeId.startsWith("catalog")).forEach(nodeId -> cluster.findProcess(nodeId).flatMap(process -> process.info().totalCpuDuration()).ifPresent(cpuTime -> cpuTimes.put(nodeId, cpuTime)));
+    cluster.getNodeIds().stream()
+        .filter(nodeId -> nodeId.startsWith("catalog"))
+        .forEach(
+            nodeId ->
+                cluster
+                    .findProcess(nodeId)
+                    .flatMap(process -> process.info().totalCpuDuration())
+                    .ifPresent(cpuTime -> cpuTimes.put(nodeId, cpuTime)));
     return cpuTimes;
   }
 }

@@ -17,7 +17,6 @@ import io.loglake.format.EncodedFile;
 import io.loglake.format.RowSorter;
 import io.loglake.ingest.CheckpointWriter;
 import io.loglake.server.ClusterConnection;
-import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -60,8 +59,7 @@ public final class Backfill {
 
   /** Creates a table unless it exists, and writes all its missing starting rows. */
   public static Dataset prepareTable(
-      ClusterConnection cluster, String name, DatasetOptions dataset, BackfillOptions options)
-      throws SQLException {
+      ClusterConnection cluster, String name, DatasetOptions dataset, BackfillOptions options) {
     Part part = new Part();
     try (BenchmarkTable table = BenchmarkTable.create(cluster, name, dataset, part)) {
       new Backfill(table, options, part).writeRows();

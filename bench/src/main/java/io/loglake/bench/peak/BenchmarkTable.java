@@ -2,6 +2,7 @@ package io.loglake.bench.peak;
 
 import com.google.common.net.HostAndPort;
 import io.loglake.bench.query.Dataset;
+import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
@@ -18,13 +19,9 @@ import io.loglake.ingest.SourceTopics;
 import io.loglake.server.ClusterConnection;
 import io.loglake.server.auth.Authenticator;
 import io.loglake.server.config.ServerSettings;
-import io.loglake.server.local.SqlConnections;
 import io.loglake.workload.EventSchema;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
-import java.sql.Connection;
-import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -55,20 +52,41 @@ public final class BenchmarkTable implements AutoCloseable {
     topics = new SourceTopics(cluster.getSettings(), cluster.getCatalog());
   }
 
-  /** Opens the table, which part 0 creates if it is missing. */
+  /** Opens the table, which part 0 creates if it is missing. No query node is needed. */
   static BenchmarkTable create(
-      ClusterConnection cluster, String name, DatasetOptions options, Part part)
-      throws SQLException {
+      ClusterConnection cluster, String name, DatasetOptions options, Part part) {
     Dataset requested = options.createDataset(name, System.currentTimeMillis());
     if (part.index == 0 && findDefinition(cluster, name).isEmpty()) {
-      try (Connection connection = SqlConnections.connect(listSqlUrls(cluster).getFirst());
-          Statement statement = connection.createStatement()) {
-        statement.execute(EventSchema.getCreateTableSql(name, requested.partitionCount()));
+      TableDefinition table =
+          cluster
+              .getCatalog()
+              .createTable(
+                  name,
+                  EventSchema.TABLE_SCHEMA.columns().stream()
+                      .filter(column -> !column.isHidden())
+                      .map(
+                          column ->
+                              new Catalog.ColumnDefinition(
+                                  column.name(), column.type(), column.nullable()))
+                      .toList(),
+                  Map.of(
+                      "time_column",
+                      "event_time",
+                      "partition_by",
+                      "event_type",
+                      "bucket_by",
+                      "user_id",
+                      "kafka_topic",
+                      name,
+                      "kafka_partitions",
+                      Integer.toString(requested.partitionCount())));
+      try (SourceTopics topics = new SourceTopics(cluster.getSettings(), cluster.getCatalog())) {
+        topics.createTopicIfMissing(table);
       }
       cluster
           .getCatalog()
           .compareAndSetProperty(
-              getPropertyKey(findDefinition(cluster, name).orElseThrow()),
+              getPropertyKey(table),
               0,
               new String(
                   Json.encode(new Description(requested, part.count)), StandardCharsets.UTF_8));

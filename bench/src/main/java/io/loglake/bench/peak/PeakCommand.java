@@ -7,7 +7,6 @@ import io.loglake.server.ClusterConnection;
 import io.loglake.server.local.ClusterOptions;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.sql.SQLException;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
@@ -55,7 +54,7 @@ public final class PeakCommand implements Callable<Integer> {
   private List<String> killedNodeIds = new ArrayList<>();
 
   @Override
-  public Integer call() throws IOException, SQLException {
+  public Integer call() throws IOException {
     load.validate();
     Part part = new Part();
     Dataset requested = dataset.createDataset(table.getName(), 0);

@@ -7,7 +7,6 @@ import io.loglake.server.ClusterConnection;
 import io.loglake.server.ClusterLocation;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +66,7 @@ final class PeakSteps {
     @Mixin Part part = new Part();
 
     @Override
-    public Integer call() throws SQLException {
+    public Integer call() {
       part.validate();
       try (ClusterConnection cluster = location.connect();
           BenchmarkTable benchmarkTable =

@@ -23,7 +23,6 @@ import io.loglake.server.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -102,7 +101,7 @@ public final class PeersCommand implements Callable<Integer> {
   private final List<String> differences = new ArrayList<>();
 
   @Override
-  public Integer call() throws IOException, SQLException, InterruptedException {
+  public Integer call() throws IOException, InterruptedException {
     if (!peers.isEmpty()) {
       PeerRunner.installPeers(toolDirectory, peers);
     }
