@@ -89,6 +89,15 @@ public final class DataFileReader {
   }
 
   /**
+   * Returns ascending ranges with the rows of {@code buckets} in the pages whose times pass {@code
+   * filter}.
+   */
+  public CompletableFuture<List<RowRange>> findRowsByPageTimes(
+      BucketRange buckets, Predicate<TimeRange> filter, ReadPriority priority) {
+    return findRows(buckets, TimeRange.ALL, page -> filter.test(page.times()), priority);
+  }
+
+  /**
    * Returns ascending ranges with all rows whose bucket key is {@code keys[position]} and whose
    * time is in {@code times}, and some other rows of that bucket.
    */

@@ -5,14 +5,13 @@ import io.loglake.core.table.Buckets;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TimeRange;
-import io.loglake.core.type.DataType;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.engine.plan.Expression.Literal;
+import io.loglake.engine.plan.Expressions;
+import io.loglake.scan.filter.Condition;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param times contains the time of every matching row; {@code minMillis > maxMillis} if none can
  *     match
  * @param keys the boxed bucket keys that can match, with null for the NULL key; null if any key can
- * @param residual the conjuncts that {@code times} does not already express exactly
+ * @param residual the conjuncts that {@code times} and {@code keys} do not express exactly
  */
 public record ScanPredicates(
     TimeRange times, @Nullable Set<@Nullable Object> keys, List<Expression> residual) {
@@ -37,16 +36,16 @@ public record ScanPredicates(
     }
     List<Integer> fieldIds = scanColumns.stream().map(Column::fieldId).toList();
     int timeIndex = fieldIds.indexOf(schema.timeFieldId());
-    List<Expression> residual = new ArrayList<>();
-    for (Expression conjunct : splitConjuncts(predicate)) {
-      if (getComparisonRange(conjunct, timeIndex) == null) {
-        residual.add(conjunct);
-      }
-    }
+    int keyIndex = fieldIds.indexOf(schema.bucketFieldId());
+    List<Expression> residual =
+        Expressions.splitConjuncts(predicate).stream()
+            .filter(
+                conjunct ->
+                    getComparisonRange(conjunct, timeIndex) == null
+                        && Condition.extractValues(conjunct, keyIndex) == null)
+            .toList();
     return new ScanPredicates(
-        extractTimes(predicate, timeIndex),
-        extractKeys(predicate, fieldIds.indexOf(schema.bucketFieldId())),
-        List.copyOf(residual));
+        extractTimes(predicate, timeIndex), extractKeys(predicate, keyIndex), residual);
   }
 
   /** Returns the buckets of {@link #keys}, or null if any key can match. */
@@ -71,15 +70,6 @@ public record ScanPredicates(
       return Buckets.computeBucket(bytes, 0, bytes.length);
     }
     return key == null ? Buckets.NULL_KEY_BUCKET : Buckets.computeBucket((Long) key);
-  }
-
-  static List<Expression> splitConjuncts(Expression predicate) {
-    if (predicate instanceof Call call && call.function().equals("and")) {
-      return call.arguments().stream()
-          .flatMap(argument -> splitConjuncts(argument).stream())
-          .toList();
-    }
-    return List.of(predicate);
   }
 
   private static TimeRange extractTimes(Expression predicate, int timeIndex) {
@@ -122,65 +112,26 @@ public record ScanPredicates(
   }
 
   private static @Nullable Set<@Nullable Object> extractKeys(Expression predicate, int keyIndex) {
-    if (!(predicate instanceof Call call)) {
-      return null;
+    if (!(predicate instanceof Call call
+        && (call.function().equals("and") || call.function().equals("or")))) {
+      return Condition.extractValues(predicate, keyIndex);
     }
-    List<Expression> arguments = call.arguments();
-    Set<@Nullable Object> keys = new HashSet<>();
-    switch (call.function()) {
-      case "and" -> {
-        Set<@Nullable Object> intersection = null;
-        for (Expression argument : arguments) {
-          Set<@Nullable Object> candidates = extractKeys(argument, keyIndex);
-          if (intersection == null) {
-            intersection = candidates;
-          } else if (candidates != null) {
-            intersection.retainAll(candidates);
-          }
-        }
-        return intersection;
-      }
-      case "or" -> {
-        for (Expression argument : arguments) {
-          Set<@Nullable Object> candidates = extractKeys(argument, keyIndex);
-          if (candidates == null) {
-            return null;
-          }
-          keys.addAll(candidates);
-        }
-        return keys;
-      }
-      case "=", "in", "is_null" -> {
-        if (!isColumn(arguments.getFirst(), keyIndex)) {
+    boolean isAnd = call.function().equals("and");
+    Set<@Nullable Object> keys = null;
+    for (Expression argument : call.arguments()) {
+      Set<@Nullable Object> candidates = extractKeys(argument, keyIndex);
+      if (candidates == null) {
+        if (!isAnd) {
           return null;
         }
-        if (call.function().equals("is_null")) {
-          keys.add(null);
-        }
-        for (Expression candidate : arguments.subList(1, arguments.size())) {
-          if (!(candidate instanceof Literal literal)) {
-            return null;
-          }
-          if (literal.value() != null) {
-            keys.add(literal.value());
-          }
-        }
-        return keys;
-      }
-      default -> {
-        return null;
+      } else if (keys == null) {
+        keys = candidates;
+      } else if (isAnd) {
+        keys.retainAll(candidates);
+      } else {
+        keys.addAll(candidates);
       }
     }
-  }
-
-  /** Returns whether {@code expression} is the column, possibly widened from INTEGER to BIGINT. */
-  private static boolean isColumn(Expression expression, int columnIndex) {
-    if (expression instanceof Call call
-        && call.function().equals("cast")
-        && call.type().equals(DataType.BIGINT)
-        && call.arguments().getFirst().type().equals(DataType.INTEGER)) {
-      return isColumn(call.arguments().getFirst(), columnIndex);
-    }
-    return expression instanceof ColumnReference column && column.index() == columnIndex;
+    return keys;
   }
 }

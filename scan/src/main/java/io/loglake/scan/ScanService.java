@@ -1,9 +1,10 @@
 package io.loglake.scan;
 
-import io.loglake.core.ErrorCode;
-import io.loglake.core.LogLakeException;
+import io.loglake.cache.CacheSettings;
+import io.loglake.cache.SegmentCache;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.config.Setting;
+import io.loglake.core.config.Settings;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableChange;
@@ -11,24 +12,56 @@ import io.loglake.core.table.TableSnapshot;
 import io.loglake.engine.PlanSource;
 import io.loglake.engine.QueryContext;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Answers table scans of one query node from its cache. Thread-safe. */
 public final class ScanService implements AutoCloseable {
-  public static final List<Setting<?>> SETTINGS = List.of();
+  public static final Setting<Boolean> KERNELS =
+      Setting.ofBoolean(
+          "scan.kernels",
+          "true",
+          "Whether aggregates and funnels run on encoded data; false runs them in the generic engine");
+  public static final List<Setting<?>> SETTINGS =
+      Stream.concat(CacheSettings.SETTINGS.stream(), Stream.of(KERNELS)).toList();
 
-  public ScanService(NodeContext node, ObjectStore store) {}
+  private final SegmentCache cache;
+  private final Settings settings;
+
+  public ScanService(NodeContext node, ObjectStore store) {
+    cache = new SegmentCache(node, store);
+    settings = node.settings();
+  }
 
   /** Returns the source of the rows of {@code shard}, for use by one thread. */
   public PlanSource createSource(TableSnapshot snapshot, Shard shard, QueryContext context) {
-    throw new LogLakeException(ErrorCode.FEATURE_NOT_SUPPORTED, "Table scans are not implemented");
+    return createSource(snapshot, List.of(shard), context);
+  }
+
+  /**
+   * Returns the source of the rows of all {@code shards}, whose bucket ranges must be disjoint. It
+   * compiles predicates and accumulates groups once for all of them. It does not answer the scans
+   * of other tables.
+   */
+  public PlanSource createSource(TableSnapshot snapshot, List<Shard> shards, QueryContext context) {
+    return new ShardSource(cache.getTable(snapshot), snapshot, shards, context, settings);
   }
 
   /** Receives every commit in order. Does not block. */
-  public void applyChange(TableChange change) {}
+  public void applyChange(TableChange change) {
+    cache.applyChange(change);
+  }
 
   /** Sets the shards of one table that this node keeps warm. Does not block. */
-  public void setOwnedShards(TableSnapshot latest, List<Shard> owned, List<Shard> standby) {}
+  public void setOwnedShards(TableSnapshot latest, List<Shard> owned, List<Shard> standby) {
+    cache.setOwnedShards(latest, owned, standby);
+  }
+
+  SegmentCache getCache() {
+    return cache;
+  }
 
   @Override
-  public void close() {}
+  public void close() {
+    cache.close();
+  }
 }

@@ -1,0 +1,27 @@
+package io.loglake.cache;
+
+import io.loglake.core.config.Setting;
+import io.loglake.core.config.Units;
+import java.util.List;
+import java.util.Optional;
+
+/** The settings of a query node's cache. */
+public final class CacheSettings {
+  public static final Setting<Long> MEMORY_SIZE =
+      Setting.ofBytes(
+          "cache.memory_size",
+          "0",
+          "Native memory for cached data; 0 takes 80% of the query role's share");
+  public static final Setting<Optional<Long>> DISK_SIZE =
+      new Setting<>(
+          "cache.disk_size",
+          "auto",
+          text -> text.equals("auto") ? Optional.empty() : Optional.of(Units.parseBytes(text)),
+          "Local disk for data evicted from memory; 0 disables it, and auto takes a fifth of the free space");
+  public static final Setting<Integer> SEGMENT_ROWS =
+      Setting.ofInteger("cache.segment_rows", "2000000", "Target size of a cache segment in rows");
+
+  public static final List<Setting<?>> SETTINGS = List.of(MEMORY_SIZE, DISK_SIZE, SEGMENT_ROWS);
+
+  private CacheSettings() {}
+}

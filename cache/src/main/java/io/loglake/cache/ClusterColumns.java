@@ -1,0 +1,157 @@
+package io.loglake.cache;
+
+import com.google.common.hash.Hashing;
+import io.loglake.core.Futures;
+import io.loglake.core.storage.ObjectStore;
+import io.loglake.core.table.Column;
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.TableSchema;
+import io.loglake.core.vector.BytesVector;
+import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.DictionaryVector;
+import io.loglake.core.vector.LongVector;
+import io.loglake.format.FetchedRows;
+import io.loglake.format.RowRange;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.time.Clock;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the cluster column of a table: the most selective column whose value stays the same over
+ * consecutive rows of a key, such as a session id. Sorting each key's rows by it separates
+ * interleaved sessions, so every attribute of a session becomes constant within a run.
+ */
+final class ClusterColumns {
+  private static final int MIN_FILE_ROWS = 1000;
+  private static final int SAMPLE_RANGE_COUNT = 4;
+  private static final int SAMPLE_RANGE_ROWS = 4096;
+  private static final int MIN_REPEATED_KEY_ROWS = 200;
+  private static final int MAX_PROMPT_ATTEMPTS = 8;
+  private static final long RETRY_INTERVAL_MILLIS = 600_000;
+
+  /** The least share of a key's later rows that repeat the value of the row before. */
+  private static final double MIN_ADJACENT_SHARE = 0.5;
+
+  /** The least share of a key's later rows that repeat the value of any row before. */
+  private static final double MIN_REPEATED_SHARE = 0.85;
+
+  private final FileReaders readers;
+  private final Clock clock;
+  private final Set<String> sampledPaths = new HashSet<>();
+  private long lastAttemptMillis;
+  private volatile @Nullable Column column;
+
+  ClusterColumns(FileReaders readers, Clock clock) {
+    this.readers = readers;
+    this.clock = clock;
+  }
+
+  /** Returns the cluster column, or null. Samples one of {@code files} while none is known. */
+  @Nullable Column findColumn(TableSchema schema, List<DataFile> files) {
+    if (column == null) {
+      files.stream()
+          .filter(file -> file.rowCount() >= MIN_FILE_ROWS && file.buckets().getBucketCount() > 1)
+          .max(Comparator.comparingLong(DataFile::rowCount))
+          .ifPresent(file -> sampleFile(schema, file));
+    }
+    return column;
+  }
+
+  /** Returns numbers that are equal for equal values, however they are encoded. */
+  static long[] hashValues(ColumnVector values) {
+    long[] hashes = new long[values.size()];
+    long[] entryHashes =
+        values instanceof DictionaryVector encoded ? hashValues(encoded.dictionary()) : hashes;
+    for (int position = 0; position < hashes.length; position++) {
+      hashes[position] =
+          values.isNull(position)
+              ? Long.MIN_VALUE
+              : switch (values) {
+                case LongVector longs -> longs.values()[position];
+                case DictionaryVector encoded -> entryHashes[encoded.codes()[position]];
+                case BytesVector text ->
+                    Hashing.farmHashFingerprint64()
+                        .hashBytes(text.bytes(), text.offsets()[position], text.getLength(position))
+                        .asLong();
+                default -> 0;
+              };
+    }
+    return hashes;
+  }
+
+  private synchronized void sampleFile(TableSchema schema, DataFile file) {
+    if (clock.millis() - lastAttemptMillis > RETRY_INTERVAL_MILLIS) {
+      sampledPaths.clear();
+    }
+    if (column != null
+        || sampledPaths.size() == MAX_PROMPT_ATTEMPTS
+        || sampledPaths.contains(file.path())) {
+      return;
+    }
+    List<Column> columns = new ArrayList<>(List.of(schema.getColumn(schema.bucketFieldId())));
+    schema.columns().stream()
+        .filter(
+            candidate ->
+                !candidate.isHidden()
+                    && switch (candidate.type().kind()) {
+                      case BIGINT, INTEGER, VARCHAR ->
+                          candidate.fieldId() != schema.bucketFieldId();
+                      default -> false;
+                    })
+        .forEach(columns::add);
+    int stride = (int) (file.rowCount() / SAMPLE_RANGE_COUNT);
+    List<RowRange> rows =
+        IntStream.range(0, SAMPLE_RANGE_COUNT)
+            .mapToObj(
+                index ->
+                    new RowRange(
+                        index * stride, index * stride + Math.min(stride, SAMPLE_RANGE_ROWS)))
+            .toList();
+    FetchedRows sample =
+        Futures.await(
+            readers
+                .openReader(file, ObjectStore.ReadPriority.SCAN)
+                .thenCompose(
+                    reader -> reader.fetchRows(columns, rows, ObjectStore.ReadPriority.SCAN)));
+    sampledPaths.add(file.path());
+    lastAttemptMillis = clock.millis();
+    long[] keys = hashValues(sample.decodeColumn(0));
+    Column best = null;
+    int bestCount = 1;
+    for (int index = 1; index < columns.size(); index++) {
+      long[] values = hashValues(sample.decodeColumn(index));
+      int distinctCount = isStable(keys, values) ? new LongOpenHashSet(values).size() : 0;
+      if (distinctCount > bestCount) {
+        best = columns.get(index);
+        bestCount = distinctCount;
+      }
+    }
+    column = best;
+  }
+
+  private static boolean isStable(long[] keys, long[] values) {
+    LongSet pairs = new LongOpenHashSet();
+    int laterRowCount = 0;
+    int adjacentCount = 0;
+    int repeatedCount = 0;
+    for (int row = 0; row < keys.length; row++) {
+      boolean isRepeated = !pairs.add(keys[row] * 0x9e3779b97f4a7c15L + values[row]);
+      if (row > 0 && keys[row] == keys[row - 1]) {
+        laterRowCount++;
+        adjacentCount += values[row] == values[row - 1] ? 1 : 0;
+        repeatedCount += isRepeated ? 1 : 0;
+      }
+    }
+    // Keys with many concurrent sessions lower both shares, so a majority of rows is enough.
+    return laterRowCount >= MIN_REPEATED_KEY_ROWS
+        && adjacentCount >= MIN_ADJACENT_SHARE * laterRowCount
+        && repeatedCount >= MIN_REPEATED_SHARE * laterRowCount;
+  }
+}

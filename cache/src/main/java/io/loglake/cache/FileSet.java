@@ -1,0 +1,70 @@
+package io.loglake.cache;
+
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.Shard;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * Files whose rows in one shard are cached together: one segment, or the parts of one large file.
+ */
+final class FileSet {
+  final List<DataFile> files;
+  final List<Segment> segments;
+  final long estimatedRowCount;
+  final long maxTimeMillis;
+
+  /** Whether new views may use this set. The shard's lock guards it. */
+  boolean isPublished;
+
+  volatile long lastUseMillis;
+
+  FileSet(TableCache table, Shard shard, List<DataFile> files) {
+    this.files = List.copyOf(files);
+    estimatedRowCount = files.stream().mapToLong(file -> estimateRowCount(file, shard)).sum();
+    maxTimeMillis = files.stream().mapToLong(file -> file.times().maxMillis()).max().orElseThrow();
+    int partCount =
+        files.size() > 1
+            ? 1
+            : (int)
+                Math.max(
+                    1,
+                    Math.round(
+                        (double) estimateWeight(files.getFirst(), shard) / table.segmentRows));
+    segments =
+        IntStream.range(0, partCount)
+            .mapToObj(
+                part ->
+                    new Segment(
+                        table, shard, this.files, part, partCount, estimatedRowCount / partCount))
+            .toList();
+  }
+
+  /**
+   * Returns the estimated row count, scaled up for wide rows so that segments stay small in bytes.
+   */
+  static long estimateWeight(DataFile file, Shard shard) {
+    return estimateRowCount(file, shard)
+        * Math.max(1, file.sizeBytes() / Math.max(1, file.rowCount()) / 48);
+  }
+
+  private static long estimateRowCount(DataFile file, Shard shard) {
+    long ordinaryRowCount = file.rowCount();
+    long hotRowCount = 0;
+    for (Map.Entry<Integer, Long> hotBucket : file.hotBucketRowCounts().entrySet()) {
+      ordinaryRowCount -= hotBucket.getValue();
+      hotRowCount += shard.buckets().contains(hotBucket.getKey()) ? hotBucket.getValue() : 0;
+    }
+    int overlap =
+        Math.min(file.buckets().end(), shard.buckets().end())
+            - Math.max(file.buckets().start(), shard.buckets().start());
+    return 1
+        + (ordinaryRowCount * overlap / file.buckets().getBucketCount() + hotRowCount)
+            / shard.stripeCount();
+  }
+
+  boolean isFresh() {
+    return files.getFirst().level() == 0;
+  }
+}

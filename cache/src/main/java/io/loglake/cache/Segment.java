@@ -1,0 +1,89 @@
+package io.loglake.cache;
+
+import io.loglake.cache.block.BlockGroup;
+import io.loglake.core.table.Column;
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.Shard;
+import io.loglake.core.table.TableSchema;
+import io.loglake.core.table.TimeRange;
+import io.loglake.format.RowRange;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of one shard in a fixed list of files, or a fixed part of one large file, in {@link
+ * RowOrder}. Its blocks are loaded on demand and evicted independently; each load gives the same
+ * bytes.
+ */
+final class Segment {
+  /** The blocks that every segment has. A column's block is named by its field id. */
+  enum Structure {
+    RUNS,
+    TIMES,
+    KEYS,
+    /** For each row, its index among the {@link Origin#fileRows}, minus its row number. */
+    SOURCE_ROWS
+  }
+
+  /** What the first load fixed: the rows read from each file, and the cluster column. */
+  record Origin(List<List<RowRange>> fileRows, @Nullable Column clusterColumn, TimeRange times) {}
+
+  final TableCache table;
+  final Shard shard;
+  final List<DataFile> files;
+  final int partIndex;
+  final int partCount;
+  final long estimatedRowCount;
+  final BlockGroup blocks = new BlockGroup();
+  volatile @Nullable Origin origin;
+
+  /** The running load, which other requests wait for. */
+  final AtomicReference<@Nullable CompletableFuture<Void>> runningLoad = new AtomicReference<>();
+
+  /** The columns that the background has loaded once. It does not load them again if evicted. */
+  final Set<Integer> prefetchedFieldIds = ConcurrentHashMap.newKeySet();
+
+  private final TimeRange fileTimes;
+
+  Segment(
+      TableCache table,
+      Shard shard,
+      List<DataFile> files,
+      int partIndex,
+      int partCount,
+      long estimatedRowCount) {
+    this.table = table;
+    this.shard = shard;
+    this.files = files;
+    this.partIndex = partIndex;
+    this.partCount = partCount;
+    this.estimatedRowCount = estimatedRowCount;
+    fileTimes =
+        new TimeRange(
+            files.stream().mapToLong(file -> file.times().minMillis()).min().orElseThrow(),
+            files.stream().mapToLong(file -> file.times().maxMillis()).max().orElseThrow());
+  }
+
+  /** Returns a range that contains the time of every row. */
+  TimeRange getTimes() {
+    Origin loaded = origin;
+    return loaded == null ? fileTimes : loaded.times;
+  }
+
+  boolean hasStructure() {
+    return Arrays.stream(Structure.values()).allMatch(blocks::contains);
+  }
+
+  /** Returns the name of the block that holds {@code column}. */
+  Object getBlockName(Column column) {
+    TableSchema schema = table.getSchema();
+    return column.fieldId() == schema.timeFieldId()
+        ? Structure.TIMES
+        : column.fieldId() == schema.bucketFieldId() ? Structure.KEYS : column.fieldId();
+  }
+}

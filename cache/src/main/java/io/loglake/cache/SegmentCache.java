@@ -1,0 +1,225 @@
+package io.loglake.cache;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.loglake.cache.block.BlockCache;
+import io.loglake.core.cluster.NodeContext;
+import io.loglake.core.config.Settings;
+import io.loglake.core.storage.ObjectStore;
+import io.loglake.core.table.Column;
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.Shard;
+import io.loglake.core.table.TableChange;
+import io.loglake.core.table.TableSnapshot;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The cache of a query node. It transcodes the rows of each shard into segments that kernels scan
+ * without decoding, and keeps the shards that the node owns warm. Thread-safe.
+ */
+public final class SegmentCache implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SegmentCache.class);
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
+  private static final int ROUNDS_PER_HOUSEKEEPING = 5;
+
+  /** How long a shard that this node does not own is maintained, and kept, after a query. */
+  private static final long ACTIVE_MILLIS = 10_000;
+
+  private static final long IDLE_SHARD_MILLIS = 600_000;
+
+  final BlockCache blocks;
+  final FileReaders readers;
+  final SegmentLoader loader;
+  final Clock clock;
+  final int segmentRows;
+  final Cache<ShardCache, KeyOrdinals> keyOrdinals;
+  private final Map<Long, TableCache> tables = new ConcurrentHashMap<>();
+  private final ScheduledExecutorService scheduler;
+  private final ExecutorService maintenanceThreads;
+  private long roundCount;
+
+  public SegmentCache(NodeContext node, ObjectStore store) {
+    Settings settings = node.settings();
+    long memoryBytes = settings.get(CacheSettings.MEMORY_SIZE);
+    Path directory = node.dataDirectory().resolve("blocks");
+    blocks =
+        new BlockCache(
+            memoryBytes > 0 ? memoryBytes : node.offHeapBytes() / 5 * 4,
+            settings.get(CacheSettings.DISK_SIZE).orElseGet(() -> getUsableBytes(directory) / 5),
+            directory,
+            node.meterRegistry());
+    clock = node.clock();
+    segmentRows = Math.max(1, settings.get(CacheSettings.SEGMENT_ROWS));
+    readers = new FileReaders(store, blocks, node.heapBytes() / 10);
+    loader = new SegmentLoader(node, segmentRows);
+    keyOrdinals =
+        Caffeine.newBuilder()
+            .maximumWeight(node.heapBytes() / 5)
+            .<ShardCache, KeyOrdinals>weigher(
+                (_, ordinals) -> (int) Math.min(Integer.MAX_VALUE, ordinals.getSizeBytes()))
+            .build();
+    maintenanceThreads =
+        Executors.newFixedThreadPool(
+            1 + node.coreCount() / 2,
+            Thread.ofPlatform().daemon().name("cache-maintenance-", 0).factory());
+    scheduler =
+        Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().name("cache-scheduler").factory());
+    var _ =
+        scheduler.scheduleWithFixedDelay(
+            this::startMaintenance,
+            MAINTENANCE_INTERVAL.toMillis(),
+            MAINTENANCE_INTERVAL.toMillis(),
+            TimeUnit.MILLISECONDS);
+  }
+
+  public TableCache getTable(TableSnapshot snapshot) {
+    TableCache table =
+        tables.computeIfAbsent(
+            snapshot.getDefinition().tableId(), _ -> new TableCache(this, snapshot));
+    table.observeSnapshot(snapshot);
+    return table;
+  }
+
+  /** Receives commits in order. Does not block. */
+  public void applyChange(TableChange change) {
+    TableCache table = tables.get(change.tableId());
+    if (table == null) {
+      return;
+    }
+    switch (change.operation()) {
+      case APPEND -> prefetchFiles(table, change.addedFiles());
+      case COMPACT -> table.addCompaction(change);
+      case DROP -> {
+        table.ownedShards = Set.of();
+        table.standbyShards = Set.of();
+        table.shards.values().forEach(shard -> shard.lastQueryMillis = 0);
+      }
+      default -> {}
+    }
+  }
+
+  /** Sets the shards of one table that this node keeps warm. Does not block. */
+  public void setOwnedShards(TableSnapshot latest, List<Shard> owned, List<Shard> standby) {
+    TableCache table = getTable(latest);
+    table.ownedShards = Set.copyOf(owned);
+    table.standbyShards = Set.copyOf(standby);
+    owned.forEach(table::getShard);
+    standby.forEach(table::getShard);
+  }
+
+  /** Starts a round of background work, as happens every second, and returns its completion. */
+  public synchronized CompletableFuture<Void> startMaintenance() {
+    boolean isHousekeepingDue = roundCount++ % ROUNDS_PER_HOUSEKEEPING == 0;
+    List<CompletableFuture<Void>> rounds = new ArrayList<>();
+    for (TableCache table : tables.values()) {
+      table.expireCompactions();
+      for (ShardCache shard : table.shards.values()) {
+        if (shard.isUnderMaintenance.compareAndSet(false, true)) {
+          rounds.add(
+              CompletableFuture.runAsync(
+                  () -> maintainShard(shard, isHousekeepingDue), maintenanceThreads));
+        }
+      }
+    }
+    if (isHousekeepingDue) {
+      tables
+          .values()
+          .removeIf(
+              table ->
+                  table.shards.isEmpty()
+                      && table.columnUsage.getColumnsInUse(clock.millis()).isEmpty());
+      blocks.decayScores(MAINTENANCE_INTERVAL.multipliedBy(ROUNDS_PER_HOUSEKEEPING));
+      readers.updateWeights();
+      keyOrdinals.asMap().replaceAll((_, ordinals) -> ordinals);
+    }
+    return CompletableFuture.allOf(rounds.toArray(CompletableFuture[]::new));
+  }
+
+  public long getMemoryBytes() {
+    return blocks.getMemoryBytes();
+  }
+
+  @Override
+  public void close() {
+    scheduler.shutdownNow();
+    maintenanceThreads.shutdownNow();
+    loader.close();
+    blocks.close();
+  }
+
+  private void maintainShard(ShardCache shard, boolean isHousekeepingDue) {
+    TableCache table = shard.table;
+    long idleMillis = clock.millis() - shard.lastQueryMillis;
+    try {
+      if (table.ownedShards.contains(shard.shard) || idleMillis < ACTIVE_MILLIS) {
+        if (idleMillis < IDLE_SHARD_MILLIS
+            || !table.columnUsage.getColumnsInUse(clock.millis()).isEmpty()) {
+          new ShardMaintenance(shard).maintainActiveShard();
+        }
+      } else if (table.standbyShards.contains(shard.shard)) {
+        if (!isHousekeepingDue) {
+          return;
+        }
+        new ShardMaintenance(shard).maintainStandbyShard();
+      } else if (idleMillis > IDLE_SHARD_MILLIS) {
+        table.dropShard(shard);
+      }
+      shard.dropUnusedSets();
+    } catch (RuntimeException exception) {
+      LOGGER.info(
+          "Cache maintenance failed and will be retried: shard={}, cause={}",
+          shard.shard,
+          exception.toString());
+    } finally {
+      shard.isUnderMaintenance.set(false);
+    }
+  }
+
+  private void prefetchFiles(TableCache table, List<DataFile> files) {
+    List<Column> columns = table.columnUsage.getColumnsInUse(clock.millis());
+    if (columns.isEmpty()) {
+      return;
+    }
+    for (Shard shard : table.ownedShards) {
+      for (FileSet set : table.getShard(shard).addFiles(files)) {
+        for (Segment segment : set.segments) {
+          var _ =
+              loader
+                  .requestLoad(
+                      segment,
+                      Segment.Structure.RUNS,
+                      columns,
+                      ObjectStore.ReadPriority.SCAN,
+                      ShardMaintenance.OWNED_SCORE)
+                  .thenAccept(SegmentLoader.Result::releaseBlocks);
+        }
+      }
+    }
+  }
+
+  private static long getUsableBytes(Path directory) {
+    try {
+      return Files.getFileStore(Files.createDirectories(directory)).getUsableSpace();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}

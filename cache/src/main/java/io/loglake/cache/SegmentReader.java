@@ -1,0 +1,190 @@
+package io.loglake.cache;
+
+import io.loglake.cache.Segment.Structure;
+import io.loglake.cache.block.Block;
+import io.loglake.cache.column.CachedColumn;
+import io.loglake.cache.column.RowRanges;
+import io.loglake.cache.column.Runs;
+import io.loglake.cache.column.TimeColumn;
+import io.loglake.cache.column.VectorParts;
+import io.loglake.core.table.Column;
+import io.loglake.core.table.TableSchema;
+import io.loglake.core.table.TimeRange;
+import io.loglake.core.vector.ColumnVector;
+import io.loglake.format.FetchedRows;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread's access to a segment. It loads blocks on first use and keeps them in memory until it
+ * is closed, after which every view that it returned is invalid.
+ */
+public final class SegmentReader implements AutoCloseable {
+  /** Keeps a derived block until its second use has a chance to come. */
+  private static final float DERIVED_BLOCK_SCORE = 2;
+
+  private final Segment segment;
+  private final TableCache table;
+  private final ReadContext context;
+  private final List<Column> expectedColumns;
+  private final Map<Object, Block> blocks = new HashMap<>();
+  private @Nullable Runs runs;
+
+  /** A miss also loads the {@code expectedColumns}, in the same requests. */
+  SegmentReader(Segment segment, List<Column> expectedColumns, ReadContext context) {
+    this.segment = segment;
+    this.expectedColumns = expectedColumns;
+    this.context = context;
+    table = segment.table;
+  }
+
+  public int getFileCount() {
+    return segment.partIndex == 0 ? segment.files.size() : 0;
+  }
+
+  /** Returns a range that contains the time of every row, without loading anything. */
+  public TimeRange getTimeBounds() {
+    return segment.getTimes();
+  }
+
+  public Runs getRuns() {
+    if (runs == null) {
+      runs = new Runs(getBlock(Structure.RUNS, null));
+    }
+    return runs;
+  }
+
+  public TimeColumn getTimes() {
+    return new TimeColumn(getBlock(Structure.TIMES, null), getRuns());
+  }
+
+  public CachedColumn getKeys() {
+    TableSchema schema = table.getSchema();
+    return table
+        .getCodec(schema.getColumn(schema.bucketFieldId()))
+        .openRunValues(getBlock(Structure.KEYS, null));
+  }
+
+  public CachedColumn getColumn(Column column) {
+    Object name = segment.getBlockName(column);
+    if (name instanceof Structure structure) {
+      return structure == Structure.TIMES ? getTimes() : getKeys();
+    }
+    return table.getCodec(column).openColumn(getBlock(name, column), getRuns()::getStart);
+  }
+
+  /** Returns whether {@code column} can be read without a remote request. */
+  public boolean isCached(Column column) {
+    Object name = segment.getBlockName(column);
+    return blocks.containsKey(name) || segment.blocks.contains(name);
+  }
+
+  /** Returns the block {@code name}, which {@code builder} computes from this segment alone. */
+  public Block getDerivedBlock(Object name, Supplier<Block> builder) {
+    Block block = findBlock(name);
+    if (block == null) {
+      block = builder.get();
+      blocks.put(name, block);
+      table.blocks.insertBlock(segment.blocks, name, block, DERIVED_BLOCK_SCORE);
+    }
+    return block;
+  }
+
+  /** Returns the block {@code name} if it is cached. */
+  public @Nullable Block findBlock(Object name) {
+    Block block = blocks.get(name);
+    if (block == null) {
+      block = table.blocks.tryAcquire(segment.blocks, name);
+      if (block != null) {
+        blocks.put(name, block);
+        context.recordHit();
+      }
+    }
+    return block;
+  }
+
+  /**
+   * Starts to read a few rows from the files, bypassing the column blocks. The returned function
+   * waits for the pages and decodes them.
+   */
+  public Supplier<List<ColumnVector>> fetchValues(List<Column> columns, RowRanges ranges) {
+    int[] sourceRows = readSourceRows(ranges);
+    int[] sortedRows = sourceRows.clone();
+    Arrays.sort(sortedRows);
+    Arrays.setAll(sourceRows, position -> Arrays.binarySearch(sortedRows, sourceRows[position]));
+    CompletableFuture<List<FetchedRows>> request =
+        SourceRows.fetchRows(
+            segment,
+            columns,
+            SourceRows.selectFileRows(getOrigin().fileRows(), sortedRows),
+            context.getPriority());
+    return () -> {
+      List<FetchedRows> parts = context.await(request);
+      context.recordMiss(parts.stream().mapToLong(FetchedRows::getFetchedBytes).sum());
+      return IntStream.range(0, columns.size())
+          .mapToObj(
+              index ->
+                  VectorParts.gather(
+                      columns.get(index).type(),
+                      parts.stream().map(part -> part.decodeColumn(index)).toList(),
+                      sourceRows))
+          .toList();
+    };
+  }
+
+  @Override
+  public void close() {
+    blocks.values().forEach(Block::release);
+    blocks.clear();
+    runs = null;
+  }
+
+  int[] readSourceRows(RowRanges ranges) {
+    return SourceRows.decode(getBlock(Structure.SOURCE_ROWS, null), getRuns(), ranges);
+  }
+
+  Segment.Origin getOrigin() {
+    getRuns();
+    return Objects.requireNonNull(segment.origin);
+  }
+
+  private Block getBlock(Object name, @Nullable Column column) {
+    Block block = findBlock(name);
+    while (block == null) {
+      List<Column> columns =
+          Stream.concat(
+                  Stream.ofNullable(column),
+                  expectedColumns.stream()
+                      .filter(expected -> !blocks.containsKey(expected.fieldId())))
+              .toList();
+      CompletableFuture<SegmentLoader.Result> request =
+          table.loader.requestLoad(segment, name, columns, context.getPriority(), 1);
+      SegmentLoader.Result result;
+      try {
+        result = context.await(request.copy());
+      } catch (RuntimeException exception) {
+        var _ = request.thenAccept(SegmentLoader.Result::releaseBlocks);
+        throw exception;
+      }
+      result
+          .blocks()
+          .forEach(
+              (loadedName, loaded) -> {
+                if (blocks.putIfAbsent(loadedName, loaded) != null) {
+                  loaded.release();
+                }
+              });
+      context.recordMiss(result.fetchedBytes());
+      block = findBlock(name);
+    }
+    return block;
+  }
+}

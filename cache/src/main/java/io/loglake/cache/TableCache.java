@@ -1,0 +1,121 @@
+package io.loglake.cache;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import io.loglake.cache.block.BlockCache;
+import io.loglake.cache.column.ColumnCodec;
+import io.loglake.core.table.Column;
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.Shard;
+import io.loglake.core.table.TableChange;
+import io.loglake.core.table.TableSchema;
+import io.loglake.core.table.TableSnapshot;
+import java.time.Clock;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import org.jspecify.annotations.Nullable;
+
+/** The cached state of one table: its dictionaries, shards and recent compactions. Thread-safe. */
+public final class TableCache {
+  /** How long a compaction's input may stand in for its output. */
+  private static final long COMPACTION_HISTORY_MILLIS = 180_000;
+
+  final BlockCache blocks;
+  final FileReaders readers;
+  final SegmentLoader loader;
+  final Clock clock;
+  final int segmentRows;
+  final ClusterColumns clusterColumns;
+  final ColumnUsage columnUsage = new ColumnUsage();
+  final Map<Shard, ShardCache> shards = new ConcurrentHashMap<>();
+  volatile TableSnapshot latest;
+  volatile Set<Shard> ownedShards = Set.of();
+  volatile Set<Shard> standbyShards = Set.of();
+  private final Cache<ShardCache, KeyOrdinals> keyOrdinals;
+  private final Map<Integer, ColumnCodec> codecs = new ConcurrentHashMap<>();
+  private final Deque<Compaction> compactions = new ConcurrentLinkedDeque<>();
+  private final Map<String, TableChange> compactionByOutputPath = new ConcurrentHashMap<>();
+
+  private record Compaction(TableChange change, long arrivalMillis) {}
+
+  TableCache(SegmentCache cache, TableSnapshot snapshot) {
+    blocks = cache.blocks;
+    readers = cache.readers;
+    loader = cache.loader;
+    clock = cache.clock;
+    segmentRows = cache.segmentRows;
+    keyOrdinals = cache.keyOrdinals;
+    clusterColumns = new ClusterColumns(readers, clock);
+    latest = snapshot;
+  }
+
+  /** Returns the segments of {@code shard}; see {@link ShardView#hasReplacedFiles}. */
+  public ShardView getView(TableSnapshot snapshot, Shard shard) {
+    ShardCache shardCache = getShard(shard);
+    shardCache.lastQueryMillis = clock.millis();
+    return shardCache.getView(snapshot, true);
+  }
+
+  /** Notes that {@code query} scans {@code columns}; columns in repeated use are prefetched. */
+  public void recordUse(List<Column> columns, Object query) {
+    columnUsage.recordUse(columns, query, clock.millis());
+  }
+
+  public ColumnCodec getCodec(Column column) {
+    return codecs.computeIfAbsent(
+        column.fieldId(),
+        fieldId -> new ColumnCodec(column.type(), fieldId != getSchema().bucketFieldId()));
+  }
+
+  public TableSchema getSchema() {
+    return latest.getDefinition().schema();
+  }
+
+  ShardCache getShard(Shard shard) {
+    return shards.computeIfAbsent(shard, _ -> new ShardCache(this, shard));
+  }
+
+  KeyOrdinals getKeyOrdinals(Shard shard) {
+    return keyOrdinals.get(getShard(shard), _ -> new KeyOrdinals());
+  }
+
+  void observeSnapshot(TableSnapshot snapshot) {
+    if (snapshot.getVersion() > latest.getVersion()) {
+      synchronized (this) {
+        latest = snapshot.getVersion() > latest.getVersion() ? snapshot : latest;
+      }
+    }
+  }
+
+  void addCompaction(TableChange change) {
+    compactions.addFirst(new Compaction(change, clock.millis()));
+    change.addedFiles().forEach(file -> compactionByOutputPath.put(file.path(), change));
+  }
+
+  List<TableChange> getCompactionsNewestFirst() {
+    return compactions.stream().map(Compaction::change).toList();
+  }
+
+  /** Returns the recent compaction that wrote {@code file}, if any. */
+  @Nullable TableChange findCompaction(DataFile file) {
+    return compactionByOutputPath.get(file.path());
+  }
+
+  void expireCompactions() {
+    while (!compactions.isEmpty()
+        && compactions.getLast().arrivalMillis < clock.millis() - COMPACTION_HISTORY_MILLIS) {
+      TableChange change = compactions.removeLast().change;
+      change.addedFiles().forEach(file -> compactionByOutputPath.remove(file.path()));
+      change.removedFiles().forEach(readers::closeReader);
+    }
+  }
+
+  void dropShard(ShardCache shard) {
+    shards.remove(shard.shard, shard);
+    keyOrdinals.invalidate(shard);
+    shard.dropAllSets();
+  }
+}

@@ -1,0 +1,46 @@
+package io.loglake.cache.block;
+
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteOrder;
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.ShortVector;
+import jdk.incubator.vector.VectorSpecies;
+
+/** Compares 64 codes in native memory at once. This is the only use of the Vector API here. */
+public final class CodeMatcher {
+  private static final VectorSpecies<Byte> BYTES =
+      ByteVector.SPECIES_PREFERRED.length() > Long.SIZE
+          ? ByteVector.SPECIES_512
+          : ByteVector.SPECIES_PREFERRED;
+  private static final VectorSpecies<Short> SHORTS = BYTES.withLanes(short.class);
+  private static final MemorySegment MEMORY = NativeMemory.ALL;
+
+  private CodeMatcher() {}
+
+  /** Returns a bit for each of the 64 bytes at {@code address} that equals {@code code}. */
+  public static long matchBytes(long address, int code) {
+    long bits = 0;
+    for (int index = 0; index < Long.SIZE; index += BYTES.length()) {
+      bits |=
+          ByteVector.fromMemorySegment(BYTES, MEMORY, address + index, ByteOrder.nativeOrder())
+                  .eq((byte) code)
+                  .toLong()
+              << index;
+    }
+    return bits;
+  }
+
+  /** Returns a bit for each of the 64 shorts at {@code address} that equals {@code code}. */
+  public static long matchShorts(long address, int code) {
+    long bits = 0;
+    for (int index = 0; index < Long.SIZE; index += SHORTS.length()) {
+      bits |=
+          ShortVector.fromMemorySegment(
+                      SHORTS, MEMORY, address + 2L * index, ByteOrder.nativeOrder())
+                  .eq((short) code)
+                  .toLong()
+              << index;
+    }
+    return bits;
+  }
+}

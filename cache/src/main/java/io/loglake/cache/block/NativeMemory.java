@@ -1,0 +1,84 @@
+package io.loglake.cache.block;
+
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
+
+/**
+ * Reads native memory by address. Every access goes through one constant segment, so the compiler
+ * removes the type, bounds and liveness checks. The caller must hold a reference to the {@link
+ * Block} that contains the address.
+ */
+public final class NativeMemory {
+  static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+
+  private static final MethodHandle MALLOC =
+      link("malloc", FunctionDescriptor.of(ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG));
+  private static final MethodHandle FREE =
+      link("free", FunctionDescriptor.ofVoid(ValueLayout.JAVA_LONG));
+
+  private NativeMemory() {}
+
+  public static int getUnsignedByte(long array, long index) {
+    return ALL.get(ValueLayout.JAVA_BYTE, array + index) & 0xff;
+  }
+
+  public static int getUnsignedShort(long array, long index) {
+    return ALL.get(ValueLayout.JAVA_CHAR_UNALIGNED, array + 2 * index);
+  }
+
+  public static int getInt(long array, long index) {
+    return ALL.get(ValueLayout.JAVA_INT_UNALIGNED, array + 4 * index);
+  }
+
+  public static long getLong(long array, long index) {
+    return ALL.get(ValueLayout.JAVA_LONG_UNALIGNED, array + 8 * index);
+  }
+
+  /** Returns an element of an array of unsigned integers of 1, 2, 4 or 8 bytes. */
+  public static long getUnsigned(long array, int width, long index) {
+    return ALL.get(ValueLayout.JAVA_LONG_UNALIGNED, array + width * index)
+        & (-1L >>> (64 - 8 * width));
+  }
+
+  /** Returns the 64 bits of a bitmap that start at {@code bitIndex}. */
+  public static long getBits(long bitmap, int bitIndex) {
+    int word = bitIndex >>> 6;
+    return getLong(bitmap, word) >>> bitIndex | getLong(bitmap, word + 1) << 1 << ~bitIndex;
+  }
+
+  public static void copyBytes(long address, byte[] target, int targetOffset, int length) {
+    MemorySegment.copy(ALL, ValueLayout.JAVA_BYTE, address, target, targetOffset, length);
+  }
+
+  static long allocate(long sizeBytes) {
+    long address;
+    try {
+      address = (long) MALLOC.invokeExact(sizeBytes);
+    } catch (Throwable failure) {
+      throw LogLakeException.from(failure);
+    }
+    if (address == 0) {
+      throw new LogLakeException(
+          ErrorCode.OUT_OF_MEMORY, "Cannot allocate cache memory: sizeBytes=" + sizeBytes);
+    }
+    return address;
+  }
+
+  static void free(long address) {
+    try {
+      FREE.invokeExact(address);
+    } catch (Throwable failure) {
+      throw LogLakeException.from(failure);
+    }
+  }
+
+  private static MethodHandle link(String name, FunctionDescriptor descriptor) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
+  }
+}

@@ -1,0 +1,9 @@
+package io.loglake.cache.column;
+
+import io.loglake.core.vector.ColumnVector;
+
+/** The values of one column of a segment. Valid while its block is referenced. */
+public interface CachedColumn {
+  /** Copies the values of {@code ranges} to the heap. */
+  ColumnVector readValues(RowRanges ranges);
+}

@@ -1,0 +1,253 @@
+package io.loglake.cache.column;
+
+import io.loglake.cache.block.Block;
+import io.loglake.cache.block.CodeMatcher;
+import io.loglake.cache.block.NativeMemory;
+import io.loglake.core.type.DataType;
+import io.loglake.core.type.TypeKind;
+import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.DoubleVector;
+import io.loglake.core.vector.LongVector;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+
+/**
+ * Fixed-width values as unsigned integers of 1, 2, 4 or 8 bytes in which 0 is NULL: dictionary
+ * codes, or offsets from a base value. A run in which all rows are equal stores one value; the
+ * other runs store one entry per row or, in a mostly NULL column, per non-NULL row.
+ */
+public final class FixedColumn implements CachedColumn {
+  private static final int SPARSE_DENSITY_DIVISOR = 4;
+
+  private final DataType type;
+  private final ValueDictionary dictionary;
+  private final boolean isCoded;
+  private final boolean isSparse;
+  private final int width;
+  private final long base;
+  private final int entryCount;
+  private final long runValues;
+  private final long firstEntries;
+  private final long entries;
+  private final long entryOffsets;
+
+  public FixedColumn(Block block, DataType type, ValueDictionary dictionary) {
+    this.type = type;
+    this.dictionary = dictionary;
+    isCoded = block.getHeader(1) != 0;
+    isSparse = block.getHeader(2) != 0;
+    width = (int) block.getHeader(3);
+    base = block.getHeader(4);
+    entryCount = (int) block.getHeader(5);
+    runValues = block.getSection(0);
+    firstEntries = block.getSection(1);
+    entries = block.getSection(2);
+    entryOffsets = block.getSection(3);
+  }
+
+  /** Encodes {@code stored}, the unsigned integers of all rows. Overwrites {@code stored}. */
+  static Block encode(long[] stored, boolean isCoded, long base, int[] runStarts) {
+    int runCount = runStarts.length - 1;
+    long allBits = 0;
+    int nonNullCount = 0;
+    for (long value : stored) {
+      allBits |= value;
+      nonNullCount += value == 0 ? 0 : 1;
+    }
+    boolean isSparse = !isCoded && nonNullCount < stored.length / SPARSE_DENSITY_DIVISOR;
+    long[] runValues = new long[runCount];
+    int[] firstEntries = new int[runCount + 1];
+    char[] entryOffsets = new char[isSparse ? nonNullCount : 0];
+    int entryCount = 0;
+    for (int run = 0; run < runCount; run++) {
+      int start = runStarts[run];
+      int end = runStarts[run + 1];
+      int row = start + 1;
+      while (row < end && stored[row] == stored[start]) {
+        row++;
+      }
+      if (row == end) {
+        runValues[run] = stored[start];
+      } else if (isSparse) {
+        for (row = start; row < end; row++) {
+          if (stored[row] != 0) {
+            entryOffsets[entryCount] = (char) (row - start);
+            stored[entryCount++] = stored[row];
+          }
+        }
+      } else {
+        System.arraycopy(stored, start, stored, entryCount, end - start);
+        entryCount += end - start;
+      }
+      firstEntries[run + 1] = entryCount;
+    }
+    int width = allBits >>> 8 == 0 ? 1 : allBits >>> 16 == 0 ? 2 : allBits >>> 32 == 0 ? 4 : 8;
+    return Block.create(
+        new long[] {ColumnCodec.FIXED, isCoded ? 1 : 0, isSparse ? 1 : 0, width, base, entryCount},
+        narrowValues(runValues, runCount, width),
+        MemorySegment.ofArray(entryCount == 0 ? new int[0] : firstEntries),
+        narrowValues(stored, entryCount, width),
+        MemorySegment.ofArray(entryOffsets));
+  }
+
+  /**
+   * Returns whether the stored integers are codes of {@link #getDictionary}. Such a column is never
+   * sparse.
+   */
+  public boolean isCoded() {
+    return isCoded;
+  }
+
+  public ValueDictionary getDictionary() {
+    return dictionary;
+  }
+
+  public boolean isSparse() {
+    return isSparse;
+  }
+
+  /** Returns the number of entries; 0 if every run is constant. */
+  public int getEntryCount() {
+    return entryCount;
+  }
+
+  /** Returns the index of the first entry of {@code run}; a constant run has no entry. */
+  public int getFirstEntry(int run) {
+    return entryCount == 0 ? 0 : NativeMemory.getInt(firstEntries, run);
+  }
+
+  public boolean isConstant(int run) {
+    return getFirstEntry(run) == getFirstEntry(run + 1);
+  }
+
+  /** Returns the stored integer of a constant run. */
+  public long getRunValue(int run) {
+    return NativeMemory.getUnsigned(runValues, width, run);
+  }
+
+  public long getEntry(int entry) {
+    return NativeMemory.getUnsigned(entries, width, entry);
+  }
+
+  /** Returns the offset within its run of an entry of a sparse column. */
+  public int getEntryOffset(int entry) {
+    return NativeMemory.getUnsignedShort(entryOffsets, entry);
+  }
+
+  /** Returns what to add to a stored integer other than 0 of a column without codes. */
+  public long getBase() {
+    return base;
+  }
+
+  /** Returns a bit for each of 64 rows from {@code offset} of {@code run} that has {@code code}. */
+  public long matchCode(int run, int offset, int code) {
+    if (isConstant(run)) {
+      return getRunValue(run) == code ? -1 : 0;
+    }
+    long address = entries + (long) width * (getFirstEntry(run) + offset);
+    if (width == 1) {
+      return code > 0xff ? 0 : CodeMatcher.matchBytes(address, code);
+    }
+    return CodeMatcher.matchShorts(address, code);
+  }
+
+  /** Copies the codes of {@code length} rows from {@code offset} of {@code run}. */
+  public void readCodes(int run, int offset, int length, int[] target, int position) {
+    if (isConstant(run)) {
+      Arrays.fill(target, position, position + length, (int) getRunValue(run));
+    } else if (width == 1) {
+      long source = entries + getFirstEntry(run) + offset;
+      for (int index = 0; index < length; index++) {
+        target[position + index] = NativeMemory.getUnsignedByte(source, index);
+      }
+    } else {
+      long source = entries + 2L * (getFirstEntry(run) + offset);
+      for (int index = 0; index < length; index++) {
+        target[position + index] = NativeMemory.getUnsignedShort(source, index);
+      }
+    }
+  }
+
+  /** Copies the stored integers of {@code length} rows from {@code offset} of {@code run}. */
+  public void readStored(int run, int offset, int length, long[] target, int position) {
+    int firstEntry = getFirstEntry(run);
+    int endEntry = getFirstEntry(run + 1);
+    if (firstEntry == endEntry || isSparse) {
+      Arrays.fill(target, position, position + length, getRunValue(run));
+      for (int entry = firstEntry; entry < endEntry; entry++) {
+        int index = getEntryOffset(entry) - offset;
+        if (index >= 0 && index < length) {
+          target[position + index] = getEntry(entry);
+        }
+      }
+    } else {
+      for (int index = 0; index < length; index++) {
+        target[position + index] = getEntry(firstEntry + offset + index);
+      }
+    }
+  }
+
+  @Override
+  public ColumnVector readValues(RowRanges ranges) {
+    int rowCount = ranges.getRowCount();
+    if (isCoded) {
+      int[] codes = new int[rowCount];
+      for (int range = 0, position = 0;
+          position < rowCount;
+          position += ranges.getLength(range++)) {
+        readCodes(
+            ranges.getRun(range),
+            ranges.getOffset(range),
+            ranges.getLength(range),
+            codes,
+            position);
+      }
+      return dictionary.decodeCodes(codes, rowCount);
+    }
+    long[] values = new long[rowCount];
+    for (int range = 0, position = 0; position < rowCount; position += ranges.getLength(range++)) {
+      readStored(
+          ranges.getRun(range), ranges.getOffset(range), ranges.getLength(range), values, position);
+    }
+    boolean[] nulls = new boolean[rowCount];
+    boolean hasNull = false;
+    for (int position = 0; position < rowCount; position++) {
+      nulls[position] = values[position] == 0;
+      hasNull |= nulls[position];
+      values[position] += base;
+    }
+    if (type.kind() != TypeKind.DOUBLE) {
+      return new LongVector(values, hasNull ? nulls : null, rowCount);
+    }
+    double[] doubles = new double[rowCount];
+    Arrays.setAll(doubles, position -> Double.longBitsToDouble(values[position]));
+    return new DoubleVector(doubles, hasNull ? nulls : null, rowCount);
+  }
+
+  private static MemorySegment narrowValues(long[] values, int count, int width) {
+    switch (width) {
+      case 1 -> {
+        byte[] result = new byte[count];
+        for (int index = 0; index < count; index++) {
+          result[index] = (byte) values[index];
+        }
+        return MemorySegment.ofArray(result);
+      }
+      case 2 -> {
+        char[] result = new char[count];
+        for (int index = 0; index < count; index++) {
+          result[index] = (char) values[index];
+        }
+        return MemorySegment.ofArray(result);
+      }
+      case 4 -> {
+        int[] result = new int[count];
+        Arrays.setAll(result, index -> (int) values[index]);
+        return MemorySegment.ofArray(result);
+      }
+      default -> {
+        return MemorySegment.ofArray(values).asSlice(0, 8L * count);
+      }
+    }
+  }
+}

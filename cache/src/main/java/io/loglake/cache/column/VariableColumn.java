@@ -1,0 +1,147 @@
+package io.loglake.cache.column;
+
+import io.loglake.cache.block.Block;
+import io.loglake.cache.block.NativeMemory;
+import io.loglake.core.vector.BytesVector;
+import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.MapVector;
+import io.loglake.core.vector.Vectors;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Text, bytes or maps with one value per row. A text sequence takes three sections: NULL flags,
+ * offsets and bytes; or, with dictionary codes, only the third. A map column has NULL flags and
+ * entry offsets, followed by the text sequences of its keys and its values.
+ */
+final class VariableColumn {
+  private static final int SEQUENCE_SECTION_COUNT = 3;
+  private static final MemorySegment EMPTY = MemorySegment.ofArray(new byte[0]);
+
+  private VariableColumn() {}
+
+  static Block encodeText(BytesVector text) {
+    return Block.create(
+        new long[] {ColumnCodec.TEXT}, createSections(text).toArray(MemorySegment[]::new));
+  }
+
+  static Block encodeMaps(
+      MapVector maps, ValueDictionary keyDictionary, ValueDictionary valueDictionary) {
+    List<MemorySegment> sections =
+        new ArrayList<>(List.of(createNullFlags(maps), MemorySegment.ofArray(maps.offsets())));
+    long hasKeyCodes = addSequence(maps.keys(), keyDictionary, sections);
+    long hasValueCodes = addSequence(maps.values(), valueDictionary, sections);
+    return Block.create(
+        new long[] {ColumnCodec.MAP, hasKeyCodes, hasValueCodes},
+        sections.toArray(MemorySegment[]::new));
+  }
+
+  static ColumnVector readText(Block block, int[] rows) {
+    return readText(block, 0, rows);
+  }
+
+  static ColumnVector readMaps(
+      Block block, int[] rows, ValueDictionary keyDictionary, ValueDictionary valueDictionary) {
+    int[] offsets = readOffsets(block.getSection(1), rows);
+    int[] entries = new int[offsets[rows.length]];
+    for (int position = 0; position < rows.length; position++) {
+      int shift = NativeMemory.getInt(block.getSection(1), rows[position]) - offsets[position];
+      for (int entry = offsets[position]; entry < offsets[position + 1]; entry++) {
+        entries[entry] = entry + shift;
+      }
+    }
+    return new MapVector(
+        offsets,
+        readSequence(block, 0, entries, keyDictionary),
+        readSequence(block, 1, entries, valueDictionary),
+        readNullFlags(block.getSection(0), rows),
+        rows.length);
+  }
+
+  /** Returns 1 if the sequence is stored as codes, else 0. */
+  private static long addSequence(
+      ColumnVector text, ValueDictionary dictionary, List<MemorySegment> sections) {
+    long[] codes = DictionaryEncoder.encodeParts(List.of(text), dictionary);
+    if (codes == null) {
+      sections.addAll(createSections(Vectors.flatten(text)));
+      return 0;
+    }
+    char[] narrowCodes = new char[codes.length];
+    for (int index = 0; index < codes.length; index++) {
+      narrowCodes[index] = (char) codes[index];
+    }
+    sections.addAll(List.of(EMPTY, EMPTY, MemorySegment.ofArray(narrowCodes)));
+    return 1;
+  }
+
+  private static ColumnVector readSequence(
+      Block block, int sequence, int[] entries, ValueDictionary dictionary) {
+    int firstSection = 2 + SEQUENCE_SECTION_COUNT * sequence;
+    if (block.getHeader(1 + sequence) == 0) {
+      return readText(block, firstSection, entries);
+    }
+    long address = block.getSection(firstSection + 2);
+    int[] codes = new int[entries.length];
+    for (int index = 0; index < codes.length; index++) {
+      codes[index] = NativeMemory.getUnsignedShort(address, entries[index]);
+    }
+    return dictionary.decodeCodes(codes, codes.length);
+  }
+
+  private static List<MemorySegment> createSections(BytesVector text) {
+    return List.of(
+        createNullFlags(text),
+        MemorySegment.ofArray(text.offsets()),
+        MemorySegment.ofArray(text.bytes()).asSlice(0, text.offsets()[text.size()]));
+  }
+
+  private static MemorySegment createNullFlags(ColumnVector vector) {
+    byte[] flags = new byte[vector.size()];
+    for (int position = 0; position < flags.length; position++) {
+      flags[position] = (byte) (vector.isNull(position) ? 1 : 0);
+    }
+    return MemorySegment.ofArray(flags);
+  }
+
+  private static BytesVector readText(Block block, int firstSection, int[] rows) {
+    long sourceOffsets = block.getSection(firstSection + 1);
+    long sourceBytes = block.getSection(firstSection + 2);
+    int[] offsets = readOffsets(sourceOffsets, rows);
+    byte[] bytes = new byte[offsets[rows.length]];
+    for (int start = 0, end = 1; start < rows.length; start = end++) {
+      while (end < rows.length && rows[end] == rows[end - 1] + 1) {
+        end++;
+      }
+      NativeMemory.copyBytes(
+          sourceBytes + NativeMemory.getInt(sourceOffsets, rows[start]),
+          bytes,
+          offsets[start],
+          offsets[end] - offsets[start]);
+    }
+    return new BytesVector(
+        bytes, offsets, readNullFlags(block.getSection(firstSection), rows), rows.length);
+  }
+
+  private static int[] readOffsets(long sourceOffsets, int[] rows) {
+    int[] offsets = new int[rows.length + 1];
+    for (int position = 0; position < rows.length; position++) {
+      int length =
+          NativeMemory.getInt(sourceOffsets, rows[position] + 1)
+              - NativeMemory.getInt(sourceOffsets, rows[position]);
+      offsets[position + 1] = Math.addExact(offsets[position], length);
+    }
+    return offsets;
+  }
+
+  private static boolean @Nullable [] readNullFlags(long flags, int[] rows) {
+    boolean[] nulls = new boolean[rows.length];
+    boolean hasNull = false;
+    for (int position = 0; position < rows.length; position++) {
+      nulls[position] = NativeMemory.getUnsignedByte(flags, rows[position]) != 0;
+      hasNull |= nulls[position];
+    }
+    return hasNull ? nulls : null;
+  }
+}

@@ -1,0 +1,77 @@
+package io.loglake.scan;
+
+import io.loglake.cache.SegmentReader;
+import io.loglake.cache.ShardView;
+import io.loglake.core.table.Column;
+import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.LongVector;
+import io.loglake.engine.plan.AggregateCall;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The state of one aggregate function for all groups. */
+interface Accumulator {
+  default Stream<Column> getColumns() {
+    return Stream.empty();
+  }
+
+  /** Adds a batch whose group ids are below {@code groupLimit}. */
+  void addBatch(ShardView view, SegmentReader reader, RangeGroups batch, int groupLimit);
+
+  default void finishShard() {}
+
+  /** Returns the result of {@code call} for each of {@code groups}. */
+  ColumnVector buildResult(AggregateCall call, int[] groups);
+
+  /** Returns an estimate of the heap in use. */
+  long getSizeBytes();
+
+  static long[] ensureCapacity(long[] values, int size) {
+    return values.length >= size
+        ? values
+        : Arrays.copyOf(values, Math.max(size, values.length + values.length / 2));
+  }
+
+  static ColumnVector gatherCounts(long[] counts, int[] groups) {
+    long[] result = new long[groups.length];
+    Arrays.setAll(result, index -> groups[index] < counts.length ? counts[groups[index]] : 0);
+    return new LongVector(result, null, result.length);
+  }
+
+  /** {@code count(*)}. */
+  final class RowCount implements Accumulator {
+    private long[] counts = new long[0];
+
+    @Override
+    public void addBatch(ShardView view, SegmentReader reader, RangeGroups batch, int groupLimit) {
+      counts = ensureCapacity(counts, groupLimit);
+      long[] target = counts;
+      int[] entries = batch.entries;
+      int rangeCount = batch.ranges.getCount();
+      for (int entry = 0, end = batch.firstEntries[rangeCount]; entry < end; entry++) {
+        target[entries[entry]]++;
+      }
+      for (int range = 0; range < rangeCount; range++) {
+        int firstEntry = batch.firstEntries[range];
+        target[entries[firstEntry]] +=
+            batch.ranges.getLength(range) - (batch.firstEntries[range + 1] - firstEntry);
+      }
+    }
+
+    /** Returns the groups that have a row. */
+    int[] findGroups() {
+      return IntStream.range(0, counts.length).filter(group -> counts[group] != 0).toArray();
+    }
+
+    @Override
+    public ColumnVector buildResult(AggregateCall call, int[] groups) {
+      return gatherCounts(counts, groups);
+    }
+
+    @Override
+    public long getSizeBytes() {
+      return 8L * counts.length;
+    }
+  }
+}

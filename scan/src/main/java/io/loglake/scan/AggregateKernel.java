@@ -1,0 +1,149 @@
+package io.loglake.scan;
+
+import io.loglake.cache.SegmentReader;
+import io.loglake.cache.ShardView;
+import io.loglake.core.table.Column;
+import io.loglake.core.table.Shard;
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.ColumnVector;
+import io.loglake.engine.plan.AggregateCall;
+import io.loglake.engine.plan.Expression;
+import io.loglake.engine.plan.PlanNode;
+import io.loglake.scan.ScanTask.ShardReader;
+import io.loglake.scan.filter.Condition;
+import io.loglake.scan.filter.ScanFilter;
+import io.loglake.scan.filter.Selection;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Computes counts, exact distinct keys, sums and extremes, grouped by coded columns, time bins or
+ * the bucket key. Its cost is per run wherever the filter and the groups are constant in a run.
+ */
+final class AggregateKernel {
+  private static final int BATCH_ROWS = 16_384;
+
+  private final ScanTask task;
+  private final PlanNode.Aggregate aggregate;
+  private final Grouping grouping;
+  private final Accumulator.RowCount rowCounts = new Accumulator.RowCount();
+
+  /** One pass over the rows per distinct FILTER clause, keyed by its column or -1. */
+  private final Map<Integer, Pass> passes = new LinkedHashMap<>();
+
+  private final List<Accumulator> accumulatorByCall = new ArrayList<>();
+  private final RangeGroups batch = new RangeGroups();
+
+  private record Pass(List<Condition> conditions, Map<Object, Accumulator> accumulators) {}
+
+  /** Throws {@link KernelDeclinedException} if {@code aggregate} has another shape. */
+  AggregateKernel(ScanTask task, PlanNode.Aggregate aggregate) {
+    this.task = task;
+    this.aggregate = aggregate;
+    List<Expression> outputs = task.pipeline.outputs();
+    grouping = new Grouping(task, aggregate.groupColumns().stream().map(outputs::get).toList());
+    passes.put(
+        -1,
+        new Pass(List.of(), new LinkedHashMap<>(Map.of(Accumulator.RowCount.class, rowCounts))));
+    for (AggregateCall call : aggregate.calls()) {
+      Pass pass =
+          passes.computeIfAbsent(
+              call.filterColumn(),
+              column ->
+                  new Pass(task.createConditions(outputs.get(column)), new LinkedHashMap<>()));
+      accumulatorByCall.add(findAccumulator(call, pass.accumulators));
+    }
+  }
+
+  Batch computeRows() {
+    List<Column> columns =
+        Stream.of(
+                grouping.getColumns(),
+                accumulatorByCall.stream().flatMap(Accumulator::getColumns),
+                Stream.concat(
+                        task.getConditions().stream(),
+                        passes.values().stream().flatMap(pass -> pass.conditions.stream()))
+                    .flatMap(condition -> condition.getColumns().stream()))
+            .flatMap(Function.identity())
+            .distinct()
+            .toList();
+    task.table.recordUse(columns, task.context);
+    List<Accumulator> accumulators =
+        passes.values().stream().flatMap(pass -> pass.accumulators.values().stream()).toList();
+    try (MemoryAccount memory = new MemoryAccount(task.context)) {
+      for (Shard shard : task.shards) {
+        ScanFilter filter = task.createFilter(shard);
+        try (ShardReader reader = task.openShard(shard, columns)) {
+          for (SegmentReader segment : reader.segments()) {
+            task.context.checkCanceled();
+            addSegment(reader.view(), segment, filter.selectRows(segment, task.context));
+            segment.close();
+            memory.updateUsage(accumulators.stream().mapToLong(Accumulator::getSizeBytes).sum());
+          }
+          task.recordFiles(reader);
+        }
+        accumulators.forEach(Accumulator::finishShard);
+      }
+    }
+    int[] groups = grouping.isEmpty() ? new int[1] : rowCounts.findGroups();
+    List<ColumnVector> result = grouping.decodeGroups(groups);
+    for (int index = 0; index < accumulatorByCall.size(); index++) {
+      result.add(accumulatorByCall.get(index).buildResult(aggregate.calls().get(index), groups));
+    }
+    return new Batch(result, groups.length);
+  }
+
+  private void addSegment(ShardView view, SegmentReader segment, Selection selection) {
+    task.recordRows(segment, selection);
+    if (selection.isEmpty()) {
+      return;
+    }
+    grouping.bind(view, segment, selection);
+    for (Pass pass : passes.values()) {
+      Selection rows = ScanFilter.restrict(selection, pass.conditions, segment, task.context);
+      for (int nextRun = 0; nextRun < segment.getRuns().getRunCount(); ) {
+        batch.ranges.clear();
+        nextRun = rows.collectRanges(nextRun, BATCH_ROWS, batch.ranges);
+        batch.computeGroups(grouping);
+        for (Accumulator accumulator : pass.accumulators.values()) {
+          accumulator.addBatch(view, segment, batch, grouping.getGroupLimit());
+        }
+      }
+    }
+  }
+
+  private Accumulator findAccumulator(AggregateCall call, Map<Object, Accumulator> accumulators) {
+    boolean isCount = call.function().equals("count");
+    Column column =
+        call.arguments().size() == 1
+            ? task.pipeline.findColumn(task.pipeline.outputs().get(call.arguments().getFirst()))
+            : null;
+    if (isCount
+        && !call.distinct()
+        && (call.arguments().isEmpty() || (column != null && !column.nullable()))) {
+      return accumulators.computeIfAbsent(
+          Accumulator.RowCount.class, _ -> new Accumulator.RowCount());
+    }
+    if (isCount
+        && call.distinct()
+        && column != null
+        && column.fieldId() == task.schema.bucketFieldId()) {
+      return accumulators.computeIfAbsent(DistinctKeyCount.class, _ -> new DistinctKeyCount());
+    }
+    if (column == null
+        || !column.type().isLongBacked()
+        || call.distinct()
+        || !Set.of("count", "sum", "min", "max").contains(call.function())) {
+      throw new KernelDeclinedException("unsupported call of " + call.function());
+    }
+    ColumnStatistics statistics =
+        (ColumnStatistics) accumulators.computeIfAbsent(column, _ -> new ColumnStatistics(column));
+    statistics.addFunction(call.function());
+    return statistics;
+  }
+}

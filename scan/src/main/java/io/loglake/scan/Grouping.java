@@ -1,0 +1,174 @@
+package io.loglake.scan;
+
+import io.loglake.cache.SegmentReader;
+import io.loglake.cache.ShardView;
+import io.loglake.cache.column.Runs;
+import io.loglake.core.table.Column;
+import io.loglake.core.type.DataType;
+import io.loglake.core.type.TypeKind;
+import io.loglake.core.vector.ColumnVector;
+import io.loglake.engine.plan.Expression;
+import io.loglake.engine.plan.Expression.Call;
+import io.loglake.engine.plan.Expression.Literal;
+import io.loglake.scan.filter.Bitmaps;
+import io.loglake.scan.filter.Selection;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Maps rows to small group ids without hashing their values. With one dimension the id is that
+ * dimension's code; several codes are packed into a word and numbered. Not thread-safe.
+ */
+final class Grouping {
+  /** The result of {@link #getRunGroup} for a run whose rows may be in different groups. */
+  static final int MIXED = -1;
+
+  private final GroupDimension[] dimensions;
+  private final Long2IntOpenHashMap groupByCodes = new Long2IntOpenHashMap();
+  private final LongArrayList codesByGroup = new LongArrayList();
+  private final long[] packedCodes;
+
+  /** Throws {@link KernelDeclinedException} unless each expression is a supported dimension. */
+  Grouping(ScanTask task, List<Expression> expressions) {
+    dimensions =
+        expressions.stream()
+            .map(expression -> createDimension(task, expression))
+            .toArray(GroupDimension[]::new);
+    if (Arrays.stream(dimensions).mapToInt(GroupDimension::getCodeBits).sum() > Long.SIZE) {
+      throw new KernelDeclinedException("too many group columns");
+    }
+    packedCodes = new long[dimensions.length > 1 ? Runs.MAX_RUN_LENGTH : 0];
+    groupByCodes.defaultReturnValue(-1);
+  }
+
+  boolean isEmpty() {
+    return dimensions.length == 0;
+  }
+
+  Stream<Column> getColumns() {
+    return Arrays.stream(dimensions).flatMap(GroupDimension::getColumns);
+  }
+
+  /** Makes the following calls refer to the runs of {@code selection} in {@code reader}. */
+  void bind(ShardView view, SegmentReader reader, Selection selection) {
+    for (GroupDimension dimension : dimensions) {
+      dimension.bind(view, reader, selection);
+    }
+  }
+
+  /** Returns one more than the largest group id so far. */
+  int getGroupLimit() {
+    return dimensions.length == 0
+        ? 1
+        : dimensions.length == 1 ? dimensions[0].getCodeLimit() : codesByGroup.size();
+  }
+
+  /** Returns the group of every row of {@code run}, or {@link #MIXED}. */
+  int getRunGroup(int run) {
+    if (dimensions.length <= 1) {
+      return dimensions.length == 0 ? 0 : dimensions[0].getRunCode(run);
+    }
+    long codes = 0;
+    for (GroupDimension dimension : dimensions) {
+      int code = dimension.getRunCode(run);
+      if (code == MIXED) {
+        return MIXED;
+      }
+      codes = codes << dimension.getCodeBits() | code;
+    }
+    return findGroup(codes);
+  }
+
+  /** Writes the groups of {@code length} rows from {@code offset} of {@code run}. */
+  void readGroups(int run, int offset, int length, int[] target, int position) {
+    if (dimensions.length == 1) {
+      dimensions[0].readCodes(run, offset, length, target, position);
+      return;
+    }
+    Arrays.fill(packedCodes, 0, length, 0);
+    for (GroupDimension dimension : dimensions) {
+      dimension.readCodes(run, offset, length, target, position);
+      for (int index = 0, bits = dimension.getCodeBits(); index < length; index++) {
+        packedCodes[index] = packedCodes[index] << bits | target[position + index];
+      }
+    }
+    for (int index = 0; index < length; index++) {
+      target[position + index] =
+          index > 0 && packedCodes[index] == packedCodes[index - 1]
+              ? target[position + index - 1]
+              : findGroup(packedCodes[index]);
+    }
+  }
+
+  /** Returns the group columns of {@code groups}. */
+  List<ColumnVector> decodeGroups(int[] groups) {
+    List<ColumnVector> columns = new ArrayList<>();
+    int shift = 0;
+    for (GroupDimension dimension : Arrays.asList(dimensions).reversed()) {
+      int[] codes = groups.clone();
+      for (int index = 0; index < codes.length && dimensions.length > 1; index++) {
+        codes[index] =
+            (int)
+                (codesByGroup.getLong(groups[index]) >>> shift
+                    & Bitmaps.getLowBits(dimension.getCodeBits()));
+      }
+      shift += dimension.getCodeBits();
+      columns.addFirst(dimension.decodeCodes(codes));
+    }
+    return columns;
+  }
+
+  private int findGroup(long codes) {
+    int group = groupByCodes.putIfAbsent(codes, codesByGroup.size());
+    if (group >= 0) {
+      return group;
+    }
+    codesByGroup.add(codes);
+    return codesByGroup.size() - 1;
+  }
+
+  private static GroupDimension createDimension(ScanTask task, Expression expression) {
+    Column column = task.pipeline.findColumn(expression);
+    if (column != null && column.fieldId() == task.schema.bucketFieldId()) {
+      return new GroupDimension.Key(column.type());
+    }
+    if (column != null
+        && column.type().kind() != TypeKind.MAP
+        && !task.table.getCodec(column).getDictionary().isFull()) {
+      return new GroupDimension.Coded(column, task.table.getCodec(column).getDictionary());
+    }
+    if (expression instanceof Call call
+        && call.arguments().size() >= 2
+        && call.arguments().getFirst() instanceof Literal unit
+        && call.type().equals(DataType.TIMESTAMP)
+        && call.arguments().get(1).type().equals(DataType.TIMESTAMP)
+        && task.pipeline.isColumn(call.arguments().get(1), task.schema.timeFieldId())) {
+      if (call.function().equals("date_trunc")
+          && call.arguments().size() == 2
+          && unit.value() instanceof String name) {
+        long widthMillis =
+            switch (name) {
+              case "second" -> 1000;
+              case "minute" -> 60_000;
+              case "hour" -> 3_600_000;
+              case "day" -> 86_400_000;
+              default -> throw new KernelDeclinedException("time unit " + name);
+            };
+        return new GroupDimension.TimeBin(widthMillis, 0);
+      }
+      if (call.function().equals("date_bin")
+          && unit.value() instanceof Long widthMillis
+          && widthMillis >= 1000
+          && widthMillis <= 1 << 30
+          && call.arguments().getLast() instanceof Literal origin
+          && origin.value() instanceof Long originMillis) {
+        return new GroupDimension.TimeBin(widthMillis, Math.floorMod(originMillis, widthMillis));
+      }
+    }
+    throw new KernelDeclinedException("unsupported group expression");
+  }
+}

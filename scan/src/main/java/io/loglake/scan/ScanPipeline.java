@@ -1,0 +1,69 @@
+package io.loglake.scan;
+
+import io.loglake.core.table.Column;
+import io.loglake.core.type.DataType;
+import io.loglake.engine.plan.Expression;
+import io.loglake.engine.plan.Expression.Call;
+import io.loglake.engine.plan.Expression.ColumnReference;
+import io.loglake.engine.plan.Expressions;
+import io.loglake.engine.plan.PlanNode;
+import io.loglake.scan.filter.Condition;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Projections and filters over a table scan, with every expression in terms of the scan's columns.
+ */
+record ScanPipeline(PlanNode.TableScan scan, List<Expression> conjuncts, List<Expression> outputs) {
+  /** Returns null if {@code node} is anything else. */
+  static @Nullable ScanPipeline tryMatch(PlanNode node) {
+    if (node instanceof PlanNode.TableScan scan) {
+      return new ScanPipeline(scan, List.of(), Expressions.createReferences(scan.getOutputTypes()));
+    }
+    ScanPipeline input =
+        node instanceof PlanNode.Filter || node instanceof PlanNode.Project
+            ? tryMatch(node.getChildren().getFirst())
+            : null;
+    if (input == null || !input.outputs.stream().allMatch(Condition::isDeterministic)) {
+      return null;
+    }
+    return node instanceof PlanNode.Filter filter
+        ? input.addConjunct(input.inline(filter.predicate()))
+        : new ScanPipeline(
+            input.scan,
+            input.conjuncts,
+            ((PlanNode.Project) node).expressions().stream().map(input::inline).toList());
+  }
+
+  ScanPipeline addConjunct(Expression predicate) {
+    return new ScanPipeline(
+        scan,
+        Stream.concat(conjuncts.stream(), Expressions.splitConjuncts(predicate).stream()).toList(),
+        outputs);
+  }
+
+  @Nullable Expression getPredicate() {
+    return conjuncts.isEmpty()
+        ? null
+        : conjuncts.size() == 1
+            ? conjuncts.getFirst()
+            : new Call("and", conjuncts, DataType.BOOLEAN);
+  }
+
+  /** Returns the table column that {@code expression} is, or null. */
+  @Nullable Column findColumn(Expression expression) {
+    return expression instanceof ColumnReference reference
+        ? scan.columns().get(reference.index())
+        : null;
+  }
+
+  boolean isColumn(Expression expression, int fieldId) {
+    Column column = findColumn(expression);
+    return column != null && column.fieldId() == fieldId;
+  }
+
+  private Expression inline(Expression expression) {
+    return Expressions.replaceColumns(expression, reference -> outputs.get(reference.index()));
+  }
+}

@@ -1,0 +1,181 @@
+package io.loglake.scan.filter;
+
+import io.loglake.cache.SegmentReader;
+import io.loglake.cache.block.Block;
+import io.loglake.cache.column.FixedColumn;
+import io.loglake.cache.column.Runs;
+import io.loglake.core.table.Column;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses how to find the rows of a segment that have one of a set of dictionary codes. */
+final class CodeFilters {
+  private static final int MAX_INDEXED_CODES = 16;
+
+  /** A column of this few constant runs is scanned faster than its index is searched. */
+  private static final int MAX_SCANNED_RUNS = 256;
+
+  /** A code gets a row bitmap if it is in more than one mixed run per this many rows. */
+  private static final int ROWS_PER_FREQUENT_POSTING = 700;
+
+  private record BitmapName(int fieldId, int code) {}
+
+  private CodeFilters() {}
+
+  /** Returns null if the segment stores {@code column} without codes. */
+  static @Nullable RowFilter createFilter(
+      SegmentReader reader,
+      Column column,
+      Supplier<int @Nullable []> codeSupplier,
+      int @Nullable [] knownCodes) {
+    if (knownCodes != null && knownCodes.length == 1) {
+      // A cached bitmap is enough, even if the column itself has been evicted.
+      Block bitmap = reader.findBlock(new BitmapName(column.fieldId(), knownCodes[0]));
+      if (bitmap != null) {
+        return new BitmapFilter(bitmap, reader.getRuns());
+      }
+    }
+    if (!(reader.getColumn(column) instanceof FixedColumn values && values.isCoded())) {
+      return null;
+    }
+    int[] codes = codeSupplier.get();
+    if (codes == null) {
+      return null;
+    }
+    Runs runs = reader.getRuns();
+    if (codes.length > MAX_INDEXED_CODES
+        || (values.getEntryCount() == 0 && runs.getRunCount() <= MAX_SCANNED_RUNS)) {
+      return new CodeSetFilter(values, codes);
+    }
+    RunIndex index = new RunIndex(reader, column.fieldId(), values);
+    List<RowFilter> filters = new ArrayList<>();
+    for (int code : codes) {
+      int list = index.findList(code);
+      if (list >= 0) {
+        RowFilter filter = new IndexFilter(values, code, index, list);
+        filters.add(
+            index.getListSize(list + 1) <= runs.getRowCount() / ROWS_PER_FREQUENT_POSTING
+                ? filter
+                : new BitmapFilter(
+                    reader.getDerivedBlock(
+                        new BitmapName(column.fieldId(), code),
+                        () -> BitmapFilter.buildBlock(runs, filter)),
+                    runs));
+      }
+    }
+    return filters.size() == 1
+        ? filters.getFirst()
+        : new UnionFilter(filters.toArray(RowFilter[]::new));
+  }
+
+  /** Finds the runs of one code in the index, and compares the rows of mixed runs. */
+  private record IndexFilter(FixedColumn values, int code, RunIndex index, int list)
+      implements RowFilter {
+    @Override
+    public void restrictRuns(long[] anyRuns, long[] allRuns) {
+      long[] matches = new long[anyRuns.length];
+      index.markRuns(list, matches);
+      Bitmaps.intersect(allRuns, matches);
+      index.markRuns(list + 1, matches);
+      Bitmaps.intersect(anyRuns, matches);
+    }
+
+    @Override
+    public long matchRows(int run, int offset) {
+      return values.matchCode(run, offset, code);
+    }
+  }
+
+  /** The disjunction of filters that can match the rows of any run. */
+  private static final class UnionFilter implements RowFilter {
+    private final RowFilter[] filters;
+
+    UnionFilter(RowFilter[] filters) {
+      this.filters = filters;
+    }
+
+    @Override
+    public void restrictRuns(long[] anyRuns, long[] allRuns) {
+      long[] anyUnion = new long[anyRuns.length];
+      long[] allUnion = new long[anyRuns.length];
+      for (RowFilter filter : filters) {
+        long[] any = anyRuns.clone();
+        long[] all = anyRuns.clone();
+        filter.restrictRuns(any, all);
+        for (int word = 0; word < any.length; word++) {
+          anyUnion[word] |= any[word];
+          allUnion[word] |= all[word];
+        }
+      }
+      Bitmaps.intersect(anyRuns, anyUnion);
+      Bitmaps.intersect(allRuns, allUnion);
+    }
+
+    @Override
+    public long matchRows(int run, int offset) {
+      long rows = 0;
+      for (RowFilter filter : filters) {
+        rows |= filter.matchRows(run, offset);
+      }
+      return rows;
+    }
+  }
+
+  /** Looks up each run's or row's code in a bitmap of codes. */
+  private static final class CodeSetFilter implements RowFilter {
+    private final FixedColumn values;
+    private final long[] matchingCodes;
+
+    CodeSetFilter(FixedColumn values, int[] codes) {
+      this.values = values;
+      matchingCodes = Bitmaps.createEmpty(values.getDictionary().getCodeLimit());
+      for (int code : codes) {
+        Bitmaps.setBit(matchingCodes, code);
+      }
+    }
+
+    @Override
+    public void restrictRuns(long[] anyRuns, long[] allRuns) {
+      for (int word = 0; word < anyRuns.length; word++) {
+        long any = 0;
+        long all = 0;
+        for (long bits = anyRuns[word]; bits != 0; bits &= bits - 1) {
+          int run = word << 6 | Long.numberOfTrailingZeros(bits);
+          int entry = values.getFirstEntry(run);
+          int end = values.getFirstEntry(run + 1);
+          if (entry == end) {
+            all |= matchCode(values.getRunValue(run)) << run;
+          } else {
+            while (entry < end && matchCode(values.getEntry(entry)) == 0) {
+              entry++;
+            }
+            any |= (entry < end ? 1L : 0L) << run;
+          }
+        }
+        anyRuns[word] = any | all;
+        allRuns[word] &= all;
+      }
+    }
+
+    @Override
+    public long matchRows(int run, int offset) {
+      if (values.isConstant(run)) {
+        return -matchCode(values.getRunValue(run));
+      }
+      int firstEntry = values.getFirstEntry(run) + offset;
+      long rows = 0;
+      for (int index = 0, count = Math.min(Long.SIZE, values.getFirstEntry(run + 1) - firstEntry);
+          index < count;
+          index++) {
+        rows |= matchCode(values.getEntry(firstEntry + index)) << index;
+      }
+      return rows;
+    }
+
+    private long matchCode(long code) {
+      return matchingCodes[(int) code >>> 6] >>> code & 1;
+    }
+  }
+}

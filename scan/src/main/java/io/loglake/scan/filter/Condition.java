@@ -1,0 +1,171 @@
+package io.loglake.scan.filter;
+
+import io.loglake.cache.SegmentReader;
+import io.loglake.cache.TableCache;
+import io.loglake.cache.column.ValueDictionary;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.table.Column;
+import io.loglake.core.type.DataType;
+import io.loglake.core.type.TypeKind;
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.ColumnVector;
+import io.loglake.engine.Evaluator;
+import io.loglake.engine.ExpressionCompiler;
+import io.loglake.engine.QueryContext;
+import io.loglake.engine.plan.Expression;
+import io.loglake.engine.plan.Expression.Call;
+import io.loglake.engine.plan.Expression.ColumnReference;
+import io.loglake.engine.plan.Expression.Literal;
+import io.loglake.engine.plan.Expressions;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One conjunct of a query, which binds to each segment in turn. Not thread-safe. */
+public final class Condition {
+  private final TableCache table;
+  private final List<Column> columns;
+  private final Expression predicate;
+  private final @Nullable Set<@Nullable Object> values;
+  private @Nullable Evaluator evaluator;
+  private int @Nullable [] codes;
+  private int evaluatedCodeLimit;
+
+  /** The column references of {@code predicate} index {@code scanColumns}. */
+  public Condition(TableCache table, List<Column> scanColumns, Expression predicate) {
+    this.table = table;
+    List<Integer> indexes = Expressions.findColumns(predicate).stream().boxed().toList();
+    columns = indexes.stream().map(scanColumns::get).toList();
+    this.predicate =
+        Expressions.replaceColumns(
+            predicate,
+            reference -> new ColumnReference(indexes.indexOf(reference.index()), reference.type()));
+    values = columns.size() == 1 ? extractValues(this.predicate, 0) : null;
+  }
+
+  /**
+   * Returns the boxed values, with null for NULL, for which {@code predicate} is true, if it only
+   * compares the column {@code columnIndex} with literals for equality; otherwise null.
+   */
+  public static @Nullable Set<@Nullable Object> extractValues(
+      Expression predicate, int columnIndex) {
+    if (!(predicate instanceof Call call)) {
+      return null;
+    }
+    List<Expression> arguments = call.arguments();
+    Set<@Nullable Object> values = new HashSet<>();
+    if (call.function().equals("or")) {
+      for (Expression argument : arguments) {
+        Set<@Nullable Object> alternatives = extractValues(argument, columnIndex);
+        if (alternatives == null) {
+          return null;
+        }
+        values.addAll(alternatives);
+      }
+      return values;
+    }
+    if (!Set.of("=", "in", "is_null").contains(call.function())
+        || !isColumn(arguments.getFirst(), columnIndex)) {
+      return null;
+    }
+    if (call.function().equals("is_null")) {
+      values.add(null);
+    }
+    for (Expression candidate : arguments.subList(1, arguments.size())) {
+      if (!(candidate instanceof Literal literal)) {
+        return null;
+      }
+      if (literal.value() != null) {
+        values.add(literal.value());
+      }
+    }
+    return values;
+  }
+
+  /** Returns whether {@code expression} has the same value whenever its columns have. */
+  public static boolean isDeterministic(Expression expression) {
+    return !(expression instanceof Call call)
+        || (!call.function().contains("random")
+            && call.arguments().stream().allMatch(Condition::isDeterministic));
+  }
+
+  /** Returns the columns that {@link #getEvaluator} expects. */
+  public List<Column> getColumns() {
+    return columns;
+  }
+
+  /** Returns the result of {@link #extractValues} for the only column. */
+  public @Nullable Set<@Nullable Object> getValues() {
+    return values;
+  }
+
+  public Evaluator getEvaluator() {
+    if (evaluator == null) {
+      evaluator = ExpressionCompiler.compile(predicate);
+    }
+    return evaluator;
+  }
+
+  /** Returns whether this condition can probably be evaluated on dictionary codes. */
+  public boolean isOnCodes() {
+    return columns.size() == 1
+        && columns.getFirst().type().kind() != TypeKind.MAP
+        && !getDictionary().isFull()
+        && isDeterministic(predicate);
+  }
+
+  /** Returns a filter on dictionary codes, which never fails, or null if there is none. */
+  public @Nullable RowFilter tryBindCodes(SegmentReader reader) {
+    return isOnCodes()
+        ? CodeFilters.createFilter(
+            reader, columns.getFirst(), this::findCodes, values == null ? null : findCodes())
+        : null;
+  }
+
+  /** Returns a filter. It may raise a data error for a row that another condition rejects. */
+  public RowFilter bind(SegmentReader reader, QueryContext context) {
+    RowFilter filter = tryBindCodes(reader);
+    return filter != null ? filter : new ExpressionFilter(reader, this, context);
+  }
+
+  private ValueDictionary getDictionary() {
+    return table.getCodec(columns.getFirst()).getDictionary();
+  }
+
+  /** Returns the matching codes among those assigned so far, or null if a value raises an error. */
+  private int @Nullable [] findCodes() {
+    ValueDictionary dictionary = getDictionary();
+    int codeLimit = dictionary.getCodeLimit();
+    if (codeLimit != evaluatedCodeLimit) {
+      evaluatedCodeLimit = codeLimit;
+      codes = values != null ? dictionary.findCodes(values) : evaluateCodes(dictionary, codeLimit);
+    }
+    return codes;
+  }
+
+  private int @Nullable [] evaluateCodes(ValueDictionary dictionary, int codeLimit) {
+    ColumnVector candidates =
+        dictionary.decodeCodes(IntStream.range(0, codeLimit).toArray(), codeLimit);
+    int[] matches = new int[codeLimit];
+    try {
+      return Arrays.copyOf(
+          matches, getEvaluator().selectRows(new Batch(List.of(candidates), codeLimit), matches));
+    } catch (LogLakeException _) {
+      return null;
+    }
+  }
+
+  /** Returns whether {@code expression} is the column, possibly widened from INTEGER to BIGINT. */
+  private static boolean isColumn(Expression expression, int columnIndex) {
+    if (expression instanceof Call call
+        && call.function().equals("cast")
+        && call.type().equals(DataType.BIGINT)
+        && call.arguments().getFirst().type().equals(DataType.INTEGER)) {
+      return isColumn(call.arguments().getFirst(), columnIndex);
+    }
+    return expression instanceof ColumnReference column && column.index() == columnIndex;
+  }
+}

@@ -1,0 +1,17 @@
+package io.loglake.scan.filter;
+
+/** A predicate bound to one segment. It answers per run where it can, and per row otherwise. */
+public interface RowFilter {
+  /**
+   * Clears the bit in {@code anyRuns} of each run without a matching row, and the bit in {@code
+   * allRuns} of each run that may have a row that does not match. Runs outside {@code anyRuns} may
+   * be skipped.
+   */
+  void restrictRuns(long[] anyRuns, long[] allRuns);
+
+  /**
+   * Returns a bit per matching row, for up to 64 rows from {@code offset} of a run that {@link
+   * #restrictRuns} kept. Bits past the end of the run are unspecified.
+   */
+  long matchRows(int run, int offset);
+}

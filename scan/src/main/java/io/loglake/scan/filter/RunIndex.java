@@ -1,0 +1,117 @@
+package io.loglake.scan.filter;
+
+import io.loglake.cache.SegmentReader;
+import io.loglake.cache.block.Block;
+import io.loglake.cache.block.NativeMemory;
+import io.loglake.cache.column.FixedColumn;
+import io.loglake.cache.column.Runs;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+
+/**
+ * An inverted index of a coded column: for each code, the runs in which all rows have it and the
+ * runs in which only some do.
+ */
+final class RunIndex {
+  private final int codeCount;
+  private final int postingWidth;
+  private final long codes;
+  private final long listStarts;
+  private final long postings;
+
+  private record BlockName(int fieldId) {}
+
+  RunIndex(SegmentReader reader, int fieldId, FixedColumn column) {
+    Block block =
+        reader.getDerivedBlock(new BlockName(fieldId), () -> buildBlock(reader.getRuns(), column));
+    codeCount = (int) block.getHeader(0);
+    postingWidth = (int) block.getHeader(1);
+    codes = block.getSection(0);
+    listStarts = block.getSection(1);
+    postings = block.getSection(2);
+  }
+
+  /** Returns the number of the first of the two posting lists of {@code code}, or -1. */
+  int findList(int code) {
+    for (int low = 0, high = codeCount - 1; low <= high; ) {
+      int middle = (low + high) >>> 1;
+      int candidate = NativeMemory.getUnsignedShort(codes, middle);
+      if (candidate == code) {
+        return 2 * middle;
+      } else if (candidate < code) {
+        low = middle + 1;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return -1;
+  }
+
+  int getListSize(int list) {
+    return NativeMemory.getInt(listStarts, list + 1) - NativeMemory.getInt(listStarts, list);
+  }
+
+  void markRuns(int list, long[] bitmap) {
+    for (int posting = NativeMemory.getInt(listStarts, list),
+            end = NativeMemory.getInt(listStarts, list + 1);
+        posting < end;
+        posting++) {
+      Bitmaps.setBit(bitmap, (int) NativeMemory.getUnsigned(postings, postingWidth, posting));
+    }
+  }
+
+  private static Block buildBlock(Runs runs, FixedColumn column) {
+    int codeLimit = column.getDictionary().getCodeLimit();
+    int[] lists = new int[runs.getRunCount() + column.getEntryCount()];
+    int[] runEnds = new int[runs.getRunCount()];
+    int[] lastRunByCode = new int[codeLimit];
+    int postingCount = 0;
+    for (int run = 0; run < runEnds.length; run++) {
+      if (column.isConstant(run)) {
+        lists[postingCount++] = 2 * (int) column.getRunValue(run);
+      }
+      for (int entry = column.getFirstEntry(run), end = column.getFirstEntry(run + 1);
+          entry < end;
+          entry++) {
+        int code = (int) column.getEntry(entry);
+        lists[postingCount] = 2 * code + 1;
+        postingCount += (lastRunByCode[code] - (run + 1)) >>> 31;
+        lastRunByCode[code] = run + 1;
+      }
+      runEnds[run] = postingCount;
+    }
+    int[] nextPostings = new int[2 * codeLimit];
+    for (int posting = 0; posting < postingCount; posting++) {
+      nextPostings[lists[posting]]++;
+    }
+    char[] codes = new char[Math.min(codeLimit, postingCount)];
+    int[] listStarts = new int[2 * codes.length + 1];
+    int listCount = 0;
+    for (int code = 0; code < codeLimit; code++) {
+      if (nextPostings[2 * code] + nextPostings[2 * code + 1] > 0) {
+        codes[listCount / 2] = (char) code;
+        for (int list = 2 * code; list < 2 * code + 2; list++, listCount++) {
+          listStarts[listCount + 1] = listStarts[listCount] + nextPostings[list];
+          nextPostings[list] = listStarts[listCount];
+        }
+      }
+    }
+    boolean isNarrow = runEnds.length <= Character.MAX_VALUE;
+    char[] narrowPostings = new char[isNarrow ? postingCount : 0];
+    int[] widePostings = new int[isNarrow ? 0 : postingCount];
+    for (int run = 0, posting = 0; run < runEnds.length; run++) {
+      for (; posting < runEnds[run]; posting++) {
+        if (isNarrow) {
+          narrowPostings[nextPostings[lists[posting]]++] = (char) run;
+        } else {
+          widePostings[nextPostings[lists[posting]]++] = run;
+        }
+      }
+    }
+    return Block.create(
+        new long[] {listCount / 2, isNarrow ? 2 : 4},
+        MemorySegment.ofArray(Arrays.copyOf(codes, listCount / 2)),
+        MemorySegment.ofArray(Arrays.copyOf(listStarts, listCount + 1)),
+        isNarrow ? MemorySegment.ofArray(narrowPostings) : MemorySegment.ofArray(widePostings));
+  }
+}
