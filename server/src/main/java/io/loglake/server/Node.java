@@ -13,6 +13,7 @@ import io.loglake.core.config.NodeSettings;
 import io.loglake.core.config.Settings;
 import io.loglake.core.security.ScramVerifier;
 import io.loglake.core.storage.ObjectStore;
+import io.loglake.ingest.IngestAdmin;
 import io.loglake.ingest.SourceTopics;
 import io.loglake.ingest.broker.KafkaService;
 import io.loglake.ingest.writer.WriterService;
@@ -255,6 +256,7 @@ public final class Node implements AutoCloseable {
             connection.getObjectStore(),
             settings,
             topics::createTopicIfMissing);
+    sql.attachIngest(new SqlIngestControl(new IngestAdmin(connection.getCatalog(), topics)));
     sql.warmUp();
     new QueryEndpoint(context, httpAuthenticator, sql::openSession).register(http);
     new StatusEndpoint(context, connection.getCatalog(), topics).register(http, httpAuthenticator);

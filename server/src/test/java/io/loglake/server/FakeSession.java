@@ -135,6 +135,9 @@ public final class FakeSession implements SqlSession {
   }
 
   @Override
+  public void finishRequest() {}
+
+  @Override
   public void cancelStatement() {
     cancellation.completeExceptionally(new LogLakeException(ErrorCode.QUERY_CANCELED, "Canceled"));
   }

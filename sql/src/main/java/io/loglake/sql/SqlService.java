@@ -8,13 +8,42 @@ import io.loglake.core.config.Settings;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.engine.PlanExecutor;
+import io.loglake.engine.QueryContext;
+import io.loglake.engine.SimpleQueryContext;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The SQL layer of one query node. Thread-safe. */
 public final class SqlService {
-  public static final List<Setting<?>> SETTINGS = List.of();
+  public static final Setting<Duration> STATEMENT_TIMEOUT =
+      Setting.ofDuration(
+          "sql.statement_timeout",
+          "5m",
+          "The default statement_timeout of a session; 0s disables it.");
+  public static final Setting<Integer> QUERY_HISTORY_SIZE =
+      Setting.ofInteger(
+          "sql.query_history_size",
+          "10000",
+          "The number of finished queries that system.queries keeps on each query node.");
+  public static final List<Setting<?>> SETTINGS = List.of(STATEMENT_TIMEOUT, QUERY_HISTORY_SIZE);
+
+  private final Catalog catalog;
+  private final PlanExecutor executor;
+  private final Duration statementTimeout;
+  private final QueryRegistry queries;
+  private final UserDirectory users;
+  private final SystemTables systemTables;
+  private final DefinitionExecutor definitions;
+
+  /** Accounts for the memory of all plans that run on the coordinator alone. */
+  private final QueryContext localMemory =
+      new SimpleQueryContext(Runtime.getRuntime().maxMemory() / 8);
+
+  private volatile @Nullable IngestControl ingest;
 
   /**
    * @param topicCreator creates the Kafka topic of a table when it is missing; called after CREATE
@@ -25,13 +54,75 @@ public final class SqlService {
       PlanExecutor executor,
       ObjectStore objectStore,
       Settings settings,
-      Consumer<TableDefinition> topicCreator) {}
+      Consumer<TableDefinition> topicCreator) {
+    this.catalog = catalog;
+    this.executor = executor;
+    statementTimeout = settings.get(STATEMENT_TIMEOUT);
+    queries = new QueryRegistry(settings.get(QUERY_HISTORY_SIZE));
+    users = new UserDirectory(catalog);
+    systemTables = new SystemTables(catalog, objectStore, queries, users, this::getIngest);
+    definitions = new DefinitionExecutor(catalog, topicCreator, this::getIngest, users);
+  }
 
-  /** Loads and compiles the parser and the planner, so that the first statements are fast. */
-  public void warmUp() {}
+  /** Enables {@code system.ingest_partitions} and {@code ALTER TABLE ... RESUME INGEST}. */
+  public void attachIngest(IngestControl control) {
+    ingest = control;
+  }
+
+  /**
+   * Loads and compiles the parser and the planner, so that the first statements are fast. Blocks
+   * for about a second.
+   */
+  public void warmUp() {
+    PlannerWarmUp.planSampleQueries();
+  }
 
   /** Opens a session for an authenticated user, with the parameters of the start-up message. */
   public SqlSession openSession(String userName, Map<String, String> startupParameters) {
-    throw new LogLakeException(ErrorCode.FEATURE_NOT_SUPPORTED, "SQL sessions are not implemented");
+    return new ClientSession(
+        this,
+        userName,
+        new SessionParameters(
+            userName,
+            users.findAccount(userName).filter(UserAccount::isAdmin).isPresent(),
+            statementTimeout,
+            startupParameters));
+  }
+
+  Catalog getCatalog() {
+    return catalog;
+  }
+
+  PlanExecutor getExecutor() {
+    return executor;
+  }
+
+  QueryRegistry getQueries() {
+    return queries;
+  }
+
+  UserDirectory getUsers() {
+    return users;
+  }
+
+  SystemTables getSystemTables() {
+    return systemTables;
+  }
+
+  DefinitionExecutor getDefinitions() {
+    return definitions;
+  }
+
+  QueryContext getLocalMemory() {
+    return localMemory;
+  }
+
+  private IngestControl getIngest() {
+    return Optional.ofNullable(ingest)
+        .orElseThrow(
+            () ->
+                new LogLakeException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "this node has no access to the state of ingest"));
   }
 }

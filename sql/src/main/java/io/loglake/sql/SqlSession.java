@@ -14,6 +14,12 @@ public interface SqlSession extends AutoCloseable {
   /** Parses and validates one statement. A null or missing parameter type is inferred. */
   Statement prepareStatement(String sql, List<@Nullable DataType> parameterTypes);
 
+  /**
+   * Ends a request, before the server waits for the client. A statement that one request prepares
+   * and executes reads the snapshot of its preparation; a later execution opens a new one.
+   */
+  void finishRequest();
+
   void cancelStatement();
 
   /** Returns whether the client is between BEGIN and COMMIT or ROLLBACK. */

@@ -61,7 +61,10 @@ final class QueryProtocol implements AutoCloseable {
             case 'D' -> describeObject(message);
             case 'E' -> getPortal(message.readString()).sendRows(writer, message.readInt());
             case 'C' -> closeObject(message);
-            case 'H' -> writer.flushWithBackpressure();
+            case 'H' -> {
+              session.finishRequest();
+              writer.flushWithBackpressure();
+            }
             case 'S' -> {}
             default ->
                 throw new LogLakeException(
@@ -104,6 +107,7 @@ final class QueryProtocol implements AutoCloseable {
   }
 
   void sendReadyForQuery() {
+    session.finishRequest();
     boolean isInTransaction = session.isInTransaction();
     if (!isInTransaction) {
       closePortals();

@@ -1,0 +1,370 @@
+package io.loglake.sql;
+
+import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.type.DataType;
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.BatchStream;
+import io.loglake.core.vector.Vectors;
+import io.loglake.sql.binder.Binder;
+import io.loglake.sql.binder.BoundQuery;
+import io.loglake.sql.parser.Command;
+import io.loglake.sql.parser.StatementParser;
+import io.loglake.sql.plan.PlanBuilder;
+import io.loglake.sql.plan.QueryPlan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The statements, parameters and open results of one connection. */
+final class ClientSession implements SqlSession {
+  private static final List<ResultColumn> EXPLAIN_COLUMNS =
+      List.of(new ResultColumn("QUERY PLAN", DataType.VARCHAR));
+  private static final String SHOW_TABLES =
+      "SELECT table_name FROM system.columns GROUP BY 1 ORDER BY 1";
+  private static final String DESCRIBE_TABLE =
+      """
+      SELECT column_name, data_type, is_nullable, column_role FROM system.columns
+      WHERE table_name = '%s' AND NOT is_hidden ORDER BY ordinal_position""";
+
+  private final SqlService service;
+  private final String userName;
+  private final SessionParameters parameters;
+  private final List<RunningQuery> openQueries = new ArrayList<>();
+  private volatile @Nullable RunningQuery activeQuery;
+  private @Nullable Description pendingDescription;
+
+  /** What {@link #prepareStatement} bound, kept for an execution in the same request. */
+  private record Description(
+      QueryStatement statement, StatementEnvironment environment, BoundQuery query) {}
+
+  ClientSession(SqlService service, String userName, SessionParameters parameters) {
+    this.service = service;
+    this.userName = userName;
+    this.parameters = parameters;
+  }
+
+  /** The limits on nesting make a stack overflow unlikely, but a thread may have a small stack. */
+  static LogLakeException convertFailure(Throwable failure) {
+    return failure instanceof StackOverflowError
+        ? new LogLakeException(ErrorCode.PROGRAM_LIMIT_EXCEEDED, "stack depth limit exceeded")
+        : LogLakeException.from(failure);
+  }
+
+  @Override
+  public List<String> splitStatements(String sql) {
+    return runPositioned(sql, () -> StatementParser.splitStatements(sql));
+  }
+
+  @Override
+  public Statement prepareStatement(String sql, List<@Nullable DataType> parameterTypes) {
+    finishRequest();
+    return runPositioned(
+        sql,
+        () -> {
+          Command command = StatementParser.parseStatement(sql);
+          List<DataType> declaredTypes =
+              parameterTypes.stream()
+                  .map(type -> Objects.requireNonNullElse(type, DataType.VARCHAR))
+                  .toList();
+          return switch (command) {
+            case Command.Query query -> new QueryStatement(sql, query, null, parameterTypes);
+            case Command.Explain explain ->
+                new QueryStatement(sql, explain.query(), explain, parameterTypes);
+            case Command.ShowTables _ -> prepareStatement(SHOW_TABLES, parameterTypes);
+            case Command.Describe describe -> prepareDescribe(describe.name(), parameterTypes);
+            case Command.ShowParameter show when show.name().equals("all") ->
+                prepareStatement("SELECT name, setting FROM system.settings", parameterTypes);
+            case Command.ShowParameter show ->
+                new UtilityStatement(
+                    declaredTypes,
+                    List.of(
+                        new ResultColumn(
+                            SessionParameters.getDisplayName(show.name()), DataType.VARCHAR)),
+                    () ->
+                        new Result(
+                            "SHOW", createTextRows(List.of(parameters.getValue(show.name())))));
+            default ->
+                new UtilityStatement(
+                    declaredTypes,
+                    List.of(),
+                    () -> new Result(executeCommand(command), BatchStream.of(List.of())));
+          };
+        });
+  }
+
+  @Override
+  public void finishRequest() {
+    if (pendingDescription != null) {
+      pendingDescription.environment().close();
+    }
+    pendingDescription = null;
+  }
+
+  @Override
+  public void cancelStatement() {
+    RunningQuery query = activeQuery;
+    if (query != null) {
+      query.cancelQuery();
+    }
+  }
+
+  @Override
+  public boolean isInTransaction() {
+    return parameters.isInTransaction();
+  }
+
+  @Override
+  public Map<String, String> getReportedParameters() {
+    return parameters.getReportedValues();
+  }
+
+  @Override
+  public void close() {
+    finishRequest();
+    openQueries.forEach(RunningQuery::close);
+  }
+
+  private Statement prepareDescribe(List<String> name, List<@Nullable DataType> parameterTypes) {
+    Statement query =
+        prepareStatement(
+            "SELECT * FROM "
+                + name.stream()
+                    .map(StatementParser::quoteIdentifier)
+                    .collect(Collectors.joining(".")),
+            List.of());
+    if (name.size() == 1 || name.get(name.size() - 2).equals("public")) {
+      return prepareStatement(
+          DESCRIBE_TABLE.formatted(name.getLast().replace("'", "''")), parameterTypes);
+    }
+    List<List<String>> rows =
+        query.getColumns().stream()
+            .map(column -> List.of(column.name(), column.type().toString()))
+            .toList();
+    return new UtilityStatement(
+        List.of(),
+        List.of(
+            new ResultColumn("column_name", DataType.VARCHAR),
+            new ResultColumn("data_type", DataType.VARCHAR)),
+        () ->
+            new Result(
+                "SELECT",
+                BatchStream.of(
+                    List.of(
+                        Vectors.createBatch(List.of(DataType.VARCHAR, DataType.VARCHAR), rows)))));
+  }
+
+  /** Executes a statement that returns no rows, and returns its tag. */
+  private String executeCommand(Command command) {
+    finishRequest();
+    return switch (command) {
+      case Command.Definition definition ->
+          service
+              .getDefinitions()
+              .executeDefinition(definition, service.getUsers().getAccount(userName));
+      case Command.SetParameter set -> {
+        setParameter(set);
+        yield set.tag();
+      }
+      case Command.Transaction transaction -> {
+        if (transaction.isStart()) {
+          parameters.beginTransaction();
+        } else {
+          parameters.endTransaction(transaction.tag().equals("ROLLBACK"));
+        }
+        yield transaction.tag();
+      }
+      case Command.DiscardAll _ -> {
+        parameters.setValue("all", null, false);
+        yield "DISCARD ALL";
+      }
+      case Command.Acknowledge acknowledge -> acknowledge.tag();
+      default -> "";
+    };
+  }
+
+  private void setParameter(Command.SetParameter set) {
+    Long snapshotId =
+        set.name().equals("snapshot_id") && set.value() != null
+            ? com.google.common.primitives.Longs.tryParse(set.value())
+            : null;
+    if (snapshotId != null) {
+      try (CatalogSnapshot latest = service.getCatalog().openLatestSnapshot()) {
+        if (snapshotId > latest.getSnapshotId()) {
+          throw new LogLakeException(
+              ErrorCode.INVALID_PARAMETER_VALUE,
+              "snapshot %d does not exist yet; the latest is %d"
+                  .formatted(snapshotId, latest.getSnapshotId()));
+        }
+      }
+      service.getCatalog().openSnapshot(snapshotId).close();
+    }
+    parameters.setValue(set.name(), set.value(), set.isLocal());
+  }
+
+  private StatementEnvironment createEnvironment() {
+    return new StatementEnvironment(service, parameters, service.getUsers().getAccount(userName));
+  }
+
+  private static BatchStream createTextRows(List<String> lines) {
+    return BatchStream.of(
+        List.of(new Batch(List.of(Vectors.createVector(DataType.VARCHAR, lines)), lines.size())));
+  }
+
+  /**
+   * Runs {@code action} and converts an error's position from characters of {@code sql} to code
+   * points.
+   */
+  private static <T> T runPositioned(String sql, Supplier<T> action) {
+    try {
+      return action.get();
+    } catch (SqlException exception) {
+      int position =
+          exception.getPosition() == 0
+              ? 0
+              : sql.codePointCount(0, Math.min(sql.length(), exception.getPosition() - 1)) + 1;
+      throw new SqlException(
+          exception.getErrorCode(),
+          String.valueOf(exception.getMessage()),
+          position,
+          exception.getHint());
+    } catch (StackOverflowError error) {
+      throw convertFailure(error);
+    }
+  }
+
+  /** A statement that needs no plan. */
+  private record UtilityStatement(
+      List<DataType> parameterTypes, List<ResultColumn> columns, Supplier<Result> action)
+      implements Statement {
+    @Override
+    public List<DataType> getParameterTypes() {
+      return parameterTypes;
+    }
+
+    @Override
+    public List<ResultColumn> getColumns() {
+      return columns;
+    }
+
+    @Override
+    public Result execute(List<@Nullable Object> parameterValues) {
+      return action.get();
+    }
+  }
+
+  /** A query or its EXPLAIN. Each execution plans it again, with the parameters as literals. */
+  private final class QueryStatement implements Statement {
+    private final String sql;
+    private final Command.Query query;
+    private final Command.@Nullable Explain explain;
+    private final List<DataType> parameterTypes;
+    private final List<ResultColumn> columns;
+
+    QueryStatement(
+        String sql,
+        Command.Query query,
+        Command.@Nullable Explain explain,
+        List<@Nullable DataType> declaredTypes) {
+      this.sql = sql;
+      this.query = query;
+      this.explain = explain;
+      StatementEnvironment environment = createEnvironment();
+      try {
+        Binder binder = new Binder(environment, declaredTypes, null);
+        BoundQuery bound = binder.bindStatement(query.tree());
+        parameterTypes = binder.getParameterTypes();
+        // An inferred type can change the overload that an earlier use of the parameter resolves
+        // to.
+        bound =
+            parameterTypes.equals(declaredTypes)
+                ? bound
+                : new Binder(environment, new ArrayList<>(parameterTypes), null)
+                    .bindStatement(query.tree());
+        columns = listColumns(bound);
+        pendingDescription = new Description(this, environment, bound);
+      } finally {
+        if (pendingDescription == null) {
+          environment.close();
+        }
+      }
+    }
+
+    @Override
+    public List<DataType> getParameterTypes() {
+      return parameterTypes;
+    }
+
+    @Override
+    public List<ResultColumn> getColumns() {
+      return explain == null ? columns : EXPLAIN_COLUMNS;
+    }
+
+    @Override
+    public Result execute(List<@Nullable Object> parameterValues) {
+      Description description =
+          pendingDescription != null && pendingDescription.statement() == this
+              ? pendingDescription
+              : null;
+      if (description == null) {
+        finishRequest();
+      }
+      pendingDescription = null;
+      StatementEnvironment environment =
+          description == null ? createEnvironment() : description.environment();
+      BoundQuery described =
+          description == null
+                  || !parameterTypes.isEmpty()
+                  || environment.hasSkippedScalar()
+                  || explain != null
+              ? null
+              : description.query();
+      RunningQuery execution =
+          new RunningQuery(service, environment, sql, active -> activeQuery = active);
+      openQueries.removeIf(RunningQuery::isClosed);
+      openQueries.add(execution);
+      execution.startQuery(
+          runner ->
+              runPositioned(sql, () -> openRows(runner, environment, described, parameterValues)));
+      return new Result(explain == null ? "SELECT" : "EXPLAIN", execution);
+    }
+
+    private BatchStream openRows(
+        PlanRunner runner,
+        StatementEnvironment environment,
+        @Nullable BoundQuery described,
+        List<@Nullable Object> parameterValues) {
+      long startNanos = System.nanoTime();
+      if (explain == null || explain.analyze()) {
+        environment.setScalarEvaluator(runner::evaluateScalar);
+      }
+      BoundQuery bound =
+          described != null
+              ? described
+              : new Binder(environment, new ArrayList<>(parameterTypes), parameterValues)
+                  .bindStatement(query.tree());
+      if (described == null && !listColumns(bound).equals(columns)) {
+        throw new LogLakeException(
+            ErrorCode.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+      }
+      QueryPlan plan = PlanBuilder.buildPlan(bound.relation(), bound.columns());
+      return explain == null
+          ? runner.openPlan(plan)
+          : createTextRows(ExplainReport.explainPlan(runner, plan, explain.analyze(), startNanos));
+    }
+
+    private static List<ResultColumn> listColumns(BoundQuery bound) {
+      return IntStream.range(0, bound.names().size())
+          .mapToObj(
+              index ->
+                  new ResultColumn(bound.names().get(index), bound.columns().get(index).type()))
+          .toList();
+    }
+  }
+}

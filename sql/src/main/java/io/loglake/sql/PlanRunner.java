@@ -1,0 +1,214 @@
+package io.loglake.sql;
+
+import io.loglake.core.ErrorCode;
+import io.loglake.core.Futures;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.type.DataType;
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.BatchStream;
+import io.loglake.core.vector.Vectors;
+import io.loglake.engine.Engine;
+import io.loglake.engine.PlanExecutor;
+import io.loglake.engine.QueryContext;
+import io.loglake.engine.QueryContext.Counter;
+import io.loglake.engine.plan.Expression.Literal;
+import io.loglake.engine.plan.PlanNode;
+import io.loglake.sql.plan.QueryPlan;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the plans of one statement. A plan that reads no stored table runs on the calling thread, so
+ * that system tables answer under overload; any other goes to the {@link PlanExecutor}. Only {@link
+ * #cancel} and the counters are thread-safe.
+ */
+final class PlanRunner implements QueryContext, AutoCloseable {
+  private final SqlService service;
+  private final StatementEnvironment environment;
+  private final String queryId;
+  private final long deadlineNanos;
+  private final List<PlanExecutor.Execution> executions = new CopyOnWriteArrayList<>();
+  private final AtomicLong reservedBytes = new AtomicLong();
+  private volatile @Nullable LogLakeException cancellationCause;
+
+  PlanRunner(SqlService service, StatementEnvironment environment, String queryId) {
+    this.service = service;
+    this.environment = environment;
+    this.queryId = queryId;
+    deadlineNanos = System.nanoTime() + environment.getParameters().getStatementTimeout().toNanos();
+  }
+
+  BatchStream openPlan(QueryPlan plan) {
+    return openNode(plan.root(), plan, new HashMap<>());
+  }
+
+  Literal evaluateScalar(QueryPlan plan) {
+    DataType type = plan.root().getOutputTypes().getFirst();
+    Batch batch =
+        openPlan(plan).readAll().stream()
+            .filter(candidate -> candidate.rowCount() > 0)
+            .findFirst()
+            .orElseThrow();
+    return new Literal(Vectors.getValue(batch.getColumn(0), type, 0), type);
+  }
+
+  /** Returns the lines of EXPLAIN without running anything. */
+  List<String> explainPlan(QueryPlan plan) {
+    List<String> lines = new ArrayList<>(explainNode(plan.root(), plan));
+    for (int inputId = 0; inputId < plan.inputs().size(); inputId++) {
+      if (plan.inputs().get(inputId) instanceof QueryPlan.Subplan subplan) {
+        lines.add("Input " + inputId + ", evaluated once:");
+        explainNode(subplan.root(), plan).forEach(line -> lines.add("  " + line));
+      }
+    }
+    return lines;
+  }
+
+  private List<String> explainNode(PlanNode node, QueryPlan plan) {
+    return readsTable(node)
+        ? service
+            .getExecutor()
+            .explainQuery(createRequest(node, Collections.nCopies(plan.inputs().size(), List.of())))
+        : PlanText.formatPlan(node);
+  }
+
+  void cancel(LogLakeException cause) {
+    cancellationCause = cause;
+    executions.forEach(execution -> execution.cancel(cause));
+  }
+
+  long getCount(Counter counter) {
+    return executions.stream().mapToLong(execution -> execution.getCount(counter)).sum();
+  }
+
+  List<String> describeSlowestTasks() {
+    return executions.stream().map(PlanExecutor.Execution::describeSlowestTask).toList();
+  }
+
+  private BatchStream openNode(
+      PlanNode root, QueryPlan plan, Map<Integer, List<Batch>> loadedInputs) {
+    checkCanceled();
+    if (!readsTable(root)) {
+      return Engine.execute(
+          root,
+          node ->
+              !(node instanceof PlanNode.Input input)
+                  ? null
+                  : plan.inputs().get(input.inputId()) instanceof QueryPlan.Rows rows
+                      ? openRows(rows)
+                      : BatchStream.of(loadInput(input.inputId(), plan, loadedInputs)),
+          this);
+    }
+    List<List<Batch>> inputs =
+        new ArrayList<>(Collections.nCopies(plan.inputs().size(), List.of()));
+    streamNodes(root)
+        .forEach(
+            node -> {
+              if (node instanceof PlanNode.Input input) {
+                inputs.set(input.inputId(), loadInput(input.inputId(), plan, loadedInputs));
+              }
+            });
+    PlanExecutor.Execution execution =
+        service.getExecutor().startQuery(createRequest(root, inputs));
+    executions.add(execution);
+    LogLakeException cause = cancellationCause;
+    if (cause != null) {
+      execution.cancel(cause);
+    }
+    return execution;
+  }
+
+  private PlanExecutor.Request createRequest(PlanNode root, List<List<Batch>> inputs) {
+    return new PlanExecutor.Request(
+        executions.isEmpty() ? queryId : queryId + "." + executions.size(),
+        root,
+        inputs,
+        environment.getSnapshot().getSnapshotId(),
+        Duration.ofNanos(Math.max(1, deadlineNanos - System.nanoTime())));
+  }
+
+  private BatchStream openRows(QueryPlan.Rows rows) {
+    BatchStream stream = rows.opener().get();
+    return () -> {
+      checkCanceled();
+      return stream.readBatch();
+    };
+  }
+
+  private List<Batch> loadInput(
+      int inputId, QueryPlan plan, Map<Integer, List<Batch>> loadedInputs) {
+    List<Batch> batches = loadedInputs.get(inputId);
+    if (batches != null) {
+      return batches;
+    }
+    batches = new ArrayList<>();
+    try (BatchStream stream =
+        switch (plan.inputs().get(inputId)) {
+          case QueryPlan.Rows rows -> openRows(rows);
+          case QueryPlan.Subplan subplan -> openNode(subplan.root(), plan, loadedInputs);
+        }) {
+      for (Batch batch = stream.readBatch(); batch != null; batch = stream.readBatch()) {
+        reserveMemory(batch.getSizeBytes() + Long.SIZE);
+        batches.add(batch);
+      }
+    }
+    loadedInputs.put(inputId, batches);
+    return batches;
+  }
+
+  private static boolean readsTable(PlanNode root) {
+    return streamNodes(root).anyMatch(PlanNode.TableScan.class::isInstance);
+  }
+
+  private static Stream<PlanNode> streamNodes(PlanNode root) {
+    return Stream.concat(
+        Stream.of(root), root.getChildren().stream().flatMap(PlanRunner::streamNodes));
+  }
+
+  @Override
+  public void checkCanceled() {
+    LogLakeException cause = cancellationCause;
+    if (cause != null) {
+      throw cause;
+    }
+    if (System.nanoTime() - deadlineNanos > 0) {
+      throw new LogLakeException(
+          ErrorCode.QUERY_CANCELED, "canceling statement due to statement timeout");
+    }
+  }
+
+  @Override
+  public void reserveMemory(long bytes) {
+    service.getLocalMemory().reserveMemory(bytes);
+    reservedBytes.addAndGet(bytes);
+  }
+
+  @Override
+  public void releaseMemory(long bytes) {
+    service.getLocalMemory().releaseMemory(bytes);
+    reservedBytes.addAndGet(-bytes);
+  }
+
+  /** The counters describe work on stored tables, which a local plan does not do. */
+  @Override
+  public void addCount(Counter counter, long amount) {}
+
+  @Override
+  public <T> T await(CompletableFuture<T> future) {
+    return Futures.await(future);
+  }
+
+  @Override
+  public void close() {
+    releaseMemory(reservedBytes.get());
+  }
+}

@@ -1,0 +1,220 @@
+package io.loglake.sql;
+
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.config.Units;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The run-time parameters of one session. Names are in lower case. */
+final class SessionParameters {
+  private static final List<String> REPORTED_NAMES =
+      List.of(
+          "application_name",
+          "client_encoding",
+          "DateStyle",
+          "default_transaction_read_only",
+          "in_hot_standby",
+          "integer_datetimes",
+          "IntervalStyle",
+          "is_superuser",
+          "server_encoding",
+          "server_version",
+          "session_authorization",
+          "standard_conforming_strings",
+          "TimeZone");
+  private static final int MAX_VALUE_LENGTH = 1024;
+  private static final Map<String, Definition> DEFINITIONS = new TreeMap<>();
+
+  /**
+   * A parameter that cannot change accepts only the spellings of its one value, so that no setting
+   * is silently ignored.
+   */
+  private record Definition(String defaultValue, Pattern acceptedValues, boolean canChange) {}
+
+  static {
+    defineFixed("server_version", "15.0", "");
+    defineFixed("server_version_num", "150000", "");
+    defineFixed("server_encoding", "UTF8", "");
+    defineFixed("integer_datetimes", "on", "");
+    defineFixed("in_hot_standby", "off", "");
+    defineFixed("is_superuser", "off", "");
+    defineFixed("session_authorization", "", "");
+    defineFixed("max_identifier_length", "63", "");
+    defineFixed("max_index_keys", "32", "");
+    defineFixed("lc_collate", "C", "");
+    defineFixed("lc_ctype", "C.UTF-8", "");
+    defineFixed("password_encryption", "scram-sha-256", "scram-sha-256");
+    defineFixed("client_encoding", "UTF8", "utf-?8|unicode|sql_ascii");
+    defineFixed("datestyle", "ISO, MDY", "iso(, ?(mdy|ymd))?");
+    defineFixed("intervalstyle", "postgres", "postgres");
+    defineFixed("timezone", "UTC", "(etc/)?(utc|uct|gmt|zulu)|z|(utc|gmt)?[+-]?0?0(:00)?");
+    defineFixed("standard_conforming_strings", "on", "on|true");
+    defineFixed("bytea_output", "hex", "hex");
+    defineFixed(
+        "search_path", "public", "(\"?\\$user\"?, ?|pg_catalog, ?)*\"?public\"?(, ?pg_catalog)?");
+    defineFixed("transaction_isolation", "read committed", "read (un)?committed");
+    defineFixed("default_transaction_isolation", "read committed", "read (un)?committed");
+    defineVariable("application_name", "", ".*");
+    defineVariable("extra_float_digits", "1", "[0-3]");
+    defineVariable("client_min_messages", "notice", "debug[1-5]?|log|notice|warning|error");
+    defineVariable("default_transaction_read_only", "off", "on|off");
+    defineVariable("transaction_read_only", "off", "on|off");
+    defineVariable("lock_timeout", "0", "\\d+ ?[a-z]*");
+    defineVariable("idle_in_transaction_session_timeout", "0", "\\d+ ?[a-z]*");
+    defineVariable("jit", "off", "on|off");
+    defineVariable("snapshot_id", "", "\\d{1,18}");
+    defineVariable("statement_timeout", "5min", "\\d{1,10}(\\.\\d{1,6})? ?(ms|s|m|min|h|d)?");
+  }
+
+  private final Map<String, String> resetValues = new HashMap<>();
+  private final Map<String, String> values = new HashMap<>();
+  private final Map<String, String> localValues = new HashMap<>();
+  private @Nullable Map<String, String> valuesBeforeTransaction;
+
+  SessionParameters(
+      String userName,
+      boolean isAdmin,
+      Duration statementTimeout,
+      Map<String, String> startupParameters) {
+    values.put("session_authorization", userName);
+    values.put("is_superuser", isAdmin ? "on" : "off");
+    long timeoutMillis = statementTimeout.toMillis();
+    values.put(
+        "statement_timeout",
+        timeoutMillis > 0 && timeoutMillis % 60_000 == 0
+            ? statementTimeout.toMinutes() + "min"
+            : timeoutMillis + "ms");
+    startupParameters.forEach(
+        (name, value) -> {
+          // Drivers send their host's time zone and encoding unasked. They learn the actual values
+          // from the reported parameters.
+          Definition definition = DEFINITIONS.get(name.toLowerCase(Locale.ROOT));
+          if (definition != null && definition.canChange()) {
+            setValue(name.toLowerCase(Locale.ROOT), value, false);
+          }
+        });
+    resetValues.putAll(values);
+  }
+
+  private static void defineFixed(String name, String value, String spellings) {
+    DEFINITIONS.put(
+        name, new Definition(value, Pattern.compile(spellings, Pattern.CASE_INSENSITIVE), false));
+  }
+
+  private static void defineVariable(String name, String defaultValue, String acceptedValues) {
+    DEFINITIONS.put(
+        name,
+        new Definition(
+            defaultValue, Pattern.compile(acceptedValues, Pattern.CASE_INSENSITIVE), true));
+  }
+
+  static Set<String> listNames() {
+    return DEFINITIONS.keySet();
+  }
+
+  /** Returns the spelling that PostgreSQL uses in results. */
+  static String getDisplayName(String name) {
+    return REPORTED_NAMES.stream().filter(name::equalsIgnoreCase).findFirst().orElse(name);
+  }
+
+  String getValue(String name) {
+    return localValues.getOrDefault(
+        name, values.getOrDefault(name, getDefinition(name).defaultValue()));
+  }
+
+  /**
+   * A null {@code value} resets the parameter, or every parameter if {@code name} is {@code all}.
+   */
+  void setValue(String name, @Nullable String value, boolean isLocal) {
+    if (value == null && name.equals("all")) {
+      restoreValues(resetValues);
+      return;
+    }
+    Definition definition = getDefinition(name);
+    if (value != null
+        && (value.length() > MAX_VALUE_LENGTH
+            || !definition.acceptedValues().matcher(value).matches())) {
+      throw definition.canChange()
+          ? new LogLakeException(
+              ErrorCode.INVALID_PARAMETER_VALUE, "invalid value for parameter \"" + name + "\"")
+          : new SqlException(
+              ErrorCode.FEATURE_NOT_SUPPORTED,
+              "parameter \"%s\" is always \"%s\"".formatted(getDisplayName(name), getValue(name)),
+              0,
+              name.equals("timezone")
+                  ? "Convert a value with: value AT TIME ZONE 'UTC' AT TIME ZONE 'zone'."
+                  : null);
+    }
+    if (definition.canChange() && (!isLocal || isInTransaction())) {
+      localValues.remove(name);
+      (isLocal ? localValues : values)
+          .put(
+              name,
+              value != null ? value : resetValues.getOrDefault(name, definition.defaultValue()));
+    }
+  }
+
+  Map<String, String> getReportedValues() {
+    Map<String, String> reportedValues = new LinkedHashMap<>();
+    REPORTED_NAMES.forEach(
+        name -> reportedValues.put(name, getValue(name.toLowerCase(Locale.ROOT))));
+    return reportedValues;
+  }
+
+  OptionalLong getSnapshotId() {
+    return getValue("snapshot_id").isEmpty()
+        ? OptionalLong.empty()
+        : OptionalLong.of(Long.parseLong(getValue("snapshot_id")));
+  }
+
+  /** Returns the timeout, where none counts as a year. */
+  Duration getStatementTimeout() {
+    String text = getValue("statement_timeout");
+    Duration timeout =
+        Units.parseDuration(Character.isDigit(text.charAt(text.length() - 1)) ? text + "ms" : text);
+    return timeout.isZero() || timeout.toDays() > 365 ? Duration.ofDays(365) : timeout;
+  }
+
+  boolean isInTransaction() {
+    return valuesBeforeTransaction != null;
+  }
+
+  void beginTransaction() {
+    if (!isInTransaction()) {
+      valuesBeforeTransaction = Map.copyOf(values);
+    }
+  }
+
+  void endTransaction(boolean isRollback) {
+    restoreValues(
+        isRollback && valuesBeforeTransaction != null
+            ? valuesBeforeTransaction
+            : Map.copyOf(values));
+    valuesBeforeTransaction = null;
+  }
+
+  private void restoreValues(Map<String, String> savedValues) {
+    localValues.clear();
+    values.clear();
+    values.putAll(savedValues);
+  }
+
+  private static Definition getDefinition(String name) {
+    Definition definition = DEFINITIONS.get(name);
+    if (definition == null) {
+      throw new LogLakeException(
+          ErrorCode.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\"");
+    }
+    return definition;
+  }
+}

@@ -1,0 +1,347 @@
+package io.loglake.sql;
+
+import io.loglake.catalog.Catalog;
+import io.loglake.core.storage.ObjectStore;
+import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.Column;
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.TableDefinition;
+import io.loglake.core.table.TableSchema;
+import io.loglake.core.table.TableSnapshot;
+import io.loglake.core.table.TimeRange;
+import io.loglake.core.type.DataType;
+import io.loglake.core.type.PostgresType;
+import io.loglake.engine.QueryContext.Counter;
+import io.loglake.engine.plan.Expression.ColumnReference;
+import io.loglake.sql.binder.BoundQuery;
+import io.loglake.sql.parser.TypeNames;
+import io.loglake.sql.plan.ColumnAllocator;
+import io.loglake.sql.plan.Relation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The tables of the schema {@code system}. Their rows are read when a plan opens them. */
+final class SystemTables {
+  /** PostgreSQL gives user objects identifiers from here on. */
+  private static final long FIRST_TABLE_OID = 16384;
+
+  private final Catalog catalog;
+  private final Map<String, Table> tables = new TreeMap<>();
+
+  private record Table(
+      List<String> names,
+      List<DataType> types,
+      BiFunction<StatementEnvironment, List<ColumnReference>, Relation> source) {}
+
+  SystemTables(
+      Catalog catalog,
+      ObjectStore objectStore,
+      QueryRegistry queries,
+      UserDirectory users,
+      Supplier<IngestControl> ingest) {
+    this.catalog = catalog;
+    defineTable(
+        "snapshots",
+        "table_name text, snapshot_id int8, committed_at timestamp, operation text, row_count int8, file_count int8, metadata_bytes int8",
+        this::streamSnapshots);
+    defineTable(
+        "source_offsets",
+        "table_name text, source_partition int4, next_offset int8, topic_id text",
+        environment ->
+            streamTables(environment)
+                .flatMap(
+                    table ->
+                        new TreeMap<>(table.getSourcePositions())
+                            .entrySet().stream()
+                                .map(
+                                    entry ->
+                                        createRow(
+                                            table.getDefinition().name(),
+                                            entry.getKey(),
+                                            entry.getValue().nextOffset(),
+                                            entry.getValue().topicId()))));
+    defineTable(
+        "files",
+        "table_name text, path text, compaction_level int4, row_count int8, size_bytes int8, bucket_start int4, bucket_end int4, min_time timestamp, max_time timestamp",
+        environment ->
+            streamTables(environment)
+                .flatMap(
+                    table ->
+                        listFiles(table).stream()
+                            .map(
+                                file ->
+                                    createRow(
+                                        table.getDefinition().name(),
+                                        file.path(),
+                                        file.level(),
+                                        file.rowCount(),
+                                        file.sizeBytes(),
+                                        file.buckets().start(),
+                                        file.buckets().end(),
+                                        toTimestamp(file.times().minMillis()),
+                                        toTimestamp(file.times().maxMillis())))));
+    defineTable(
+        "tables",
+        "table_name text, table_oid int8, row_count int8, file_count int8, size_bytes int8, rejected_count int8, last_commit_at timestamp, max_time timestamp, options map",
+        this::streamTableSummaries);
+    defineTable(
+        "columns",
+        "table_name text, table_oid int8, column_name text, ordinal_position int4, data_type text, is_nullable bool, is_hidden bool, column_role text, type_oid int8, type_modifier int4",
+        environment ->
+            streamTables(environment)
+                .map(TableSnapshot::getDefinition)
+                .flatMap(
+                    table ->
+                        IntStream.range(0, table.schema().columns().size())
+                            .mapToObj(index -> describeColumn(table, index))));
+    defineTable(
+        "queries",
+        "query_id text, user_name text, sql_text text, state text, snapshot_id int8, elapsed_ms int8, cpu_ms int8, rows_scanned int8, files_scanned int8, remote_bytes int8, "
+            + "started_at timestamp, cache_hits int8, cache_misses int8, error_code text, error_message text",
+        environment ->
+            queries.listQueries().stream()
+                .map(query -> describeQuery(query, environment.getUser())));
+    defineTable(
+        "nodes",
+        "node_id text, role text, zone text, state text, address text, core_count int4",
+        _ ->
+            catalog.getNodes().stream()
+                .flatMap(
+                    node ->
+                        node.roles().stream()
+                            .sorted()
+                            .map(
+                                role ->
+                                    createRow(
+                                        node.nodeId(),
+                                        role,
+                                        node.zone(),
+                                        node.state(),
+                                        node.rpcAddress(),
+                                        node.coreCount()))));
+    defineTable(
+        "users",
+        "user_name text, role text, query_limit int4",
+        _ ->
+            users.listAccounts().stream()
+                .map(
+                    user ->
+                        createRow(
+                            user.name(),
+                            user.isAdmin() ? "admin" : "read_only",
+                            user.maxConcurrentQueries() == 0
+                                ? null
+                                : user.maxConcurrentQueries())));
+    defineTable(
+        "settings",
+        "name text, setting text",
+        environment ->
+            SessionParameters.listNames().stream()
+                .map(
+                    name ->
+                        createRow(
+                            SessionParameters.getDisplayName(name),
+                            environment.getParameter(name))));
+    defineTable(
+        "ingest_partitions",
+        "table_name text, source_partition int4, writer_ids text, next_offset int8, end_offset int8, lag_records int8, state text, error text",
+        _ ->
+            ingest.get().listPartitions().stream()
+                .map(
+                    partition ->
+                        createRow(
+                            partition.tableName(),
+                            partition.partition(),
+                            String.join(",", partition.writerIds()),
+                            partition.nextOffset(),
+                            partition.endOffset(),
+                            partition.lagRecords(),
+                            partition.state(),
+                            partition.error())));
+    defineSource(
+        "rejected_records",
+        "table_name text, source_partition int4, source_offset int8, reason text, payload bytea, arrival_time timestamp",
+        (environment, outputs) ->
+            new Relation.Source(
+                outputs,
+                1000,
+                indexes ->
+                    new RejectedRecordStream(
+                        objectStore, environment.getSnapshot().getTables(), indexes)));
+  }
+
+  Optional<BoundQuery> findTable(
+      String name, ColumnAllocator allocator, StatementEnvironment environment) {
+    return Optional.ofNullable(tables.get(name))
+        .map(
+            table -> {
+              List<ColumnReference> outputs =
+                  table.types().stream().map(allocator::createColumn).toList();
+              return new BoundQuery(
+                  table.source().apply(environment, outputs), table.names(), outputs);
+            });
+  }
+
+  private void defineTable(
+      String name,
+      String columns,
+      Function<StatementEnvironment, Stream<List<@Nullable Object>>> rows) {
+    defineSource(
+        name,
+        columns,
+        (environment, outputs) ->
+            Relation.createSource(outputs, 1000, () -> rows.apply(environment).iterator()));
+  }
+
+  private void defineSource(
+      String name,
+      String columns,
+      BiFunction<StatementEnvironment, List<ColumnReference>, Relation> source) {
+    List<String[]> pairs = Stream.of(columns.split(", ")).map(column -> column.split(" ")).toList();
+    tables.put(
+        name,
+        new Table(
+            pairs.stream().map(pair -> pair[0]).toList(),
+            pairs.stream().map(pair -> TypeNames.resolveType(pair[1])).toList(),
+            source));
+  }
+
+  /**
+   * Lists the commits up to the statement's snapshot, or all of them if the session is pinned to an
+   * earlier one.
+   */
+  private Stream<List<@Nullable Object>> streamSnapshots(StatementEnvironment environment) {
+    long lastSnapshotId =
+        environment.getParameters().getSnapshotId().isPresent()
+            ? Long.MAX_VALUE
+            : environment.getSnapshot().getSnapshotId();
+    return catalog.listSnapshots().stream()
+        .filter(commit -> commit.snapshotId() <= lastSnapshotId)
+        .map(
+            commit ->
+                createRow(
+                    commit.tableName(),
+                    commit.snapshotId(),
+                    commit.committedAtMillis(),
+                    commit.operation(),
+                    commit.rowCount(),
+                    commit.fileCount(),
+                    commit.metadataBytes()));
+  }
+
+  private Stream<List<@Nullable Object>> streamTableSummaries(StatementEnvironment environment) {
+    List<TableSnapshot> snapshots = streamTables(environment).toList();
+    Map<Long, Long> commitTimeBySnapshotId =
+        catalog.listSnapshots().stream()
+            .collect(
+                Collectors.toMap(
+                    Catalog.SnapshotSummary::snapshotId,
+                    Catalog.SnapshotSummary::committedAtMillis,
+                    Math::max));
+    return snapshots.stream()
+        .map(
+            table -> {
+              List<DataFile> files = listFiles(table);
+              return createRow(
+                  table.getDefinition().name(),
+                  FIRST_TABLE_OID + table.getDefinition().tableId(),
+                  table.getRowCount(),
+                  files.size(),
+                  files.stream().mapToLong(DataFile::sizeBytes).sum(),
+                  table.getRejectedFiles().stream().mapToLong(DataFile::rowCount).sum(),
+                  commitTimeBySnapshotId.get(table.getVersion()),
+                  toTimestamp(
+                      files.stream()
+                          .mapToLong(file -> file.times().maxMillis())
+                          .max()
+                          .orElse(Long.MIN_VALUE)),
+                  new TreeMap<>(table.getDefinition().options()));
+            });
+  }
+
+  private static List<@Nullable Object> describeColumn(TableDefinition table, int index) {
+    TableSchema schema = table.schema();
+    Column column = schema.columns().get(index);
+    List<String> roles = new ArrayList<>();
+    if (column.fieldId() == schema.timeFieldId()) {
+      roles.add("time_column");
+    }
+    if (schema.partitionFieldIds().contains(column.fieldId())) {
+      roles.add("partition_by");
+    }
+    if (column.fieldId() == schema.bucketFieldId()) {
+      roles.add("bucket_by");
+    }
+    return createRow(
+        table.name(),
+        FIRST_TABLE_OID + table.tableId(),
+        column.name(),
+        index + 1,
+        column.type().toString(),
+        column.nullable(),
+        column.isHidden(),
+        roles.isEmpty() ? null : String.join(", ", roles),
+        PostgresType.getOid(column.type()),
+        PostgresType.getModifier(column.type()));
+  }
+
+  /** A read-only user sees the text and the error message of its own queries only. */
+  private static List<@Nullable Object> describeQuery(
+      QueryRegistry.QuerySummary query, UserAccount viewer) {
+    boolean showsText = viewer.isAdmin() || viewer.name().equals(query.userName());
+    return createRow(
+        query.queryId(),
+        query.userName(),
+        showsText ? query.sqlText() : null,
+        query.state(),
+        query.snapshotId(),
+        query.elapsedMillis(),
+        TimeUnit.NANOSECONDS.toMillis(query.getCount(Counter.CPU_NANOS)),
+        query.getCount(Counter.ROWS_SCANNED),
+        query.getCount(Counter.FILES_SCANNED),
+        query.getCount(Counter.REMOTE_BYTES),
+        query.startTimeMillis(),
+        query.getCount(Counter.CACHE_HITS),
+        query.getCount(Counter.CACHE_MISSES),
+        query.errorCode(),
+        showsText ? query.errorMessage() : null);
+  }
+
+  private static Stream<TableSnapshot> streamTables(StatementEnvironment environment) {
+    return environment.getSnapshot().getTables().stream();
+  }
+
+  private static List<DataFile> listFiles(TableSnapshot table) {
+    return table.findFiles(BucketRange.ALL, TimeRange.ALL);
+  }
+
+  private static @Nullable Long toTimestamp(long timeMillis) {
+    return timeMillis == Long.MIN_VALUE ? null : timeMillis;
+  }
+
+  /** Boxes Java values as {@code Vectors} defines. */
+  private static List<@Nullable Object> createRow(@Nullable Object... values) {
+    return Stream.of(values)
+        .<@Nullable Object>map(
+            value ->
+                switch (value) {
+                  case Integer number -> number.longValue();
+                  case Boolean flag -> flag ? 1L : 0L;
+                  case Enum<?> constant -> constant.name().toLowerCase(Locale.ROOT);
+                  case null, default -> value;
+                })
+        .toList();
+  }
+}

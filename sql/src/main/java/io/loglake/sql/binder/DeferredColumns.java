@@ -1,0 +1,249 @@
+package io.loglake.sql.binder;
+
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.type.DataType;
+import io.loglake.engine.plan.Expression;
+import io.loglake.engine.plan.Expression.ColumnReference;
+import io.loglake.engine.plan.Expression.Literal;
+import io.loglake.engine.plan.PlanNode.JoinType;
+import io.loglake.sql.plan.AggregateFunction;
+import io.loglake.sql.plan.ColumnAllocator;
+import io.loglake.sql.plan.Decorrelator;
+import io.loglake.sql.plan.Predicates;
+import io.loglake.sql.plan.Relation;
+import io.loglake.sql.plan.ScalarExpressions;
+import io.loglake.sql.plan.Subquery;
+import io.loglake.sql.plan.WindowDefinition;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parts of one SELECT's expressions that need a relational operator: aggregates, window
+ * functions, subqueries and set-returning functions. Each is a placeholder column until the query's
+ * relation reaches the stage that computes it.
+ */
+final class DeferredColumns {
+  sealed interface Definition {}
+
+  /** An aggregate of this SELECT. */
+  record GroupAggregate(AggregateFunction call) implements Definition {}
+
+  /** {@code grouping(...)}. */
+  record GroupingMask(List<Expression> keys) implements Definition {}
+
+  record WindowCall(AggregateFunction call, WindowDefinition window) implements Definition {}
+
+  /** Aggregates over a subquery's rows. One placeholder is each key of {@code calls}. */
+  record SubqueryAggregates(Subquery subquery, Map<ColumnReference, AggregateFunction> calls)
+      implements Definition {}
+
+  /** EXISTS, which becomes a semi join where it is a conjunct of a filter. */
+  record Exists(Subquery subquery) implements Definition {}
+
+  /**
+   * A set-returning function in the select list; {@code rows} is null if its arguments are not
+   * constant.
+   */
+  record SetFunction(SqlNode node, @Nullable BoundQuery rows) implements Definition {}
+
+  private final ColumnAllocator allocator;
+  private final Map<ColumnReference, Definition> definitions = new LinkedHashMap<>();
+  private final Map<Definition, ColumnReference> columnByCall = new HashMap<>();
+
+  DeferredColumns(ColumnAllocator allocator) {
+    this.allocator = allocator;
+  }
+
+  /**
+   * Returns the placeholder of {@code definition}. Equal calls share one, so that ORDER BY matches
+   * the select list.
+   */
+  ColumnReference defineColumn(Definition definition, DataType type) {
+    return definition instanceof Exists || definition instanceof SetFunction
+        ? allocator.defineColumn(definitions, definition, type)
+        : columnByCall.computeIfAbsent(
+            definition, _ -> allocator.defineColumn(definitions, definition, type));
+  }
+
+  /** Returns one placeholder for each of {@code calls}. */
+  List<ColumnReference> defineSubqueryAggregates(Subquery subquery, AggregateFunction... calls) {
+    Map<ColumnReference, AggregateFunction> callByColumn = new LinkedHashMap<>();
+    Stream.of(calls).forEach(call -> allocator.defineColumn(callByColumn, call, call.type()));
+    SubqueryAggregates definition = new SubqueryAggregates(subquery, callByColumn);
+    callByColumn.keySet().forEach(column -> definitions.put(column, definition));
+    return List.copyOf(callByColumn.keySet());
+  }
+
+  @Nullable Definition findDefinition(ColumnReference column) {
+    return definitions.get(column);
+  }
+
+  <T extends Definition> Map<ColumnReference, T> listDefinitions(Class<T> type) {
+    Map<ColumnReference, T> matches = new LinkedHashMap<>();
+    definitions.forEach(
+        (column, definition) -> {
+          if (type.isInstance(definition)) {
+            matches.put(column, type.cast(definition));
+          }
+        });
+    return matches;
+  }
+
+  /** Returns the placeholder of the same window call or subquery over transformed operands. */
+  ColumnReference transformOperands(ColumnReference column, UnaryOperator<Expression> transform) {
+    return switch (definitions.get(column)) {
+      case WindowCall window ->
+          defineColumn(
+              new WindowCall(
+                  window.call().transformExpressions(transform),
+                  window.window().transformExpressions(transform)),
+              column.type());
+      case Exists exists ->
+          defineColumn(new Exists(exists.subquery().transformArguments(transform)), column.type());
+      case SubqueryAggregates aggregates ->
+          defineSubqueryAggregates(
+                  aggregates.subquery().transformArguments(transform),
+                  Objects.requireNonNull(aggregates.calls().get(column)))
+              .getFirst();
+      case null, default -> column;
+    };
+  }
+
+  /**
+   * Returns the ids of the columns that {@code expressions} read, directly or through placeholders.
+   */
+  BitSet findColumnsTransitively(Collection<? extends Expression> expressions) {
+    BitSet ids = ScalarExpressions.findColumns(expressions);
+    for (ColumnReference column : listPlaceholders(expressions)) {
+      ids.or(findColumnsTransitively(listOperands(column)));
+    }
+    return ids;
+  }
+
+  /** Returns whether {@code expression} contains an aggregate or a window function. */
+  boolean containsAggregation(Expression expression) {
+    return listPlaceholders(List.of(expression)).stream()
+        .anyMatch(
+            column ->
+                switch (definitions.get(column)) {
+                  case GroupAggregate _, GroupingMask _, WindowCall _ -> true;
+                  case null, default ->
+                      listOperands(column).stream().anyMatch(this::containsAggregation);
+                });
+  }
+
+  /**
+   * Extends {@code input} with the operators that compute the placeholders in {@code expressions}.
+   */
+  Relation attachOperators(Relation input, Collection<? extends Expression> expressions) {
+    Relation relation = input;
+    for (ColumnReference column : listPlaceholders(expressions)) {
+      if (!relation.listOutputs().contains(column)) {
+        relation =
+            Binder.checkSize(
+                attachOperator(attachOperators(relation, listOperands(column)), column));
+      }
+    }
+    return relation;
+  }
+
+  /** Filters {@code input}, with the conjuncts that need no subquery first. */
+  Relation attachFilter(Relation input, Expression predicate) {
+    Map<Boolean, List<Expression>> byPlainness =
+        Predicates.splitFilter(predicate).stream()
+            .collect(
+                Collectors.partitioningBy(
+                    conjunct -> listPlaceholders(List.of(conjunct)).isEmpty()));
+    Relation relation = input.applyFilter(byPlainness.getOrDefault(true, List.of()));
+    for (Expression conjunct : byPlainness.getOrDefault(false, List.of())) {
+      boolean isNegated = ScalarExpressions.isCall(conjunct, "not");
+      if ((isNegated ? Predicates.createNot(conjunct) : conjunct) instanceof ColumnReference column
+          && definitions.get(column) instanceof Exists exists
+          && !relation.listOutputs().contains(column)) {
+        relation =
+            Binder.checkSize(
+                new Decorrelator(
+                        allocator,
+                        attachOperators(relation, listOperands(column)),
+                        exists.subquery())
+                    .joinRows(isNegated ? JoinType.ANTI : JoinType.SEMI, Predicates.TRUE));
+      } else {
+        relation = attachOperators(relation, List.of(conjunct)).applyFilter(List.of(conjunct));
+      }
+    }
+    return relation;
+  }
+
+  private Relation attachOperator(Relation input, ColumnReference column) {
+    return switch (definitions.get(column)) {
+      case WindowCall window
+          when input instanceof Relation.Window lower
+              && lower.definition().equals(window.window()) -> {
+        Map<ColumnReference, AggregateFunction> calls = new LinkedHashMap<>(lower.calls());
+        calls.put(column, window.call());
+        yield new Relation.Window(lower.input(), window.window(), calls);
+      }
+      case WindowCall window ->
+          new Relation.Window(input, window.window(), Map.of(column, window.call()));
+      case SubqueryAggregates aggregates ->
+          new Decorrelator(allocator, input, aggregates.subquery())
+              .joinAggregates(aggregates.calls());
+      case Exists exists -> {
+        ColumnReference rowCount = allocator.createColumn(DataType.BIGINT);
+        yield new Decorrelator(allocator, input, exists.subquery())
+            .joinAggregates(Map.of(rowCount, AggregateFunction.create("count")))
+            .applyDefinitions(
+                Map.of(
+                    column,
+                    ScalarExpressions.createCall(">", rowCount, new Literal(0L, DataType.BIGINT))));
+      }
+      case SetFunction _ when input.isAlwaysEmpty() ->
+          input.applyDefinitions(Map.of(column, new Literal(null, column.type())));
+      case SetFunction function -> {
+        BoundQuery rows = function.rows();
+        if (rows == null || listDefinitions(SetFunction.class).size() > 1) {
+          throw BindErrors.createUnsupportedError(
+              function.node(),
+              "a set-returning function with column arguments, or more than one in a select list,");
+        }
+        yield new Relation.Join(JoinType.INNER, input, rows.relation(), Predicates.TRUE)
+            .applyDefinitions(Map.of(column, rows.columns().getFirst()));
+      }
+      case null, default ->
+          throw new LogLakeException(
+              ErrorCode.GROUPING_ERROR, "aggregate functions are not allowed here");
+    };
+  }
+
+  private List<ColumnReference> listPlaceholders(Collection<? extends Expression> expressions) {
+    if (definitions.isEmpty()) {
+      return List.of();
+    }
+    BitSet ids = ScalarExpressions.findColumns(expressions);
+    return definitions.keySet().stream().filter(column -> ids.get(column.index())).toList();
+  }
+
+  private Collection<Expression> listOperands(ColumnReference column) {
+    return switch (definitions.get(column)) {
+      case WindowCall window ->
+          Stream.concat(
+                  window.call().getExpressions().stream(),
+                  window.window().getExpressions().stream())
+              .toList();
+      case Exists exists -> exists.subquery().arguments().values();
+      case SubqueryAggregates aggregates -> aggregates.subquery().arguments().values();
+      case null, default -> List.of();
+    };
+  }
+}

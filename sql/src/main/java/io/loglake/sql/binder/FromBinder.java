@@ -1,0 +1,387 @@
+package io.loglake.sql.binder;
+
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.table.Column;
+import io.loglake.core.table.TableDefinition;
+import io.loglake.core.table.TableSnapshot;
+import io.loglake.engine.plan.Expression;
+import io.loglake.engine.plan.Expression.ColumnReference;
+import io.loglake.engine.plan.PlanNode.JoinType;
+import io.loglake.sql.binder.Field.Visibility;
+import io.loglake.sql.plan.ColumnAllocator;
+import io.loglake.sql.plan.Decorrelator;
+import io.loglake.sql.plan.Predicates;
+import io.loglake.sql.plan.Relation;
+import io.loglake.sql.plan.ScalarExpressions;
+import io.loglake.sql.plan.Subquery;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.calcite.sql.JoinConditionType;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlJoin;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the tables, subqueries and joins of a FROM clause. */
+final class FromBinder {
+  private final Binder binder;
+  private final ColumnAllocator allocator;
+  private final Scope scope;
+
+  /** {@code scope} encloses the query that the clause belongs to. */
+  FromBinder(Binder binder, Scope scope) {
+    this.binder = binder;
+    this.scope = scope;
+    allocator = binder.getAllocator();
+  }
+
+  /** A relation and the names of its columns. */
+  record BoundTable(Relation relation, List<Field> fields) {
+    static BoundTable create(BoundQuery query, @Nullable String table) {
+      return new BoundTable(
+          query.relation(),
+          IntStream.range(0, query.names().size())
+              .mapToObj(
+                  index ->
+                      new Field(
+                          table,
+                          query.names().get(index),
+                          query.columns().get(index),
+                          Visibility.VISIBLE))
+              .toList());
+    }
+
+    BoundQuery selectAll() {
+      List<Field> visibleFields =
+          fields.stream().filter(field -> field.visibility() == Visibility.VISIBLE).toList();
+      return new BoundQuery(
+          relation,
+          visibleFields.stream().map(Field::name).toList(),
+          visibleFields.stream().map(Field::value).toList());
+    }
+  }
+
+  BoundTable bindFrom(@Nullable SqlNode node) {
+    return node == null
+        ? new BoundTable(Relation.SINGLE_ROW, List.of())
+        : binder.bindNested(
+            node,
+            () ->
+                switch (node.getKind()) {
+                  case IDENTIFIER -> bindTableName((SqlIdentifier) node);
+                  case AS -> bindAlias((SqlCall) node);
+                  case JOIN -> bindJoin((SqlJoin) node);
+                  case LATERAL -> bindFrom(((SqlCall) node).operand(0));
+                  case COLLECTION_TABLE -> {
+                    SqlCall call = ((SqlCall) node).operand(0);
+                    yield BoundTable.create(
+                        new TableFunctions(binder).bindTableFunction(call, scope),
+                        FunctionBinder.getFunctionName(call));
+                  }
+                  default ->
+                      BoundTable.create(
+                          new QueryBinder(binder).bindQuery(node, scope).renameColumns(allocator),
+                          null);
+                });
+  }
+
+  private BoundTable bindAlias(SqlCall call) {
+    BoundTable table = bindFrom(call.operand(0));
+    String alias = call.<SqlIdentifier>operand(1).getSimple();
+    List<SqlNode> columnAliases = call.getOperandList().subList(2, call.operandCount());
+    boolean namesColumn =
+        call.operand(0).getKind() == SqlKind.COLLECTION_TABLE
+            && columnAliases.isEmpty()
+            && table.fields().size() == 1;
+    Iterator<String> names =
+        ColumnNames.applyAliases(
+                table.selectAll().names(),
+                namesColumn ? List.of(call.<SqlNode>operand(1)) : columnAliases)
+            .iterator();
+    List<Field> fields = new ArrayList<>();
+    for (Field field : table.fields()) {
+      if (field.visibility() != Visibility.QUALIFIED_ONLY) {
+        fields.add(
+            new Field(
+                alias,
+                field.visibility() == Visibility.VISIBLE ? names.next() : field.name(),
+                field.value(),
+                field.visibility()));
+      }
+    }
+    return new BoundTable(table.relation(), fields);
+  }
+
+  private BoundTable bindTableName(SqlIdentifier identifier) {
+    List<String> names = identifier.names;
+    String name = names.getLast();
+    String schema = names.size() > 1 ? names.get(names.size() - 2) : "";
+    if (names.size() > 3 || names.size() == 3 && !names.getFirst().equals("loglake")) {
+      throw BindErrors.createUnsupportedError(identifier, "a reference to another database");
+    }
+    BoundQuery commonTable = schema.isEmpty() ? scope.findCommonTable(name) : null;
+    if (commonTable != null) {
+      return BoundTable.create(commonTable.renameColumns(allocator), name);
+    }
+    BindEnvironment environment = binder.getEnvironment();
+    Optional<BoundTable> table =
+        schema.isEmpty() || schema.equals("public")
+            ? environment.getSnapshot().findTable(name).map(this::bindStoredTable)
+            : Optional.empty();
+    return table
+        .or(
+            () ->
+                (schema.equals("system")
+                        ? environment.findSystemTable(name, allocator)
+                        : Optional.<BoundQuery>empty())
+                    .or(
+                        () ->
+                            BuiltinDefinitions.bindView(
+                                binder, (schema.isEmpty() ? "pg_catalog" : schema) + "." + name))
+                    .map(query -> BoundTable.create(query, name)))
+        .orElseThrow(
+            () ->
+                BindErrors.createError(
+                    ErrorCode.UNDEFINED_TABLE,
+                    identifier,
+                    "relation \"" + String.join(".", names) + "\" does not exist",
+                    BindErrors.suggestName(
+                        name,
+                        environment.getSnapshot().getTables().stream()
+                            .map(candidate -> candidate.getDefinition().name())
+                            .toList(),
+                        "table")));
+  }
+
+  private BoundTable bindStoredTable(TableSnapshot table) {
+    TableDefinition definition = table.getDefinition();
+    List<ColumnReference> outputs = new ArrayList<>();
+    List<Field> fields = new ArrayList<>();
+    for (Column column : definition.schema().columns()) {
+      outputs.add(binder.createStoredColumn(column.type()));
+      fields.add(
+          new Field(
+              definition.name(),
+              column.name(),
+              outputs.getLast(),
+              column.isHidden() ? Visibility.HIDDEN : Visibility.VISIBLE));
+    }
+    return new BoundTable(
+        new Relation.Scan(
+            definition.tableId(), table.getRowCount(), outputs, definition.schema().columns()),
+        fields);
+  }
+
+  private BoundTable bindJoin(SqlJoin join) {
+    // A comma binds less tightly than JOIN, but Calcite nests both to the left. That matters for
+    // outer joins and USING.
+    if (!isComma(join)
+        && findCommaJoin(join.getLeft()) instanceof SqlJoin comma
+        && !isLateral(join.getRight())) {
+      return bindJoin(replaceOperands(comma, comma.getLeft(), removeCommaJoin(join)));
+    }
+    JoinType type =
+        switch (join.getJoinType()) {
+          case LEFT -> JoinType.LEFT;
+          case RIGHT -> JoinType.RIGHT;
+          case FULL -> JoinType.FULL;
+          default -> JoinType.INNER;
+        };
+    BoundTable left = bindFrom(join.getLeft());
+    Scope.Correlation correlation = new Scope.Correlation(allocator);
+    BoundTable right =
+        (isLateral(join.getRight())
+                ? new FromBinder(
+                    binder, scope.withFields(left.fields()).withCorrelation(correlation))
+                : this)
+            .bindFrom(join.getRight());
+    checkDistinctAliases(left, right, join);
+    Subquery lateral = correlation.createSubquery(right.relation());
+    if (!lateral.arguments().isEmpty()
+        && (type == JoinType.RIGHT
+            || type == JoinType.FULL
+            || join.isNatural()
+            || join.getConditionType() == JoinConditionType.USING)) {
+      throw BindErrors.createUnsupportedError(join, "LATERAL with RIGHT JOIN, FULL JOIN or USING");
+    }
+    if (join.isNatural() || join.getConditionType() == JoinConditionType.USING) {
+      return bindUsing(join, type, left, right);
+    }
+    if ((join.getCondition() == null)
+        != (isComma(join) || join.getJoinType() == org.apache.calcite.sql.JoinType.CROSS)) {
+      throw BindErrors.createError(
+          ErrorCode.SYNTAX_ERROR,
+          join.getRight(),
+          "syntax error: JOIN needs ON or USING, and CROSS JOIN takes neither");
+    }
+    List<Field> fields = Stream.concat(left.fields().stream(), right.fields().stream()).toList();
+    DeferredColumns deferred = new DeferredColumns(allocator);
+    Expression condition =
+        join.getCondition() == null
+            ? Predicates.TRUE
+            : new ExpressionBinder(
+                    binder, scope.withFields(fields), deferred, Clause.JOIN, Map.of())
+                .bindCondition(join.getCondition(), "JOIN/ON");
+    if (type == JoinType.INNER) {
+      Relation product =
+          lateral.arguments().isEmpty()
+              ? new Relation.Join(type, left.relation(), right.relation(), Predicates.TRUE)
+              : new Decorrelator(allocator, left.relation(), lateral)
+                  .joinRows(type, Predicates.TRUE);
+      return new BoundTable(Binder.checkSize(deferred.attachFilter(product, condition)), fields);
+    }
+    return new BoundTable(
+        Binder.checkSize(bindOuterJoin(type, left.relation(), lateral, condition, deferred)),
+        fields);
+  }
+
+  /** Computes each subquery of the condition on the side whose columns it reads. */
+  private Relation bindOuterJoin(
+      JoinType type,
+      Relation leftInput,
+      Subquery rightInput,
+      Expression condition,
+      DeferredColumns deferred) {
+    Relation left = leftInput;
+    Relation right = rightInput.relation();
+    BitSet conditionIds = ScalarExpressions.findColumns(List.of(condition));
+    for (ColumnReference column :
+        deferred.listDefinitions(DeferredColumns.Definition.class).keySet()) {
+      BitSet ids =
+          conditionIds.get(column.index())
+              ? deferred.findColumnsTransitively(List.of(column))
+              : new BitSet();
+      if (ids.isEmpty()) {
+        continue;
+      }
+      if (!ids.intersects(rightInput.relation().findOutputIds())) {
+        left = deferred.attachOperators(left, List.of(column));
+      } else if (!ids.intersects(leftInput.findOutputIds())) {
+        right = deferred.attachOperators(right, List.of(column));
+      } else {
+        throw new LogLakeException(
+            ErrorCode.FEATURE_NOT_SUPPORTED,
+            "a subquery that reads both sides of an outer join in its ON clause is not supported");
+      }
+    }
+    return rightInput.arguments().isEmpty()
+        ? new Relation.Join(type, left, right, condition)
+        : new Decorrelator(allocator, left, rightInput.withRelation(right))
+            .joinRows(type, condition);
+  }
+
+  private BoundTable bindUsing(SqlJoin join, JoinType type, BoundTable left, BoundTable right) {
+    List<String> names =
+        join.getCondition() instanceof SqlNodeList list
+            ? list.stream().map(name -> ((SqlIdentifier) name).getSimple()).toList()
+            : left.selectAll().names().stream()
+                .filter(right.selectAll().names()::contains)
+                .toList();
+    List<Expression> conjuncts = new ArrayList<>();
+    Map<ColumnReference, Expression> definitions = new LinkedHashMap<>();
+    List<Field> fields = new ArrayList<>();
+    for (String name : names) {
+      SqlIdentifier identifier =
+          new SqlIdentifier(
+              name, (join.getCondition() == null ? join : join.getCondition()).getParserPosition());
+      List<Expression> keys =
+          List.of(
+              Scope.ROOT.withFields(left.fields()).resolveColumn(identifier),
+              Scope.ROOT.withFields(right.fields()).resolveColumn(identifier));
+      conjuncts.add(binder.getCoercion().createCall("=", keys));
+      Expression merged =
+          type == JoinType.FULL
+              ? binder.getCoercion().createCall("coalesce", keys)
+              : binder.getCoercion().unifyTypes(keys).get(type == JoinType.RIGHT ? 1 : 0);
+      fields.add(
+          new Field(
+              null,
+              name,
+              merged instanceof ColumnReference
+                  ? merged
+                  : allocator.defineColumn(definitions, merged, merged.type()),
+              Visibility.VISIBLE));
+    }
+    Stream.concat(left.fields().stream(), right.fields().stream())
+        .map(
+            field ->
+                names.contains(field.name())
+                    ? new Field(
+                        field.table(), field.name(), field.value(), Visibility.QUALIFIED_ONLY)
+                    : field)
+        .forEach(fields::add);
+    return new BoundTable(
+        Binder.checkSize(
+            new Relation.Join(
+                    type, left.relation(), right.relation(), Predicates.createAnd(conjuncts))
+                .applyDefinitions(definitions)),
+        fields);
+  }
+
+  private static void checkDistinctAliases(BoundTable left, BoundTable right, SqlJoin join) {
+    Set<String> leftAliases =
+        left.fields().stream()
+            .map(Field::table)
+            .filter(Objects::nonNull)
+            .collect(Collectors.toSet());
+    right.fields().stream()
+        .map(Field::table)
+        .filter(leftAliases::contains)
+        .findFirst()
+        .ifPresent(
+            alias -> {
+              throw BindErrors.createError(
+                  ErrorCode.DUPLICATE_OBJECT,
+                  join.getRight(),
+                  "table name \"" + alias + "\" specified more than once");
+            });
+  }
+
+  private static boolean isLateral(SqlNode node) {
+    return node.getKind() == SqlKind.AS
+        ? isLateral(((SqlCall) node).operand(0))
+        : node.getKind() == SqlKind.LATERAL || node.getKind() == SqlKind.COLLECTION_TABLE;
+  }
+
+  private static boolean isComma(SqlJoin join) {
+    return join.getJoinType() == org.apache.calcite.sql.JoinType.COMMA;
+  }
+
+  private static @Nullable SqlJoin findCommaJoin(SqlNode node) {
+    return node instanceof SqlJoin join && !isLateral(join.getRight())
+        ? isComma(join) ? join : findCommaJoin(join.getLeft())
+        : null;
+  }
+
+  /** Returns the joins to the right of the last comma. */
+  private static SqlNode removeCommaJoin(SqlJoin join) {
+    return isComma(join)
+        ? join.getRight()
+        : replaceOperands(join, removeCommaJoin((SqlJoin) join.getLeft()), join.getRight());
+  }
+
+  private static SqlJoin replaceOperands(SqlJoin join, SqlNode left, SqlNode right) {
+    return new SqlJoin(
+        join.getParserPosition(),
+        left,
+        join.isNaturalNode(),
+        join.getJoinTypeNode(),
+        right,
+        join.getConditionTypeNode(),
+        join.getCondition());
+  }
+}

@@ -1,0 +1,240 @@
+package io.loglake.sql.binder;
+
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.type.DataType;
+import io.loglake.core.type.TypeKind;
+import io.loglake.engine.plan.Expression;
+import io.loglake.engine.plan.Expression.Call;
+import io.loglake.engine.plan.Expression.Literal;
+import io.loglake.sql.plan.Predicates;
+import io.loglake.sql.plan.ScalarExpressions;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlUnresolvedFunction;
+import org.apache.calcite.sql.fun.SqlBetweenOperator;
+import org.apache.calcite.sql.fun.SqlQuantifyOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Binds comparisons, BETWEEN, IN, ANY, ALL and pattern matches. */
+final class PredicateBinder {
+  private final ExpressionBinder expressions;
+  private final TypeCoercion coercion;
+
+  PredicateBinder(ExpressionBinder expressions) {
+    this.expressions = expressions;
+    coercion = expressions.getCoercion();
+  }
+
+  Expression bindComparison(SqlCall call) {
+    return compareRows(
+        call.getOperator().getName(), bindRow(call.operand(0)), bindRow(call.operand(1)));
+  }
+
+  Expression bindBetween(SqlCall call) {
+    SqlBetweenOperator operator = (SqlBetweenOperator) call.getOperator();
+    List<Expression> operands = expressions.bindExpressions(call.getOperandList());
+    Expression value = requireStable(operands.getFirst());
+    Expression predicate = createRange(value, operands.get(1), operands.get(2));
+    if (operator.flag == SqlBetweenOperator.Flag.SYMMETRIC) {
+      predicate =
+          Predicates.createOr(
+              List.of(predicate, createRange(value, operands.get(2), operands.get(1))));
+    }
+    return ScalarExpressions.checkSize(
+        operator.isNegated() ? Predicates.createNot(predicate) : predicate);
+  }
+
+  private Expression createRange(Expression value, Expression lowerBound, Expression upperBound) {
+    return Predicates.createAnd(
+        List.of(
+            coercion.createCall(">=", value, lowerBound),
+            coercion.createCall("<=", value, upperBound)));
+  }
+
+  Expression bindIn(SqlCall call) {
+    List<Expression> row = bindRow(call.operand(0));
+    if (!(call.operand(1) instanceof SqlNodeList candidates)) {
+      return new SubqueryBinder(expressions).bindAny("=", row, call.operand(1));
+    }
+    return row.size() == 1
+        ? createIn(row.getFirst(), expressions.bindExpressions(candidates))
+        : ScalarExpressions.checkSize(
+            Predicates.createOr(
+                candidates.stream()
+                    .map(candidate -> compareRows("=", row, bindRow(candidate)))
+                    .toList()));
+  }
+
+  private Expression createIn(Expression value, List<Expression> candidates) {
+    if (candidates.isEmpty()) {
+      return Predicates.FALSE;
+    }
+    return coercion.createCall(
+        candidates.size() == 1 ? "=" : "in",
+        Stream.concat(Stream.of(value), candidates.stream()).toList());
+  }
+
+  /** {@code x op ALL (...)} is {@code NOT x negated_op ANY (...)}. */
+  Expression bindQuantifiedComparison(SqlCall call) {
+    boolean isAll = call.getKind() == SqlKind.ALL;
+    String writtenOperator = ((SqlQuantifyOperator) call.getOperator()).comparisonKind.sql;
+    String operator =
+        isAll
+            ? Predicates.NEGATED_COMPARISONS.getOrDefault(writtenOperator, writtenOperator)
+            : writtenOperator;
+    List<Expression> row = bindRow(call.operand(0));
+    Expression any;
+    if (!(call.operand(1) instanceof SqlNodeList list)) {
+      any = new SubqueryBinder(expressions).bindAny(operator, row, call.operand(1));
+    } else if (list.size() == 1 && row.size() == 1) {
+      any = bindArrayComparison(operator, row.getFirst(), list.get(0));
+    } else {
+      throw BindErrors.createError(
+          ErrorCode.SYNTAX_ERROR, list, "syntax error: ANY and ALL take one array or one subquery");
+    }
+    return isAll ? Predicates.createNot(any) : any;
+  }
+
+  private Expression bindArrayComparison(String operator, Expression value, SqlNode arrayNode) {
+    Expression array = bindArray(arrayNode, value.type());
+    List<Expression> elements = listElements(array);
+    if (elements == null) {
+      if (!operator.equals("=")) {
+        throw BindErrors.createUnsupportedError(
+            arrayNode, "this comparison with the elements of an array column");
+      }
+      return coercion.createCall("array_contains", array, value);
+    }
+    return operator.equals("=")
+        ? createIn(value, elements)
+        : ScalarExpressions.checkSize(
+            Predicates.createOr(
+                elements.stream()
+                    .map(element -> coercion.createCall(operator, requireStable(value), element))
+                    .toList()));
+  }
+
+  private Expression bindArray(SqlNode node, DataType defaultElementType) {
+    Expression array =
+        coercion.assignType(
+            expressions.bindExpression(node),
+            DataType.createArray(
+                defaultElementType.kind() == TypeKind.DECIMAL
+                    ? DataType.NUMERIC
+                    : defaultElementType));
+    if (array.type().kind() != TypeKind.ARRAY) {
+      throw BindErrors.createError(
+          ErrorCode.DATATYPE_MISMATCH, node, "ANY and ALL require an array on the right side");
+    }
+    return array;
+  }
+
+  /**
+   * Returns the elements of a constant array or of an array constructor, or null. A NULL array
+   * compares like one NULL element.
+   */
+  private static @Nullable List<Expression> listElements(Expression array) {
+    DataType elementType = Objects.requireNonNull(array.type().elementType());
+    if (array instanceof Literal literal) {
+      return literal.value() instanceof List<?> values
+          ? values.stream().<Expression>map(value -> new Literal(value, elementType)).toList()
+          : List.of(new Literal(null, elementType));
+    }
+    return ScalarExpressions.isCall(array, "array") ? ((Call) array).arguments() : null;
+  }
+
+  Expression bindPatternMatch(SqlCall call) {
+    String name = call.getOperator().getName().toLowerCase(Locale.ROOT);
+    boolean isNegated = name.startsWith("not ") || name.startsWith("!");
+    String positiveName = name.replace("not ", "").replace("!", "");
+    String function =
+        switch (positiveName) {
+          case "~~" -> "like";
+          case "~~*" -> "ilike";
+          case "similar to" -> "similar_to";
+          default -> positiveName;
+        };
+    UnaryOperator<Expression> applyNegation =
+        match -> isNegated ? Predicates.createNot(match) : match;
+    if (call.operand(1) instanceof SqlCall quantifier
+        && quantifier.getOperator() instanceof SqlUnresolvedFunction
+        && quantifier.operandCount() == 1
+        && Set.of("any", "some", "all").contains(FunctionBinder.getFunctionName(quantifier))) {
+      Expression value = requireStable(expressions.bindExpression(call.operand(0)));
+      List<Expression> patterns = listElements(bindArray(quantifier.operand(0), DataType.VARCHAR));
+      if (patterns == null) {
+        throw BindErrors.createUnsupportedError(
+            quantifier, "matching the patterns of an array column");
+      }
+      List<Expression> matches =
+          patterns.stream()
+              .map(pattern -> applyNegation.apply(coercion.createCall(function, value, pattern)))
+              .toList();
+      return ScalarExpressions.checkSize(
+          FunctionBinder.getFunctionName(quantifier).equals("all")
+              ? Predicates.createAnd(matches)
+              : Predicates.createOr(matches));
+    }
+    return applyNegation.apply(
+        coercion.createCall(function, expressions.bindExpressions(call.getOperandList())));
+  }
+
+  /**
+   * Compares two rows, or two scalars as rows of one field. Ordering comparisons are lexicographic.
+   */
+  Expression compareRows(
+      String operator, List<? extends Expression> left, List<? extends Expression> right) {
+    if (left.size() != right.size()) {
+      throw new LogLakeException(
+          ErrorCode.SYNTAX_ERROR,
+          "unequal number of entries in row expressions: %d and %d"
+              .formatted(left.size(), right.size()));
+    }
+    if (left.size() == 1) {
+      return coercion.createCall(operator, left.getFirst(), right.getFirst());
+    }
+    if (left.size() > 100) {
+      throw new LogLakeException(
+          ErrorCode.PROGRAM_LIMIT_EXCEEDED, "row expressions can have at most 100 entries");
+    }
+    Expression firstEquals =
+        coercion.createCall("=", requireStable(left.getFirst()), requireStable(right.getFirst()));
+    Expression rest =
+        compareRows(operator, left.subList(1, left.size()), right.subList(1, right.size()));
+    return ScalarExpressions.checkSize(
+        switch (operator) {
+          case "=" -> Predicates.createAnd(List.of(firstEquals, rest));
+          case "<>" -> Predicates.createOr(List.of(Predicates.createNot(firstEquals), rest));
+          default ->
+              Predicates.createOr(
+                  List.of(
+                      coercion.createCall(
+                          operator.substring(0, 1), left.getFirst(), right.getFirst()),
+                      Predicates.createAnd(List.of(firstEquals, rest))));
+        });
+  }
+
+  private List<Expression> bindRow(SqlNode node) {
+    return expressions.bindExpressions(
+        node.getKind() == SqlKind.ROW ? ((SqlCall) node).getOperandList() : List.of(node));
+  }
+
+  /** Checks an operand that the rewrite evaluates more than once. */
+  static Expression requireStable(Expression operand) {
+    if (ScalarExpressions.isVolatile(operand)) {
+      throw new LogLakeException(
+          ErrorCode.FEATURE_NOT_SUPPORTED,
+          "a volatile operand is not supported here; compute it in a subquery");
+    }
+    return operand;
+  }
+}

@@ -1,0 +1,172 @@
+package io.loglake.sql.binder;
+
+import io.loglake.core.ErrorCode;
+import io.loglake.core.type.DataType;
+import io.loglake.engine.plan.Expression;
+import io.loglake.engine.plan.Expression.ColumnReference;
+import io.loglake.engine.plan.Expression.Literal;
+import io.loglake.sql.plan.AggregateFunction;
+import io.loglake.sql.plan.PlanBuilder;
+import io.loglake.sql.plan.Predicates;
+import io.loglake.sql.plan.Relation;
+import io.loglake.sql.plan.ScalarExpressions;
+import io.loglake.sql.plan.Subquery;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.calcite.sql.SqlNode;
+
+/** Binds one subquery of an expression to placeholders of {@link DeferredColumns}. */
+final class SubqueryBinder {
+  private static final Literal ZERO = new Literal(0L, DataType.BIGINT);
+
+  private final ExpressionBinder expressions;
+  private final DeferredColumns deferred;
+  private final Scope.Correlation correlation;
+
+  SubqueryBinder(ExpressionBinder expressions) {
+    this.expressions = expressions;
+    deferred = expressions.deferred();
+    correlation = new Scope.Correlation(expressions.binder().getAllocator());
+  }
+
+  Expression bindExists(SqlNode node) {
+    return createExists(bindQuery(node).relation());
+  }
+
+  Expression bindScalar(SqlNode node) {
+    BoundQuery query = bindSingleColumn(node);
+    Expression value = query.columns().getFirst();
+    Relation relation = query.relation();
+    // A constant can prune partitions and buckets, which a joined value cannot.
+    if (relation.findFreeIds().isEmpty()
+        && !relation.isAlwaysEmpty()
+        && !expressions.scope().hasSharedTable()
+        && ScalarExpressions.readsOnly(value, relation.findOutputIds())) {
+      ColumnReference result = expressions.binder().getAllocator().createColumn(value.type());
+      Relation aggregate =
+          new Relation.Aggregate(
+              new Relation.Sort(relation, List.of(), 0, 2),
+              List.of(),
+              Map.of(result, AggregateFunction.create("single_value", value)));
+      Optional<Literal> literal =
+          expressions
+              .binder()
+              .getEnvironment()
+              .evaluateScalar(() -> PlanBuilder.buildPlan(aggregate, List.of(result)));
+      if (literal.isPresent()) {
+        return literal.get();
+      }
+    }
+    // An aggregate without GROUP BY has exactly one row, so the expression over it moves to the
+    // outer query.
+    Map<ColumnReference, Expression> definitions = new HashMap<>();
+    if (relation instanceof Relation.Extend extend) {
+      definitions.putAll(extend.definitions());
+      relation = extend.input();
+    }
+    if (relation instanceof Relation.Aggregate aggregate
+        && aggregate.keys().isEmpty()
+        && !aggregate.calls().isEmpty()) {
+      Subquery subquery = correlation.createSubquery(aggregate.input());
+      Map<ColumnReference, Expression> results =
+          ScalarExpressions.zipColumns(
+              List.copyOf(aggregate.calls().keySet()),
+              deferred.defineSubqueryAggregates(
+                  subquery, aggregate.calls().values().toArray(AggregateFunction[]::new)));
+      results.putAll(subquery.arguments());
+      return ScalarExpressions.replaceColumns(
+          ScalarExpressions.replaceColumns(value, definitions), results);
+    }
+    List<ColumnReference> results =
+        deferred.defineSubqueryAggregates(
+            correlation.createSubquery(query.relation()),
+            AggregateFunction.create("count"),
+            AggregateFunction.create("any_value", value));
+    return ScalarExpressions.createCall("check_single_row", results.getFirst(), results.getLast());
+  }
+
+  /** Binds {@code ARRAY(query)}, which keeps the order of the query. */
+  Expression bindArray(SqlNode node) {
+    BoundQuery query = bindSingleColumn(node);
+    if (query.relation() instanceof Relation.Shared) {
+      throw BindErrors.createUnsupportedError(node, "ARRAY over a query with LIMIT");
+    }
+    AggregateFunction call = AggregateFunction.create("array_agg", query.columns().getFirst());
+    Relation.Sort sort =
+        query.relation() instanceof Relation.Sort ordered
+            ? ordered
+            : new Relation.Sort(query.relation(), List.of(), 0, -1);
+    ColumnReference array =
+        deferred
+            .defineSubqueryAggregates(
+                correlation.createSubquery(sort.input()),
+                new AggregateFunction(
+                    call.name(),
+                    call.arguments(),
+                    List.of(),
+                    false,
+                    null,
+                    sort.ordering(),
+                    call.type()))
+            .getFirst();
+    return ScalarExpressions.createCall("coalesce", array, new Literal(List.of(), call.type()));
+  }
+
+  /**
+   * Binds {@code row operator ANY (query)}: true if a comparison is true, else unknown if one is
+   * unknown. A filter simplifies this to a semi join, and its negation to an anti join and a test
+   * for NULL.
+   */
+  Expression bindAny(String operator, List<Expression> row, SqlNode node) {
+    BoundQuery query = bindQuery(node);
+    Subquery rows = correlation.createSubquery(query.relation());
+    List<Expression> parameters =
+        row.stream().map(PredicateBinder::requireStable).map(correlation::bindArgument).toList();
+    Expression comparison =
+        new PredicateBinder(expressions).compareRows(operator, parameters, query.columns());
+    Expression hasUnknownComparison;
+    if (row.size() == 1) {
+      List<ColumnReference> counts =
+          deferred.defineSubqueryAggregates(
+              rows,
+              AggregateFunction.create("count"),
+              AggregateFunction.create("count", query.columns().getFirst()));
+      hasUnknownComparison =
+          Predicates.createOr(
+              List.of(
+                  ScalarExpressions.createCall(">", counts.getFirst(), counts.getLast()),
+                  Predicates.createAnd(
+                      List.of(
+                          Predicates.createIsNull(row.getFirst()),
+                          ScalarExpressions.createCall(">", counts.getFirst(), ZERO)))));
+    } else {
+      hasUnknownComparison =
+          createExists(query.relation().applyFilter(List.of(Predicates.createIsNull(comparison))));
+    }
+    return Predicates.createOr(
+        List.of(
+            createExists(query.relation().applyFilter(List.of(comparison))),
+            Predicates.createAnd(List.of(Predicates.UNKNOWN, hasUnknownComparison))));
+  }
+
+  private Expression createExists(Relation relation) {
+    return deferred.defineColumn(
+        new DeferredColumns.Exists(correlation.createSubquery(relation)), DataType.BOOLEAN);
+  }
+
+  private BoundQuery bindSingleColumn(SqlNode node) {
+    BoundQuery query = bindQuery(node);
+    if (query.columns().size() != 1) {
+      throw BindErrors.createError(
+          ErrorCode.SYNTAX_ERROR, node, "subquery must return only one column");
+    }
+    return query;
+  }
+
+  private BoundQuery bindQuery(SqlNode node) {
+    return new QueryBinder(expressions.binder())
+        .bindQuery(node, expressions.scope().withCorrelation(correlation));
+  }
+}

@@ -1,0 +1,192 @@
+package io.loglake.sql.binder;
+
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.type.DataType;
+import io.loglake.core.type.TypeKind;
+import io.loglake.engine.FunctionCatalog;
+import io.loglake.engine.plan.Expression;
+import io.loglake.engine.plan.Expression.ColumnReference;
+import io.loglake.engine.plan.Expression.Literal;
+import io.loglake.sql.plan.Relation;
+import io.loglake.sql.plan.ScalarExpressions;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.calcite.sql.SqlCall;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the set-returning functions. Their arguments must be constants. */
+final class TableFunctions {
+  static final Set<String> NAMES = Set.of("generate_series", "unnest", "generate_subscripts");
+
+  private final Binder binder;
+  private final TypeCoercion coercion;
+
+  TableFunctions(Binder binder) {
+    this.binder = binder;
+    coercion = binder.getCoercion();
+  }
+
+  /** Binds a function in FROM. A scalar function gives one row. */
+  BoundQuery bindTableFunction(SqlCall call, Scope scope) {
+    String name = FunctionBinder.getFunctionName(call);
+    DeferredColumns deferred = new DeferredColumns(binder.getAllocator());
+    ExpressionBinder expressions =
+        new ExpressionBinder(binder, scope, deferred, Clause.FROM, Map.of());
+    if (NAMES.contains(name)) {
+      return bindRows(call, call.getOperandList().stream().map(expressions::bindOperand).toList());
+    }
+    return BuiltinDefinitions.bindView(binder, "pg_catalog." + name + "()")
+        .orElseGet(
+            () -> {
+              List<Expression> value = List.of(expressions.bindExpression(call));
+              return new BoundQuery(
+                      deferred.attachOperators(Relation.SINGLE_ROW, value), List.of(name), value)
+                  .renameColumns(binder.getAllocator());
+            });
+  }
+
+  /** Binds a set-returning function in a select list. */
+  Expression bindSetFunction(SqlCall call, ExpressionBinder expressions) {
+    if (expressions.clause() != Clause.SELECT_LIST) {
+      throw BindErrors.createUnsupportedError(
+          call, "a set-returning function in " + expressions.clause().description);
+    }
+    List<Expression> arguments =
+        call.getOperandList().stream().map(expressions::bindOperand).toList();
+    boolean isConstant = ScalarExpressions.findColumns(arguments).isEmpty();
+    BoundQuery rows =
+        bindRows(
+            call,
+            isConstant || coercion.isDescribing()
+                ? arguments
+                : arguments.stream()
+                    .<Expression>map(
+                        argument ->
+                            argument instanceof Literal
+                                ? argument
+                                : new Literal(null, argument.type()))
+                    .toList());
+    return expressions
+        .deferred()
+        .defineColumn(
+            new DeferredColumns.SetFunction(
+                call, isConstant || coercion.isDescribing() ? rows : null),
+            rows.columns().getFirst().type());
+  }
+
+  private BoundQuery bindRows(SqlCall call, List<Expression> arguments) {
+    String name = FunctionBinder.getFunctionName(call);
+    if (name.equals("generate_series") && (arguments.size() == 2 || arguments.size() == 3)) {
+      return bindSeries(call, arguments);
+    }
+    if (name.equals("generate_series")
+        || arguments.size() != (name.equals("unnest") ? 1 : 2)
+        || arguments.getFirst().type().kind() != TypeKind.ARRAY) {
+      throw BindErrors.createError(
+          ErrorCode.UNDEFINED_FUNCTION,
+          call,
+          "function %s%s does not exist"
+              .formatted(name, arguments.stream().map(Expression::type).toList()));
+    }
+    DataType arrayType = arguments.getFirst().type();
+    List<?> elements =
+        evaluateArgument(arguments.getFirst(), arrayType) instanceof List<?> values
+            ? values
+            : List.of();
+    if (name.equals("unnest")) {
+      return createRows(name, Objects.requireNonNull(arrayType.elementType()), elements::stream);
+    }
+    long count =
+        Objects.equals(evaluateArgument(arguments.getLast(), DataType.INTEGER), 1L)
+            ? elements.size()
+            : 0;
+    return createRows(name, DataType.INTEGER, () -> LongStream.rangeClosed(1, count).boxed());
+  }
+
+  private BoundQuery bindSeries(SqlCall call, List<Expression> arguments) {
+    Expression step =
+        arguments.size() == 3 ? arguments.getLast() : new Literal(1L, DataType.INTEGER);
+    boolean isTemporal =
+        arguments.stream()
+            .anyMatch(
+                argument ->
+                    Set.of(TypeKind.TIMESTAMP, TypeKind.DATE, TypeKind.INTERVAL)
+                        .contains(argument.type().kind()));
+    DataType type =
+        isTemporal
+            ? DataType.TIMESTAMP
+            : FunctionCatalog.findCommonType(
+                coercion.listTypes(List.of(arguments.get(0), arguments.get(1), step)));
+    if (!type.isLongBacked() || type.kind() == TypeKind.BOOLEAN) {
+      throw BindErrors.createUnsupportedError(call, "generate_series over type " + type);
+    }
+    Expression typedStep =
+        isTemporal && step instanceof Literal literal && literal.value() instanceof String text
+            ? CalendarIntervals.parseInterval(text)
+            : step;
+    Object start = evaluateArgument(arguments.get(0), type);
+    Object stop = evaluateArgument(arguments.get(1), type);
+    Object increment =
+        evaluateArgument(
+            CalendarIntervals.getMillis(typedStep), isTemporal ? DataType.INTERVAL : type);
+    if (!(start instanceof Long first
+        && stop instanceof Long last
+        && increment instanceof Long units
+        && evaluateArgument(CalendarIntervals.getMonths(typedStep), DataType.INTEGER)
+            instanceof Long months)) {
+      return createRows("generate_series", type, Stream::empty);
+    }
+    if (months == 0 && units == 0 || Long.signum(months) * Long.signum(units) < 0) {
+      throw new LogLakeException(
+          ErrorCode.INVALID_PARAMETER_VALUE, "step size cannot equal zero or mix signs");
+    }
+    int direction = Long.signum(months == 0 ? units : months);
+    return createRows(
+        "generate_series",
+        type,
+        () ->
+            Stream.iterate(
+                first,
+                value -> value != null && Long.compare(value, last) != direction,
+                value -> advanceSeries(value, months, units)));
+  }
+
+  /** Returns null on overflow, which ends the series. */
+  private static @Nullable Long advanceSeries(long value, long months, long units) {
+    long base =
+        months == 0
+            ? value
+            : Instant.ofEpochMilli(value)
+                .atOffset(ZoneOffset.UTC)
+                .plusMonths(months)
+                .toInstant()
+                .toEpochMilli();
+    return base + units == com.google.common.math.LongMath.saturatedAdd(base, units)
+        ? Long.valueOf(base + units)
+        : null;
+  }
+
+  private @Nullable Object evaluateArgument(Expression argument, DataType type) {
+    return coercion
+        .requireConstant(argument, type, "an argument of a set-returning function")
+        .value();
+  }
+
+  private BoundQuery createRows(String name, DataType type, Supplier<Stream<?>> values) {
+    List<ColumnReference> outputs = List.of(binder.getAllocator().createColumn(type));
+    return new BoundQuery(
+        Relation.createSource(
+            outputs, 1000, () -> values.get().map(Collections::singletonList).iterator()),
+        List.of(name),
+        outputs);
+  }
+}

@@ -1,0 +1,46 @@
+package io.loglake.sql.parser;
+
+import org.apache.calcite.sql.SqlBinaryOperator;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlOperator;
+import org.apache.calcite.sql.parser.SqlParserPos;
+
+/**
+ * The operators that the grammar adds to Calcite's, with PostgreSQL's precedence on Calcite's
+ * scale.
+ */
+public final class PostgresOperators {
+  /**
+   * Its second operand is an identifier that holds a canonical type name. Only a subscript binds
+   * tighter.
+   */
+  public static final SqlOperator CAST = createOperator("::", 94);
+
+  public static final String AT_TIME_ZONE = "at time zone";
+
+  private PostgresOperators() {}
+
+  public static SqlCall createCast(SqlNode value, String typeName, SqlParserPos position) {
+    return CAST.createCall(position, value, new SqlIdentifier(typeName, position));
+  }
+
+  /**
+   * Calcite's precedence is 32 for LIKE, 40 for addition, 60 for multiplication and 80 for a sign.
+   */
+  public static SqlOperator createOperator(String name) {
+    return createOperator(
+        name,
+        switch (name) {
+          case AT_TIME_ZONE -> 72;
+          case "^" -> 70;
+          default -> 36;
+        });
+  }
+
+  private static SqlOperator createOperator(String name, int precedence) {
+    return new SqlBinaryOperator(name, SqlKind.OTHER, precedence, true, null, null, null);
+  }
+}

@@ -1,0 +1,159 @@
+package io.loglake.sql.parser;
+
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.type.DataType;
+import io.loglake.sql.parser.Lexeme.Kind;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Parses PostgreSQL's type names and maps them to data types. */
+public final class TypeNames {
+  private static final Map<String, String> CANONICAL_NAMES =
+      Map.ofEntries(
+          Map.entry("boolean", "bool"),
+          Map.entry("int", "int4"),
+          Map.entry("integer", "int4"),
+          Map.entry("smallint", "int2"),
+          Map.entry("bigint", "int8"),
+          Map.entry("float", "float8"),
+          Map.entry("double", "float8"),
+          Map.entry("real", "float4"),
+          Map.entry("decimal", "numeric"),
+          Map.entry("dec", "numeric"),
+          Map.entry("character", "bpchar"),
+          Map.entry("char", "bpchar"));
+  private static final Set<String> INTERVAL_UNITS =
+      Set.of("year", "month", "week", "day", "hour", "minute", "second", "millisecond");
+
+  private TypeNames() {}
+
+  /**
+   * Reads a type name and returns it in a canonical form, such as {@code numeric(12,2)} or {@code
+   * text[]}.
+   */
+  static String readTypeName(LexemeCursor cursor) {
+    cursor.acceptSyntax("pg_catalog", ".");
+    String word = cursor.expectIdentifier();
+    String name = CANONICAL_NAMES.getOrDefault(word, word);
+    if (word.equals("double")) {
+      cursor.acceptSyntax("precision");
+    } else if (name.equals("bpchar") && cursor.acceptSyntax("varying")) {
+      name = "varchar";
+    } else if (name.equals("map")) {
+      cursor.expectSyntax("<");
+      String keyType = readTypeName(cursor);
+      cursor.expectSyntax(",");
+      String valueType = readTypeName(cursor);
+      if (!Set.of("varchar", "text").containsAll(List.of(keyType, valueType))) {
+        throw cursor.createUnsupportedError("a map other than MAP<VARCHAR, VARCHAR>");
+      }
+      cursor.expectSyntax(">");
+    }
+    String modifiers = "";
+    if (cursor.acceptSyntax("(")) {
+      modifiers =
+          "("
+              + readModifier(cursor)
+              + (cursor.acceptSyntax(",") ? "," + readModifier(cursor) : "")
+              + ")";
+      cursor.expectSyntax(")");
+    }
+    if (cursor.acceptSyntax("with", "time", "zone")) {
+      name += "tz";
+    }
+    cursor.acceptSyntax("without", "time", "zone");
+    return name + modifiers + (cursor.acceptSyntax("[", "]") ? "[]" : "");
+  }
+
+  private static String readModifier(LexemeCursor cursor) {
+    if (!cursor.peekLexeme(0).text().matches("\\d{1,8}")) {
+      throw cursor.createSyntaxError();
+    }
+    return cursor.expectKind(Kind.NUMBER);
+  }
+
+  /** Reads the unit after an interval literal, or returns an empty string. */
+  static String readIntervalUnit(LexemeCursor cursor) {
+    if (!cursor.peekLexeme(0).matchesAny(INTERVAL_UNITS)) {
+      return "";
+    }
+    if (cursor.peekLexeme(1).matches("to")) {
+      throw cursor.createUnsupportedError("an interval qualifier with TO");
+    }
+    return cursor.readLexeme().text();
+  }
+
+  /** Returns a canonical name without its modifiers and array brackets. */
+  public static String getBaseName(String typeName) {
+    int end = typeName.indexOf(typeName.contains("(") ? '(' : '[');
+    return end < 0 ? typeName : typeName.substring(0, end);
+  }
+
+  /** Returns the numbers in parentheses of a canonical name. */
+  public static List<Integer> getModifiers(String typeName) {
+    int start = typeName.indexOf('(');
+    int end = typeName.indexOf(')');
+    return start < 0 || end < start
+        ? List.of()
+        : Stream.of(typeName.substring(start + 1, end).split(",")).map(Integer::valueOf).toList();
+  }
+
+  /** Returns the name that PostgreSQL prints for the type under which clients see {@code type}. */
+  public static String formatPostgresName(DataType type) {
+    return switch (type.kind()) {
+      case DECIMAL -> "numeric";
+      case VARCHAR -> "text";
+      case TIMESTAMP -> "timestamp without time zone";
+      case MAP -> "json";
+      case ARRAY -> formatPostgresName(java.util.Objects.requireNonNull(type.elementType())) + "[]";
+      default -> type.toString().toLowerCase(java.util.Locale.ROOT);
+    };
+  }
+
+  /** Returns the type that holds the values of a canonical name. */
+  public static DataType resolveType(String typeName) {
+    if (typeName.endsWith("[]")) {
+      return DataType.createArray(resolveType(typeName.substring(0, typeName.length() - 2)));
+    }
+    return switch (getBaseName(typeName)) {
+      case "bool" -> DataType.BOOLEAN;
+      case "int2", "int4" -> DataType.INTEGER;
+      case "int8", "oid", "regclass", "regtype", "regnamespace", "regproc", "regrole" ->
+          DataType.BIGINT;
+      case "float4", "float8" -> DataType.DOUBLE;
+      case "numeric" -> {
+        List<Integer> modifiers = getModifiers(typeName);
+        yield modifiers.isEmpty() || modifiers.getFirst() > DataType.MAX_DECIMAL_PRECISION
+            ? DataType.NUMERIC
+            : DataType.createDecimal(
+                modifiers.getFirst(), modifiers.size() > 1 ? modifiers.getLast() : 0);
+      }
+      case "text", "varchar", "bpchar", "name" -> DataType.VARCHAR;
+      case "bytea" -> DataType.BINARY;
+      case "date" -> DataType.DATE;
+      case "timestamp", "timestamptz" -> DataType.TIMESTAMP;
+      case "interval" -> DataType.INTERVAL;
+      case "map", "json", "jsonb" -> DataType.MAP;
+      case "time",
+          "timetz",
+          "uuid",
+          "inet",
+          "cidr",
+          "money",
+          "xml",
+          "bit",
+          "point",
+          "serial",
+          "bigserial",
+          "tsvector" ->
+          throw new LogLakeException(
+              ErrorCode.FEATURE_NOT_SUPPORTED, "type " + typeName + " is not supported");
+      default ->
+          throw new LogLakeException(
+              ErrorCode.UNDEFINED_OBJECT, "type \"" + typeName + "\" does not exist");
+    };
+  }
+}
