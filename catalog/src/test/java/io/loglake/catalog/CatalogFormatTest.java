@@ -1,0 +1,103 @@
+package io.loglake.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.Resources;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.storage.MemoryObjectStore;
+import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.Column;
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.SourcePosition;
+import io.loglake.core.table.TimeRange;
+import io.loglake.core.type.DataType;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Opens files that version 1 wrote. They describe one table with five single-row files, two of them
+ * settled.
+ */
+class CatalogFormatTest {
+  private final MemoryObjectStore objectStore = new MemoryObjectStore();
+  private final ManifestStore manifestStore = new ManifestStore(() -> objectStore, 0);
+  private final CatalogStateMachine stateMachine = new CatalogStateMachine(manifestStore);
+
+  @Test
+  void opensVersion1RaftSnapshot() throws IOException {
+    stateMachine.loadImage(
+        CatalogCodec.decode(readFixture("raft-snapshot"), CatalogStateMachine.Image.class));
+
+    assertHoldsFixtureTable();
+    assertThat(stateMachine.getState().findSnapshot(3).getTable(1).getRowCount()).isEqualTo(2);
+  }
+
+  @Test
+  void opensVersion1Backup() throws IOException {
+    stateMachine
+        .getState()
+        .loadImage(CatalogCodec.decode(readFixture("backup"), CatalogState.Image.class));
+
+    assertHoldsFixtureTable();
+  }
+
+  @Test
+  void appliesVersion1LogEntry() throws IOException {
+    List<CommandResult> results =
+        stateMachine.applyEntry(
+            CatalogCodec.decode(readFixture("log-entry"), CatalogStateMachine.Entry.class));
+
+    assertThat(results).allMatch(CommandResult::isApplied);
+    assertHoldsFixtureTable();
+  }
+
+  @Test
+  void rejectsUnknownVersion() throws IOException {
+    byte[] backup = readFixture("backup");
+    backup[0] = 2;
+
+    assertThatThrownBy(() -> CatalogCodec.decode(backup, CatalogState.Image.class))
+        .hasMessageContaining("version=2");
+  }
+
+  @Test
+  void neverDecodesFlippedBitAsOtherContent() throws IOException {
+    byte[] manifest = readFixture("manifest");
+    ManifestStore.Manifest expected = CatalogCodec.decode(manifest, ManifestStore.Manifest.class);
+
+    for (int bit = 0; bit < manifest.length * Byte.SIZE; bit++) {
+      byte[] damaged = manifest.clone();
+      damaged[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+      try {
+        assertThat(CatalogCodec.decode(damaged, ManifestStore.Manifest.class)).isEqualTo(expected);
+      } catch (LogLakeException exception) {
+        assertThat(exception.getErrorCode()).isEqualTo(ErrorCode.DATA_CORRUPTED);
+      }
+    }
+  }
+
+  private void assertHoldsFixtureTable() throws IOException {
+    TableState table =
+        stateMachine.getState().getLatestSnapshot().findTable("events").orElseThrow();
+    objectStore.writeObject(table.getManifests().getFirst().path(), readFixture("manifest")).join();
+    assertThat(table.findFiles(BucketRange.ALL, TimeRange.ALL))
+        .extracting(DataFile::rowCount)
+        .containsExactly(1L, 1L, 1L, 1L, 1L);
+    assertThat(table.getSourcePositions())
+        .containsExactly(Map.entry(0, new SourcePosition("topic-1", 5, 0)));
+    assertThat(table.getDefinition().schema().getColumn(13))
+        .isEqualTo(new Column(13, "user_id", DataType.BIGINT, true));
+    assertThat(stateMachine.getState().getProperties(""))
+        .extractingByKey("key")
+        .extracting(Catalog.Property::value)
+        .isEqualTo("value");
+  }
+
+  private static byte[] readFixture(String name) throws IOException {
+    return Resources.toByteArray(Resources.getResource("format-v1/" + name + ".bin"));
+  }
+}
