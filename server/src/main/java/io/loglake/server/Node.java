@@ -1,5 +1,6 @@
 package io.loglake.server;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.blob.BlobService;
 import io.loglake.catalog.CatalogClient;
 import io.loglake.catalog.CatalogService;
@@ -49,6 +50,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Clock;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
@@ -67,6 +69,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(5);
 
   private final Set<Role> roles;
   private final Settings settings;
@@ -128,7 +131,7 @@ public final class Node implements AutoCloseable {
     NodeContext processContext =
         new NodeContext(
             nodeId,
-            createDirectory("client"),
+            dataDirectory,
             settings,
             resources.coreCount(),
             Runtime.getRuntime().maxMemory(),
@@ -317,17 +320,22 @@ public final class Node implements AutoCloseable {
     }
   }
 
+  /** A node that was just killed holds its lock and ports until the kernel has freed its memory. */
   private void lockDataDirectory() {
     try {
-      if (addService(
-                  FileChannel.open(
-                      createDirectory("").resolve("node.lock"),
-                      StandardOpenOption.CREATE,
-                      StandardOpenOption.WRITE))
-              .tryLock()
-          == null) {
-        throw new LogLakeException(
-            ErrorCode.INVALID_CONFIGURATION, "Another node uses node.data_dir=" + dataDirectory);
+      FileChannel lockFile =
+          addService(
+              FileChannel.open(
+                  createDirectory("").resolve("node.lock"),
+                  StandardOpenOption.CREATE,
+                  StandardOpenOption.WRITE));
+      Instant deadline = Instant.now().plus(LOCK_TIMEOUT);
+      while (lockFile.tryLock() == null) {
+        if (Instant.now().isAfter(deadline)) {
+          throw new LogLakeException(
+              ErrorCode.INVALID_CONFIGURATION, "Another node uses node.data_dir=" + dataDirectory);
+        }
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
       }
     } catch (IOException exception) {
       throw new LogLakeException(

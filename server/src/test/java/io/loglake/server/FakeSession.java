@@ -69,17 +69,20 @@ public final class FakeSession implements SqlSession {
                             : DataType.TIMESTAMP)
                 .toList();
         yield new FakeStatement(
+            "SELECT",
             types,
             types,
             parameters -> BatchStream.of(List.of(Vectors.createBatch(types, List.of(parameters)))));
       }
       case "series", "fail" ->
           new FakeStatement(
+              "SELECT",
               List.of(),
               bigint,
               _ -> createSeries(Long.parseLong(words[1]), words[0].equals("fail")));
       case "sleep" ->
           new FakeStatement(
+              "SELECT",
               List.of(),
               bigint,
               _ -> {
@@ -94,6 +97,7 @@ public final class FakeSession implements SqlSession {
       case "overload" -> throw new LogLakeException(ErrorCode.OVERLOADED, "Too many queries");
       case "BEGIN", "COMMIT", "ROLLBACK", "SET" ->
           new FakeStatement(
+              words[0],
               List.of(),
               List.of(),
               _ -> {
@@ -168,6 +172,7 @@ public final class FakeSession implements SqlSession {
   public void close() {}
 
   private record FakeStatement(
+      String command,
       List<DataType> parameterTypes,
       List<DataType> columnTypes,
       Function<List<Object>, BatchStream> body)
@@ -184,7 +189,7 @@ public final class FakeSession implements SqlSession {
 
     @Override
     public Result execute(List<Object> parameters) {
-      return new Result(columnTypes.isEmpty() ? "SET" : "SELECT", body.apply(parameters));
+      return new Result(command, body.apply(parameters));
     }
   }
 }
