@@ -1,6 +1,7 @@
 package io.loglake.bench.peers;
 
 import io.loglake.bench.query.Attribute;
+import io.loglake.bench.query.Dataset;
 import io.loglake.bench.query.WorkloadQuery.Condition;
 import io.loglake.bench.query.WorkloadQuery.Funnel;
 import java.nio.file.Path;
@@ -21,10 +22,16 @@ enum Peer {
     }
 
     @Override
-    List<String> getLoadStatements(Path parquetDirectory, SortOrder order) {
+    List<String> getLoadStatements(Path parquetDirectory, SortOrder order, Dataset dataset) {
       return List.of(
           "CREATE TABLE events AS SELECT * EXCLUDE (_source_partition, _source_offset, _arrival_time) REPLACE (event_time::TIMESTAMP AS event_time) FROM read_parquet('%s/*.parquet') ORDER BY %s"
-              .formatted(parquetDirectory, order.getColumns()),
+              .formatted(
+                  parquetDirectory,
+                  order.getWindowSql(
+                          "floor((greatest(epoch_ms(event_time), {start}) - {start}) / {length})",
+                          dataset)
+                      + ", "
+                      + order.getColumns()),
           "CHECKPOINT");
     }
 
@@ -82,16 +89,20 @@ enum Peer {
     }
 
     @Override
-    List<String> getLoadStatements(Path parquetDirectory, SortOrder order) {
+    List<String> getLoadStatements(Path parquetDirectory, SortOrder order, Dataset dataset) {
       return List.of(
           """
           CREATE TABLE events (event_id Int64 CODEC(ZSTD(1)), event_time DateTime64(3, 'UTC'), event_type LowCardinality(String), user_id Int64, session_id Int64, campaign_id Int32,
             channel LowCardinality(String), page LowCardinality(String), url String CODEC(ZSTD(1)), item_id Int64, shop_id Int32 CODEC(ZSTD(1)), category_id Int32, platform LowCardinality(String),
             app_version LowCardinality(String), region LowCardinality(String), duration_ms Int32, amount Decimal(12, 2), properties Map(LowCardinality(String), LowCardinality(String)),
             INDEX users user_id TYPE bloom_filter(0.001) GRANULARITY 1, INDEX times event_time TYPE minmax GRANULARITY 1)
-          ENGINE = MergeTree PARTITION BY toStartOfInterval(event_time, INTERVAL 32 MINUTE) ORDER BY (%s) SETTINGS old_parts_lifetime = 0"""
-              .formatted(order.getColumns()),
-          "INSERT INTO events SELECT * EXCEPT (_source_partition, _source_offset, _arrival_time) FROM file('%s/*.parquet') SETTINGS max_partitions_per_insert_block = 0"
+          ENGINE = MergeTree PARTITION BY %s ORDER BY (%s) SETTINGS old_parts_lifetime = 0"""
+              .formatted(
+                  order.getWindowSql(
+                      "intDiv(greatest(toUnixTimestamp64Milli(event_time), {start}) - {start}, {length})",
+                      dataset),
+                  order.getColumns()),
+          "INSERT INTO events SELECT * EXCEPT (_source_partition, _source_offset, _arrival_time) FROM file('%s/*.parquet') "
               .formatted(parquetDirectory),
           "OPTIMIZE TABLE events FINAL");
     }
@@ -119,16 +130,33 @@ enum Peer {
     }
   };
 
-  /** The candidate sort orders of a peer's table. */
+  /**
+   * The candidate sort orders of a peer's table. Time windows come first, so that short ranges read
+   * few rows.
+   */
   enum SortOrder {
-    USER("user_id, event_time"),
-    TYPE_USER("event_type, user_id, event_time"),
-    CAMPAIGN_USER("campaign_id, user_id, event_time");
+    USER(1, "user_id, event_time"),
+    WINDOW_USER(16, "user_id, event_time"),
+    WINDOW_TYPE_USER(16, "event_type, user_id, event_time"),
+    WINDOW_CAMPAIGN_USER(16, "campaign_id, user_id, event_time");
 
+    private final int windowCount;
     private final String columns;
 
-    SortOrder(String columns) {
+    SortOrder(int windowCount, String columns) {
+      this.windowCount = windowCount;
       this.columns = columns;
+    }
+
+    String getLabel() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+
+    /** Fills the table's start time and the length of a window into {@code template}. */
+    String getWindowSql(String template, Dataset dataset) {
+      return template
+          .replace("{start}", Long.toString(dataset.getStartMillis()))
+          .replace("{length}", Long.toString(dataset.historyMillis() / windowCount + 1));
     }
 
     String getColumns() {
@@ -152,7 +180,7 @@ enum Peer {
 
   abstract List<String> getSessionStatements(int threadCount, long memoryBytes);
 
-  abstract List<String> getLoadStatements(Path parquetDirectory, SortOrder order);
+  abstract List<String> getLoadStatements(Path parquetDirectory, SortOrder order, Dataset dataset);
 
   abstract String translateQuery(Shape.Query query);
 }

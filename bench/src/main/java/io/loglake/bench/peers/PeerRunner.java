@@ -2,6 +2,7 @@ package io.loglake.bench.peers;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.loglake.bench.query.Dataset;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
@@ -67,9 +68,9 @@ final class PeerRunner implements QueryRunner, AutoCloseable {
     }
   }
 
-  void loadTable(Path parquetDirectory, Peer.SortOrder order) throws IOException {
+  void loadTable(Path parquetDirectory, Peer.SortOrder order, Dataset dataset) throws IOException {
     executeStatements(peer.getSessionStatements(threadCount, memoryBytes));
-    executeStatements(peer.getLoadStatements(parquetDirectory, order));
+    executeStatements(peer.getLoadStatements(parquetDirectory, order, dataset));
     // The end of the process also ends background work that would be charged to queries.
     restartProcess();
   }

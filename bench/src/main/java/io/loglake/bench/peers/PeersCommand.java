@@ -139,12 +139,12 @@ public final class PeersCommand implements Callable<Integer> {
                   coreCount,
                   cluster.getMemoryBytes())) {
             PeakCommand.printProgress(
-                "Loading %s sorted by %s".formatted(peer.getLabel(), order.getColumns()));
-            runner.loadTable(parquetDirectory, order);
+                "Loading %s sorted by %s".formatted(peer.getLabel(), order.getLabel()));
+            runner.loadTable(parquetDirectory, order, dataset);
             systems.add(
                 new SystemResult(
                     peer.getLabel(),
-                    "(" + order.getColumns() + ")",
+                    order.getLabel(),
                     measureSystem(peer.getLabel(), runner, dataset, Duration.ZERO)));
           }
         }
