@@ -167,32 +167,33 @@ public final class AggregateSplitter {
   }
 
   private Expression splitStateCall(AggregateCall call, String stateFunction) {
-    boolean readsStates = AggregateStep.parseStep(call.function()).readsStates();
-    List<Literal> typeConstant =
-        List.of(
-            readsStates
-                ? call.constants().getLast()
-                : new Literal(null, inputTypes.get(call.arguments().getFirst())));
+    AggregateStep callStep = AggregateStep.parseStep(call.function());
+    List<Literal> constants =
+        callStep.readsStates()
+            ? call.constants()
+            : Stream.concat(
+                    call.constants().stream(),
+                    Stream.of(new Literal(null, inputTypes.get(call.arguments().getFirst()))))
+                .toList();
+    // Only a funnel's state depends on a constant; percentiles of one column share their state.
+    List<Literal> mergeConstants =
+        stateFunction.equals("window_funnel") ? constants : List.of(constants.getLast());
     AggregateCall partialCall =
         deriveCall(
             call,
-            (readsStates ? AggregateStep.MERGE : AggregateStep.PARTIAL).createName(stateFunction),
-            readsStates ? typeConstant : List.of(),
+            (callStep.readsStates() ? AggregateStep.MERGE : AggregateStep.PARTIAL)
+                .createName(stateFunction),
+            mergeConstants.subList(0, mergeConstants.size() - (callStep.readsStates() ? 0 : 1)),
             DataType.BINARY);
     List<Integer> stateColumn =
-        addPartialCall(partialCall, AggregateStep.MERGE.createName(stateFunction), typeConstant)
+        addPartialCall(partialCall, AggregateStep.MERGE.createName(stateFunction), mergeConstants)
             .arguments();
-    AggregateStep step =
-        AggregateStep.parseStep(call.function()).writesStates()
-            ? AggregateStep.MERGE
-            : AggregateStep.FINAL;
+    AggregateStep lastStep = callStep.writesStates() ? AggregateStep.MERGE : AggregateStep.FINAL;
     return addRegroupingCall(
         new AggregateCall(
-            step.createName(call.function()),
+            lastStep.createName(call.function()),
             stateColumn,
-            readsStates
-                ? call.constants()
-                : Stream.concat(call.constants().stream(), typeConstant.stream()).toList(),
+            constants,
             false,
             -1,
             moveOrdering(call, stateColumn.getFirst()),

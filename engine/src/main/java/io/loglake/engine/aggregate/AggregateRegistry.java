@@ -195,7 +195,7 @@ public final class AggregateRegistry {
     return MomentsState.UNARY_NAMES.contains(function)
             || MomentsState.BINARY_NAMES.contains(function)
         ? "corr"
-        : function.startsWith("approx_") ? function : null;
+        : function.startsWith("approx_") || function.equals("window_funnel") ? function : null;
   }
 
   /** Returns whether the result depends on the order in which rows arrive. */
@@ -281,13 +281,7 @@ public final class AggregateRegistry {
       case "bit_and" -> new LongFoldAccumulator(Operator.AND, memory);
       case "bit_or" -> new LongFoldAccumulator(Operator.OR, memory);
       case "bit_xor" -> new LongFoldAccumulator(Operator.XOR, memory);
-      case "window_funnel" -> {
-        if (constant == null) {
-          throw new LogLakeException(
-              ErrorCode.INVALID_PARAMETER_VALUE, "The window of window_funnel must not be NULL");
-        }
-        yield new FunnelAccumulator((Long) constant, call.arguments().size() - 1, memory);
-      }
+      case "window_funnel" -> new FunnelAccumulator(call, memory);
       default ->
           new StateAccumulator(
               createStateFactory(call, function, type, constant, memory),

@@ -1,10 +1,14 @@
 package io.loglake.engine.function;
 
+import static io.loglake.core.type.DataType.BIGINT;
 import static io.loglake.core.type.DataType.BOOLEAN;
 import static io.loglake.core.type.DataType.INTEGER;
+import static io.loglake.core.type.DataType.VARCHAR;
 import static io.loglake.engine.function.ScalarRegistry.acceptAnyTypes;
 import static io.loglake.engine.function.ScalarRegistry.requireCommonType;
 
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ColumnVector;
@@ -69,6 +73,15 @@ final class ComparisonFunctions {
                   positions, row -> ((LongVector) distinct).values()[row] == 0 ? -1 : row);
               return arguments.getFirst().gather(positions, count);
             });
+    registry.addGeneric(
+        "check_single_row",
+        types ->
+            types.size() == 2
+                ? new Typing(
+                    List.of(BIGINT, Objects.requireNonNullElse(types.get(1), VARCHAR)),
+                    Objects.requireNonNullElse(types.get(1), VARCHAR))
+                : null,
+        _ -> ComparisonFunctions::checkSingleRow);
     registry.addGeneric(
         "greatest",
         requireCommonType(1, UNLIMITED, type -> type),
@@ -235,5 +248,18 @@ final class ComparisonFunctions {
       }
       return results.build();
     };
+  }
+
+  /** Returns the value of a scalar subquery, given the number of rows that it matched. */
+  private static ColumnVector checkSingleRow(List<ColumnVector> arguments, int count) {
+    LongVector rowCounts = (LongVector) arguments.getFirst();
+    for (int row = 0; row < count; row++) {
+      if (!rowCounts.isNull(row) && rowCounts.values()[row] > 1) {
+        throw new LogLakeException(
+            ErrorCode.CARDINALITY_VIOLATION,
+            "More than one row returned by a subquery used as an expression");
+      }
+    }
+    return arguments.getLast();
   }
 }

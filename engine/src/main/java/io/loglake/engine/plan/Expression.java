@@ -3,6 +3,7 @@ package io.loglake.engine.plan;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.loglake.core.type.DataType;
 import java.util.List;
@@ -11,6 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A typed scalar expression over the columns of an input batch. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+@JsonSubTypes({
+  @JsonSubTypes.Type(Expression.ColumnReference.class),
+  @JsonSubTypes.Type(Expression.Literal.class),
+  @JsonSubTypes.Type(Expression.Call.class)
+})
 public sealed interface Expression {
   DataType type();
 
