@@ -2,6 +2,7 @@ package io.loglake.cli;
 
 import io.loglake.bench.catalog.NodesCommand;
 import io.loglake.bench.faults.FaultsCommand;
+import io.loglake.bench.ingest.IngestCommand;
 import io.loglake.bench.peak.PeakCommand;
 import io.loglake.bench.peers.PeersCommand;
 import picocli.CommandLine.Command;
@@ -13,6 +14,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       // One subcommand a line.
       FaultsCommand.class,
+      IngestCommand.class,
       NodesCommand.class,
       PeakCommand.class,
       PeersCommand.class,

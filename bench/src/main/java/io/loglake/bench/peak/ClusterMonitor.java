@@ -5,29 +5,16 @@ import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
-import io.loglake.core.config.NodeSettings;
-import io.loglake.core.config.Settings;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TimeRange;
-import io.loglake.rpc.Tls;
 import io.loglake.server.ClusterConnection;
-import io.loglake.server.auth.Authenticator;
-import io.loglake.server.config.ServerSettings;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
@@ -95,16 +82,11 @@ final class ClusterMonitor {
         cluster.getCatalog().getNodes().stream()
             .filter(node -> node.state() == NodeInfo.State.UP)
             .toList();
-    HttpClient.Builder builder =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .proxy(HttpClient.Builder.NO_PROXY);
-    Tls.create(cluster.getSettings()).getJdkClientContext().ifPresent(builder::sslContext);
-    try (HttpClient client = builder.build()) {
+    try (NodeCounters counters = new NodeCounters(cluster.getSettings())) {
       Schedule.sleepUntil(schedule.measureStartMillis());
-      var firstValues = nodes.stream().map(node -> fetchCounters(client, node)).toList();
+      var firstValues = nodes.stream().map(counters::fetchCounters).toList();
       Schedule.sleepUntil(schedule.endMillis());
-      var lastValues = nodes.stream().map(node -> fetchCounters(client, node)).toList();
+      var lastValues = nodes.stream().map(counters::fetchCounters).toList();
       for (int index = 0; index < nodes.size(); index++) {
         Map<String, Double> first = Futures.await(firstValues.get(index));
         String roles =
@@ -122,41 +104,5 @@ final class ClusterMonitor {
         }
       }
     }
-  }
-
-  private CompletableFuture<Map<String, Double>> fetchCounters(HttpClient client, NodeInfo node) {
-    Settings settings = cluster.getSettings();
-    String credentials =
-        Base64.getEncoder()
-            .encodeToString(
-                (Authenticator.ADMIN_USER + ":" + settings.get(ServerSettings.ADMIN_PASSWORD))
-                    .getBytes(StandardCharsets.UTF_8));
-    URI uri =
-        URI.create(
-            (NodeSettings.isTlsEnabled(settings) ? "https://" : "http://")
-                + BenchmarkTable.getListenerAddress(node, settings, ServerSettings.HTTP_PORT)
-                + "/metrics");
-    return client
-        .sendAsync(
-            HttpRequest.newBuilder(uri)
-                .header("Authorization", "Basic " + credentials)
-                .timeout(Duration.ofSeconds(20))
-                .build(),
-            HttpResponse.BodyHandlers.ofString())
-        .thenApply(
-            response ->
-                response
-                    .body()
-                    .lines()
-                    .filter(
-                        line ->
-                            line.matches(
-                                "(loglake|process_cpu|jvm_gc_pause)\\w*_(total|sum|count)[ {].*"))
-                    .collect(
-                        Collectors.toMap(
-                            line -> line.substring(0, line.lastIndexOf(' ')),
-                            line -> Double.valueOf(line.substring(line.lastIndexOf(' '))),
-                            Double::sum)))
-        .exceptionally(_ -> Map.of());
   }
 }

@@ -8,8 +8,8 @@ import java.util.Locale;
  * Nearest-rank percentiles in seconds. A failure counts as infinite; all values are NaN without
  * observations.
  */
-record Latencies(long count, long failedCount, double p50, double p99, double max) {
-  static Latencies summarize(java.util.stream.DoubleStream seconds) {
+public record Latencies(long count, long failedCount, double p50, double p99, double max) {
+  public static Latencies summarize(java.util.stream.DoubleStream seconds) {
     double[] sorted = seconds.sorted().toArray();
     return new Latencies(
         sorted.length,

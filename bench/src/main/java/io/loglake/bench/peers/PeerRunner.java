@@ -117,15 +117,24 @@ final class PeerRunner implements QueryRunner, AutoCloseable {
     process.onExit().join();
   }
 
-  private void executeStatements(List<String> statements) throws IOException {
+  /** Runs {@code statements} and returns their CPU seconds. */
+  double executeStatements(List<String> statements) throws IOException {
+    double cpuSeconds = 0;
     for (String sql : statements) {
-      String error = executeStatement(sql).error();
+      Response response = executeStatement(sql);
+      cpuSeconds += response.cpuSeconds();
+      String error = response.error();
       if (!error.isEmpty()) {
         throw new LogLakeException(
             ErrorCode.INTERNAL_ERROR,
             "%s failed: %s in: %s".formatted(peer.getLabel(), error, sql));
       }
     }
+    return cpuSeconds;
+  }
+
+  List<List<String>> queryRows(String sql) throws IOException {
+    return executeStatement(sql).rows();
   }
 
   private Response executeStatement(String sql) throws IOException {

@@ -22,6 +22,9 @@ final class CheckpointPipeline implements AutoCloseable {
   /** While this many checkpoints are uncommitted, only size seals another. */
   private static final int MAX_TIMED_PENDING_COUNT = 2;
 
+  /** This many bursts in a row are committed when they end, without waiting for the interval. */
+  private static final int MAX_EARLY_SEAL_COUNT = 4;
+
   private static final int EXTRA_PENDING_COUNT = 3;
 
   private final WriterContext context;
@@ -33,6 +36,13 @@ final class CheckpointPipeline implements AutoCloseable {
   private long bufferedBytes;
   private boolean hasRecords;
   private long firstAppendNanos;
+  private long lastAppendNanos;
+
+  /**
+   * Advances by one interval per timed checkpoint, which keeps their mean rate at one per interval.
+   */
+  private long earlySealNanos = System.nanoTime();
+
   private long nextSealNanos = System.nanoTime();
   private volatile boolean isClosed;
 
@@ -63,6 +73,7 @@ final class CheckpointPipeline implements AutoCloseable {
     if (segments.isEmpty()) {
       firstAppendNanos = System.nanoTime();
     }
+    lastAppendNanos = System.nanoTime();
     long sizeBytes = segment.batches().getSizeBytes();
     segments.add(segment);
     hasRecords |=
@@ -76,10 +87,22 @@ final class CheckpointPipeline implements AutoCloseable {
 
   synchronized void sealCheckpointIfDue() {
     long nowNanos = System.nanoTime();
+    long intervalNanos = context.checkpointInterval().toNanos();
     boolean isTimeUp = nowNanos - nextSealNanos >= 0 && nowNanos - firstAppendNanos >= lingerNanos;
+    boolean hasBurstEnded =
+        nowNanos - lastAppendNanos >= lingerNanos
+            && earlySealNanos - nowNanos <= (MAX_EARLY_SEAL_COUNT - 1) * intervalNanos;
     int pending = pendingCount.get();
-    if ((isTimeUp && pending < MAX_TIMED_PENDING_COUNT)
-        || (pending == 0 && context.memory().isExhausted())) {
+    if ((isTimeUp || hasBurstEnded) && pending < MAX_TIMED_PENDING_COUNT) {
+      if (hasRecords) {
+        earlySealNanos =
+            nowNanos
+                + Math.clamp(
+                    earlySealNanos - nowNanos, 0, (MAX_EARLY_SEAL_COUNT - 1) * intervalNanos)
+                + intervalNanos;
+      }
+      sealCheckpoint();
+    } else if (pending == 0 && context.memory().isExhausted()) {
       sealCheckpoint();
     }
   }

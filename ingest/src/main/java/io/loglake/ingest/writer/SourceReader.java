@@ -28,6 +28,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.Metric;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 import org.slf4j.Logger;
@@ -130,6 +131,15 @@ final class SourceReader {
   private void readWithNewConsumer() throws InterruptedException {
     KafkaConsumer<ByteBuffer, ByteBuffer> consumer = createConsumer();
     try {
+      Metric fetchedBytesMetric =
+          consumer.metrics().values().stream()
+              .filter(
+                  metric ->
+                      metric.metricName().name().equals("incoming-byte-total")
+                          && metric.metricName().group().equals("consumer-metrics"))
+              .findAny()
+              .orElseThrow();
+      double countedBytes = 0;
       while (!isStopping) {
         updateTasks(consumer);
         long deadlineNanos = System.nanoTime() + MAINTENANCE_NANOS;
@@ -142,6 +152,9 @@ final class SourceReader {
           }
         } while (System.nanoTime() - deadlineNanos < 0);
         appendSegment();
+        double fetchedBytes = (Double) fetchedBytesMetric.metricValue();
+        context.getCounter("fetched.bytes", table).increment(fetchedBytes - countedBytes);
+        countedBytes = fetchedBytes;
       }
     } finally {
       consumer.close(CloseOptions.timeout(Duration.ZERO));

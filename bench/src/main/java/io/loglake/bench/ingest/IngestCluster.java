@@ -1,0 +1,222 @@
+package io.loglake.bench.ingest;
+
+import io.loglake.bench.peak.NodeCounters;
+import io.loglake.catalog.Catalog;
+import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.Futures;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.TableSnapshot;
+import io.loglake.core.table.TimeRange;
+import io.loglake.ingest.SourceTopics;
+import io.loglake.server.ClusterConnection;
+import io.loglake.server.local.LocalCluster;
+import io.loglake.workload.EventSchema;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+
+/** A local cluster under an ingest benchmark: its tables, producers and counters. */
+final class IngestCluster implements AutoCloseable {
+  static final String TOPIC = "ingest_benchmark";
+  private static final Duration TIMEOUT = Duration.ofMinutes(10);
+
+  private final LocalCluster cluster;
+  private final ClusterConnection connection;
+  private final SourceTopics topics;
+  private final NodeCounters counters;
+
+  /** The counters of each node at one time, or their increase over a time. */
+  record Sample(Map<String, Map<String, Double>> valuesByNode) {
+    static final String CPU_SECONDS = "cpu_seconds";
+
+    /**
+     * Sums the series that start with {@code name} over the nodes whose id starts with {@code
+     * nodePrefix}.
+     */
+    double sumValues(String nodePrefix, String name) {
+      return valuesByNode.entrySet().stream()
+          .filter(node -> node.getKey().startsWith(nodePrefix))
+          .flatMap(node -> node.getValue().entrySet().stream())
+          .filter(series -> series.getKey().startsWith(name))
+          .mapToDouble(Map.Entry::getValue)
+          .sum();
+    }
+
+    Sample subtract(Sample earlier) {
+      Map<String, Map<String, Double>> increases = new TreeMap<>();
+      valuesByNode.forEach(
+          (nodeId, values) ->
+              increases.put(
+                  nodeId,
+                  new HashMap<>(
+                      com.google.common.collect.Maps.transformEntries(
+                          values,
+                          (name, value) ->
+                              value
+                                  - earlier
+                                      .valuesByNode
+                                      .getOrDefault(nodeId, Map.of())
+                                      .getOrDefault(name, 0.0)))));
+      return new Sample(increases);
+    }
+  }
+
+  /** Creates the topic itself, so that LogLake does not trim it between rounds. */
+  IngestCluster(LocalCluster cluster, int partitionCount) {
+    this.cluster = cluster;
+    connection = ClusterConnection.open(cluster.getSettings());
+    topics = new SourceTopics(connection.getSettings(), connection.getCatalog());
+    counters = new NodeCounters(connection.getSettings());
+    Futures.await(
+        topics
+            .getAdmin()
+            .createTopics(
+                List.of(
+                    new NewTopic(TOPIC, Optional.of(partitionCount), Optional.empty())
+                        .configs(Map.of("message.timestamp.type", "LogAppendTime"))))
+            .all());
+    waitUntil(
+        "the topic's partitions",
+        () ->
+            topics
+                    .findTopic(TOPIC)
+                    .map(
+                        topic ->
+                            topics
+                                .listOffsets(topic, OffsetSpec.latest(), Duration.ofSeconds(5))
+                                .size())
+                    .orElse(0)
+                == partitionCount);
+  }
+
+  Catalog getCatalog() {
+    return connection.getCatalog();
+  }
+
+  LocalCluster getLocalCluster() {
+    return cluster;
+  }
+
+  List<String> getWriterIds() {
+    return cluster.getNodeIds().stream().filter(nodeId -> nodeId.startsWith("writer")).toList();
+  }
+
+  /** Creates the reference table, which starts reading the topic from its beginning. */
+  long createTable(String name) {
+    List<Catalog.ColumnDefinition> columns =
+        EventSchema.TABLE_SCHEMA.columns().stream()
+            .filter(column -> !column.isHidden())
+            .map(
+                column ->
+                    new Catalog.ColumnDefinition(column.name(), column.type(), column.nullable()))
+            .toList();
+    return getCatalog()
+        .createTable(
+            name,
+            columns,
+            Map.of(
+                "time_column",
+                "event_time",
+                "partition_by",
+                "event_type",
+                "bucket_by",
+                "user_id",
+                "kafka_topic",
+                TOPIC))
+        .tableId();
+  }
+
+  <T> T readTable(long tableId, Function<TableSnapshot, T> reader) {
+    try (CatalogSnapshot snapshot = getCatalog().openLatestSnapshot()) {
+      return reader.apply(snapshot.findTable(tableId).orElseThrow());
+    }
+  }
+
+  List<DataFile> listFiles(long tableId) {
+    return readTable(tableId, table -> table.findFiles(BucketRange.ALL, TimeRange.ALL));
+  }
+
+  KafkaProducer<byte[], byte[]> createProducer(String compression) {
+    Map<String, Object> properties = topics.createClientProperties();
+    properties.putAll(
+        Map.of(
+            "compression.type",
+            compression,
+            "compression.zstd.level",
+            1,
+            "linger.ms",
+            200,
+            "batch.size",
+            256 << 10,
+            "buffer.memory",
+            2L << 30));
+    return new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
+  }
+
+  Sample takeSample() {
+    Map<String, Map<String, Double>> valuesByNode = new TreeMap<>();
+    for (NodeInfo node : getCatalog().getNodes()) {
+      cluster
+          .findProcess(node.nodeId())
+          .ifPresent(
+              process -> {
+                Map<String, Double> values =
+                    new HashMap<>(Futures.await(counters.fetchCounters(node)));
+                values.put(
+                    Sample.CPU_SECONDS,
+                    process.info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1e3);
+                valuesByNode.put(node.nodeId(), values);
+              });
+    }
+    return new Sample(valuesByNode);
+  }
+
+  /** Returns the highest resident memory that a running writer has had. */
+  long getPeakWriterMemoryBytes() throws IOException {
+    long peakBytes = 0;
+    for (ProcessHandle process :
+        getWriterIds().stream().flatMap(nodeId -> cluster.findProcess(nodeId).stream()).toList()) {
+      for (String line : Files.readAllLines(Path.of("/proc/" + process.pid() + "/status"))) {
+        if (line.startsWith("VmHWM")) {
+          peakBytes = Math.max(peakBytes, Long.parseLong(line.replaceAll("\\D", "")) << 10);
+        }
+      }
+    }
+    return peakBytes;
+  }
+
+  static void waitUntil(String description, BooleanSupplier condition) {
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new LogLakeException(ErrorCode.UNAVAILABLE, "Timed out waiting for " + description);
+      }
+      com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly(
+          Duration.ofMillis(100));
+    }
+  }
+
+  @Override
+  public void close() {
+    try (connection;
+        topics) {
+      counters.close();
+    }
+  }
+}
