@@ -1,0 +1,314 @@
+package io.loglake.scan;
+
+import com.sun.management.ThreadMXBean;
+import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.Buckets;
+import io.loglake.core.table.Shard;
+import io.loglake.core.table.TableChange;
+import io.loglake.engine.Engine;
+import io.loglake.engine.QueryContext;
+import io.loglake.engine.SimpleQueryContext;
+import io.loglake.engine.plan.Expression;
+import io.loglake.engine.plan.PlanNode;
+import io.loglake.scan.Plans.Measure;
+import io.loglake.workload.EventBatchBuilder;
+import io.loglake.workload.EventGenerator;
+import io.loglake.workload.EventSchema;
+import io.loglake.workload.Session;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Measures the CPU time of each reference query shape on one core's share of the peak workload: 50
+ * million rows over 10,000 seconds in four shards. Arguments: seconds per shape, a regular
+ * expression of shapes, then settings as {@code key=value}.
+ */
+public final class ScanBenchmark {
+  private static final long END_MILLIS = 1_800_000_000_000L;
+  private static final long HISTORY_MILLIS = 10_000_000;
+  private static final int RECORDS_PER_SECOND = 5000;
+  private static final int USER_COUNT = Integer.getInteger("scan.userCount", 125_000);
+  private static final int SHARD_COUNT = 4;
+  private static final List<String> STEPS =
+      List.of(
+          "impression",
+          "page_view",
+          "search",
+          "click",
+          "item_view",
+          "add_to_cart",
+          "checkout",
+          "purchase");
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+  private final EventGenerator generator =
+      new EventGenerator(1, RECORDS_PER_SECOND, USER_COUNT, true, 0);
+  private final Plans plans = new Plans(EventSchema.TABLE_SCHEMA);
+  private final List<Shard> shards =
+      IntStream.range(0, SHARD_COUNT)
+          .mapToObj(
+              index ->
+                  Shard.of(
+                      new BucketRange(
+                          index * Buckets.BUCKET_COUNT / SHARD_COUNT,
+                          (index + 1) * Buckets.BUCKET_COUNT / SHARD_COUNT)))
+          .toList();
+  private final Random random = new Random();
+
+  private ScanBenchmark() {}
+
+  public static void main(String[] arguments) throws IOException {
+    Map<String, String> settings = new HashMap<>();
+    Arrays.stream(arguments)
+        .skip(2)
+        .map(argument -> argument.split("="))
+        .forEach(pair -> settings.put(pair[0], pair[1]));
+    try (TestTable table =
+        new TestTable(
+            EventSchema.TABLE_SCHEMA, Files.createTempDirectory("scan-benchmark"), settings)) {
+      new ScanBenchmark().run(table, Double.parseDouble(arguments[0]), arguments[1]);
+    }
+  }
+
+  private void run(TestTable table, double seconds, String shapePattern) {
+    appendHistory(table);
+    Map<String, Function<List<Expression>, PlanNode>> shapes = createShapes();
+    shapes.keySet().removeIf(name -> !name.matches(shapePattern));
+    table.service.setOwnedShards(table.getSnapshot(), shards, List.of());
+    long startNanos = System.nanoTime();
+    for (int round = 0; round < 3; round++) {
+      shapes
+          .values()
+          .forEach(
+              shape -> table.execute(shape.apply(new ArrayList<>()), table.getSnapshot(), shards));
+      table.runMaintenance();
+    }
+    System.out.printf(
+        "load: %.1f s, %.1f fetched bytes/row%n",
+        (System.nanoTime() - startNanos) / 1e9,
+        (double) table.getLoadedBytes() / table.getSnapshot().getRowCount());
+    for (boolean isWarmUp : new boolean[] {true, false}) {
+      shapes.forEach((name, shape) -> measureShape(table, isWarmUp ? null : name, shape, seconds));
+    }
+    System.out.printf(
+        "cache: %.1f bytes/row%n",
+        (double) table.service.getCache().getMemoryBytes() / table.getSnapshot().getRowCount());
+  }
+
+  private void measureShape(
+      TestTable table, String name, Function<List<Expression>, PlanNode> shape, double seconds) {
+    random.setSeed(name == null ? 1 : 2);
+    long totalNanos = 0;
+    long totalRows = 0;
+    long shortestNanos = Long.MAX_VALUE;
+    int queryCount = 0;
+    long startBytes = THREADS.getCurrentThreadAllocatedBytes();
+    for (; totalNanos < seconds * 1e9; queryCount++) {
+      long durationMillis = (long) (HISTORY_MILLIS / Math.pow(200, random.nextDouble()));
+      List<Expression> conjuncts = new ArrayList<>();
+      long endMillis =
+          random.nextInt(5) > 0
+              ? END_MILLIS
+              : END_MILLIS - random.nextLong(HISTORY_MILLIS - durationMillis + 1);
+      conjuncts.add(plans.compare("event_time", ">=", endMillis - durationMillis));
+      if (endMillis < END_MILLIS) {
+        conjuncts.add(plans.compare("event_time", "<", endMillis));
+      }
+      PlanNode plan = shape.apply(conjuncts);
+      QueryContext context = new SimpleQueryContext();
+      long startNanos = THREADS.getCurrentThreadCpuTime();
+      Engine.execute(
+              plan, table.service.createSource(table.getSnapshot(), shards, context), context)
+          .readAll();
+      long nanos = THREADS.getCurrentThreadCpuTime() - startNanos;
+      totalNanos += nanos;
+      shortestNanos = Math.min(shortestNanos, nanos);
+      totalRows += durationMillis * RECORDS_PER_SECOND / 1000;
+    }
+    if (name != null) {
+      System.out.printf(
+          "%-20s %7.3f ns/row  mean %8.1f us  min %7.1f us  %6d KiB allocated  %5d queries%n",
+          name,
+          (double) totalNanos / totalRows,
+          totalNanos / 1e3 / queryCount,
+          shortestNanos / 1e3,
+          (THREADS.getCurrentThreadAllocatedBytes() - startBytes) / queryCount >> 10,
+          queryCount);
+    }
+  }
+
+  private Map<String, Function<List<Expression>, PlanNode>> createShapes() {
+    Map<String, Function<List<Expression>, PlanNode>> shapes = new LinkedHashMap<>();
+    List<String> campaignGroups = List.of("minute", "page", "region", "event_type");
+    List<String> funnelConditions = List.of("platform", "region", "campaign_id", "category_id");
+    List<String> funnelGroups = List.of("platform", "channel", "app_version", "region");
+    for (String group : campaignGroups) {
+      shapes.put("campaign/" + group, conjuncts -> createReport(conjuncts, "campaign_id", group));
+    }
+    for (String group : campaignGroups) {
+      shapes.put("channel/" + group, conjuncts -> createReport(conjuncts, "channel", group));
+    }
+    shapes.put("top", conjuncts -> createReport(conjuncts, null, "campaign_id"));
+    for (int minutes : new int[] {1, 5, 30}) {
+      shapes.put(
+          "funnel/" + minutes + "min", conjuncts -> createFunnel(conjuncts, minutes, null, null));
+    }
+    for (String condition : funnelConditions) {
+      shapes.put(
+          "funnel/" + condition,
+          conjuncts -> createFunnel(conjuncts, drawWindow(), condition, null));
+    }
+    shapes.put(
+        "funnel/grouped",
+        conjuncts -> createFunnel(conjuncts, drawWindow(), null, draw(funnelGroups)));
+    shapes.put(
+        "mix/campaign",
+        conjuncts -> {
+          double shape = random.nextDouble();
+          return shape < 0.15
+              ? createReport(conjuncts, null, "campaign_id")
+              : createReport(
+                  conjuncts, shape < 0.35 ? "channel" : "campaign_id", draw(campaignGroups));
+        });
+    shapes.put(
+        "mix/funnel",
+        conjuncts ->
+            createFunnel(
+                conjuncts,
+                drawWindow(),
+                random.nextBoolean() ? draw(funnelConditions) : null,
+                random.nextInt(4) == 0 ? draw(funnelGroups) : null));
+    shapes.put(
+        "lookup/latest",
+        _ -> plans.latestRows(List.of(drawCondition("user_id", 1)), true, true, 100));
+    shapes.put(
+        "lookup/counts",
+        _ ->
+            Plans.aggregate(
+                plans.scan(List.of(drawCondition("user_id", 1))),
+                List.of(plans.column("event_type")),
+                List.of(Measure.of("count"))));
+    return shapes;
+  }
+
+  private PlanNode createReport(List<Expression> conjuncts, String condition, String group) {
+    conjuncts.add(
+        condition == null
+            ? Plans.call("is_not_null", plans.column(group))
+            : drawCondition(condition, condition.equals("channel") ? 1 : random.nextInt(1, 6)));
+    Expression groupKey =
+        group.equals("minute")
+            ? Plans.call("date_trunc", Plans.text(group), plans.column("event_time"))
+            : plans.column(group);
+    return Plans.aggregate(
+        plans.scan(conjuncts),
+        List.of(groupKey),
+        List.of(
+            Measure.of("count"),
+            new Measure("count", true, List.of(plans.column("user_id")), null),
+            Measure.of("sum", plans.column("amount"))));
+  }
+
+  private PlanNode createFunnel(
+      List<Expression> conjuncts, int windowMinutes, String condition, String group) {
+    List<String> steps =
+        random
+            .ints(0, STEPS.size())
+            .distinct()
+            .limit(random.nextInt(3, 6))
+            .sorted()
+            .mapToObj(STEPS::get)
+            .toList();
+    conjuncts.add(plans.compare("event_type", "in", steps.toArray()));
+    if (condition != null) {
+      conjuncts.add(drawCondition(condition, 1));
+    }
+    return Plans.countLevels(
+        plans.funnel(
+            conjuncts,
+            Stream.ofNullable(group).map(plans::column).toList(),
+            windowMinutes * 60_000L,
+            steps.stream().map(step -> plans.compare("event_type", "=", step)).toList()));
+  }
+
+  /** Draws values by traffic. */
+  private Expression drawCondition(String column, int valueCount) {
+    Object[] values =
+        Stream.generate(
+                () ->
+                    generator.openSession(
+                        random.nextLong(
+                            generator.findSessionIndex(END_MILLIS - HISTORY_MILLIS),
+                            generator.findSessionIndex(END_MILLIS))))
+            .filter(Session::advance)
+            .map(
+                session ->
+                    switch (column) {
+                      case "channel" ->
+                          (Object) EventSchema.CHANNELS.get(session.getChannelIndex());
+                      case "platform" -> EventSchema.PLATFORMS.get(session.getPlatformIndex());
+                      case "region" -> EventSchema.REGIONS.get(session.getRegionIndex());
+                      case "campaign_id" -> (long) session.getCampaignId();
+                      case "category_id" -> (long) Session.getCategoryId(session.getItemId());
+                      default -> session.isBot() ? Session.NULL : session.getUserId();
+                    })
+            .filter(value -> !value.equals((long) Session.NULL))
+            .limit(valueCount)
+            .distinct()
+            .toArray();
+    return plans.compare(column, values.length == 1 ? "=" : "in", values);
+  }
+
+  private int drawWindow() {
+    return draw(List.of(1, 5, 10, 30, 60));
+  }
+
+  private <T> T draw(List<T> values) {
+    return values.get(random.nextInt(values.size()));
+  }
+
+  /** Commits files of 200 seconds, then ever shorter ones up to the present. */
+  private void appendHistory(TestTable table) {
+    List<Long> ages = new ArrayList<>();
+    for (long age = HISTORY_MILLIS; age > 2000; age -= Math.min(200_000, age / 3)) {
+      ages.add(age);
+    }
+    ages.add(0L);
+    IntStream.range(1, ages.size())
+        .parallel()
+        .mapToObj(
+            index -> {
+              EventBatchBuilder rows =
+                  new EventBatchBuilder(
+                      (int) ((ages.get(index - 1) - ages.get(index)) * RECORDS_PER_SECOND / 800)
+                          + 10_000);
+              generator.generateEvents(
+                  END_MILLIS - ages.get(index - 1),
+                  END_MILLIS - ages.get(index),
+                  _ -> true,
+                  event -> rows.appendEvent(event, index, rows.getRowCount()));
+              return table.writeFile(ages.get(index) > 100_000 ? 1 : 0, List.of(rows.build()));
+            })
+        .toList()
+        .forEach(
+            file -> {
+              table.commitChange(TableChange.Operation.APPEND, List.of(file), List.of());
+              table.execute(
+                  plans.latestRows(List.of(), true, false, 1), table.getSnapshot(), shards);
+              table.runMaintenance();
+              table.advanceClock(Duration.ofSeconds(11));
+            });
+  }
+}

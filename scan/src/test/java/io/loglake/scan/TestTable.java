@@ -1,0 +1,219 @@
+package io.loglake.scan;
+
+import io.loglake.core.cluster.NodeContext;
+import io.loglake.core.config.Settings;
+import io.loglake.core.storage.MemoryObjectStore;
+import io.loglake.core.storage.ObjectStore;
+import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.Buckets;
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.Shard;
+import io.loglake.core.table.SourcePosition;
+import io.loglake.core.table.TableChange;
+import io.loglake.core.table.TableChange.Operation;
+import io.loglake.core.table.TableDefinition;
+import io.loglake.core.table.TableSchema;
+import io.loglake.core.table.TableSnapshot;
+import io.loglake.core.table.TimeRange;
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.BatchStream;
+import io.loglake.core.vector.LongVector;
+import io.loglake.core.vector.Vectors;
+import io.loglake.engine.Engine;
+import io.loglake.engine.QueryContext;
+import io.loglake.engine.SimpleQueryContext;
+import io.loglake.engine.plan.PlanNode;
+import io.loglake.format.DataFileReader;
+import io.loglake.format.DataFileWriter;
+import io.loglake.format.EncodedFile;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A table of real Parquet files in memory, with a scan service that follows its commits. */
+final class TestTable implements AutoCloseable {
+  static final long TABLE_ID = 7;
+
+  final TableSchema schema;
+  final MemoryObjectStore store = new MemoryObjectStore();
+  final MeterRegistry meters = new SimpleMeterRegistry();
+  final ScanService service;
+  private final AtomicLong nowMillis = new AtomicLong(1_800_000_000_000L);
+  private final AtomicInteger fileCount = new AtomicInteger();
+  private volatile Snapshot latest;
+
+  record Snapshot(TableSchema schema, long version, List<DataFile> files) implements TableSnapshot {
+    @Override
+    public TableDefinition getDefinition() {
+      return new TableDefinition(TABLE_ID, "events", schema, Map.of());
+    }
+
+    @Override
+    public long getVersion() {
+      return version;
+    }
+
+    @Override
+    public long getRowCount() {
+      return files.stream().mapToLong(DataFile::rowCount).sum();
+    }
+
+    @Override
+    public List<DataFile> findFiles(BucketRange buckets, TimeRange times) {
+      return files.stream()
+          .filter(file -> file.buckets().overlaps(buckets) && file.times().overlaps(times))
+          .toList();
+    }
+
+    @Override
+    public List<DataFile> getRejectedFiles() {
+      return List.of();
+    }
+
+    @Override
+    public Map<Integer, SourcePosition> getSourcePositions() {
+      return Map.of();
+    }
+  }
+
+  TestTable(TableSchema schema, Path directory, Map<String, String> settings) {
+    this.schema = schema;
+    latest = new Snapshot(schema, 1, List.of());
+    InstantSource time = () -> Instant.ofEpochMilli(nowMillis.get());
+    service =
+        new ScanService(
+            new NodeContext(
+                "node",
+                directory,
+                new Settings(settings),
+                4,
+                4L << 30,
+                8L << 30,
+                time.withZone(ZoneOffset.UTC),
+                meters),
+            store);
+  }
+
+  Snapshot getSnapshot() {
+    return latest;
+  }
+
+  void advanceClock(Duration duration) {
+    nowMillis.addAndGet(duration.toMillis());
+  }
+
+  void runMaintenance() {
+    service.getCache().startMaintenance().join();
+  }
+
+  long getLoadedBytes() {
+    return (long) meters.counter("cache.loaded.bytes").count();
+  }
+
+  DataFile writeFile(int level, List<Batch> batches) {
+    EncodedFile file =
+        DataFileWriter.writeFile(schema, level, "data/" + fileCount.incrementAndGet(), batches);
+    store.writeObject(file.file().path(), file.content()).join();
+    return file.file();
+  }
+
+  void appendRows(Batch rows) {
+    commitChange(Operation.APPEND, List.of(writeFile(0, List.of(rows))), List.of());
+  }
+
+  /** Rewrites {@code inputs} as one file per half of the buckets. */
+  void compactFiles(List<DataFile> inputs) {
+    List<DataFile> outputs = new ArrayList<>();
+    for (int half = 0; half < 2; half++) {
+      List<Batch> rows =
+          readRows(
+              inputs,
+              Shard.of(
+                  new BucketRange(
+                      half * Buckets.BUCKET_COUNT / 2, (half + 1) * Buckets.BUCKET_COUNT / 2)));
+      if (!rows.isEmpty()) {
+        outputs.add(
+            writeFile(1 + inputs.stream().mapToInt(DataFile::level).max().orElseThrow(), rows));
+      }
+    }
+    commitChange(Operation.COMPACT, outputs, inputs);
+  }
+
+  void commitChange(Operation operation, List<DataFile> added, List<DataFile> removed) {
+    latest =
+        new Snapshot(
+            schema,
+            latest.version + 1,
+            Stream.concat(
+                    latest.files.stream().filter(file -> !removed.contains(file)), added.stream())
+                .toList());
+    service.applyChange(new TableChange(TABLE_ID, latest.version, operation, added, removed));
+  }
+
+  /** Returns all columns of the rows of {@code shard}, without the cache. */
+  List<Batch> readRows(List<DataFile> files, Shard shard) {
+    List<Batch> batches = new ArrayList<>();
+    for (DataFile file : files) {
+      Batch batch =
+          DataFileReader.open(store, file, ObjectStore.ReadPriority.SCAN)
+              .thenCompose(
+                  reader ->
+                      reader.fetchBuckets(
+                          schema.columns(),
+                          shard.buckets(),
+                          TimeRange.ALL,
+                          ObjectStore.ReadPriority.SCAN))
+              .join()
+              .decodeBatch();
+      LongVector times = (LongVector) batch.getColumn(schema.getColumnIndex(schema.timeFieldId()));
+      int[] positions =
+          IntStream.range(0, batch.rowCount())
+              .filter(
+                  row ->
+                      shard.containsTime(times.isNull(row) ? Long.MIN_VALUE : times.values()[row]))
+              .toArray();
+      if (positions.length > 0) {
+        batches.add(batch.gather(positions, positions.length));
+      }
+    }
+    return batches;
+  }
+
+  List<List<Object>> execute(PlanNode plan, TableSnapshot snapshot, List<Shard> shards) {
+    QueryContext context = new SimpleQueryContext();
+    return collectRows(
+        plan, Engine.execute(plan, service.createSource(snapshot, shards, context), context));
+  }
+
+  /** Runs {@code plan}, whose scan has all columns, in the generic engine over {@code rows}. */
+  static List<List<Object>> executeGeneric(PlanNode plan, List<Batch> rows) {
+    return collectRows(
+        plan,
+        Engine.execute(
+            plan,
+            node -> node instanceof PlanNode.TableScan ? BatchStream.of(rows) : null,
+            new SimpleQueryContext()));
+  }
+
+  private static List<List<Object>> collectRows(PlanNode plan, BatchStream stream) {
+    List<List<Object>> rows = new ArrayList<>();
+    stream.readAll().forEach(batch -> rows.addAll(Vectors.toRows(plan.getOutputTypes(), batch)));
+    return rows;
+  }
+
+  @Override
+  public void close() {
+    service.close();
+  }
+}
