@@ -67,9 +67,7 @@ final class MergeRunner {
         task.inputs().stream().map(this::openInput).toList().stream().map(Futures::await).toList();
     double inputBytes = inputs.stream().mapToDouble(Input::estimateBytes).sum();
     long rowCount = inputs.stream().mapToLong(input -> RowRange.countRows(input.pages)).sum();
-    long rowsPerFile =
-        Math.ceilDiv(
-            rowCount, Math.max(1, (long) Math.ceil(inputBytes / (1.2 * task.targetFileBytes()))));
+
     long chunkBytes = Math.min(MAX_CHUNK_BYTES, task.targetFileBytes() / 3);
     ChunkMerger merger =
         new ChunkMerger(
@@ -84,8 +82,8 @@ final class MergeRunner {
                             (long) (FETCH_BYTES * input.estimateBytes() / inputBytes)))
                 .toList(),
             chunkBytes);
-    RollingWriter mainWriter = new RollingWriter(task, rowsPerFile, chunkBytes, this::storeFile);
-    RollingWriter outlierWriter = new RollingWriter(task, rowsPerFile, chunkBytes, this::storeFile);
+    RollingWriter mainWriter = new RollingWriter(task, rowCount, chunkBytes, this::storeFile);
+    RollingWriter outlierWriter = new RollingWriter(task, rowCount, chunkBytes, this::storeFile);
     for (List<Batch> chunk = merger.readChunk(); !chunk.isEmpty(); chunk = merger.readChunk()) {
       if (isCanceled.getAsBoolean()) {
         throw new LogLakeException(

@@ -13,18 +13,19 @@ import java.util.function.Consumer;
 /** Sorts consecutive chunks of rows and writes them to as many files as their size needs. */
 final class RollingWriter {
   private final MergeTask task;
-  private final long rowsPerFile;
+
   private final long chunkBytes;
   private final Consumer<DataFileWriter> fileConsumer;
   private final List<Batch> pendingBatches = new ArrayList<>();
   private long pendingBytes;
+  private long remainingRowCount;
   private DataFileWriter writer;
 
   /** {@code fileConsumer} receives each full file; {@link #finish} returns the last one. */
   RollingWriter(
-      MergeTask task, long rowsPerFile, long chunkBytes, Consumer<DataFileWriter> fileConsumer) {
+      MergeTask task, long maxRowCount, long chunkBytes, Consumer<DataFileWriter> fileConsumer) {
     this.task = task;
-    this.rowsPerFile = rowsPerFile;
+    remainingRowCount = maxRowCount;
     this.chunkBytes = chunkBytes;
     this.fileConsumer = fileConsumer;
     writer = new DataFileWriter(task.schema(), task.outputLevel());
@@ -44,24 +45,26 @@ final class RollingWriter {
     return writer.getRowCount() == 0 ? Optional.empty() : Optional.of(writer);
   }
 
+  /** A file grows past the target size if that avoids a small last file. */
+  private boolean isFileFull() {
+    double fill = (double) writer.getSizeBytes() / task.targetFileBytes();
+    return fill >= 1.7 || (fill >= 1 && fill * remainingRowCount / writer.getRowCount() >= 0.5);
+  }
+
   private void writePendingRows() {
     int[] positions = RowSorter.sortRows(task.schema(), pendingBatches);
-    // Encoded rows are no larger than in memory, so one step adds at most half the target size.
+    // Encoded rows are no larger than in memory, so one step adds at most a quarter of the target
+    // size.
     long maxStepRows =
-        Math.max(1, task.targetFileBytes() / 2 * positions.length / Math.max(1, pendingBytes));
+        Math.max(1, task.targetFileBytes() / 4 * positions.length / Math.max(1, pendingBytes));
     for (int start = 0, end; start < positions.length; start = end) {
-      if (writer.getRowCount() >= rowsPerFile
-          || writer.getSizeBytes() >= task.targetFileBytes() * 5 / 4) {
+      if (isFileFull()) {
         fileConsumer.accept(writer);
         writer = new DataFileWriter(task.schema(), task.outputLevel());
       }
-      end =
-          start
-              + (int)
-                  Math.min(
-                      positions.length - start,
-                      Math.min(maxStepRows, rowsPerFile - writer.getRowCount()));
+      end = start + (int) Math.min(positions.length - start, maxStepRows);
       writer.appendRows(pendingBatches, Arrays.copyOfRange(positions, start, end));
+      remainingRowCount -= end - start;
     }
     pendingBatches.clear();
     pendingBytes = 0;

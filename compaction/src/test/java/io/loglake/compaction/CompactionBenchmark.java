@@ -56,7 +56,7 @@ final class CompactionBenchmark {
             millis,
             session ->
                 buckets.contains(
-                    session.getUserId() == Session.NULL
+                    session.getUserId() == Session.NULL || session.isBot()
                         ? Math.floorMod(session.getSessionId(), Buckets.BUCKET_COUNT)
                         : Buckets.computeBucket(session.getUserId())));
     long[] nextOffsets = new long[16];

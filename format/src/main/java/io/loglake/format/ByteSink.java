@@ -4,7 +4,9 @@ import java.io.OutputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /** A growable little-endian output buffer. */
 final class ByteSink extends OutputStream {
@@ -18,6 +20,23 @@ final class ByteSink extends OutputStream {
 
   private byte[] bytes = new byte[256];
   private int size;
+  private final List<Integer> sectionEnds = new ArrayList<>();
+
+  /** Ends a section: a part of the content whose bytes are distributed unlike the next part's. */
+  void endSection() {
+    if (size > (sectionEnds.isEmpty() ? 0 : sectionEnds.getLast())) {
+      sectionEnds.add(size);
+    }
+  }
+
+  List<Integer> getSectionEnds() {
+    return sectionEnds;
+  }
+
+  void clear() {
+    size = 0;
+    sectionEnds.clear();
+  }
 
   int size() {
     return size;

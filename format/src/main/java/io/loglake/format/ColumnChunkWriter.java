@@ -37,6 +37,7 @@ final class ColumnChunkWriter {
   /** An encoding that is slower to decode must be smaller by this factor to be chosen. */
   private static final double MIN_SIZE_RATIO = 0.97;
 
+  private static final int MIN_LEVEL_SECTION_BYTES = 256;
   private final Leaf leaf;
   private final DictionaryBuilder dictionary;
   private final ValueBounds bounds;
@@ -281,6 +282,9 @@ final class ColumnChunkWriter {
   private ByteSink startBody(PageCodec codec) {
     ByteSink body = codec.startBody();
     body.write(levels.getArray(), 0, levels.size());
+    if (levels.size() >= MIN_LEVEL_SECTION_BYTES) {
+      body.endSection();
+    }
     return body;
   }
 

@@ -9,6 +9,9 @@ import org.apache.parquet.format.Encoding;
  * The encodings of fixed-width values. A double is its bits; {@code valueBytes} 0 means BOOLEAN.
  */
 final class NumberCodec {
+  private static final int DENSITY_SAMPLE_STRIDE = 8;
+  private static final int MIN_DENSE_CHANGE_COUNT = 16;
+
   private NumberCodec() {}
 
   static int getValueBytes(DataType type) {
@@ -36,7 +39,7 @@ final class NumberCodec {
     int length = valueBytes == 0 ? Math.ceilDiv(count, Byte.SIZE) : count * valueBytes;
     byte[] target = sink.reserve(length);
     int start = sink.size();
-    sink.setSize(start + length);
+
     if (valueBytes == 0) {
       Arrays.fill(target, start, start + length, (byte) 0);
       for (int index = 0; index < count; index++) {
@@ -44,7 +47,16 @@ final class NumberCodec {
       }
     } else if (encoding == Encoding.BYTE_STREAM_SPLIT) {
       for (int stream = 0; stream < valueBytes; stream++) {
-        extractStream(values, count, Byte.SIZE * stream, target, start + stream * count);
+        int streamStart = start + stream * count;
+        extractStream(values, count, Byte.SIZE * stream, target, streamStart);
+        boolean isDense = isDense(target, streamStart, count);
+        if (isDense) {
+          sink.endSection();
+        }
+        sink.setSize(streamStart + count);
+        if (isDense) {
+          sink.endSection();
+        }
       }
     } else {
       // The upper half of a 4-byte value's word is overwritten by the next value.
@@ -52,6 +64,19 @@ final class NumberCodec {
         ByteSink.LONGS.set(target, start + index * valueBytes, values[index]);
       }
     }
+    sink.setSize(start + length);
+  }
+
+  /**
+   * Returns whether a sample of a byte stream changes so often that it needs its own entropy table.
+   */
+  private static boolean isDense(byte[] bytes, int start, int count) {
+    int changeCount = 0;
+    for (int index = start; index + 1 < start + count; index += DENSITY_SAMPLE_STRIDE) {
+      changeCount += (-((bytes[index] ^ bytes[index + 1]) & 0xFF)) >>> 31;
+    }
+    return changeCount >= MIN_DENSE_CHANGE_COUNT
+        && changeCount * DENSITY_SAMPLE_STRIDE * 8 >= count;
   }
 
   private static void extractStream(long[] values, int count, int shift, byte[] target, int start) {

@@ -19,9 +19,17 @@ import org.apache.parquet.format.Util;
 /** Compresses and checksums pages. Instances are pooled, because they hold native zstd contexts. */
 final class PageCodec implements AutoCloseable {
   private static final Deque<PageCodec> POOL = new ConcurrentLinkedDeque<>();
+  // Higher levels and shorter matches cost time and gain nothing on pages this small; see
+  // journal/file-format.md.
   private static final int COMPRESSION_LEVEL = 1;
+  private static final int MIN_MATCH_BYTES = 6;
+  private static final int HASH_TABLE_BITS = 11;
   private static final int MAX_POOLED_BUFFER_BYTES = 4 << 20;
-  private final ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL);
+  private final ZstdCompressCtx compressor =
+      new ZstdCompressCtx()
+          .setLevel(COMPRESSION_LEVEL)
+          .setMinMatch(MIN_MATCH_BYTES)
+          .setHashLog(HASH_TABLE_BITS);
   private final ZstdDecompressCtx decompressor = new ZstdDecompressCtx();
   private ByteSink body = new ByteSink();
   private ByteSink compressed = new ByteSink();
@@ -38,18 +46,38 @@ final class PageCodec implements AutoCloseable {
 
   /** Returns the emptied buffer that {@link #compressBody} reads. */
   ByteSink startBody() {
-    body.setSize(0);
+    body.clear();
     return body;
   }
 
-  /** Compresses the body and returns the compressed length. */
+  /**
+   * Compresses each section of the body as one zstd frame, with its own entropy tables, and returns
+   * the compressed length.
+   */
   int compressBody() {
-    int bound = Math.toIntExact(Zstd.compressBound(body.size()));
-    compressed.setSize(0);
-    compressed.setSize(
-        compressor.compressByteArray(
-            compressed.reserve(bound), 0, bound, body.getArray(), 0, body.size()));
+    compressed.clear();
+    int start = 0;
+    for (int end : body.getSectionEnds()) {
+      if (end < body.size()) {
+        compressFrame(start, end);
+        start = end;
+      }
+    }
+    compressFrame(start, body.size());
     return compressed.size();
+  }
+
+  private void compressFrame(int start, int end) {
+    int bound = Math.toIntExact(Zstd.compressBound(end - start));
+    compressed.setSize(
+        compressed.size()
+            + compressor.compressByteArray(
+                compressed.reserve(bound),
+                compressed.size(),
+                bound,
+                body.getArray(),
+                start,
+                end - start));
   }
 
   /** Returns the header of the compressed body, without the part that depends on the page type. */
@@ -81,7 +109,8 @@ final class PageCodec implements AutoCloseable {
     int compressedBytes = header.getCompressed_page_size();
     int start = offset + length - compressedBytes;
     verifyCrc(bytes, start, compressedBytes, header.getCrc());
-    return new Page(header, decompress(bytes, start, compressedBytes));
+    return new Page(
+        header, decompress(bytes, start, compressedBytes, header.getUncompressed_page_size()));
   }
 
   /** Returns the compressed body as an index block: a CRC-32 and a zstd frame. */
@@ -96,11 +125,14 @@ final class PageCodec implements AutoCloseable {
   ByteSource readBlock(byte[] bytes, int offset, int length) {
     int start = offset + Integer.BYTES;
     verifyCrc(bytes, start, length - Integer.BYTES, (int) ByteSink.INTS.get(bytes, offset));
-    return decompress(bytes, start, length - Integer.BYTES);
+    return decompress(
+        bytes,
+        start,
+        length - Integer.BYTES,
+        Math.toIntExact(Zstd.getFrameContentSize(bytes, start, length - Integer.BYTES)));
   }
 
-  private ByteSource decompress(byte[] bytes, int offset, int length) {
-    int contentBytes = Math.toIntExact(Zstd.getFrameContentSize(bytes, offset, length));
+  private ByteSource decompress(byte[] bytes, int offset, int length, int contentBytes) {
     byte[] target = startBody().reserve(contentBytes);
     decompressor.decompressByteArray(target, 0, contentBytes, bytes, offset, length);
     return new ByteSource(target);

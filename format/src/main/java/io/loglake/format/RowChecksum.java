@@ -12,6 +12,7 @@ import io.loglake.core.vector.ObjectVector;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The checksum of {@link DataFile#rowChecksum}: the sum of one hash per row over all its values. It
@@ -47,54 +48,81 @@ public final class RowChecksum {
     return sum;
   }
 
+  /** A value adds a linear term, which vectorizes; only whole rows and map entries are mixed. */
   private void addHashes(long seed, ColumnVector vector, long[] target, int offset) {
     int size = vector.size();
+    long factor = seed | 1;
     switch (vector) {
-      case LongVector(long[] values, boolean[] nulls, _) -> {
-        for (int index = 0; index < size; index++) {
-          long hash = mix(values[index] + seed);
-          target[offset + index] += nulls != null && nulls[index] ? 0 : hash;
-        }
-      }
-      case DoubleVector doubles -> {
-        for (int index = 0; index < size; index++) {
-          target[offset + index] +=
-              doubles.isNull(index)
-                  ? 0
-                  : mix(Double.doubleToLongBits(doubles.values()[index]) + seed);
-        }
-      }
+      case LongVector longs ->
+          addNumbers(seed, longs.values(), longs.nulls(), size, target, offset);
+      case DoubleVector doubles ->
+          addNumbers(
+              seed,
+              Arrays.stream(doubles.values(), 0, size)
+                  .mapToLong(value -> mix(Double.doubleToLongBits(value)))
+                  .toArray(),
+              doubles.nulls(),
+              size,
+              target,
+              offset);
       case BytesVector text -> {
         for (int index = 0; index < size; index++) {
-          target[offset + index] += text.isNull(index) ? 0 : mix(hashBytes(text, index) + seed);
+          target[offset + index] += text.isNull(index) ? 0 : (hashBytes(text, index) + 1) * factor;
         }
       }
-      case DictionaryVector(int[] codes, BytesVector dictionary, _) -> {
-        long[] hashes = hashesByDictionary.computeIfAbsent(dictionary, RowChecksum::hashEntries);
-        for (int index = 0; index < size; index++) {
-          target[offset + index] += codes[index] < 0 ? 0 : mix(hashes[codes[index]] + seed);
-        }
-      }
-      case MapVector maps -> {
-        long[] entryHashes = new long[Math.max(maps.keys().size(), maps.values().size())];
-        addHashes(seed + 1, maps.keys(), entryHashes, 0);
-        addHashes(seed + 2, maps.values(), entryHashes, 0);
-        for (int index = 0; index < size; index++) {
-          long hash = seed;
-          for (int entry = maps.offsets()[index]; entry < maps.offsets()[index + 1]; entry++) {
-            hash = mix(hash + entryHashes[entry]);
-          }
-          target[offset + index] += maps.isNull(index) ? 0 : hash;
-        }
-      }
+      case DictionaryVector encoded ->
+          addCodes(
+              factor,
+              encoded.codes(),
+              hashesByDictionary.computeIfAbsent(encoded.dictionary(), RowChecksum::hashEntries),
+              size,
+              target,
+              offset);
+      case MapVector maps -> addMaps(seed, maps, target, offset);
       case ObjectVector _ ->
           throw new IllegalArgumentException("ObjectVector is not a stored type");
     }
   }
 
+  private static void addNumbers(
+      long seed, long[] values, boolean @Nullable [] nulls, int size, long[] target, int offset) {
+    long factor = seed | 1;
+    if (nulls == null) {
+      for (int index = 0; index < size; index++) {
+        target[offset + index] += (values[index] + seed) * factor;
+      }
+    } else {
+      for (int index = 0; index < size; index++) {
+        target[offset + index] += (values[index] + seed) * factor * (nulls[index] ? 0 : 1);
+      }
+    }
+  }
+
+  private static void addCodes(
+      long factor, int[] codes, long[] hashes, int size, long[] target, int offset) {
+    for (int index = 0; index < size; index++) {
+      target[offset + index] += hashes[Math.max(0, codes[index] + 1)] * factor;
+    }
+  }
+
+  private void addMaps(long seed, MapVector maps, long[] target, int offset) {
+    long[] sums = new long[Math.max(maps.keys().size(), maps.values().size()) + 1];
+    addHashes(mix(seed + 1), maps.keys(), sums, 1);
+    addHashes(mix(seed + 2), maps.values(), sums, 1);
+    for (int entry = 1; entry < sums.length; entry++) {
+      sums[entry] = sums[entry - 1] + mix(sums[entry]);
+    }
+    int[] offsets = maps.offsets();
+    for (int index = 0; index < maps.size(); index++) {
+      target[offset + index] +=
+          maps.isNull(index) ? 0 : seed + sums[offsets[index + 1]] - sums[offsets[index]];
+    }
+  }
+
+  /** Returns 0 for NULL, followed by the term of each entry. */
   private static long[] hashEntries(BytesVector dictionary) {
-    long[] hashes = new long[dictionary.size()];
-    Arrays.setAll(hashes, index -> hashBytes(dictionary, index));
+    long[] hashes = new long[dictionary.size() + 1];
+    Arrays.setAll(hashes, index -> index == 0 ? 0 : hashBytes(dictionary, index - 1) + 1);
     return hashes;
   }
 

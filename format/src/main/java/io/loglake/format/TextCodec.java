@@ -11,6 +11,8 @@ final class TextCodec {
   static final List<Encoding> ENCODINGS =
       List.of(Encoding.DELTA_LENGTH_BYTE_ARRAY, Encoding.DELTA_BYTE_ARRAY);
 
+  private static final int MIN_LENGTH_SECTION_COUNT = 256;
+
   private TextCodec() {}
 
   static void encode(Encoding encoding, BytesVector values, ByteSink sink) {
@@ -30,6 +32,7 @@ final class TextCodec {
     }
     if (encoding == Encoding.DELTA_LENGTH_BYTE_ARRAY) {
       DeltaBinaryPacked.encode(lengths, count, Integer.BYTES, sink);
+      endLengths(count, sink);
       sink.write(bytes, offsets[0], offsets[count] - offsets[0]);
       return;
     }
@@ -43,8 +46,15 @@ final class TextCodec {
     }
     DeltaBinaryPacked.encode(prefixLengths, count, Integer.BYTES, sink);
     DeltaBinaryPacked.encode(lengths, count, Integer.BYTES, sink);
+    endLengths(count, sink);
     for (int index = 0; index < count; index++) {
       sink.write(bytes, offsets[index] + (int) prefixLengths[index], (int) lengths[index]);
+    }
+  }
+
+  private static void endLengths(int count, ByteSink sink) {
+    if (count >= MIN_LENGTH_SECTION_COUNT) {
+      sink.endSection();
     }
   }
 
