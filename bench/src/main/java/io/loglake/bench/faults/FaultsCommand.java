@@ -224,6 +224,7 @@ public final class FaultsCommand implements Callable<Integer> {
             KafkaSecurity.createClientProperties(
                 Configuration.load(configurationFile, System.getenv(), settings),
                 kafkaAddresses))) {
+      workload.waitUntilQueryable();
       printLine("Loading table %s for %d s", workload.getTableName(), duration.toSeconds());
       Uninterruptibles.sleepUninterruptibly(duration);
       return workload.finishRun(List.of());
@@ -244,7 +245,7 @@ public final class FaultsCommand implements Callable<Integer> {
                   cluster.getLocalCluster().getSettings(), status.kafka()))) {
         var injector = new FaultInjector(cluster, seed);
         List<History.Fault> faults = new ArrayList<>();
-        Uninterruptibles.sleepUninterruptibly(FAULT_GAP.multipliedBy(2));
+        workload.waitUntilQueryable();
         try {
           for (FaultInjector.Plan plan : plans) {
             if (plan.kind().destroysData()) {

@@ -1,11 +1,14 @@
 package io.loglake.bench.faults;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.bench.faults.History.Read;
 import io.loglake.bench.faults.History.Row;
 import io.loglake.bench.faults.History.Send;
+import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
+import io.loglake.core.LogLakeException;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -95,6 +98,20 @@ final class Workload implements AutoCloseable {
 
   long getElapsedMicros() {
     return TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos);
+  }
+
+  /** Waits until a query has returned records, so that a cluster that never worked fails early. */
+  void waitUntilQueryable() {
+    long deadlineMicros = getElapsedMicros() + TimeUnit.MINUTES.toMicros(1);
+    while (!hasReadOffsets(Map.of())) {
+      if (getElapsedMicros() > deadlineMicros) {
+        throw new LogLakeException(
+            ErrorCode.UNAVAILABLE,
+            "No record became queryable in 60 s: lastRead="
+                + Iterables.getLast(List.copyOf(reads), null));
+      }
+      Uninterruptibles.sleepUninterruptibly(READ_INTERVAL);
+    }
   }
 
   /**
