@@ -51,13 +51,13 @@ class DistributedQueryTest {
     }
     for (int fileIndex = 0; fileIndex < 4; fileIndex++) {
       // Repeating the bots' events makes their buckets large enough to be striped.
-      EventBatchBuilder builder = new EventBatchBuilder(600_000);
+      EventBatchBuilder builder = new EventBatchBuilder(800_000);
       generator.generateEvents(
           START_MILLIS + fileIndex * 150_000L,
           START_MILLIS + (fileIndex + 1) * 150_000L,
           _ -> true,
           event -> {
-            for (int copy = 0; copy < (event.isBot() ? 20 : 1); copy++) {
+            for (int copy = 0; copy < (event.isBot() ? 30 : 1); copy++) {
               builder.appendEvent(event, 0, builder.getRowCount());
             }
           });

@@ -5,7 +5,7 @@ package io.loglake.core.table;
  * is divided further into {@code stripeCount} shards by time; all other shards have one stripe.
  */
 public record Shard(BucketRange buckets, int stripeIndex, int stripeCount) {
-  public static final long STRIPE_MILLIS = 10_000;
+  public static final long STRIPE_MILLIS = 30_000;
 
   public static Shard of(BucketRange buckets) {
     return new Shard(buckets, 0, 1);

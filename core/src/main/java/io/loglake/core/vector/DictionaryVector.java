@@ -25,8 +25,15 @@ public record DictionaryVector(int[] codes, BytesVector dictionary, int size)
     return dictionary.gather(codes, size);
   }
 
+  /**
+   * Counts at most one mean dictionary entry per row, because many vectors share a large
+   * dictionary.
+   */
   @Override
   public long getSizeBytes() {
-    return 4L * codes.length + dictionary.getSizeBytes();
+    return 4L * codes.length
+        + dictionary.getSizeBytes()
+            * Math.min(size, dictionary.size())
+            / Math.max(1, dictionary.size());
   }
 }

@@ -282,6 +282,7 @@ public final class AggregateRegistry {
       case "bit_or" -> new LongFoldAccumulator(Operator.OR, memory);
       case "bit_xor" -> new LongFoldAccumulator(Operator.XOR, memory);
       case "window_funnel" -> new FunnelAccumulator(call, memory);
+      case "window_funnel_steps" -> new FunnelStepsAccumulator(memory);
       default ->
           new StateAccumulator(
               createStateFactory(call, function, type, constant, memory),

@@ -7,6 +7,7 @@ import io.loglake.core.LogLakeException;
 import io.loglake.engine.PlanExecutor;
 import io.loglake.query.layout.LayoutService;
 import io.loglake.query.plan.Fragmenter;
+import io.loglake.query.plan.StageEvaluator;
 import io.loglake.query.plan.StagePrinter;
 import io.loglake.query.worker.MemoryPool;
 import io.loglake.rpc.RpcClient;
@@ -72,7 +73,17 @@ public final class Coordinator implements PlanExecutor {
   @Override
   public List<String> explainQuery(Request request) {
     try (CatalogSnapshot snapshot = services.catalog().openSnapshot(request.snapshotId())) {
-      return StagePrinter.formatStages(Fragmenter.createRootStage(request, snapshot, _ -> true));
+      return StagePrinter.formatStages(
+          Fragmenter.createRootStage(
+              request,
+              snapshot,
+              StageEvaluator.DRY_RUN,
+              shards ->
+                  !services
+                      .layouts()
+                      .getLayout(shards.getTableId())
+                      .selectEntries(shards)
+                      .isEmpty()));
     }
   }
 }

@@ -90,7 +90,12 @@ final class QueryExecution implements PlanExecutor.Execution {
   private BatchStream startAttempt(StageRunner attempt) {
     Stage root;
     try (CatalogSnapshot snapshot = services.catalog().openSnapshot(request.snapshotId())) {
-      root = Fragmenter.createRootStage(request, snapshot, attempt::canBroadcast);
+      root =
+          Fragmenter.createRootStage(
+              request,
+              snapshot,
+              attempt,
+              shards -> !getLayout(shards.getTableId()).selectEntries(shards).isEmpty());
     }
     BatchStream stream = attempt.openLocally(root);
     List<Batch> withheldBatches = new ArrayList<>();

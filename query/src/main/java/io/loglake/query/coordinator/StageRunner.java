@@ -13,6 +13,7 @@ import io.loglake.engine.plan.PlanNode;
 import io.loglake.query.layout.ShardLayout;
 import io.loglake.query.plan.Placement;
 import io.loglake.query.plan.Stage;
+import io.loglake.query.plan.StageEvaluator;
 import io.loglake.query.plan.StageInput;
 import io.loglake.query.worker.ConcatenatedStream;
 import io.loglake.query.worker.OutputReader;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -34,7 +36,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the stages of one attempt of a query, independent stages concurrently. */
-final class StageRunner implements AutoCloseable {
+final class StageRunner implements StageEvaluator, AutoCloseable {
   private static final int MAX_LOOKUP_BUCKET_COUNT = 16;
   private static final long MAX_BROADCAST_BYTES = 64 << 20;
   private static final long MAX_BROADCAST_TOTAL_BYTES = 512 << 20;
@@ -64,10 +66,13 @@ final class StageRunner implements AutoCloseable {
     return account;
   }
 
-  /**
-   * Runs {@code stages} and returns whether their output is small enough to send to every worker.
-   */
-  boolean canBroadcast(List<Stage> stages) {
+  @Override
+  public Optional<List<Batch>> readRows(Stage stage) {
+    return Optional.of(awaitResults(List.of(stage), false).getFirst().rows());
+  }
+
+  @Override
+  public boolean canBroadcast(List<Stage> stages) {
     long sizeBytes = awaitResults(stages, false).stream().mapToLong(TaskResult::getSizeBytes).sum();
     return sizeBytes
         <= Math.min(
@@ -165,7 +170,7 @@ final class StageRunner implements AutoCloseable {
 
   private List<TaskResult> runOnShards(
       Stage stage, Placement.Shards placement, boolean isStreamed) {
-    long tableId = placement.table().getDefinition().tableId();
+    long tableId = placement.getTableId();
     List<ShardLayout.Entry> entries = query.getLayout(tableId).selectEntries(placement);
     Set<Integer> buckets = placement.buckets();
     if (buckets != null && placement.selection() != Placement.Selection.ONLY_STRIPES) {

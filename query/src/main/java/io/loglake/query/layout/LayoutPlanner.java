@@ -14,7 +14,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -28,6 +27,7 @@ final class LayoutPlanner {
   private static final double MAX_LOAD_RATIO = 1.08;
 
   private static final long MAX_SPLIT_ROW_COUNT_PER_NODE = 16_000_000;
+  private static final long MAX_REBUILD_ROW_COUNT_PER_NODE = 8_000_000;
   private static final int MAX_FRAGMENTATION = 4;
 
   private final TableSize size;
@@ -47,47 +47,52 @@ final class LayoutPlanner {
   }
 
   /**
-   * {@code busyNanosByShard} is the measured load, or empty when the cluster is too idle to
-   * measure.
+   * {@code busyNanosByNode} is the measured load, or empty when the cluster is too idle to measure.
    */
-  ShardLayout planLayout(ShardLayout previous, boolean isInUse, Map<Shard, Long> busyNanosByShard) {
-    int rangeCount = size.computeRangeCount(coreCount);
-    if (!previous.isInUse()
-        || previous.entries().size()
-            > MAX_FRAGMENTATION * (rangeCount + size.hotBucketRowCounts().size())) {
-      return isInUse && !previous.isInUse() && !previous.equals(ShardLayout.INITIAL)
-          ? new ShardLayout(previous.entries(), true)
-          : new ShardLayout(
-              assignStandbys(assignContiguously(splitFully(Shard.of(BucketRange.ALL), rangeCount))),
-              isInUse);
+  ShardLayout planLayout(ShardLayout previous, boolean isInUse, Map<String, Long> busyNanosByNode) {
+    if (isInUse && !previous.isInUse() && !previous.equals(ShardLayout.INITIAL)) {
+      return new ShardLayout(previous.entries(), true);
     }
     List<Entry> entries = new ArrayList<>();
     long splitRowBudget = MAX_SPLIT_ROW_COUNT_PER_NODE * workers.size();
     for (Entry entry : previous.entries()) {
-      List<Shard> parts =
-          splitRowBudget > 0 ? splitFully(entry.shard(), rangeCount) : List.of(entry.shard());
+      List<Shard> parts = splitRowBudget > 0 ? splitFully(entry.shard()) : List.of(entry.shard());
       splitRowBudget -= parts.size() > 1 ? size.estimateRowCount(entry.shard()) : 0;
       parts.forEach(part -> entries.add(settleOwner(entry.withShard(part))));
     }
-    boolean isMeasured =
-        !busyNanosByShard.isEmpty()
-            && entries.stream().allMatch(entry -> busyNanosByShard.containsKey(entry.shard()));
-    if (!entries.equals(previous.entries())) {
-      return new ShardLayout(assignStandbys(entries), true);
+    if (!previous.isInUse() || needsRebuild(entries, previous)) {
+      return new ShardLayout(
+          assignStandbys(assignContiguously(splitFully(Shard.of(BucketRange.ALL)))), isInUse);
     }
-    // Without measurements, only a gross imbalance (such as a new node) moves shards.
-    moveShards(
-        entries,
-        isMeasured ? shard -> busyNanosByShard.getOrDefault(shard, 0L) : size::estimateRowCount,
-        isMeasured);
+    if (entries.equals(previous.entries())) {
+      moveShards(entries, busyNanosByNode);
+    }
     return new ShardLayout(assignStandbys(entries), true);
   }
 
-  private List<Shard> splitFully(Shard shard, int rangeCount) {
-    List<Shard> parts = size.splitShard(shard, rangeCount);
+  /** Returns whether starting over is cheap, or gradual changes would take too long. */
+  private boolean needsRebuild(List<Entry> entries, ShardLayout previous) {
+    boolean wasSplit = entries.size() > previous.entries().size();
+    long maxOwnedRowCount = Collections.max(sumRowCountsByOwner(entries).values());
+    return (wasSplit
+            && (size.rowCount() < MAX_REBUILD_ROW_COUNT_PER_NODE * workers.size()
+                || maxOwnedRowCount > MAX_FRAGMENTATION * size.rowCount() / workers.size()))
+        || entries.size() > MAX_FRAGMENTATION * splitFully(Shard.of(BucketRange.ALL)).size();
+  }
+
+  private Map<String, Long> sumRowCountsByOwner(List<Entry> entries) {
+    return entries.stream()
+        .collect(
+            Collectors.groupingBy(
+                Entry::owner,
+                Collectors.summingLong(entry -> size.estimateRowCount(entry.shard()))));
+  }
+
+  private List<Shard> splitFully(Shard shard) {
+    List<Shard> parts = size.splitShard(shard, size.computeRangeCount(coreCount), workers.size());
     return parts.size() == 1
         ? parts
-        : parts.stream().flatMap(part -> splitFully(part, rangeCount).stream()).toList();
+        : parts.stream().flatMap(part -> splitFully(part).stream()).toList();
   }
 
   /**
@@ -138,7 +143,12 @@ final class LayoutPlanner {
   }
 
   /** Pairs the busiest nodes with the idlest and starts one move per pair and core. */
-  private void moveShards(List<Entry> entries, ToLongFunction<Shard> getLoad, boolean isMeasured) {
+  private void moveShards(List<Entry> entries, Map<String, Long> busyNanosByNode) {
+    // Without measurements, load is the row count, and only a gross imbalance such as a new node
+    // counts.
+    boolean isMeasured = !busyNanosByNode.isEmpty();
+    Map<String, Long> rowCountByOwner = sumRowCountsByOwner(entries);
+    Map<String, Long> loadByOwner = isMeasured ? busyNanosByNode : rowCountByOwner;
     Map<String, List<Integer>> indexesByOwner =
         IntStream.range(0, entries.size())
             .boxed()
@@ -149,10 +159,7 @@ final class LayoutPlanner {
                 worker ->
                     new NodeLoad(
                         worker,
-                        indexesByOwner.getOrDefault(worker.nodeId(), List.of()).stream()
-                                .mapToDouble(
-                                    index -> getLoad.applyAsLong(entries.get(index).shard()))
-                                .sum()
+                        (double) loadByOwner.getOrDefault(worker.nodeId(), 0L)
                             / worker.coreCount()))
             .sorted(Comparator.comparingDouble(NodeLoad::loadPerCore))
             .toList();
@@ -172,7 +179,10 @@ final class LayoutPlanner {
       for (int index : indexesByOwner.getOrDefault(source.node.nodeId(), List.of())) {
         Entry entry = entries.get(index);
         double gapReduction =
-            getLoad.applyAsLong(entry.shard())
+            source.loadPerCore
+                * source.node.coreCount()
+                * size.estimateRowCount(entry.shard())
+                / rowCountByOwner.getOrDefault(entry.owner(), 1L)
                 * (1.0 / source.node.coreCount() + 1.0 / target.node.coreCount());
         if (remainingMoveCount > 0 && gapReduction < 1.3 * gap) {
           entries.set(

@@ -41,7 +41,7 @@ public final class LayoutService {
   private final RpcClient rpc;
   private final Map<Long, VersionedLayout> layoutByTable = new ConcurrentHashMap<>();
   private final Map<String, Long> lastUpNanosByNode = new HashMap<>();
-  private final Map<Long, Map<Shard, Long>> loadByTable = new HashMap<>();
+  private final Map<Long, Map<String, Long>> loadByTable = new HashMap<>();
   private long measurementStartNanos = System.nanoTime();
 
   public LayoutService(NodeContext node, Catalog catalog, RpcClient rpc) {
@@ -92,7 +92,7 @@ public final class LayoutService {
         long tableId = table.getDefinition().tableId();
         VersionedLayout current = readLayout(tableId);
         if (isMeasurementComplete || !current.layout.isInUse()) {
-          Map<Shard, Long> load = loadByTable.getOrDefault(tableId, Map.of());
+          Map<String, Long> load = loadByTable.getOrDefault(tableId, Map.of());
           ShardLayout next =
               new LayoutPlanner(
                       TableSize.measure(table, node.clock().millis()),
@@ -137,16 +137,17 @@ public final class LayoutService {
                             (reply, failure) ->
                                 failure == null
                                     ? Json.decode(reply, Protocol.LoadReport.class)
-                                    : new Protocol.LoadReport(List.of())))
+                                    : new Protocol.LoadReport(Map.of())))
             .toList();
-    for (CompletableFuture<Protocol.LoadReport> report : reports) {
-      Futures.await(report)
-          .shards()
+    for (int index = 0; index < workers.size(); index++) {
+      String nodeId = workers.get(index).nodeId();
+      Futures.await(reports.get(index))
+          .busyNanosByTable()
           .forEach(
-              load ->
+              (tableId, nanos) ->
                   loadByTable
-                      .computeIfAbsent(load.tableId(), _ -> new HashMap<>())
-                      .merge(load.shard(), load.busyNanos(), Long::sum));
+                      .computeIfAbsent(tableId, _ -> new HashMap<>())
+                      .merge(nodeId, nanos, Long::sum));
     }
   }
 

@@ -18,6 +18,8 @@ record TableSize(long rowCount, Map<Integer, Long> hotBucketRowCounts) {
   private static final int SHARDS_PER_CORE = 4;
   private static final long MIN_SHARD_ROW_COUNT = 250_000;
   private static final long MAX_SHARD_ROW_COUNT = 24_000_000;
+  private static final long MAX_WHOLE_BUCKET_ROW_COUNT = 100_000_000;
+  private static final double MAX_NODE_SHARE = 0.75;
   private static final int MAX_SHARD_COUNT = 1 << 14;
 
   /** Estimates hot buckets from the files of the last day, which bounds the metadata read. */
@@ -62,7 +64,7 @@ record TableSize(long rowCount, Map<Integer, Long> hotBucketRowCounts) {
   }
 
   /** Returns the parts into which {@code shard} should be divided next, or the shard alone. */
-  List<Shard> splitShard(Shard shard, int rangeCount) {
+  List<Shard> splitShard(Shard shard, int rangeCount, int nodeCount) {
     BucketRange range = shard.buckets();
     if (range.getBucketCount() > Buckets.BUCKET_COUNT / rangeCount) {
       int half = Integer.highestOneBit(range.start() ^ (range.end() - 1));
@@ -70,8 +72,13 @@ record TableSize(long rowCount, Map<Integer, Long> hotBucketRowCounts) {
     }
     long meanRowCount = Math.max(MIN_SHARD_ROW_COUNT, rowCount / rangeCount);
     if (range.getBucketCount() == 1) {
+      // Stripes cost more per row, so a bucket stays whole while one node can balance it.
+      long maxRowCount =
+          Math.min(MAX_WHOLE_BUCKET_ROW_COUNT, (long) (MAX_NODE_SHARE * rowCount / nodeCount));
       int stripeCount = 2 * shard.stripeCount();
-      return estimateRowCount(shard) <= 2 * meanRowCount
+      return estimateRowCount(shard)
+              <= Math.max(
+                  2 * meanRowCount, shard.stripeCount() == 1 ? maxRowCount : maxRowCount / 2)
           ? List.of(shard)
           : List.of(
               new Shard(range, shard.stripeIndex(), stripeCount),

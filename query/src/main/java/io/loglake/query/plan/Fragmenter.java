@@ -37,21 +37,25 @@ public final class Fragmenter {
   private Fragmenter(
       CatalogSnapshot snapshot,
       List<List<Batch>> constantInputs,
-      Predicate<List<Stage>> canBroadcast) {
+      StageEvaluator evaluator,
+      Predicate<Placement.Shards> hasStripes) {
     this.snapshot = snapshot;
     this.constantInputs = constantInputs;
-    builder = new StageBuilder(constantInputs.size());
-    joinFragmenter = new JoinFragmenter(builder, canBroadcast);
+    builder = new StageBuilder(constantInputs.size(), evaluator, hasStripes);
+    joinFragmenter = new JoinFragmenter(builder, evaluator::canBroadcast);
   }
 
   /**
    * Returns the root stage, which runs on the coordinator.
    *
-   * @param canBroadcast tells whether the output of stages is small; it may run them to find out
+   * @param hasStripes tells whether a placement selects any shard of the layout
    */
   public static Stage createRootStage(
-      PlanExecutor.Request request, CatalogSnapshot snapshot, Predicate<List<Stage>> canBroadcast) {
-    Fragmenter fragmenter = new Fragmenter(snapshot, request.inputs(), canBroadcast);
+      PlanExecutor.Request request,
+      CatalogSnapshot snapshot,
+      StageEvaluator evaluator,
+      Predicate<Placement.Shards> hasStripes) {
+    Fragmenter fragmenter = new Fragmenter(snapshot, request.inputs(), evaluator, hasStripes);
     Relation root = fragmenter.builder.gather(fragmenter.distribute(request.plan()));
     return fragmenter.builder.createStages(root).getFirst();
   }
@@ -90,9 +94,7 @@ public final class Fragmenter {
         scan,
         new Placement.Shards(table, buckets, Placement.Selection.ALL),
         Map.of(),
-        List.of(
-            Relation.findIndexes(
-                scan.columns(), column -> column.fieldId() == schema.bucketFieldId())),
+        List.of(StageBuilder.findKeyColumns(scan, schema)),
         false);
   }
 

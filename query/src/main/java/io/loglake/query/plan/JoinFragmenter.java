@@ -2,9 +2,7 @@ package io.loglake.query.plan;
 
 import io.loglake.engine.plan.PlanNode.Join;
 import io.loglake.engine.plan.PlanNode.JoinType;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -72,12 +70,11 @@ final class JoinFragmenter {
 
   private static Relation createJoin(
       Join join, Relation left, Relation right, Placement placement, boolean needsWholeKeys) {
-    Map<Integer, StageInput> inputs = new HashMap<>(left.inputs());
-    inputs.putAll(right.inputs());
+
     return new Relation(
         join.withChildren(List.of(left.plan(), right.plan())),
         placement,
-        inputs,
+        left.mergeInputs(right),
         keepsUnmatchedRight(join) ? null : left.keys(),
         needsWholeKeys || left.needsWholeKeys());
   }

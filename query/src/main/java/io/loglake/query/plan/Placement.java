@@ -18,7 +18,11 @@ public sealed interface Placement {
    * @param buckets the only buckets that can hold a matching row, or null for all
    */
   record Shards(TableSnapshot table, @Nullable Set<Integer> buckets, Selection selection)
-      implements Placement {}
+      implements Placement {
+    public long getTableId() {
+      return table.getDefinition().tableId();
+    }
+  }
 
   /** How a stage treats the time stripes of hot buckets. */
   enum Selection {

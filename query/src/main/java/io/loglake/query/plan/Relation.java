@@ -3,6 +3,7 @@ package io.loglake.query.plan;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.PlanNode;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -57,16 +58,27 @@ record Relation(
         needsWholeKeys);
   }
 
+  Map<Integer, StageInput> mergeInputs(Relation other) {
+    Map<Integer, StageInput> merged = new HashMap<>(inputs);
+    merged.putAll(other.inputs);
+    return merged;
+  }
+
   Relation requireWholeKeys() {
     return new Relation(plan, placement, inputs, keys, true);
   }
 
   @SuppressWarnings("ReferenceEquality") // Finds this relation's own plan instance in the chain.
   private Set<Integer> traceColumns(PlanNode node, Set<Integer> columns) {
-    if (node == plan) {
-      return columns;
-    }
-    Set<Integer> inputColumns = traceColumns(node.getChildren().getFirst(), columns);
+    return node == plan
+        ? columns
+        : mapColumns(node, traceColumns(node.getChildren().getFirst(), columns));
+  }
+
+  /**
+   * Returns the output columns of a single-input operator that copy one of {@code inputColumns}.
+   */
+  static Set<Integer> mapColumns(PlanNode node, Set<Integer> inputColumns) {
     return switch (node) {
       case PlanNode.Project project ->
           findIndexes(

@@ -1,6 +1,8 @@
 package io.loglake.query.plan;
 
+import io.loglake.core.table.TableSchema;
 import io.loglake.core.type.DataType;
+import io.loglake.core.vector.Vectors;
 import io.loglake.engine.AggregateSplit;
 import io.loglake.engine.AggregateSplitter;
 import io.loglake.engine.plan.PlanNode;
@@ -8,14 +10,19 @@ import io.loglake.query.plan.Placement.Selection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Closes relations into stages and opens relations over their outputs. */
 final class StageBuilder {
+  private final StageEvaluator evaluator;
+  private final Predicate<Placement.Shards> hasStripes;
   private int nextInputId;
 
-  StageBuilder(int firstInputId) {
+  StageBuilder(int firstInputId, StageEvaluator evaluator, Predicate<Placement.Shards> hasStripes) {
     nextInputId = firstInputId;
+    this.evaluator = evaluator;
+    this.hasStripes = hasStripes;
   }
 
   List<Stage> createStages(Relation relation) {
@@ -27,30 +34,61 @@ final class StageBuilder {
    * relation}.
    */
   List<Stage> createStages(Relation relation, Fragment fragment) {
-    if (!(relation.placement() instanceof Placement.Shards shards) || !relation.needsWholeKeys()) {
+    if (!(relation.placement() instanceof Placement.Shards shards)
+        || !relation.needsWholeKeys()
+        || !hasStripes.test(select(shards, Selection.ONLY_STRIPES))) {
       return List.of(new Stage(fragment, relation.placement(), relation.inputs()));
     }
     PlanNode.Aggregate aggregate = findLowestAggregate(fragment.plan());
-    AggregateSplit split =
-        aggregate == null || !relation.inputs().isEmpty()
-            ? null
-            : AggregateSplitter.split(aggregate, Set.of()).orElse(null);
-    if (aggregate == null || split == null) {
+    if (aggregate == null
+        || !relation.inputs().isEmpty()
+        || AggregateSplitter.split(aggregate, Set.of()).isEmpty()) {
       return List.of(
           new Stage(fragment, select(shards, Selection.WHOLE_BUCKETS), relation.inputs()));
     }
-    // Stripes aggregate partially; the merged result replaces the aggregate in the fragment.
-    Stage stripeStage =
-        new Stage(createPartialFragment(split), select(shards, Selection.ONLY_STRIPES), Map.of());
-    Relation partialRows = gather(List.of(stripeStage));
-    PlanNode hotBucketPlan =
-        replaceNode(
-            fragment.plan(),
-            aggregate,
-            split.createFinish(split.createCombine(partialRows.plan())));
+    // The result that is merged from the stripes replaces the aggregate in the fragment.
+    Placement.Shards stripes = select(shards, Selection.ONLY_STRIPES);
+    FunnelBounds bounds =
+        FunnelBounds.tryMatch(
+            aggregate, findKeyColumns(aggregate.input(), shards.table().getDefinition().schema()));
+    Relation merged =
+        bounds == null ? mergeStripes(aggregate, stripes) : mergeFunnels(bounds, stripes);
     return List.of(
         new Stage(fragment, select(shards, Selection.WITHOUT_STRIPES), Map.of()),
-        new Stage(Fragment.of(hotBucketPlan), partialRows.placement(), partialRows.inputs()));
+        new Stage(
+            Fragment.of(replaceNode(fragment.plan(), aggregate, merged.plan())),
+            merged.placement(),
+            merged.inputs()));
+  }
+
+  private Relation mergeStripes(PlanNode.Aggregate aggregate, Placement.Shards stripes) {
+    AggregateSplit split = AggregateSplitter.split(aggregate, Set.of()).orElseThrow();
+    Relation partialRows =
+        gather(List.of(new Stage(createPartialFragment(split), stripes, Map.of())));
+    return partialRows.replacePlan(split.createFinish(split.createCombine(partialRows.plan())));
+  }
+
+  private Relation mergeFunnels(FunnelBounds bounds, Placement.Shards stripes) {
+    Relation stripeRows =
+        gather(List.of(new Stage(Fragment.of(bounds.createStripePlan()), stripes, Map.of())));
+    List<Stage> mergeStages =
+        createStages(stripeRows.replacePlan(bounds.createMergePlan(stripeRows.plan())));
+    Relation merged = gather(mergeStages);
+    List<List<@Nullable Object>> rows =
+        evaluator.readRows(mergeStages.getFirst()).orElse(List.of()).stream()
+            .flatMap(batch -> Vectors.toRows(merged.plan().getOutputTypes(), batch).stream())
+            .toList();
+    Relation decided = merged.replacePlan(bounds.selectDecidedGroups(merged.plan(), rows));
+    if (bounds.findUndecidedGroups(rows).isEmpty()) {
+      return decided;
+    }
+    Relation recomputed = mergeStripes(bounds.restrictFunnel(rows), stripes);
+    return new Relation(
+        new PlanNode.UnionAll(List.of(decided.plan(), recomputed.plan())),
+        decided.placement(),
+        decided.mergeInputs(recomputed),
+        null,
+        false);
   }
 
   static Fragment createPartialFragment(AggregateSplit split) {
@@ -81,6 +119,13 @@ final class StageBuilder {
             keyColumns.stream().map(Set::of).toList());
   }
 
+  /** Returns the output columns of a filtered and projected scan that are the bucket key. */
+  static Set<Integer> findKeyColumns(PlanNode node, TableSchema schema) {
+    return node instanceof PlanNode.TableScan scan
+        ? Relation.findIndexes(scan.columns(), column -> column.fieldId() == schema.bucketFieldId())
+        : Relation.mapColumns(node, findKeyColumns(node.getChildren().getFirst(), schema));
+  }
+
   private Relation openInput(
       StageInput input, Placement placement, @Nullable List<Set<Integer>> keys) {
     int inputId = nextInputId++;
@@ -89,7 +134,7 @@ final class StageBuilder {
         new PlanNode.Input(inputId, types), placement, Map.of(inputId, input), keys, false);
   }
 
-  private static Placement select(Placement.Shards shards, Selection selection) {
+  private static Placement.Shards select(Placement.Shards shards, Selection selection) {
     return new Placement.Shards(shards.table(), shards.buckets(), selection);
   }
 

@@ -19,7 +19,6 @@ final class DriverContext implements QueryContext {
   private long sliceStartNanos = System.nanoTime();
   private long sliceStartCpuNanos = THREADS.getCurrentThreadCpuTime();
   private long busyNanos;
-  private boolean hasWaitedForIo;
 
   DriverContext(
       QueryAccount account,
@@ -64,7 +63,7 @@ final class DriverContext implements QueryContext {
     if (future.isDone() || !thread.equals(Thread.currentThread())) {
       return account.await(future);
     }
-    hasWaitedForIo = true;
+
     finishSlice();
     return suspend(true, () -> account.await(future));
   }
@@ -77,14 +76,10 @@ final class DriverContext implements QueryContext {
     }
   }
 
-  /**
-   * Returns how long this driver held a core since the previous call, or 0 if it waited for I/O.
-   */
-  long takeWarmBusyNanos() {
-    long sliceNanos = System.nanoTime() - sliceStartNanos;
-    long result = hasWaitedForIo ? 0 : busyNanos + sliceNanos;
-    busyNanos = -sliceNanos;
-    hasWaitedForIo = false;
+  /** Returns how long the slices finished since the previous call held a core. */
+  long takeBusyNanos() {
+    long result = busyNanos;
+    busyNanos = 0;
     return result;
   }
 

@@ -10,6 +10,7 @@ import io.loglake.rpc.RpcMethod;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -72,11 +73,8 @@ public final class Protocol {
   /** Requests a whole partition, or without one the page {@code pageIndex}. */
   public record FetchRequest(String outputId, @Nullable Partition partition, int pageIndex) {}
 
-  /** The time that shards kept the cores of a worker busy since the previous report. */
-  public record LoadReport(List<ShardLoad> shards) {}
-
-  /** The busy time of one shard. */
-  public record ShardLoad(long tableId, Shard shard, long busyNanos) {}
+  /** The time that the shards of each table held cores of a worker since the previous report. */
+  public record LoadReport(Map<Long, Long> busyNanosByTable) {}
 
   public static byte[] encodeMessage(Object header, List<byte[]> frames) {
     List<byte[]> parts = Stream.concat(Stream.of(Json.encode(header)), frames.stream()).toList();

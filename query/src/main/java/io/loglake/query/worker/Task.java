@@ -31,7 +31,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,7 +47,7 @@ final class Task implements AutoCloseable {
   private final QueryAccount account;
   private final OutputBuffer output;
   private final AtomicLong deadlineNanos;
-  private final AtomicInteger nextShardIndex = new AtomicInteger();
+  private final AtomicInteger nextGroupIndex = new AtomicInteger();
   private final AtomicLong outputRowCount = new AtomicLong();
   private final Map<Integer, List<Batch>> inlineRows = new HashMap<>();
   private final List<PartialResults> driverResults = new CopyOnWriteArrayList<>();
@@ -61,10 +60,14 @@ final class Task implements AutoCloseable {
       RpcClient rpc,
       SchedulingPolicy policy,
       MemoryPool memory,
-      LoadRecorder load) {}
+      Map<Long, Long> busyNanosByTable) {}
 
   /** What the drivers share once the task has started. */
-  private record Work(Fragment fragment, CatalogSnapshot snapshot, SharedJoinTables joinTables) {}
+  private record Work(
+      Fragment fragment,
+      List<List<Shard>> shardGroups,
+      CatalogSnapshot snapshot,
+      SharedJoinTables joinTables) {}
 
   Task(TaskRequest request, Resources resources) {
     this.request = request;
@@ -104,9 +107,10 @@ final class Task implements AutoCloseable {
     Work work =
         new Work(
             fragment,
+            ShardGroups.groupShards(request.shards(), fragment, resources.policy()),
             resources.catalog().openSnapshot(request.snapshotId()),
             new SharedJoinTables(broadcastInputIds, account));
-    int driverCount = Math.clamp(request.shards().size(), 1, resources.policy().getCoreCount());
+    int driverCount = Math.min(work.shardGroups().size(), resources.policy().getCoreCount());
     runningDriverCount.set(driverCount);
     resources.policy().getTaskCount().incrementAndGet();
     CpuScheduler scheduler = resources.policy().getScheduler(request.isLookup());
@@ -122,7 +126,7 @@ final class Task implements AutoCloseable {
   private void runDriver(Work work, DriverContext context) {
     runStep(context, () -> runShards(work, context));
     if (runningDriverCount.decrementAndGet() == 0) {
-      runStep(context, () -> finishOutput(context));
+      runStep(context, () -> finishOutput(work, context));
       resources.policy().getTaskCount().decrementAndGet();
       work.joinTables().close();
       work.snapshot().close();
@@ -146,6 +150,7 @@ final class Task implements AutoCloseable {
       account.cancel(cause);
     }
     context.finishSlice();
+    resources.busyNanosByTable().merge(request.tableId(), context.takeBusyNanos(), Long::sum);
   }
 
   private void runShards(Work work, DriverContext context) {
@@ -154,16 +159,16 @@ final class Task implements AutoCloseable {
     if (results != null) {
       driverResults.add(results);
     }
-    int unitCount = Math.max(1, request.shards().size());
-    for (int index = nextShardIndex.getAndIncrement();
-        index < unitCount && outputRowCount.get() < work.fragment().rowLimit();
-        index = nextShardIndex.getAndIncrement()) {
+
+    for (int index = nextGroupIndex.getAndIncrement();
+        index < work.shardGroups().size() && outputRowCount.get() < work.fragment().rowLimit();
+        index = nextGroupIndex.getAndIncrement()) {
       context.checkCanceled();
-      Shard shard = request.shards().isEmpty() ? null : request.shards().get(index);
+
       try (BatchStream rows =
           Engine.execute(
               work.fragment().plan(),
-              createSource(work, shard, context),
+              createSource(work, work.shardGroups().get(index), context),
               context,
               work.joinTables())) {
         for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
@@ -178,26 +183,23 @@ final class Task implements AutoCloseable {
       if (results != null) {
         results.combineIfLarge(context);
       }
-      if (shard != null) {
-        resources.load().recordLoad(request.tableId(), shard, context.takeWarmBusyNanos());
-      }
     }
   }
 
-  private void finishOutput(DriverContext context) {
+  private void finishOutput(Work work, DriverContext context) {
     account.checkCanceled();
     if (!driverResults.isEmpty()) {
       PartialResults results = driverResults.getFirst();
       driverResults.stream().skip(1).forEach(results::addAll);
       driverResults.clear();
-      if (request.shards().size() > 1) {
+      if (work.shardGroups().size() > 1) {
         results.combine(context);
       }
       results.takeBatches(context).forEach(batch -> context.awaitConsumer(output.addBatch(batch)));
     }
   }
 
-  private PlanSource createSource(Work work, @Nullable Shard shard, DriverContext context) {
+  private PlanSource createSource(Work work, List<Shard> shards, DriverContext context) {
     Map<Long, PlanSource> sourceByTable = new HashMap<>();
     return node -> {
       if (node instanceof PlanNode.Input input) {
@@ -207,7 +209,7 @@ final class Task implements AutoCloseable {
       while (leaf.getChildren().size() == 1) {
         leaf = leaf.getChildren().getFirst();
       }
-      return shard != null && leaf instanceof PlanNode.TableScan scan
+      return leaf instanceof PlanNode.TableScan scan
           ? sourceByTable
               .computeIfAbsent(
                   scan.tableId(),
@@ -215,7 +217,7 @@ final class Task implements AutoCloseable {
                       resources
                           .scans()
                           .createSource(
-                              work.snapshot().findTable(tableId).orElseThrow(), shard, context))
+                              work.snapshot().findTable(tableId).orElseThrow(), shards, context))
               .tryOpen(node)
           : null;
     };

@@ -58,7 +58,7 @@ public final class Worker implements AutoCloseable {
             rpc,
             new SchedulingPolicy(node.coreCount(), driverThreads),
             memory,
-            new LoadRecorder());
+            new ConcurrentHashMap<>());
     node.meterRegistry().gauge("loglake.query.tasks", resources.policy().getTaskCount());
     server.registerHandler(Protocol.RUN_TASK, this::runTask);
     server.registerHandler(
@@ -67,8 +67,7 @@ public final class Worker implements AutoCloseable {
             CompletableFuture.supplyAsync(
                 () -> fetchOutput(Json.decode(request, FetchRequest.class)), driverThreads));
     server.registerHandler(
-        Protocol.TAKE_LOAD,
-        _ -> CompletableFuture.completedFuture(Json.encode(resources.load().takeReport())));
+        Protocol.TAKE_LOAD, _ -> CompletableFuture.completedFuture(Json.encode(takeLoadReport())));
     server.registerHandler(
         Protocol.RELEASE_QUERY,
         request -> {
@@ -141,6 +140,18 @@ public final class Worker implements AutoCloseable {
 
   public boolean isIdle() {
     return heldOutputs.isEmpty() && resources.policy().getTaskCount().get() == 0;
+  }
+
+  private Protocol.LoadReport takeLoadReport() {
+    Map<Long, Long> report = Map.copyOf(resources.busyNanosByTable());
+    report.forEach(
+        (tableId, reportedNanos) ->
+            resources
+                .busyNanosByTable()
+                .computeIfPresent(
+                    tableId,
+                    (_, nanos) -> nanos.equals(reportedNanos) ? null : nanos - reportedNanos));
+    return new Protocol.LoadReport(report);
   }
 
   private byte[] createResponse(Task task, boolean isComplete) {

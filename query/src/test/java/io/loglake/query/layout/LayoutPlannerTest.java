@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
 import io.loglake.core.table.Buckets;
-import io.loglake.core.table.Shard;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -56,7 +55,7 @@ class LayoutPlannerTest {
                 .filter(entry -> entry.shard().buckets().contains(777))
                 .map(ShardLayout.Entry::owner)
                 .distinct())
-        .hasSizeGreaterThanOrEqualTo(8);
+        .hasSizeGreaterThanOrEqualTo(4);
     assertThat(layout.entries())
         .allMatch(entry -> !entry.standby().isEmpty() && !entry.standby().equals(entry.owner()));
   }
@@ -76,7 +75,9 @@ class LayoutPlannerTest {
               8,
               layout,
               layout.entries().stream()
-                  .collect(Collectors.toMap(ShardLayout.Entry::shard, getLoad::applyAsLong)));
+                  .collect(
+                      Collectors.groupingBy(
+                          ShardLayout.Entry::owner, Collectors.summingLong(getLoad))));
     }
 
     Collection<Long> loads =
@@ -103,7 +104,7 @@ class LayoutPlannerTest {
   }
 
   private static ShardLayout planLayout(
-      TableSize size, int nodeCount, ShardLayout previous, Map<Shard, Long> load) {
+      TableSize size, int nodeCount, ShardLayout previous, Map<String, Long> load) {
     List<NodeInfo> nodes =
         IntStream.range(0, nodeCount)
             .mapToObj(

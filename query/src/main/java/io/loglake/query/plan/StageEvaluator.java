@@ -1,0 +1,28 @@
+package io.loglake.query.plan;
+
+import io.loglake.core.vector.Batch;
+import java.util.List;
+import java.util.Optional;
+
+/** Runs stages whose output decides the rest of the plan. */
+public interface StageEvaluator {
+  /** Runs nothing, for {@code EXPLAIN}. */
+  StageEvaluator DRY_RUN =
+      new StageEvaluator() {
+        @Override
+        public boolean canBroadcast(List<Stage> stages) {
+          return true;
+        }
+
+        @Override
+        public Optional<List<Batch>> readRows(Stage stage) {
+          return Optional.empty();
+        }
+      };
+
+  /** Returns whether the output of {@code stages} is small enough to send to every worker. */
+  boolean canBroadcast(List<Stage> stages);
+
+  /** Returns the output of a stage that is placed on the coordinator, or empty in a dry run. */
+  Optional<List<Batch>> readRows(Stage stage);
+}
