@@ -79,20 +79,24 @@ function drawFrame(chart, allSeries, width, height) {
 }
 
 /** Draws as many labels of the x axis as fit without overlap. */
-function drawLabels(chart, labels, getX, width, height) {
+function drawLabels(chart, labels, getX, width, height, maxLength = 19) {
   let usedWidth = 0;
   for (const label of labels) {
-    const text = shortenText(label, 19);
+    const text = shortenText(label, maxLength);
     const halfWidth = (text.length * CHARACTER_WIDTH) / 2;
     if (getX(label) - halfWidth >= usedWidth && getX(label) + halfWidth <= width) {
       chart.append(createShape("text", { x: getX(label), y: height - 8, "text-anchor": "middle" }, text));
-      usedWidth = getX(label) + halfWidth + 8;
+      usedWidth = getX(label) + halfWidth + (maxLength < 19 ? 0 : 16);
     }
   }
 }
 
 function createTooltip(series, label) {
   return createShape("title", {}, `${label}\n${series.name}: ${series.points.get(label).toLocaleString("en")}`);
+}
+
+function isTemporal(column) {
+  return /^(TIMESTAMP|DATE)/.test(column.type);
 }
 
 function getLabels({ rows }) {
@@ -103,7 +107,7 @@ function drawLineChart(chart, result, width, height) {
   const allSeries = extractSeries(result);
   const parseLabel = isNumeric(result.columns[0])
     ? Number
-    : (label) => (/^(TIMESTAMP|DATE)/.test(result.columns[0].type) ? Date.parse(`${label.replace(" ", "T")}Z`) : NaN);
+    : (label) => (isTemporal(result.columns[0]) ? Date.parse(`${label.replace(" ", "T")}Z`) : NaN);
   const labels = getLabels(result);
   const isContinuous = labels.every((label) => Number.isFinite(parseLabel(label)));
   const positions = new Map(labels.map((label, index) => [label, isContinuous ? parseLabel(label) : index]));
@@ -139,7 +143,8 @@ function drawBarChart(chart, result, width, height) {
   const barWidth = Math.min(72, (groupWidth * 0.76) / allSeries.length);
   const getX = (label) => MARGIN.left + groupWidth * (labels.indexOf(label) + 0.5);
   const getY = drawFrame(chart, allSeries, width, height);
-  drawLabels(chart, labels, getX, width, height);
+  const fittingLength = Math.floor(groupWidth / CHARACTER_WIDTH);
+  drawLabels(chart, labels, getX, width, height, fittingLength >= 6 && !isTemporal(result.columns[0]) ? fittingLength : 19);
   allSeries.forEach((series, index) =>
     series.points.forEach((value, label) => {
       const x = getX(label) + barWidth * (index - allSeries.length / 2);

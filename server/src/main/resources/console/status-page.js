@@ -3,6 +3,7 @@ import { createElement, createNote, createTable, getElement, showError } from ".
 
 const RUNNING_QUERIES_SQL = `SELECT query_id, user_name, elapsed_ms, rows_scanned, sql_text FROM system.queries
   WHERE lower(state) IN ('running', 'queued') AND sql_text NOT LIKE '%system.queries%' ORDER BY elapsed_ms DESC LIMIT 1000`;
+const CACHE_HITS_SQL = "SELECT sum(cache_hits)::float8 / nullif(sum(cache_hits + cache_misses), 0) FROM system.queries";
 const UNKNOWN = "–";
 
 function formatCount(count) {
@@ -45,14 +46,14 @@ function renderList(id, items, fields, emptyText) {
   getElement(id).replaceChildren(rows.length > 0 ? createTable(columns, rows) : createNote(emptyText));
 }
 
-function renderStatus({ tables, nodes, cache_hit_ratio: cacheHitRatio }, queries) {
+function renderStatus({ tables, nodes }, queries, { rows: [[cacheHitRatio]] }) {
   const add = (left, right) => left + right;
   getElement("tiles").replaceChildren(
     createTile("Freshness", formatAge(combineField(tables, "freshness_ms", Math.max)), "age of the oldest waiting record"),
     createTile("Lag", formatCount(combineField(tables, "lag_records", add)), "records not yet saved"),
     createTile("Files", formatCount(combineField(tables, "file_count", add)), "live in all tables"),
-    createTile("Cache hits", formatPercent(cacheHitRatio), "on this node"),
-    createTile("Running queries", formatCount(queries.rows.length), "visible to you"),
+    createTile("Cache hits", formatPercent(cacheHitRatio), "of this node's recent queries"),
+    createTile("Running queries", formatCount(queries.rows.length), "that this node coordinates"),
     createTile("Nodes", `${nodes.filter((node) => node.state !== "down").length} of ${nodes.length}`, "are up"),
   );
   const tableFields = [
@@ -77,7 +78,7 @@ function renderStatus({ tables, nodes, cache_hit_ratio: cacheHitRatio }, queries
 
 export async function refreshStatus() {
   try {
-    renderStatus(...(await Promise.all([callApi("v1/status"), runQuery(RUNNING_QUERIES_SQL)])));
+    renderStatus(...(await Promise.all([callApi("v1/status"), runQuery(RUNNING_QUERIES_SQL), runQuery(CACHE_HITS_SQL)])));
     showError("status-error", null);
   } catch (error) {
     showError("status-error", error);

@@ -1,5 +1,6 @@
 package io.loglake.cli;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.core.Json;
 import io.loglake.core.cluster.Role;
 import io.loglake.core.config.Settings;
@@ -9,6 +10,7 @@ import io.loglake.server.local.ClusterStatus;
 import io.loglake.server.local.LocalCluster;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -174,13 +176,21 @@ final class ClusterCommand {
       name = "restart",
       description = "Restart the nodes one at a time, so that queries go on.")
   static final class Restart extends Subcommand {
+    /** pgjdbc does not try a host again for this long after it refused a connection. */
+    private static final Duration CLIENT_RECHECK_INTERVAL = Duration.ofSeconds(11);
+
     @Override
     public void run() {
       LocalCluster cluster = new LocalCluster(directory);
-      for (String nodeId : cluster.getNodeIds()) {
-        cluster.stopNodes(List.of(nodeId));
-        cluster.startNodes(List.of(nodeId));
-        command.commandLine().getOut().println("Restarted " + nodeId);
+      boolean hasRestartedQueryNode = false;
+      for (ClusterStatus.NodeStatus node : cluster.getStatus().nodes()) {
+        if (node.sqlUrl() != null && hasRestartedQueryNode) {
+          Uninterruptibles.sleepUninterruptibly(CLIENT_RECHECK_INTERVAL);
+        }
+        hasRestartedQueryNode |= node.sqlUrl() != null;
+        cluster.stopNodes(List.of(node.id()));
+        cluster.startNodes(List.of(node.id()));
+        command.commandLine().getOut().println("Restarted " + node.id());
       }
     }
   }

@@ -72,6 +72,14 @@ public final class KafkaSecurity {
             quoteValue(settings.get(IngestSettings.PASSWORD)));
   }
 
+  /** Returns the JAAS entry with which a broker accepts the one user by SASL PLAIN. */
+  public static String createPlainServerConfiguration(Settings settings) {
+    return "org.apache.kafka.common.security.plain.PlainLoginModule required %s=%s;"
+        .formatted(
+            "user_" + settings.get(IngestSettings.USERNAME),
+            quoteValue(settings.get(IngestSettings.PASSWORD)));
+  }
+
   /** Trusts the PEM certificates in {@code caFile}, unless it is empty. */
   public static void addTrustedCertificates(Map<String, Object> properties, String caFile) {
     if (!caFile.isEmpty()) {

@@ -223,7 +223,7 @@ class ConsoleTest {
         .isEqualTo(
             """
         \uFEFF"'=name","formula","padded","negative","large","missing"\r
-        "<b>bold</b>","'=1+1","' @x, ""y\"""\",-5,9007199254740993,\r
+        "<b>bold</b>","'=1+1","' @x, ""y""\",-5,9007199254740993,\r
         """);
   }
 

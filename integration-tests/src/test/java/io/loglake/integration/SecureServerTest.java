@@ -177,7 +177,7 @@ class SecureServerTest {
                 "-X",
                 "ssl.ca.location=" + certificate,
                 "-X",
-                "sasl.mechanism=SCRAM-SHA-256",
+                "sasl.mechanism=PLAIN",
                 "-X",
                 "sasl.username=loglake",
                 "-X",

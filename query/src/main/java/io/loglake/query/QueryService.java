@@ -154,6 +154,7 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
   @Override
   public void close() {
     timers.shutdownNow();
+    worker.startDraining();
     long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
     while (!worker.isIdle() && System.nanoTime() < deadlineNanos) {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));

@@ -137,6 +137,11 @@ final class BrokerProperties {
     if (KafkaSecurity.usesSasl(settings)) {
       String mechanism = KafkaSecurity.BUNDLED_MECHANISM;
       properties.put("sasl.enabled.mechanisms", mechanism);
+      // Kafka 4 rejects the SCRAM nonce of older librdkafka clients, such as Debian 12's kcat.
+      properties.put("listener.name.broker.sasl.enabled.mechanisms", mechanism + ",PLAIN");
+      properties.put(
+          "listener.name.broker.plain.sasl.jaas.config",
+          KafkaSecurity.createPlainServerConfiguration(settings));
       properties.put("sasl.mechanism.inter.broker.protocol", mechanism);
       properties.put("sasl.mechanism.controller.protocol", mechanism);
       for (String listenerName : LISTENER_NAMES) {

@@ -43,6 +43,8 @@ public final class Worker implements AutoCloseable {
   private final ExecutorService requestThreads = Executors.newVirtualThreadPerTaskExecutor();
   private final Map<String, HeldOutput> heldOutputs = new ConcurrentHashMap<>();
 
+  private volatile boolean isDraining;
+
   public Worker(
       NodeContext node,
       Catalog catalog,
@@ -79,6 +81,10 @@ public final class Worker implements AutoCloseable {
 
   /** Handles {@link Protocol#RUN_TASK}. Canceling the future cancels the task. */
   public CompletableFuture<byte[]> runTask(byte[] message) {
+    if (isDraining) {
+      return CompletableFuture.failedFuture(
+          new LogLakeException(ErrorCode.UNAVAILABLE, "The worker is shutting down"));
+    }
     ByteBuffer frames = ByteBuffer.wrap(message);
     Task task = new Task(Protocol.readJson(frames, TaskRequest.class), resources);
     CompletableFuture<byte[]> response = new CompletableFuture<>();
@@ -210,6 +216,11 @@ public final class Worker implements AutoCloseable {
   public void close() {
     releaseOutputs(_ -> true);
     driverThreads.shutdown();
+  }
+
+  /** Refuses further tasks, which their coordinators then send to another worker. */
+  public void startDraining() {
+    isDraining = true;
   }
 
   private record HeldOutput(Task task, AtomicLong lastAccessNanos) {}

@@ -113,7 +113,7 @@ public final class StatusEndpoint {
     catalog
         .listSnapshots()
         .forEach(summary -> fileCountsByTable.put(summary.tableName(), summary.fileCount()));
-    Map<String, @Nullable Object> status = new LinkedHashMap<>();
+    Map<String, Object> status = new LinkedHashMap<>();
     try (CatalogSnapshot snapshot = catalog.openLocalSnapshot()) {
       status.put(
           "tables",
@@ -149,16 +149,7 @@ public final class StatusEndpoint {
                         "cores",
                         node.coreCount()))
             .toList());
-    double hitCount = sumMeters("loglake.cache.hits");
-    double requestCount = hitCount + sumMeters("loglake.cache.misses");
-    status.put("cache_hit_ratio", requestCount == 0 ? null : hitCount / requestCount);
     return status;
-  }
-
-  private double sumMeters(String name) {
-    return context.meterRegistry().find(name).meters().stream()
-        .mapToDouble(meter -> meter.measure().iterator().next().getValue())
-        .sum();
   }
 
   private TableStatus describeTable(
