@@ -33,6 +33,11 @@
       <artifactId>calcite-core</artifactId>
       <version>${calcite.version}</version>
     </dependency>
+    <dependency>
+      <groupId>org.postgresql</groupId>
+      <artifactId>postgresql</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <!-- Generates the parser from Calcite's grammar template and src/main/codegen. -->
@@ -67,7 +72,7 @@
           <dependency>
             <groupId>net.sourceforge.fmpp</groupId>
             <artifactId>fmpp</artifactId>
-            <version>0.9.14</version>
+            <version>0.9.16</version>
             <exclusions>
               <exclusion>
                 <groupId>*</groupId>

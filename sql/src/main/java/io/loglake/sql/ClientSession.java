@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,11 +26,11 @@ final class ClientSession implements SqlSession {
   private static final List<ResultColumn> EXPLAIN_COLUMNS =
       List.of(new ResultColumn("QUERY PLAN", DataType.VARCHAR));
   private static final String SHOW_TABLES =
-      "SELECT table_name FROM system.columns GROUP BY 1 ORDER BY 1";
+      "SELECT table_name FROM system.relations WHERE schema_name = 'public' ORDER BY 1";
   private static final String DESCRIBE_TABLE =
       """
       SELECT column_name, data_type, is_nullable, column_role FROM system.columns
-      WHERE table_name = '%s' AND NOT is_hidden ORDER BY ordinal_position""";
+      WHERE schema_name = '%s' AND table_name = '%s' AND NOT is_hidden ORDER BY ordinal_position""";
 
   private final SqlService service;
   private final String userName;
@@ -132,32 +131,21 @@ final class ClientSession implements SqlSession {
   }
 
   private Statement prepareDescribe(List<String> name, List<@Nullable DataType> parameterTypes) {
-    Statement query =
-        prepareStatement(
-            "SELECT * FROM "
-                + name.stream()
-                    .map(StatementParser::quoteIdentifier)
-                    .collect(Collectors.joining(".")),
-            List.of());
-    if (name.size() == 1 || name.get(name.size() - 2).equals("public")) {
-      return prepareStatement(
-          DESCRIBE_TABLE.formatted(name.getLast().replace("'", "''")), parameterTypes);
+    String schema = name.size() == 1 ? "public" : name.get(name.size() - 2);
+    try {
+      prepareStatement(
+          "TABLE "
+              + StatementParser.quoteIdentifier(schema)
+              + "."
+              + StatementParser.quoteIdentifier(name.getLast()),
+          List.of());
+    } catch (SqlException exception) {
+      throw new SqlException(
+          exception.getErrorCode(), String.valueOf(exception.getMessage()), 0, exception.getHint());
     }
-    List<List<String>> rows =
-        query.getColumns().stream()
-            .map(column -> List.of(column.name(), column.type().toString()))
-            .toList();
-    return new UtilityStatement(
-        List.of(),
-        List.of(
-            new ResultColumn("column_name", DataType.VARCHAR),
-            new ResultColumn("data_type", DataType.VARCHAR)),
-        () ->
-            new Result(
-                "SELECT",
-                BatchStream.of(
-                    List.of(
-                        Vectors.createBatch(List.of(DataType.VARCHAR, DataType.VARCHAR), rows)))));
+    return prepareStatement(
+        DESCRIBE_TABLE.formatted(schema.replace("'", "''"), name.getLast().replace("'", "''")),
+        parameterTypes);
   }
 
   /** Executes a statement that returns no rows, and returns its tag. */

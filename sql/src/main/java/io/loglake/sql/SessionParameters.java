@@ -50,6 +50,7 @@ final class SessionParameters {
     defineFixed("is_superuser", "off", "");
     defineFixed("session_authorization", "", "");
     defineFixed("max_identifier_length", "63", "");
+    defineFixed("default_table_access_method", "heap", "heap");
     defineFixed("max_index_keys", "32", "");
     defineFixed("lc_collate", "C", "");
     defineFixed("lc_ctype", "C.UTF-8", "");

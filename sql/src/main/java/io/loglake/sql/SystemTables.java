@@ -14,10 +14,12 @@ import io.loglake.core.type.PostgresType;
 import io.loglake.engine.QueryContext.Counter;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.sql.binder.BoundQuery;
+import io.loglake.sql.parser.StatementParser;
 import io.loglake.sql.parser.TypeNames;
 import io.loglake.sql.plan.ColumnAllocator;
 import io.loglake.sql.plan.Relation;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -37,10 +39,13 @@ final class SystemTables {
   /** PostgreSQL gives user objects identifiers from here on. */
   private static final long FIRST_TABLE_OID = 16384;
 
+  private static final long FIRST_SYSTEM_TABLE_OID = 12001;
+
   private final Catalog catalog;
-  private final Map<String, Table> tables = new TreeMap<>();
+  private final Map<String, Table> tables = new LinkedHashMap<>();
 
   private record Table(
+      long oid,
       List<String> names,
       List<DataType> types,
       BiFunction<StatementEnvironment, List<ColumnReference>, Relation> source) {}
@@ -97,15 +102,17 @@ final class SystemTables {
         "table_name text, table_oid int8, row_count int8, file_count int8, size_bytes int8, rejected_count int8, last_commit_at timestamp, max_time timestamp, options map",
         this::streamTableSummaries);
     defineTable(
+        "relations",
+        "schema_name text, table_name text, table_oid int8, column_count int4, row_count int8, options text[]",
+        this::streamRelations);
+    defineTable(
         "columns",
-        "table_name text, table_oid int8, column_name text, ordinal_position int4, data_type text, is_nullable bool, is_hidden bool, column_role text, type_oid int8, type_modifier int4",
-        environment ->
-            streamTables(environment)
-                .map(TableSnapshot::getDefinition)
-                .flatMap(
-                    table ->
-                        IntStream.range(0, table.schema().columns().size())
-                            .mapToObj(index -> describeColumn(table, index))));
+        "schema_name text, table_name text, table_oid int8, column_name text, ordinal_position int4, data_type text, is_nullable bool, is_hidden bool, column_role text, type_oid int8, type_modifier int4",
+        this::streamColumns);
+    defineTable(
+        "keywords",
+        "word text",
+        _ -> StatementParser.listReservedWords().stream().map(word -> createRow(word)));
     defineTable(
         "queries",
         "query_id text, user_name text, sql_text text, state text, snapshot_id int8, elapsed_ms int8, cpu_ms int8, rows_scanned int8, files_scanned int8, remote_bytes int8, "
@@ -213,6 +220,7 @@ final class SystemTables {
     tables.put(
         name,
         new Table(
+            FIRST_SYSTEM_TABLE_OID + tables.size(),
             pairs.stream().map(pair -> pair[0]).toList(),
             pairs.stream().map(pair -> TypeNames.resolveType(pair[1])).toList(),
             source));
@@ -271,6 +279,67 @@ final class SystemTables {
             });
   }
 
+  private Stream<List<@Nullable Object>> streamRelations(StatementEnvironment environment) {
+    return Stream.concat(
+        streamTables(environment)
+            .map(
+                table -> {
+                  TableDefinition definition = table.getDefinition();
+                  return createRow(
+                      "public",
+                      definition.name(),
+                      FIRST_TABLE_OID + definition.tableId(),
+                      definition.schema().columns().size() - Column.HIDDEN_COLUMNS.size(),
+                      table.getRowCount(),
+                      definition.options().isEmpty()
+                          ? null
+                          : definition.options().entrySet().stream()
+                              .map(option -> option.getKey() + "=" + option.getValue())
+                              .sorted()
+                              .toList());
+                }),
+        tables.entrySet().stream()
+            .map(
+                entry ->
+                    createRow(
+                        "system",
+                        entry.getKey(),
+                        entry.getValue().oid(),
+                        entry.getValue().names().size(),
+                        null,
+                        null)));
+  }
+
+  private Stream<List<@Nullable Object>> streamColumns(StatementEnvironment environment) {
+    return Stream.concat(
+        streamTables(environment)
+            .map(TableSnapshot::getDefinition)
+            .flatMap(
+                table ->
+                    IntStream.range(0, table.schema().columns().size())
+                        .mapToObj(index -> describeColumn(table, index))),
+        tables.entrySet().stream()
+            .flatMap(
+                entry ->
+                    IntStream.range(0, entry.getValue().names().size())
+                        .mapToObj(
+                            index -> {
+                              DataType type = entry.getValue().types().get(index);
+                              return createRow(
+                                  "system",
+                                  entry.getKey(),
+                                  entry.getValue().oid(),
+                                  entry.getValue().names().get(index),
+                                  index + 1,
+                                  type.toString(),
+                                  true,
+                                  false,
+                                  null,
+                                  PostgresType.getOid(type),
+                                  PostgresType.getModifier(type));
+                            })));
+  }
+
   private static List<@Nullable Object> describeColumn(TableDefinition table, int index) {
     TableSchema schema = table.schema();
     Column column = schema.columns().get(index);
@@ -285,6 +354,7 @@ final class SystemTables {
       roles.add("bucket_by");
     }
     return createRow(
+        "public",
         table.name(),
         FIRST_TABLE_OID + table.tableId(),
         column.name(),

@@ -78,6 +78,7 @@ public final class ScalarRegistry {
     PatternFunctions.register(this);
     TemporalFunctions.register(this);
     CollectionFunctions.register(this);
+    PlannerChecks.register(this);
   }
 
   public static Set<String> listNames() {

@@ -27,13 +27,15 @@ final class BuiltinDefinitions {
       Pattern.compile(
           "^CREATE (?:VIEW (\\S+)|FUNCTION (\\w+)\\(([^)]*)\\)) AS\\s(.*?);$",
           Pattern.DOTALL | Pattern.MULTILINE);
+  private static final Pattern EMPTY_TABLE =
+      Pattern.compile("^CREATE TABLE (\\S+) \\((.*?)\\);$", Pattern.DOTALL | Pattern.MULTILINE);
   private static final Map<String, Definition> DEFINITIONS = new HashMap<>();
 
   private record Definition(List<String> parameterNames, Supplier<SqlNode> query) {}
 
   static {
     for (String resource : List.of("functions.sql", "pg_catalog.sql", "information_schema.sql")) {
-      Matcher matcher = DEFINITION.matcher(readResource(resource));
+      Matcher matcher = DEFINITION.matcher(expandEmptyTables(readResource(resource)));
       while (matcher.find()) {
         boolean isView = matcher.group(1) != null;
         List<String> parameterNames =
@@ -53,9 +55,19 @@ final class BuiltinDefinitions {
 
   private BuiltinDefinitions() {}
 
-  /** Returns the qualified names of the views. */
-  static List<String> listViewNames() {
-    return DEFINITIONS.keySet().stream().filter(name -> name.contains(".")).sorted().toList();
+  /**
+   * Rewrites each CREATE TABLE, which stands for a kind of object that LogLake lacks, as a view
+   * without rows.
+   */
+  private static String expandEmptyTables(String definitions) {
+    return EMPTY_TABLE
+        .matcher(definitions)
+        .replaceAll(
+            table ->
+                "CREATE VIEW %s AS SELECT %s WHERE false;"
+                    .formatted(
+                        table.group(1),
+                        table.group(2).replaceAll("(\\w+) ([\\w\\[\\]]+)", "NULL::$2 AS $1")));
   }
 
   static Optional<BoundQuery> bindView(Binder binder, String qualifiedName) {

@@ -119,8 +119,7 @@ final class CastBinder {
         && UTC_NAMES.contains(name.toLowerCase(Locale.ROOT))) {
       return value;
     }
-    return coercion.createCall(
-        isInstant(valueNode) ? "convert_to_zone" : "convert_from_zone", value, zone);
+    return coercion.createCall(isInstant(valueNode) ? "to_local_time" : "timezone", zone, value);
   }
 
   private boolean isInstant(SqlNode node) {

@@ -51,15 +51,14 @@ final class DeferredColumns {
   /** EXISTS, which becomes a semi join where it is a conjunct of a filter. */
   record Exists(Subquery subquery) implements Definition {}
 
-  /**
-   * A set-returning function in the select list; {@code rows} is null if its arguments are not
-   * constant.
-   */
-  record SetFunction(SqlNode node, @Nullable BoundQuery rows) implements Definition {}
+  /** A set-returning function in the select list; {@code value} is an output of its rows. */
+  record SetFunction(SqlNode node, Subquery rows, Expression value) implements Definition {}
 
   private final ColumnAllocator allocator;
   private final Map<ColumnReference, Definition> definitions = new LinkedHashMap<>();
   private final Map<Definition, ColumnReference> columnByCall = new HashMap<>();
+
+  private boolean isInputEmpty;
 
   DeferredColumns(ColumnAllocator allocator) {
     this.allocator = allocator;
@@ -116,6 +115,11 @@ final class DeferredColumns {
                   aggregates.subquery().transformArguments(transform),
                   Objects.requireNonNull(aggregates.calls().get(column)))
               .getFirst();
+      case SetFunction function ->
+          defineColumn(
+              new SetFunction(
+                  function.node(), function.rows().transformArguments(transform), function.value()),
+              column.type());
       case null, default -> column;
     };
   }
@@ -211,14 +215,14 @@ final class DeferredColumns {
       case SetFunction _ when input.isAlwaysEmpty() ->
           input.applyDefinitions(Map.of(column, new Literal(null, column.type())));
       case SetFunction function -> {
-        BoundQuery rows = function.rows();
-        if (rows == null || listDefinitions(SetFunction.class).size() > 1) {
+        if (listDefinitions(SetFunction.class).values().stream()
+            .anyMatch(other -> other.node() != function.node())) {
           throw BindErrors.createUnsupportedError(
-              function.node(),
-              "a set-returning function with column arguments, or more than one in a select list,");
+              function.node(), "more than one set-returning function in a select list");
         }
-        yield new Relation.Join(JoinType.INNER, input, rows.relation(), Predicates.TRUE)
-            .applyDefinitions(Map.of(column, rows.columns().getFirst()));
+        yield new Decorrelator(allocator, input, function.rows())
+            .joinRows(JoinType.INNER, Predicates.TRUE)
+            .applyDefinitions(Map.of(column, function.value()));
       }
       case null, default ->
           throw new LogLakeException(
@@ -242,8 +246,21 @@ final class DeferredColumns {
                   window.window().getExpressions().stream())
               .toList();
       case Exists exists -> exists.subquery().arguments().values();
+      case SetFunction function -> function.rows().arguments().values();
       case SubqueryAggregates aggregates -> aggregates.subquery().arguments().values();
       case null, default -> List.of();
     };
+  }
+
+  void setInput(Relation input) {
+    isInputEmpty = input.isAlwaysEmpty();
+  }
+
+  /**
+   * Returns whether the FROM clause never has a row, as for the catalog tables of sequences and
+   * indexes.
+   */
+  boolean isInputEmpty() {
+    return isInputEmpty;
   }
 }

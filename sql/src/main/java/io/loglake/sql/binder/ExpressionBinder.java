@@ -228,12 +228,12 @@ record ExpressionBinder(
   }
 
   /**
-   * There are no composite values, but drivers select fields from catalog functions that always
-   * return NULL here.
+   * There are no composite values, but drivers select fields in queries over empty catalog tables.
    */
   private Expression bindFieldSelection(SqlCall call) {
-    if (bindExpression(call.operand(0)) instanceof Literal literal && literal.value() == null) {
-      return literal;
+    Expression value = bindExpression(call.operand(0));
+    if (deferred.isInputEmpty() || value instanceof Literal literal && literal.value() == null) {
+      return new Literal(null, DataType.INTEGER);
     }
     throw BindErrors.createUnsupportedError(call, "field selection");
   }

@@ -230,6 +230,8 @@ final class FromBinder {
     }
     List<Field> fields = Stream.concat(left.fields().stream(), right.fields().stream()).toList();
     DeferredColumns deferred = new DeferredColumns(allocator);
+    deferred.setInput(
+        new Relation.Join(JoinType.INNER, left.relation(), right.relation(), Predicates.TRUE));
     Expression condition =
         join.getCondition() == null
             ? Predicates.TRUE

@@ -87,6 +87,11 @@ final class FunctionBinder {
     if (name.equals("timezone") && call.operandCount() == 2) {
       return new CastBinder(expressions).bindTimeZone(call.operand(1), call.operand(0));
     }
+    // SQLAlchemy builds JSON from catalog tables that are empty here, so the call is never
+    // evaluated.
+    if (name.equals("json_build_object") && expressions.deferred().isInputEmpty()) {
+      return new Literal(null, DataType.MAP);
+    }
     if (name.equals("grouping")) {
       checkClause(expressions.clause().allowsAggregates, "grouping operations", call);
       return expressions
@@ -214,7 +219,13 @@ final class FunctionBinder {
         !nodes.isEmpty() && nodes.getLast() instanceof SqlNodeList
             ? (SqlNodeList) nodes.removeLast()
             : List.of();
-    List<Expression> values = new ArrayList<>(operands.bindExpressions(nodes));
+    List<Expression> values =
+        new ArrayList<>(
+            name.equals("count") && nodes.size() == 1 && nodes.getFirst().getKind() == SqlKind.ROW
+                ? List.of(
+                    encodeRow(
+                        operands.bindExpressions(((SqlCall) nodes.getFirst()).getOperandList())))
+                : operands.bindExpressions(nodes));
     if (ORDERED_SET_AGGREGATES.contains(name) != clauses.containsKey(SqlKind.WITHIN_GROUP)) {
       throw BindErrors.createError(
           ErrorCode.SYNTAX_ERROR,
@@ -267,6 +278,21 @@ final class FunctionBinder {
         filter == null ? null : operands.bindCondition(filter, "FILTER"),
         ordering,
         signature.resultType());
+  }
+
+  /** Returns text that is equal for equal rows, for {@code count(DISTINCT (a, b))}. */
+  private Expression encodeRow(List<Expression> fields) {
+    if (fields.stream().anyMatch(field -> field.type().kind() == TypeKind.NUMERIC)) {
+      throw new LogLakeException(
+          ErrorCode.FEATURE_NOT_SUPPORTED, "a NUMERIC field in a row value is not supported");
+    }
+    return coercion.castExpression(
+        coercion.createCall(
+            "array",
+            fields.stream()
+                .map(field -> coercion.castExpression(field, DataType.VARCHAR))
+                .toList()),
+        DataType.VARCHAR);
   }
 
   private void checkClause(boolean isAllowed, String construct, SqlNode node) {

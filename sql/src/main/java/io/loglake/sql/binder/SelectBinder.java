@@ -65,6 +65,7 @@ final class SelectBinder {
     ExpressionBinder expressions =
         new ExpressionBinder(binder, scope, deferred, Clause.SELECT_LIST, windows);
     Relation relation = from.relation();
+    deferred.setInput(relation);
     if (select.getWhere() != null) {
       relation =
           deferred.attachFilter(

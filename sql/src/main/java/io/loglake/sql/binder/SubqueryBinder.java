@@ -84,7 +84,11 @@ final class SubqueryBinder {
             correlation.createSubquery(query.relation()),
             AggregateFunction.create("count"),
             AggregateFunction.create("any_value", value));
-    return ScalarExpressions.createCall("check_single_row", results.getFirst(), results.getLast());
+    return ScalarExpressions.createCall(
+        "case",
+        ScalarExpressions.createCall("check_single_row", results.getFirst()),
+        results.getLast(),
+        new Literal(null, value.type()));
   }
 
   /** Binds {@code ARRAY(query)}, which keeps the order of the query. */

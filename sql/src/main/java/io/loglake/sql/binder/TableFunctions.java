@@ -18,14 +18,18 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.jspecify.annotations.Nullable;
 
-/** Binds the set-returning functions. Their arguments must be constants. */
+/** Binds the set-returning functions. */
 final class TableFunctions {
   static final Set<String> NAMES = Set.of("generate_series", "unnest", "generate_subscripts");
+
+  /** The most rows that a function with column arguments returns for one input row. */
+  private static final long MAX_CORRELATED_ROW_COUNT = 256;
 
   private final Binder binder;
   private final TypeCoercion coercion;
@@ -42,7 +46,13 @@ final class TableFunctions {
     ExpressionBinder expressions =
         new ExpressionBinder(binder, scope, deferred, Clause.FROM, Map.of());
     if (NAMES.contains(name)) {
-      return bindRows(call, call.getOperandList().stream().map(expressions::bindOperand).toList());
+      List<Expression> arguments =
+          call.getOperandList().stream().map(expressions::bindOperand).toList();
+      if (!coercion.isDescribing()
+          && !deferred.listDefinitions(DeferredColumns.Definition.class).isEmpty()) {
+        throw BindErrors.createUnsupportedError(call, "this subquery in the arguments of " + name);
+      }
+      return bindRows(call, arguments);
     }
     return BuiltinDefinitions.bindView(binder, "pg_catalog." + name + "()")
         .orElseGet(
@@ -60,27 +70,90 @@ final class TableFunctions {
       throw BindErrors.createUnsupportedError(
           call, "a set-returning function in " + expressions.clause().description);
     }
-    List<Expression> arguments =
-        call.getOperandList().stream().map(expressions::bindOperand).toList();
-    boolean isConstant = ScalarExpressions.findColumns(arguments).isEmpty();
+    Scope.Correlation correlation = new Scope.Correlation(binder.getAllocator());
     BoundQuery rows =
         bindRows(
             call,
-            isConstant || coercion.isDescribing()
-                ? arguments
-                : arguments.stream()
-                    .<Expression>map(
-                        argument ->
-                            argument instanceof Literal
-                                ? argument
-                                : new Literal(null, argument.type()))
-                    .toList());
+            call.getOperandList().stream()
+                .map(expressions::bindOperand)
+                .map(
+                    argument ->
+                        isConstant(List.of(argument))
+                            ? argument
+                            : correlation.bindArgument(argument))
+                .toList());
+    Expression value = rows.columns().getFirst();
     return expressions
         .deferred()
         .defineColumn(
             new DeferredColumns.SetFunction(
-                call, isConstant || coercion.isDescribing() ? rows : null),
-            rows.columns().getFirst().type());
+                call, correlation.createSubquery(rows.relation()), value),
+            value.type());
+  }
+
+  private static boolean isConstant(List<Expression> arguments) {
+    return ScalarExpressions.findColumns(arguments).isEmpty();
+  }
+
+  /**
+   * Returns {@code count} rows for each outer row, as an equi-join with all pairs of a count and a
+   * number up to it. {@code valueFactory} computes a row's value from its number, which starts at
+   * 1.
+   */
+  private BoundQuery createCorrelatedRows(
+      String name, Expression count, UnaryOperator<Expression> valueFactory) {
+    ColumnReference total = binder.getAllocator().createColumn(DataType.BIGINT);
+    ColumnReference number = binder.getAllocator().createColumn(DataType.INTEGER);
+    Relation pairs =
+        Relation.createSource(
+            List.of(total, number),
+            MAX_CORRELATED_ROW_COUNT,
+            () ->
+                LongStream.rangeClosed(1, MAX_CORRELATED_ROW_COUNT)
+                    .boxed()
+                    .flatMap(
+                        size ->
+                            LongStream.rangeClosed(1, size).mapToObj(index -> List.of(size, index)))
+                    .iterator());
+    Expression checkedCount =
+        coercion.createCall(
+            "check_set_size", count, new Literal(MAX_CORRELATED_ROW_COUNT, DataType.BIGINT));
+    Expression value = valueFactory.apply(number);
+    ColumnReference output = binder.getAllocator().createColumn(value.type());
+    return new BoundQuery(
+        pairs
+            .applyFilter(List.of(coercion.createCall("=", total, checkedCount)))
+            .applyDefinitions(Map.of(output, value)),
+        List.of(name),
+        List.of(output));
+  }
+
+  private BoundQuery bindCorrelatedSeries(Expression start, Expression stop, long step) {
+    Literal stepLiteral =
+        new Literal(
+            step, start.type().equals(DataType.TIMESTAMP) ? DataType.INTERVAL : start.type());
+    Expression span = coercion.createCall("-", stop, start);
+    Expression spanUnits =
+        start.type().equals(DataType.TIMESTAMP)
+            ? coercion.castExpression(
+                coercion.createCall(
+                    "*",
+                    coercion.createCall("extract_epoch", span),
+                    new Literal(1000L, DataType.INTEGER)),
+                DataType.BIGINT)
+            : span;
+    Literal stepUnits = new Literal(step, DataType.BIGINT);
+    return createCorrelatedRows(
+        "generate_series",
+        coercion.createCall("/", coercion.createCall("+", spanUnits, stepUnits), stepUnits),
+        number ->
+            coercion.createCall(
+                "+",
+                start,
+                coercion.createCall(
+                    "*",
+                    stepLiteral,
+                    coercion.createCall("-", number, new Literal(1L, DataType.INTEGER)))));
   }
 
   private BoundQuery bindRows(SqlCall call, List<Expression> arguments) {
@@ -98,6 +171,16 @@ final class TableFunctions {
               .formatted(name, arguments.stream().map(Expression::type).toList()));
     }
     DataType arrayType = arguments.getFirst().type();
+    if (!isConstant(arguments)) {
+      Expression array = arguments.getFirst();
+      return createCorrelatedRows(
+          name,
+          name.equals("unnest")
+              ? coercion.createCall("cardinality", array)
+              : coercion.createCall("array_length", arguments),
+          number ->
+              name.equals("unnest") ? coercion.createCall("element_at", array, number) : number);
+    }
     List<?> elements =
         evaluateArgument(arguments.getFirst(), arrayType) instanceof List<?> values
             ? values
@@ -133,6 +216,17 @@ final class TableFunctions {
         isTemporal && step instanceof Literal literal && literal.value() instanceof String text
             ? CalendarIntervals.parseInterval(text)
             : step;
+    if (!isConstant(arguments)
+        && type.kind() != TypeKind.DECIMAL
+        && typedStep instanceof Literal
+        && evaluateArgument(typedStep, isTemporal ? DataType.INTERVAL : type)
+            instanceof Long fixedStep
+        && fixedStep != 0) {
+      return bindCorrelatedSeries(
+          coercion.castExpression(arguments.get(0), type),
+          coercion.castExpression(arguments.get(1), type),
+          fixedStep);
+    }
     Object start = evaluateArgument(arguments.get(0), type);
     Object stop = evaluateArgument(arguments.get(1), type);
     Object increment =

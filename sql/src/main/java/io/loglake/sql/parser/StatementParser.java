@@ -132,9 +132,8 @@ public final class StatementParser {
         : '"' + name.replace("\"", "\"\"") + '"';
   }
 
-  /** Parses text such as {@code public."Events"} into its identifiers. */
-  public static List<String> parseQualifiedName(String text) {
-    return ((Command.Describe) parseStatement("describe table " + text)).name();
+  public static List<String> listReservedWords() {
+    return TokenSource.RESERVED_WORDS.stream().sorted().toList();
   }
 
   static Command.Query parseQuery(LexemeCursor cursor) {

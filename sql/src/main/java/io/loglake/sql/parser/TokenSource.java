@@ -118,6 +118,9 @@ final class TokenSource implements TokenManager, PostgresParserConstants {
       String value = cursor.expectKind(Kind.STRING);
       String unit = word.equals("interval") ? TypeNames.readIntervalUnit(cursor) : "";
       addString(unit.isEmpty() ? value : value + " " + unit);
+    } else if (word.equals("lateral") && !next.matches("(")) {
+      // A function in FROM is always lateral.
+      cursor.readLexeme();
     } else if (word.equals("at") && cursor.acceptSyntax("at", "time", "zone")) {
       addToken(NAMED_OPERATOR, PostgresOperators.AT_TIME_ZONE);
     } else if (word.equals("operator") && cursor.acceptSyntax("operator", "(")) {

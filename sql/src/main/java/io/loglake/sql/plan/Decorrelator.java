@@ -49,6 +49,15 @@ public final class Decorrelator {
    * Joins the outer relation with the subquery's rows. {@code type} is INNER, LEFT, SEMI or ANTI.
    */
   public Relation joinRows(JoinType type, Expression condition) {
+    if (type == JoinType.INNER
+        && condition.equals(Predicates.TRUE)
+        && subquery.relation() instanceof Extend extend) {
+      Map<ColumnReference, Expression> definitions = new LinkedHashMap<>(extend.definitions());
+      definitions.replaceAll((_, definition) -> bindArguments(definition));
+      return new Decorrelator(allocator, outer, subquery.withRelation(extend.input()))
+          .joinRows(type, condition)
+          .applyDefinitions(definitions);
+    }
     List<Expression> conjuncts = new ArrayList<>();
     Relation inner = pullPredicates(subquery.relation(), conjuncts);
     if (inner == null) {

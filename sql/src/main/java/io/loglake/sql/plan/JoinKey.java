@@ -54,6 +54,7 @@ record JoinKey(Expression left, Expression right, boolean isNullSafe) {
       case DOUBLE -> 0.0;
       case NUMERIC -> BigDecimal.ZERO;
       case VARCHAR -> "";
+      case ARRAY -> List.of();
       default -> type.isLongBacked() ? 0L : null;
     };
   }

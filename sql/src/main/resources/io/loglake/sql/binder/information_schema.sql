@@ -1,0 +1,45 @@
+CREATE VIEW information_schema.schemata AS
+SELECT current_database() AS catalog_name, nspname AS schema_name, 'admin' AS schema_owner
+FROM pg_catalog.pg_namespace;
+
+CREATE VIEW information_schema.tables AS
+SELECT current_database() AS table_catalog, schema_name AS table_schema, table_name,
+  CASE schema_name WHEN 'public' THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type,
+  'NO' AS is_insertable_into, 'NO' AS is_typed
+FROM system.relations;
+
+CREATE VIEW information_schema.views AS
+SELECT current_database() AS table_catalog, schemaname AS table_schema, viewname AS table_name,
+  definition AS view_definition
+FROM pg_catalog.pg_views;
+
+CREATE VIEW information_schema.columns AS
+SELECT current_database() AS table_catalog, schema_name AS table_schema, table_name, column_name,
+  ordinal_position, NULL::text AS column_default,
+  CASE WHEN is_nullable THEN 'YES' ELSE 'NO' END AS is_nullable, display_name AS data_type,
+  NULL::int AS character_maximum_length, NULL::int AS character_octet_length,
+  CASE typname WHEN 'int4' THEN 32 WHEN 'int8' THEN 64 WHEN 'float8' THEN 53
+    WHEN 'numeric' THEN (type_modifier - 4) / 65536 END AS numeric_precision,
+  CASE WHEN typname = 'numeric' THEN 10 WHEN typcategory = 'N' THEN 2 END AS numeric_precision_radix,
+  CASE WHEN typname = 'numeric' THEN (type_modifier - 4) % 65536 WHEN typname IN ('int4', 'int8') THEN 0
+    END AS numeric_scale,
+  CASE typname WHEN 'timestamp' THEN 3 WHEN 'date' THEN 0 END AS datetime_precision,
+  NULL::text AS collation_name, NULL::text AS domain_name, current_database() AS udt_catalog,
+  'pg_catalog' AS udt_schema, typname AS udt_name, 'NO' AS is_identity, 'NEVER' AS is_generated,
+  'NO' AS is_updatable
+FROM system.columns JOIN pg_catalog.pg_type ON oid = type_oid
+WHERE NOT is_hidden;
+
+CREATE TABLE information_schema.table_constraints (constraint_catalog text, constraint_schema text,
+  constraint_name text, table_catalog text, table_schema text, table_name text, constraint_type text);
+CREATE TABLE information_schema.key_column_usage (constraint_catalog text, constraint_schema text,
+  constraint_name text, table_catalog text, table_schema text, table_name text, column_name text,
+  ordinal_position int4, position_in_unique_constraint int4);
+CREATE TABLE information_schema.constraint_column_usage (constraint_catalog text,
+  constraint_schema text, constraint_name text, table_catalog text, table_schema text,
+  table_name text, column_name text);
+CREATE TABLE information_schema.referential_constraints (constraint_catalog text,
+  constraint_schema text, constraint_name text, unique_constraint_catalog text,
+  unique_constraint_schema text, unique_constraint_name text, update_rule text, delete_rule text);
+CREATE TABLE information_schema.routines (specific_name text, routine_catalog text,
+  routine_schema text, routine_name text, routine_type text, data_type text);

@@ -1,0 +1,164 @@
+package io.loglake.sql;
+
+import com.google.common.io.Resources;
+import io.loglake.catalog.LocalCatalog;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.config.Settings;
+import io.loglake.core.storage.MemoryObjectStore;
+import io.loglake.core.table.Column;
+import io.loglake.core.table.TableDefinition;
+import io.loglake.core.type.DataType;
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.BatchStream;
+import io.loglake.core.vector.Vectors;
+import io.loglake.engine.Engine;
+import io.loglake.engine.PlanExecutor;
+import io.loglake.engine.QueryContext;
+import io.loglake.engine.SimpleQueryContext;
+import io.loglake.engine.ValueText;
+import io.loglake.engine.plan.PlanNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * A SQL service over an in-process catalog, with tables in memory and plans run by the engine on
+ * one thread.
+ */
+final class SqlFixture implements PlanExecutor {
+  final LocalCatalog catalog = new LocalCatalog();
+  final List<TableDefinition> createdTopics = new ArrayList<>();
+  final SqlService service =
+      new SqlService(catalog, this, new MemoryObjectStore(), Settings.DEFAULTS, createdTopics::add);
+  final SqlSession session = service.openSession("admin", Map.of());
+  final List<PlanNode> executedPlans = new ArrayList<>();
+  private final Map<Long, List<Batch>> batchesByTableId = new HashMap<>();
+
+  /** Returns a fixture with the tables of {@code tables.sql}. */
+  static SqlFixture createWithTables() {
+    SqlFixture fixture = new SqlFixture();
+    for (String sql : fixture.session.splitStatements(readResource("tables.sql"))) {
+      Matcher insert = Pattern.compile("\\s*INSERT INTO (\\w+)(.*)", Pattern.DOTALL).matcher(sql);
+      if (insert.matches()) {
+        fixture.loadRows(insert.group(1), insert.group(2));
+      } else {
+        fixture.queryRows(sql);
+      }
+    }
+    return fixture;
+  }
+
+  static String readResource(String name) {
+    try {
+      return Resources.toString(
+          Resources.getResource(SqlFixture.class, name), StandardCharsets.UTF_8);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Returns each row as its text values joined by "|". */
+  List<String> queryRows(String sql) {
+    return queryRows(session, sql);
+  }
+
+  static List<String> queryRows(SqlSession session, String sql) {
+    return executeStatement(session.prepareStatement(sql, List.of()), List.of()).stream()
+        .map(row -> String.join("|", row))
+        .toList();
+  }
+
+  static List<List<String>> executeStatement(
+      SqlSession.Statement statement, List<Object> parameters) {
+    List<DataType> types =
+        statement.getColumns().stream().map(SqlSession.ResultColumn::type).toList();
+    return statement.execute(parameters).rows().readAll().stream()
+        .flatMap(batch -> Vectors.toRows(types, batch).stream())
+        .map(
+            row ->
+                IntStream.range(0, types.size())
+                    .mapToObj(
+                        index ->
+                            row.get(index) == null
+                                ? "NULL"
+                                : ValueText.format(row.get(index), types.get(index)))
+                    .toList())
+        .toList();
+  }
+
+  private void loadRows(String tableName, String query) {
+    batchesByTableId.put(
+        catalog.openLatestSnapshot().findTable(tableName).orElseThrow().getDefinition().tableId(),
+        session.prepareStatement(query, List.of()).execute(List.of()).rows().readAll());
+  }
+
+  @Override
+  public Execution startQuery(Request request) {
+    executedPlans.add(request.plan());
+    SimpleQueryContext context = new SimpleQueryContext();
+    BatchStream rows =
+        Engine.execute(
+            request.plan(),
+            node ->
+                switch (node) {
+                  case PlanNode.Input input ->
+                      BatchStream.of(request.inputs().get(input.inputId()));
+                  case PlanNode.TableScan scan ->
+                      BatchStream.of(
+                          batchesByTableId.getOrDefault(scan.tableId(), List.of()).stream()
+                              .map(batch -> selectColumns(batch, scan.columns()))
+                              .toList());
+                  default -> null;
+                },
+            context);
+    return new Execution() {
+      @Override
+      public Batch readBatch() {
+        return rows.readBatch();
+      }
+
+      @Override
+      public void cancel(LogLakeException cause) {
+        context.cancel(cause);
+      }
+
+      @Override
+      public long getCount(QueryContext.Counter counter) {
+        return context.getCount(counter);
+      }
+
+      @Override
+      public String describeSlowestTask() {
+        return "local";
+      }
+
+      @Override
+      public void close() {
+        rows.close();
+      }
+    };
+  }
+
+  @Override
+  public List<String> explainQuery(Request request) {
+    return List.of(request.plan().toString());
+  }
+
+  private static Batch selectColumns(Batch batch, List<Column> columns) {
+    return new Batch(
+        columns.stream()
+            .map(
+                column ->
+                    batch.getColumn(
+                        (column.fieldId() - Column.FIRST_USER_FIELD_ID) / Column.FIELD_ID_STEP))
+            .toList(),
+        batch.rowCount());
+  }
+}
