@@ -104,7 +104,7 @@ final class ServerConnection extends Connection {
     boolean isBusy = !runningCalls.isEmpty() || isReceivingMessage() || getQueuedBytes() > 0;
     if (getTicksSinceRead()
         > (isBusy || !isAuthenticated() ? CLIENT_TIMEOUT_TICKS : IDLE_TIMEOUT_TICKS)) {
-      channel.close(channel.voidPromise());
+      var _ = channel.close();
     } else if (isBusy) {
       sendKeepAliveIfDue();
     }
@@ -125,6 +125,6 @@ final class ServerConnection extends Connection {
       LOGGER.warn(
           "Closing the RPC connection from {}: {}", channel.remoteAddress(), cause.toString());
     }
-    channel.close(channel.voidPromise());
+    var _ = channel.close();
   }
 }
