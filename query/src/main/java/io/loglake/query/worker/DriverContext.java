@@ -4,7 +4,6 @@ import io.loglake.engine.QueryContext;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /** The context of one thread of a task. It measures CPU time and yields to the scheduler. */
@@ -12,23 +11,18 @@ final class DriverContext implements QueryContext {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final QueryAccount account;
-  private final SchedulingPolicy policy;
+  private final SchedulingPolicy.TaskSchedule schedule;
   private final CpuScheduler scheduler;
-  private final AtomicLong taskDeadlineNanos;
+
   private final Thread thread = Thread.currentThread();
   private long sliceStartNanos = System.nanoTime();
   private long sliceStartCpuNanos = THREADS.getCurrentThreadCpuTime();
   private long busyNanos;
 
-  DriverContext(
-      QueryAccount account,
-      SchedulingPolicy policy,
-      CpuScheduler scheduler,
-      AtomicLong taskDeadlineNanos) {
+  DriverContext(QueryAccount account, SchedulingPolicy.TaskSchedule schedule) {
     this.account = account;
-    this.policy = policy;
-    this.scheduler = scheduler;
-    this.taskDeadlineNanos = taskDeadlineNanos;
+    this.schedule = schedule;
+    scheduler = schedule.getScheduler();
   }
 
   @Override
@@ -37,7 +31,7 @@ final class DriverContext implements QueryContext {
     if (thread.equals(Thread.currentThread())
         && System.nanoTime() - sliceStartNanos > SchedulingPolicy.TIME_SLICE_NANOS) {
       finishSlice();
-      if (scheduler.hasEarlierDeadline(taskDeadlineNanos.get())) {
+      if (scheduler.hasEarlierDeadline(schedule.getDeadlineNanos())) {
         suspend(false, () -> true);
       }
     }
@@ -88,9 +82,7 @@ final class DriverContext implements QueryContext {
     long nowNanos = System.nanoTime();
     long cpuNanos = THREADS.getCurrentThreadCpuTime();
     account.addCount(Counter.CPU_NANOS, cpuNanos - sliceStartCpuNanos);
-    taskDeadlineNanos.addAndGet(
-        policy.computeDelayNanos(
-            cpuNanos - sliceStartCpuNanos, account.getCount(Counter.CPU_NANOS)));
+    schedule.chargeCpu(cpuNanos - sliceStartCpuNanos);
     busyNanos += nowNanos - sliceStartNanos;
     sliceStartNanos = nowNanos;
     sliceStartCpuNanos = cpuNanos;
@@ -101,7 +93,7 @@ final class DriverContext implements QueryContext {
     try {
       return wait.get();
     } finally {
-      scheduler.acquireCore(taskDeadlineNanos.get(), waitsForIo);
+      scheduler.acquireCore(schedule.getDeadlineNanos(), waitsForIo);
       sliceStartNanos = System.nanoTime();
     }
   }

@@ -31,6 +31,10 @@ public final class QueryAccount implements QueryContext, AutoCloseable {
     var _ = cancellation.thenRun(action);
   }
 
+  boolean isCanceled() {
+    return cancellation.isDone();
+  }
+
   @Override
   public void checkCanceled() {
     if (cancellation.isDone()) {

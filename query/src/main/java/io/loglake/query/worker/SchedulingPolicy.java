@@ -6,18 +6,18 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Decides the order of tasks on a worker. Tasks run in the order in which their queries arrived,
- * which minimizes the latency of the largest scans. A task that has used more CPU than any
- * interactive scan falls back to a fair share. Lookups have cores of their own.
+ * which minimizes the latency of the largest scans. Tasks that have used more CPU than any
+ * interactive scan share about half of a busy node. Lookups have cores of their own.
  */
 final class SchedulingPolicy {
   static final long TIME_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long INTERACTIVE_NANOS_PER_CORE = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final int INTERACTIVE_DELAY_FACTOR = 2;
 
   private final CpuScheduler scanScheduler;
   private final CpuScheduler lookupScheduler;
   private final int coreCount;
   private final AtomicInteger taskCount = new AtomicInteger();
+  private final AtomicInteger longTaskCount = new AtomicInteger();
 
   SchedulingPolicy(int coreCount, Executor threads) {
     this.coreCount = coreCount;
@@ -30,20 +30,57 @@ final class SchedulingPolicy {
   }
 
   /** Returns the number of queued and running tasks. */
-  AtomicInteger getTaskCount() {
-    return taskCount;
+  int getTaskCount() {
+    return taskCount.get();
   }
 
-  CpuScheduler getScheduler(boolean isLookup) {
-    return isLookup ? lookupScheduler : scanScheduler;
+  /** Registers a task whose query arrived at {@code arrivalNanos}. */
+  TaskSchedule openSchedule(long arrivalNanos, boolean isLookup) {
+    taskCount.incrementAndGet();
+    return new TaskSchedule(isLookup ? lookupScheduler : scanScheduler, arrivalNanos);
   }
 
-  /** Returns how far a time slice of one driver postpones the deadline of its task. */
-  long computeDelayNanos(long sliceNanos, long taskCpuNanos) {
-    int factor =
-        taskCpuNanos < INTERACTIVE_NANOS_PER_CORE * coreCount
-            ? INTERACTIVE_DELAY_FACTOR
-            : Math.max(INTERACTIVE_DELAY_FACTOR, taskCount.get());
-    return sliceNanos * factor / coreCount;
+  /** The position of one task in the order. Thread-safe. */
+  final class TaskSchedule implements AutoCloseable {
+    private final CpuScheduler scheduler;
+    private volatile long deadlineNanos;
+    private long usedCpuNanos;
+    private boolean isLong;
+
+    private TaskSchedule(CpuScheduler scheduler, long arrivalNanos) {
+      this.scheduler = scheduler;
+      deadlineNanos = arrivalNanos;
+    }
+
+    CpuScheduler getScheduler() {
+      return scheduler;
+    }
+
+    long getDeadlineNanos() {
+      return deadlineNanos;
+    }
+
+    /**
+     * Postpones the deadline for used CPU time, but never behind queries that have yet to arrive.
+     */
+    synchronized void chargeCpu(long cpuNanos) {
+      usedCpuNanos += cpuNanos;
+      if (!isLong && usedCpuNanos > INTERACTIVE_NANOS_PER_CORE * coreCount) {
+        isLong = true;
+        longTaskCount.incrementAndGet();
+      }
+      int delayFactor = isLong ? 2 * longTaskCount.get() : 1;
+      deadlineNanos =
+          Math.min(System.nanoTime(), deadlineNanos + cpuNanos * delayFactor / coreCount);
+    }
+
+    /** Unregisters the task. No CPU time may be charged afterwards. */
+    @Override
+    public synchronized void close() {
+      taskCount.decrementAndGet();
+      if (isLong) {
+        longTaskCount.decrementAndGet();
+      }
+    }
   }
 }

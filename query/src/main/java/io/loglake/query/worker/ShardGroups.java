@@ -26,8 +26,7 @@ final class ShardGroups {
       List<Shard> shards, Fragment fragment, SchedulingPolicy policy) {
     int groupSize = 1;
     if (fragment.combinePlan() != null && isAggregationOfScan(fragment.plan())) {
-      boolean isBusy =
-          policy.getTaskCount().get() > BUSY_TASK_COUNT_PER_CORE * policy.getCoreCount();
+      boolean isBusy = policy.getTaskCount() > BUSY_TASK_COUNT_PER_CORE * policy.getCoreCount();
       groupSize =
           Math.clamp(
               Math.ceilDiv(shards.size(), policy.getCoreCount()),

@@ -46,7 +46,7 @@ final class Task implements AutoCloseable {
   private final Resources resources;
   private final QueryAccount account;
   private final OutputBuffer output;
-  private final AtomicLong deadlineNanos;
+  private final long arrivalNanos;
   private final AtomicInteger nextGroupIndex = new AtomicInteger();
   private final AtomicLong outputRowCount = new AtomicLong();
   private final Map<Integer, List<Batch>> inlineRows = new HashMap<>();
@@ -67,15 +67,15 @@ final class Task implements AutoCloseable {
       Fragment fragment,
       List<List<Shard>> shardGroups,
       CatalogSnapshot snapshot,
-      SharedJoinTables joinTables) {}
+      SharedJoinTables joinTables,
+      SchedulingPolicy.TaskSchedule schedule) {}
 
   Task(TaskRequest request, Resources resources) {
     this.request = request;
     this.resources = resources;
     account = new QueryAccount(resources.memory());
     output = new OutputBuffer(account, request.isStreamed());
-    deadlineNanos =
-        new AtomicLong(System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(request.ageMillis()));
+    arrivalNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(request.ageMillis());
   }
 
   TaskRequest getRequest() {
@@ -109,17 +109,15 @@ final class Task implements AutoCloseable {
             fragment,
             ShardGroups.groupShards(request.shards(), fragment, resources.policy()),
             resources.catalog().openSnapshot(request.snapshotId()),
-            new SharedJoinTables(broadcastInputIds, account));
+            new SharedJoinTables(broadcastInputIds, account),
+            resources.policy().openSchedule(arrivalNanos, request.isLookup()));
     int driverCount = Math.min(work.shardGroups().size(), resources.policy().getCoreCount());
     runningDriverCount.set(driverCount);
-    resources.policy().getTaskCount().incrementAndGet();
-    CpuScheduler scheduler = resources.policy().getScheduler(request.isLookup());
+
     for (int index = 0; index < driverCount; index++) {
-      scheduler.submit(
-          deadlineNanos.get(),
-          () ->
-              runDriver(
-                  work, new DriverContext(account, resources.policy(), scheduler, deadlineNanos)));
+      work.schedule()
+          .getScheduler()
+          .submit(arrivalNanos, () -> runDriver(work, new DriverContext(account, work.schedule())));
     }
   }
 
@@ -127,15 +125,12 @@ final class Task implements AutoCloseable {
     runStep(context, () -> runShards(work, context));
     if (runningDriverCount.decrementAndGet() == 0) {
       runStep(context, () -> finishOutput(work, context));
-      resources.policy().getTaskCount().decrementAndGet();
+      work.schedule().close();
       work.joinTables().close();
       work.snapshot().close();
-      runStep(
-          context,
-          () -> {
-            account.checkCanceled();
-            output.finish();
-          });
+      if (!account.isCanceled()) {
+        output.finish();
+      }
     }
   }
 

@@ -61,7 +61,8 @@ public final class Worker implements AutoCloseable {
             new SchedulingPolicy(node.coreCount(), driverThreads),
             memory,
             new ConcurrentHashMap<>());
-    node.meterRegistry().gauge("loglake.query.tasks", resources.policy().getTaskCount());
+    node.meterRegistry()
+        .gauge("loglake.query.tasks", resources.policy(), SchedulingPolicy::getTaskCount);
     server.registerHandler(Protocol.RUN_TASK, this::runTask);
     server.registerHandler(
         Protocol.FETCH_OUTPUT,
@@ -97,7 +98,7 @@ public final class Worker implements AutoCloseable {
     requestThreads.execute(
         () -> {
           try {
-            if (resources.policy().getTaskCount().get() >= MAX_TASK_COUNT
+            if (resources.policy().getTaskCount() >= MAX_TASK_COUNT
                 && !task.getRequest().isLookup()) {
               throw new LogLakeException(
                   ErrorCode.OVERLOADED,
@@ -145,7 +146,7 @@ public final class Worker implements AutoCloseable {
   }
 
   public boolean isIdle() {
-    return heldOutputs.isEmpty() && resources.policy().getTaskCount().get() == 0;
+    return heldOutputs.isEmpty() && resources.policy().getTaskCount() == 0;
   }
 
   private Protocol.LoadReport takeLoadReport() {
