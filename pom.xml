@@ -13,6 +13,7 @@
     <module>format</module>
     <module>engine</module>
     <module>blob</module>
+    <module>s3</module>
     <module>catalog</module>
     <module>ingest</module>
     <module>compaction</module>

@@ -71,5 +71,10 @@
       <version>4.4.0</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.loglake</groupId>
+      <artifactId>loglake-s3</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

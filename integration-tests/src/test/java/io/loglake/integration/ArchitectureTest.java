@@ -37,6 +37,7 @@ class ArchitectureTest {
       format:     core
       engine:     core
       blob:       core rpc
+      s3:         core
       catalog:    core rpc
       cache:      core format
       scan:       core format cache engine
@@ -45,7 +46,7 @@ class ArchitectureTest {
       iceberg:    core format catalog
       query:      core rpc catalog engine scan
       sql:        core format catalog engine
-      server:     core rpc blob catalog ingest compaction engine query sql iceberg
+      server:     core rpc blob catalog ingest compaction engine query sql iceberg s3
       """)
   void moduleUsesOnlyItsAllowedModules(String module, String allowedModules) {
     DescribedPredicate<JavaClass> isForbidden =

@@ -14,6 +14,7 @@ import io.loglake.core.storage.ObjectStore;
 import io.loglake.rpc.NettyRpcClient;
 import io.loglake.rpc.RpcClient;
 import io.loglake.rpc.RpcOptions;
+import io.loglake.s3.S3ObjectStore;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -80,7 +81,9 @@ public final class ClusterConnection implements AutoCloseable {
   }
 
   private ObjectStore createObjectStore(Membership membership, String localAddress) {
-    return new BlobObjectStore(membership, rpcClient, localAddress, context.meterRegistry());
+    return S3ObjectStore.isConfigured(context.settings())
+        ? new S3ObjectStore(context.settings())
+        : new BlobObjectStore(membership, rpcClient, localAddress, context.meterRegistry());
   }
 
   public Settings getSettings() {
@@ -108,6 +111,9 @@ public final class ClusterConnection implements AutoCloseable {
   public void close() {
     try (rpcClient) {
       catalog.close();
+      if (getObjectStore() instanceof S3ObjectStore s3Store) {
+        s3Store.close();
+      }
     }
   }
 }

@@ -14,6 +14,9 @@ import io.loglake.core.config.NodeSettings;
 import io.loglake.core.config.Settings;
 import io.loglake.core.security.ScramVerifier;
 import io.loglake.core.storage.ObjectStore;
+import io.loglake.iceberg.RestCatalogHandler;
+import io.loglake.iceberg.S3Credentials;
+import io.loglake.iceberg.S3ReadHandler;
 import io.loglake.ingest.IngestAdmin;
 import io.loglake.ingest.SourceTopics;
 import io.loglake.ingest.broker.KafkaService;
@@ -263,6 +266,21 @@ public final class Node implements AutoCloseable {
     sql.warmUp();
     new QueryEndpoint(context, httpAuthenticator, sql::openSession).register(http);
     new StatusEndpoint(context, connection.getCatalog(), topics).register(http, httpAuthenticator);
+    S3Credentials s3Credentials =
+        new S3Credentials(
+            settings.get(NodeSettings.CLUSTER_SECRET),
+            this::findPasswordFingerprint,
+            context.clock());
+    http.addHandler(
+        RestCatalogHandler.PATH_PREFIX,
+        new RestCatalogHandler(
+            connection.getCatalog(),
+            s3Credentials,
+            httpAuthenticator::authenticateUser,
+            context.clock()));
+    http.addHandler(
+        S3ReadHandler.PATH_PREFIX,
+        new S3ReadHandler(connection.getCatalog(), connection.getObjectStore(), s3Credentials));
     http.addHandler("/", new ConsoleAssets());
     // Running HTTP queries must finish before the executor closes.
     addService(http);
@@ -286,6 +304,12 @@ public final class Node implements AutoCloseable {
   private boolean isReady() {
     CatalogClient client = catalog;
     return isServing && client != null && client.isReady();
+  }
+
+  private Optional<String> findPasswordFingerprint(String userName) {
+    return userName.equals(Authenticator.ADMIN_USER)
+        ? Optional.of(settings.get(ServerSettings.ADMIN_PASSWORD))
+        : findStoredVerifier(userName).map(ScramVerifier::format);
   }
 
   private Optional<ScramVerifier> findStoredVerifier(String userName) {

@@ -8,6 +8,7 @@ import io.loglake.core.config.Setting;
 import io.loglake.ingest.IngestSettings;
 import io.loglake.query.QueryService;
 import io.loglake.rpc.RpcOptions;
+import io.loglake.s3.S3ObjectStore;
 import io.loglake.sql.SqlService;
 import java.util.Collections;
 import java.util.List;
@@ -27,6 +28,7 @@ public final class SettingRegistry {
                       ServerSettings.SETTINGS,
                       RpcOptions.SETTINGS,
                       BlobService.SETTINGS,
+                      S3ObjectStore.SETTINGS,
                       CatalogSettings.SETTINGS,
                       IngestSettings.SETTINGS,
                       CompactionService.SETTINGS,

@@ -34,7 +34,7 @@ public final class HttpAuthenticator {
   }
 
   /** Returns the name of the request's user, or throws. */
-  String authenticateUser(HttpExchange exchange) {
+  public String authenticateUser(HttpExchange exchange) {
     Headers headers = exchange.getRequestHeaders();
     // Browsers send this header. They get no challenge, so they never cache and resend a password.
     String fetchSite = headers.getFirst("Sec-Fetch-Site");

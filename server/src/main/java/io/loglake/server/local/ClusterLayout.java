@@ -4,6 +4,8 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.Role;
+import io.loglake.core.config.Settings;
+import io.loglake.s3.S3ObjectStore;
 import io.loglake.server.config.ResourcePlan;
 import io.loglake.server.config.ServerSettings;
 import java.util.ArrayList;
@@ -62,8 +64,10 @@ record ClusterLayout(
         basePort >= 1 && basePort <= 65_536 - PORT_COUNT,
         "Expected 1 <= base port <= 64536, got " + basePort);
     requireValid(
-        counts.getOrDefault(Role.CATALOG, 0) > 0 && counts.getOrDefault(Role.BLOB, 0) > 0,
-        "A cluster needs at least one catalog node and one blob node");
+        counts.getOrDefault(Role.CATALOG, 0) > 0
+            && (counts.getOrDefault(Role.BLOB, 0) > 0
+                || S3ObjectStore.isConfigured(new Settings(options.settings()))),
+        "A cluster needs at least one catalog node, and one blob node or the setting s3.bucket");
     return new ClusterLayout(
             FORMAT_VERSION,
             basePort,

@@ -1,0 +1,293 @@
+package io.loglake.iceberg;
+
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
+import io.loglake.catalog.Catalog.SnapshotSummary;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.Json;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.Column;
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.TableDefinition;
+import io.loglake.core.table.TableSchema;
+import io.loglake.core.table.TableSnapshot;
+import io.loglake.core.table.TimeRange;
+import io.loglake.core.type.DataType;
+import io.loglake.core.type.TypeKind;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotParser;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.avro.Avro;
+import org.apache.iceberg.data.GenericRecord;
+import org.apache.iceberg.data.avro.DataWriter;
+import org.apache.iceberg.inmemory.InMemoryOutputFile;
+import org.apache.iceberg.io.FileAppender;
+import org.apache.iceberg.io.OutputFile;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+
+/**
+ * Describes a table in Iceberg's version 2 metadata. Nothing is stored: the bytes are a function of
+ * the snapshot.
+ */
+final class IcebergMetadata {
+  static final String BUCKET = "warehouse";
+  static final String MANIFEST_LIST_NAME = "manifest-list.avro";
+  static final String MANIFEST_NAME = "manifest.avro";
+  private static final int FORMAT_VERSION = 2;
+  private static final int MAX_FILE_COUNT = 1_000_000;
+  private static final int AVRO_SYNC_BYTES = 16;
+  private static final long MICROS_PER_MILLI = 1000;
+
+  private IcebergMetadata() {}
+
+  private static String getTableLocation(long tableId) {
+    return "s3://" + BUCKET + "/" + tableId;
+  }
+
+  private static String getSnapshotLocation(long tableId, long snapshotId, String name) {
+    return getTableLocation(tableId) + "/snapshots/" + snapshotId + "/" + name;
+  }
+
+  /** {@code history} is in commit order and ends with the current snapshot. */
+  static TableMetadata createTableMetadata(TableDefinition table, List<SnapshotSummary> history) {
+    Schema schema = createSchema(table.schema());
+    TableMetadata.Builder builder =
+        TableMetadata.buildFromEmpty(FORMAT_VERSION)
+            .assignUUID(new UUID(0, table.tableId()).toString())
+            .setLocation(getTableLocation(table.tableId()))
+            .setCurrentSchema(schema, schema.highestFieldId())
+            .setDefaultPartitionSpec(PartitionSpec.unpartitioned())
+            .setDefaultSortOrder(SortOrder.unsorted());
+    history.forEach(summary -> builder.addSnapshot(createSnapshot(table.tableId(), summary)));
+    return builder
+        .setBranchSnapshot(history.getLast().snapshotId(), SnapshotRef.MAIN_BRANCH)
+        .discardChanges()
+        .build();
+  }
+
+  private static Snapshot createSnapshot(long tableId, SnapshotSummary summary) {
+    // Each manifest lists all live files as added, so each snapshot is an overwrite without a
+    // parent.
+    return SnapshotParser.fromJson(
+        Json.MAPPER
+            .valueToTree(
+                Map.of(
+                    "snapshot-id",
+                    summary.snapshotId(),
+                    "sequence-number",
+                    summary.snapshotId(),
+                    "timestamp-ms",
+                    summary.committedAtMillis(),
+                    "manifest-list",
+                    getSnapshotLocation(tableId, summary.snapshotId(), MANIFEST_LIST_NAME),
+                    "summary",
+                    Map.of(
+                        "operation",
+                        "overwrite",
+                        "total-records",
+                        Long.toString(summary.rowCount()))))
+            .toString());
+  }
+
+  private static Schema createSchema(TableSchema schema) {
+    return new Schema(
+        schema.columns().stream()
+            .filter(column -> !column.isHidden())
+            .map(
+                column ->
+                    Types.NestedField.builder()
+                        .withId(column.fieldId())
+                        .withName(column.name())
+                        .ofType(convertType(column))
+                        .isOptional(column.nullable())
+                        .build())
+            .toList());
+  }
+
+  private static Type convertType(Column column) {
+    DataType type = column.type();
+    return switch (type.kind()) {
+      case BOOLEAN -> Types.BooleanType.get();
+      case INTEGER -> Types.IntegerType.get();
+      case BIGINT -> Types.LongType.get();
+      case DOUBLE -> Types.DoubleType.get();
+      case DECIMAL -> Types.DecimalType.of(type.precision(), type.scale());
+      case VARCHAR -> Types.StringType.get();
+      case BINARY -> Types.BinaryType.get();
+      case DATE -> Types.DateType.get();
+      case TIMESTAMP -> Types.TimestampType.withoutZone();
+      case MAP ->
+          Types.MapType.ofOptional(
+              column.fieldId() + 1,
+              column.fieldId() + 2,
+              Types.StringType.get(),
+              Types.StringType.get());
+      case NUMERIC, INTERVAL, ARRAY ->
+          throw new IllegalArgumentException("Type is not stored: type=" + type);
+    };
+  }
+
+  /** Returns the manifest and the manifest list of a snapshot by file name. */
+  static Map<String, byte[]> createManifests(TableSnapshot table, long snapshotId) {
+    TableDefinition definition = table.getDefinition();
+    List<DataFile> files = table.findFiles(BucketRange.ALL, TimeRange.ALL);
+    if (files.size() > MAX_FILE_COUNT) {
+      throw new LogLakeException(
+          ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+          "The table has too many files for one Iceberg manifest: fileCount=%d, maxFileCount=%d"
+              .formatted(files.size(), MAX_FILE_COUNT));
+    }
+    InMemoryOutputFile manifest =
+        new InMemoryOutputFile(
+            getSnapshotLocation(definition.tableId(), snapshotId, MANIFEST_NAME));
+    InMemoryOutputFile manifestList =
+        new InMemoryOutputFile(
+            getSnapshotLocation(definition.tableId(), snapshotId, MANIFEST_LIST_NAME));
+    try {
+      var writer =
+          ManifestFiles.write(
+              FORMAT_VERSION,
+              PartitionSpec.builderFor(createSchema(definition.schema())).build(),
+              manifest,
+              snapshotId);
+      try (writer) {
+        files.stream()
+            .sorted(Comparator.comparing(DataFile::path))
+            .forEach(file -> writer.add(convertFile(definition, file)));
+      }
+      writeManifestList(manifestList, snapshotId, writer.toManifestFile());
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    return Map.of(
+        MANIFEST_NAME,
+        replaceSyncMarker(manifest.toByteArray()),
+        MANIFEST_LIST_NAME,
+        replaceSyncMarker(manifestList.toByteArray()));
+  }
+
+  /** The library's writer of manifest lists is not public. */
+  private static void writeManifestList(OutputFile output, long snapshotId, ManifestFile manifest)
+      throws IOException {
+    Schema schema =
+        new Schema(
+            Stream.of(
+                    ManifestFile.PATH,
+                    ManifestFile.LENGTH,
+                    ManifestFile.SPEC_ID,
+                    ManifestFile.MANIFEST_CONTENT,
+                    ManifestFile.SEQUENCE_NUMBER,
+                    ManifestFile.MIN_SEQUENCE_NUMBER,
+                    ManifestFile.SNAPSHOT_ID,
+                    ManifestFile.ADDED_FILES_COUNT,
+                    ManifestFile.EXISTING_FILES_COUNT,
+                    ManifestFile.DELETED_FILES_COUNT,
+                    ManifestFile.ADDED_ROWS_COUNT,
+                    ManifestFile.EXISTING_ROWS_COUNT,
+                    ManifestFile.DELETED_ROWS_COUNT)
+                .map(Types.NestedField::asRequired)
+                .toList());
+    List<Object> values =
+        List.of(
+            manifest.path(),
+            manifest.length(),
+            manifest.partitionSpecId(),
+            manifest.content().id(),
+            snapshotId,
+            snapshotId,
+            snapshotId,
+            manifest.addedFilesCount(),
+            0,
+            0,
+            manifest.addedRowsCount(),
+            0L,
+            0L);
+    GenericRecord entry = GenericRecord.create(schema);
+    for (int index = 0; index < values.size(); index++) {
+      entry.set(index, values.get(index));
+    }
+    try (FileAppender<GenericRecord> appender =
+        Avro.write(output)
+            .schema(schema)
+            .named("manifest_file")
+            .createWriterFunc(DataWriter::create)
+            .meta("format-version", Integer.toString(FORMAT_VERSION))
+            .meta("snapshot-id", Long.toString(snapshotId))
+            .overwrite()
+            .build()) {
+      appender.add(entry);
+    }
+  }
+
+  private static org.apache.iceberg.DataFile convertFile(TableDefinition table, DataFile file) {
+    Column timeColumn = table.schema().getColumn(table.schema().timeFieldId());
+    TimeRange times = file.times();
+    boolean hasBounds =
+        !timeColumn.isHidden()
+            && timeColumn.type().kind() == TypeKind.TIMESTAMP
+            && times.minMillis() > Long.MIN_VALUE / MICROS_PER_MILLI
+            && times.maxMillis() < Long.MAX_VALUE / MICROS_PER_MILLI;
+    Function<Long, Map<Integer, ByteBuffer>> bound =
+        millis ->
+            hasBounds
+                ? Map.of(
+                    timeColumn.fieldId(),
+                    Conversions.toByteBuffer(
+                        Types.TimestampType.withoutZone(), millis * MICROS_PER_MILLI))
+                : Map.of();
+    // The size is part of the key, because the object store does not report sizes.
+    return DataFiles.builder(PartitionSpec.unpartitioned())
+        .withPath(
+            getTableLocation(table.tableId()) + "/data/" + file.sizeBytes() + "/" + file.path())
+        .withFormat(FileFormat.PARQUET)
+        .withFileSizeInBytes(file.sizeBytes())
+        .withMetrics(
+            new Metrics(
+                file.rowCount(),
+                Map.of(),
+                Map.of(),
+                Map.of(),
+                Map.of(),
+                bound.apply(times.minMillis()),
+                bound.apply(times.maxMillis())))
+        .build();
+  }
+
+  /**
+   * Replaces Avro's random block separator, so that ranges read from different nodes fit together.
+   */
+  private static byte[] replaceSyncMarker(byte[] avro) {
+    byte[] marker = Arrays.copyOfRange(avro, avro.length - AVRO_SYNC_BYTES, avro.length);
+    byte[] replacement = Hashing.murmur3_128().hashLong(avro.length).asBytes();
+    for (int position = Bytes.indexOf(avro, marker);
+        position + AVRO_SYNC_BYTES <= avro.length;
+        position++) {
+      if (Arrays.equals(avro, position, position + AVRO_SYNC_BYTES, marker, 0, AVRO_SYNC_BYTES)) {
+        System.arraycopy(replacement, 0, avro, position, AVRO_SYNC_BYTES);
+      }
+    }
+    return avro;
+  }
+}

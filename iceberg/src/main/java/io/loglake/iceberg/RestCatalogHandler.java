@@ -1,0 +1,221 @@
+package io.loglake.iceberg;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpsExchange;
+import io.loglake.catalog.Catalog;
+import io.loglake.catalog.Catalog.SnapshotSummary;
+import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.core.Json;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.table.TableChange;
+import io.loglake.core.table.TableSnapshot;
+import java.io.IOException;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.time.Clock;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.apache.iceberg.rest.responses.ErrorResponse;
+import org.apache.iceberg.rest.responses.ErrorResponseParser;
+import org.apache.iceberg.rest.responses.LoadTableResponse;
+import org.apache.iceberg.rest.responses.LoadTableResponseParser;
+
+/** The read operations of the Iceberg REST catalog protocol. All tables are in one namespace. */
+public final class RestCatalogHandler implements HttpHandler {
+  public static final String PATH_PREFIX = "/iceberg/";
+  private static final String NAMESPACE = "public";
+  private static final String NAMESPACE_ENDPOINT = "/v1/{prefix}/namespaces/{namespace}";
+  private static final List<String> ENDPOINTS =
+      List.of(
+          "GET /v1/{prefix}/namespaces",
+          "GET " + NAMESPACE_ENDPOINT,
+          "HEAD " + NAMESPACE_ENDPOINT,
+          "GET " + NAMESPACE_ENDPOINT + "/tables",
+          "GET " + NAMESPACE_ENDPOINT + "/tables/{table}",
+          "HEAD " + NAMESPACE_ENDPOINT + "/tables/{table}");
+  private final Catalog catalog;
+  private final S3Credentials credentials;
+  private final Function<HttpExchange, String> authenticator;
+  private final Clock clock;
+
+  /** {@code authenticator} returns the name of a request's user, or throws. */
+  public RestCatalogHandler(
+      Catalog catalog,
+      S3Credentials credentials,
+      Function<HttpExchange, String> authenticator,
+      Clock clock) {
+    this.catalog = catalog;
+    this.credentials = credentials;
+    this.authenticator = authenticator;
+    this.clock = clock;
+  }
+
+  @Override
+  public void handle(HttpExchange exchange) throws IOException {
+    exchange.getResponseHeaders().set("Cache-Control", "no-store");
+    try {
+      byte[] body = routeRequest(exchange, authenticator.apply(exchange));
+      if (exchange.getRequestMethod().equals("HEAD")) {
+        exchange.sendResponseHeaders(204, -1);
+      } else {
+        Responses.sendBody(exchange, 200, "application/json", body);
+      }
+    } catch (HttpFailure failure) {
+      sendError(exchange, failure.getStatus(), failure.getCode(), failure);
+    } catch (LogLakeException failure) {
+      switch (failure.getErrorCode()) {
+        case INVALID_PASSWORD -> sendError(exchange, 401, "NotAuthorizedException", failure);
+        case INSUFFICIENT_PRIVILEGE -> sendError(exchange, 403, "ForbiddenException", failure);
+        case UNAVAILABLE -> sendError(exchange, 503, "ServiceUnavailableException", failure);
+        default -> throw failure;
+      }
+    }
+  }
+
+  private static void sendError(HttpExchange exchange, int status, String type, Exception failure)
+      throws IOException {
+    Responses.sendBody(
+        exchange,
+        status,
+        "application/json",
+        ErrorResponseParser.toJson(
+                ErrorResponse.builder()
+                    .responseCode(status)
+                    .withType(type)
+                    .withMessage(failure.getMessage())
+                    .build())
+            .getBytes(StandardCharsets.UTF_8));
+  }
+
+  private byte[] routeRequest(HttpExchange exchange, String userName) {
+    if (!Responses.isRead(exchange)) {
+      throw new HttpFailure(403, "ForbiddenException", "The Iceberg catalog is read-only");
+    }
+    List<String> path =
+        Arrays.stream(exchange.getRequestURI().getRawPath().split("/"))
+            .skip(2)
+            .map(segment -> URLDecoder.decode(segment, StandardCharsets.UTF_8))
+            .toList();
+    if (path.equals(List.of("v1", "config"))) {
+      return Json.encode(
+          Map.of("defaults", Map.of(), "overrides", Map.of(), "endpoints", ENDPOINTS));
+    }
+    if (path.size() < 2
+        || path.size() > 5
+        || !path.subList(0, 2).equals(List.of("v1", "namespaces"))
+        || (path.size() > 3 && !path.get(3).equals("tables"))) {
+      throw new HttpFailure(
+          404, "NotFoundException", "No such endpoint: " + exchange.getRequestURI().getPath());
+    }
+    if (path.size() > 2 && !path.get(2).equals(NAMESPACE)) {
+      throw new HttpFailure(
+          404,
+          "NoSuchNamespaceException",
+          "Namespace \"%s\" does not exist; all tables are in \"%s\""
+              .formatted(path.get(2), NAMESPACE));
+    }
+    return switch (path.size()) {
+      case 2 ->
+          Json.encode(
+              Map.of(
+                  "namespaces",
+                  Objects.requireNonNullElse(exchange.getRequestURI().getQuery(), "")
+                          .matches("(.*&)?parent=[^&].*")
+                      ? List.of()
+                      : List.of(List.of(NAMESPACE))));
+      case 3 -> Json.encode(Map.of("namespace", List.of(NAMESPACE), "properties", Map.of()));
+      case 4 -> listTables();
+      default -> loadTable(exchange, path.get(4), userName);
+    };
+  }
+
+  private byte[] listTables() {
+    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
+      return Json.encode(
+          Map.of(
+              "identifiers",
+              snapshot.getTables().stream()
+                  .map(table -> table.getDefinition().name())
+                  .sorted()
+                  .map(name -> Map.of("namespace", List.of(NAMESPACE), "name", name))
+                  .toList()));
+    }
+  }
+
+  private byte[] loadTable(HttpExchange exchange, String tableName, String userName) {
+    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
+      TableSnapshot table =
+          snapshot
+              .findTable(tableName)
+              .orElseThrow(
+                  () ->
+                      new HttpFailure(
+                          404,
+                          "NoSuchTableException",
+                          "Table \"%s\" does not exist".formatted(tableName)));
+      S3Credentials.AccessKey key = credentials.issueKey(table.getDefinition().tableId(), userName);
+      String endpoint =
+          (exchange instanceof HttpsExchange ? "https://" : "http://")
+              + exchange.getRequestHeaders().getFirst("Host");
+      return LoadTableResponseParser.toJson(
+              LoadTableResponse.builder()
+                  .withTableMetadata(
+                      IcebergMetadata.createTableMetadata(
+                          table.getDefinition(), listHistory(table, snapshot.getSnapshotId())))
+                  .addAllConfig(
+                      Map.of(
+                          "s3.endpoint",
+                          endpoint,
+                          "s3.path-style-access",
+                          "true",
+                          "s3.region",
+                          "us-east-1",
+                          "client.region",
+                          "us-east-1",
+                          "s3.access-key-id",
+                          key.id(),
+                          "s3.secret-access-key",
+                          key.secret()))
+                  .build())
+          .getBytes(StandardCharsets.UTF_8);
+    }
+  }
+
+  /**
+   * Ends with the catalog's latest snapshot and not the table's last commit, which may be about to
+   * expire.
+   */
+  private List<SnapshotSummary> listHistory(TableSnapshot table, long snapshotId) {
+    String name = table.getDefinition().name();
+    List<SnapshotSummary> history = new ArrayList<>();
+    for (SnapshotSummary summary : catalog.listSnapshots()) {
+      if (summary.tableName().equals(name) && summary.snapshotId() <= snapshotId) {
+        // The name may have belonged to a dropped table, and one snapshot can hold several commits.
+        if (summary.operation() == TableChange.Operation.CREATE) {
+          history.clear();
+        }
+        if (!history.isEmpty() && history.getLast().snapshotId() == summary.snapshotId()) {
+          history.removeLast();
+        }
+        history.add(summary);
+      }
+    }
+    if (history.isEmpty() || history.getLast().snapshotId() != snapshotId) {
+      history.add(
+          new SnapshotSummary(
+              name,
+              snapshotId,
+              clock.millis(),
+              TableChange.Operation.APPEND,
+              table.getRowCount(),
+              0,
+              0));
+    }
+    return history;
+  }
+}

@@ -1,0 +1,162 @@
+package io.loglake.iceberg;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import com.google.common.io.BaseEncoding;
+import com.sun.net.httpserver.HttpExchange;
+import java.security.MessageDigest;
+import java.time.Clock;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * Issues and checks S3 keys without storing them. A key id names a table, a user and an expiry; its
+ * secret derives from the id, the cluster secret and the user's password, so every node accepts it
+ * until it expires or the password changes.
+ */
+public final class S3Credentials {
+  static final Duration LIFETIME = Duration.ofHours(12);
+  private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(15);
+  private static final BaseEncoding NAME_ENCODING = BaseEncoding.base16();
+  private static final DateTimeFormatter TIME_FORMAT =
+      DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
+  private static final Pattern AUTHORIZATION =
+      Pattern.compile(
+          "AWS4-HMAC-SHA256 Credential=(?<keyId>(?<tableId>\\d{1,18})-(?<expiry>\\d{1,18})-(?<user>(?:[0-9A-F]{2}){1,256}+))/(?<scope>\\d{8}/[\\w-]+/s3/aws4_request), ?SignedHeaders=(?<headers>[a-z0-9;-]+), ?Signature=(?<signature>[0-9a-f]{64})");
+  private final String clusterSecret;
+  private final Function<String, Optional<String>> passwordFingerprints;
+  private final Clock clock;
+
+  /** A key pair. */
+  record AccessKey(String id, String secret) {}
+
+  /**
+   * {@code passwordFingerprints} returns a text that is equal on all nodes and changes with the
+   * user's password, or nothing for an unknown user.
+   */
+  public S3Credentials(
+      String clusterSecret, Function<String, Optional<String>> passwordFingerprints, Clock clock) {
+    this.clusterSecret = clusterSecret;
+    this.passwordFingerprints = passwordFingerprints;
+    this.clock = clock;
+  }
+
+  AccessKey issueKey(long tableId, String userName) {
+    String keyId =
+        tableId
+            + "-"
+            + clock.instant().plus(LIFETIME).getEpochSecond()
+            + "-"
+            + NAME_ENCODING.encode(userName.getBytes(UTF_8));
+    return new AccessKey(keyId, deriveSecret(keyId, userName));
+  }
+
+  /**
+   * Checks the AWS Signature Version 4 of a request, and returns the id of the table that it may
+   * read.
+   */
+  long authenticateRequest(HttpExchange exchange) {
+    Matcher authorization = AUTHORIZATION.matcher(getHeader(exchange, "Authorization"));
+    List<String> headerNames =
+        authorization.matches() ? List.of(authorization.group("headers").split(";")) : List.of();
+    if (!headerNames.contains("host")) {
+      throw new HttpFailure(
+          403,
+          "AccessDenied",
+          "The request needs a Signature Version 4 header with a key from the Iceberg catalog");
+    }
+    String time = getHeader(exchange, "x-amz-date");
+    String canonicalRequest =
+        String.join(
+            "\n",
+            exchange.getRequestMethod(),
+            exchange.getRequestURI().getRawPath(),
+            Arrays.stream(
+                    Objects.requireNonNullElse(exchange.getRequestURI().getRawQuery(), "")
+                        .split("&"))
+                .filter(pair -> !pair.isEmpty())
+                .map(pair -> pair.contains("=") ? pair : pair + "=")
+                .sorted(Comparator.comparing(pair -> pair.replace('=', '\0')))
+                .collect(Collectors.joining("&")),
+            headerNames.stream()
+                .map(name -> name + ":" + getHeader(exchange, name) + "\n")
+                .collect(Collectors.joining()),
+            authorization.group("headers"),
+            getHeader(exchange, "x-amz-content-sha256"));
+    byte[] signature =
+        ("AWS4"
+                + deriveSecret(
+                    authorization.group("keyId"),
+                    new String(NAME_ENCODING.decode(authorization.group("user")), UTF_8)))
+            .getBytes(UTF_8);
+    for (String part : authorization.group("scope").split("/", -1)) {
+      signature = computeHmac(signature, part);
+    }
+    signature =
+        computeHmac(
+            signature,
+            String.join(
+                "\n",
+                "AWS4-HMAC-SHA256",
+                time,
+                authorization.group("scope"),
+                Hashing.sha256().hashString(canonicalRequest, UTF_8).toString()));
+    if (!MessageDigest.isEqual(
+        signature, HexFormat.of().parseHex(authorization.group("signature")))) {
+      throw createSignatureFailure();
+    }
+    Instant now = clock.instant();
+    if (now.getEpochSecond() > Long.parseLong(authorization.group("expiry"))) {
+      throw new HttpFailure(
+          403, "ExpiredToken", "The access key has expired; load the table again");
+    }
+    if (time.compareTo(TIME_FORMAT.format(now.minus(MAX_CLOCK_SKEW))) < 0
+        || time.compareTo(TIME_FORMAT.format(now.plus(MAX_CLOCK_SKEW))) > 0) {
+      throw new HttpFailure(
+          403, "RequestTimeTooSkewed", "x-amz-date is more than 15 minutes from the server's time");
+    }
+    return Long.parseLong(authorization.group("tableId"));
+  }
+
+  private String deriveSecret(String keyId, String userName) {
+    // An unknown user gets the same error as a wrong secret.
+    String fingerprint =
+        passwordFingerprints.apply(userName).orElseThrow(S3Credentials::createSignatureFailure);
+    return HexFormat.of()
+        .formatHex(
+            computeHmac(
+                clusterSecret.getBytes(UTF_8),
+                String.join("\n", "s3-access-key", keyId, fingerprint)));
+  }
+
+  private static HttpFailure createSignatureFailure() {
+    return new HttpFailure(
+        403,
+        "SignatureDoesNotMatch",
+        "The request signature is wrong, or the key's user or password has changed");
+  }
+
+  private static String getHeader(HttpExchange exchange, String name) {
+    return exchange.getRequestHeaders().getOrDefault(name, List.of()).stream()
+        .map(value -> value.strip().replaceAll(" +", " "))
+        .collect(Collectors.joining(","));
+  }
+
+  private static byte[] computeHmac(byte[] key, String message) {
+    return Hashing.hmacSha256(key).hashString(message, UTF_8).asBytes();
+  }
+}

@@ -1,0 +1,195 @@
+package io.loglake.iceberg;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.xml.XmlEscapers;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import io.loglake.catalog.Catalog;
+import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.core.Futures;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.storage.ByteRange;
+import io.loglake.core.storage.ObjectStore;
+import io.loglake.core.storage.ObjectStore.ReadPriority;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * S3's GetObject and HeadObject, in path style, for the files that {@link RestCatalogHandler}
+ * names.
+ */
+public final class S3ReadHandler implements HttpHandler {
+  public static final String PATH_PREFIX = "/" + IcebergMetadata.BUCKET + "/";
+  private static final Pattern KEY =
+      Pattern.compile(
+          PATH_PREFIX
+              + "(?<tableId>\\d{1,18})/(?:snapshots/(?<snapshotId>\\d{1,18})/(?<name>[a-z.-]+)|data/(?<size>\\d{1,10})/(?<path>tables/\\w+/\\k<tableId>/[\\w-]+\\.parquet))");
+  private static final Pattern RANGE =
+      Pattern.compile("bytes=(?:(?<first>\\d{1,18})-(?<last>\\d{1,18})?|-(?<suffix>\\d{1,18}))");
+  private static final int PIECE_BYTES = 1 << 20;
+  private static final int MAX_DOWNLOAD_COUNT = 128;
+  private static final long MANIFEST_CACHE_BYTES = 128 << 20;
+  private final ObjectStore store;
+  private final S3Credentials credentials;
+  private final LoadingCache<SnapshotKey, Map<String, byte[]>> manifests;
+
+  /** Bounds the memory of responses, which hold one piece each. */
+  private final Semaphore downloadSlots = new Semaphore(MAX_DOWNLOAD_COUNT);
+
+  private record SnapshotKey(long tableId, long snapshotId) {}
+
+  public S3ReadHandler(Catalog catalog, ObjectStore store, S3Credentials credentials) {
+    this.store = store;
+    this.credentials = credentials;
+    manifests =
+        Caffeine.newBuilder()
+            .maximumWeight(MANIFEST_CACHE_BYTES)
+            .expireAfterAccess(Duration.ofMinutes(5))
+            .weigher(
+                (SnapshotKey _, Map<String, byte[]> files) ->
+                    files.values().stream().mapToInt(content -> content.length).sum())
+            .build(
+                key -> {
+                  try (CatalogSnapshot snapshot = catalog.openSnapshot(key.snapshotId)) {
+                    return IcebergMetadata.createManifests(
+                        snapshot.findTable(key.tableId).orElseThrow(S3ReadHandler::createNoSuchKey),
+                        key.snapshotId);
+                  }
+                });
+  }
+
+  @Override
+  public void handle(HttpExchange exchange) throws IOException {
+    try {
+      serveObject(exchange);
+    } catch (HttpFailure failure) {
+      sendError(exchange, failure.getStatus(), failure.getCode(), failure);
+    } catch (LogLakeException failure) {
+      switch (failure.getErrorCode()) {
+        case SNAPSHOT_EXPIRED -> sendError(exchange, 404, "NoSuchKey", failure);
+        case UNAVAILABLE, OVERLOADED -> sendError(exchange, 503, "ServiceUnavailable", failure);
+        default -> sendError(exchange, 400, "InvalidRequest", failure);
+      }
+    }
+  }
+
+  private static void sendError(HttpExchange exchange, int status, String code, Exception failure)
+      throws IOException {
+    if (exchange.getResponseCode() > 0) {
+      // The connection closes short of Content-Length, so the client sees the failure.
+      throw new IOException(failure);
+    }
+    exchange.getResponseHeaders().remove("Content-Range");
+    String body =
+        "<?xml version=\"1.0\" encoding=\"UTF-8\"?><Error><Code>%s</Code><Message>%s</Message></Error>"
+            .formatted(
+                code, XmlEscapers.xmlContentEscaper().escape(String.valueOf(failure.getMessage())));
+    Responses.sendBody(exchange, status, "application/xml", body.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private void serveObject(HttpExchange exchange) throws IOException {
+    long tableId = credentials.authenticateRequest(exchange);
+    if (!Responses.isRead(exchange)) {
+      throw new HttpFailure(403, "AccessDenied", "The S3 endpoint is read-only");
+    }
+    Matcher key = KEY.matcher(exchange.getRequestURI().getPath());
+    if (!key.matches()) {
+      throw createNoSuchKey();
+    }
+    if (Long.parseLong(key.group("tableId")) != tableId) {
+      throw new HttpFailure(403, "AccessDenied", "The access key is for another table");
+    }
+    if (key.group("path") != null) {
+      sendRange(
+          exchange,
+          Long.parseLong(key.group("size")),
+          range ->
+              Futures.await(
+                      store.readRanges(key.group("path"), List.of(range), ReadPriority.BACKGROUND))
+                  .getFirst());
+      return;
+    }
+    byte[] content =
+        manifests
+            .get(new SnapshotKey(tableId, Long.parseLong(key.group("snapshotId"))))
+            .get(key.group("name"));
+    if (content == null) {
+      throw createNoSuchKey();
+    }
+    sendRange(
+        exchange,
+        content.length,
+        range ->
+            Arrays.copyOfRange(
+                content, (int) range.offset(), (int) range.offset() + range.length()));
+  }
+
+  private void sendRange(HttpExchange exchange, long sizeBytes, Function<ByteRange, byte[]> reader)
+      throws IOException {
+    Matcher range =
+        RANGE.matcher(
+            Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Range"), ""));
+    boolean isPartial = range.matches();
+    long start =
+        !isPartial
+            ? 0
+            : range.group("suffix") == null
+                ? Long.parseLong(range.group("first"))
+                : Math.max(0, sizeBytes - Long.parseLong(range.group("suffix")));
+    long end =
+        isPartial && range.group("last") != null
+            ? Math.min(sizeBytes, Long.parseLong(range.group("last")) + 1)
+            : sizeBytes;
+    if (start >= end) {
+      throw new HttpFailure(
+          416, "InvalidRange", "The range is outside the object: sizeBytes=" + sizeBytes);
+    }
+    if (isPartial) {
+      exchange
+          .getResponseHeaders()
+          .set("Content-Range", "bytes " + start + "-" + (end - 1) + "/" + sizeBytes);
+    }
+    exchange.getResponseHeaders().set("Accept-Ranges", "bytes");
+    exchange.getResponseHeaders().set("Last-Modified", "Thu, 01 Jan 1970 00:00:00 GMT");
+    if (!downloadSlots.tryAcquire()) {
+      throw new HttpFailure(
+          503, "SlowDown", "Too many downloads: maxDownloadCount=" + MAX_DOWNLOAD_COUNT);
+    }
+    try {
+      // The first read comes before the headers, so that a missing object is an error response.
+      byte[] piece =
+          reader.apply(
+              new ByteRange(
+                  start,
+                  exchange.getRequestMethod().equals("HEAD")
+                      ? 1
+                      : (int) Math.min(PIECE_BYTES, end - start)));
+      if (Responses.sendHeaders(
+          exchange, isPartial ? 206 : 200, "application/octet-stream", end - start)) {
+        exchange.getResponseBody().write(piece);
+        for (long offset = start + PIECE_BYTES; offset < end; offset += PIECE_BYTES) {
+          exchange
+              .getResponseBody()
+              .write(
+                  reader.apply(new ByteRange(offset, (int) Math.min(PIECE_BYTES, end - offset))));
+        }
+      }
+    } finally {
+      downloadSlots.release();
+    }
+  }
+
+  private static HttpFailure createNoSuchKey() {
+    return new HttpFailure(404, "NoSuchKey", "The key does not exist");
+  }
+}

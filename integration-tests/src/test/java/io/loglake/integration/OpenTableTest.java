@@ -1,0 +1,137 @@
+package io.loglake.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Reads tables through the Iceberg REST catalog and the S3 endpoint with pyiceberg. */
+class OpenTableTest {
+  private static final String PRELUDE =
+      """
+      import datetime, decimal, json, sys, psycopg, pyarrow.fs, requests
+      from pyiceberg.catalog import load_catalog
+      from pyiceberg import exceptions
+      sql_url, http_url, other_http_url, password = sys.argv[1:]
+      sql = psycopg.connect(sql_url, autocommit=True)
+      def open_catalog(token):
+          return load_catalog("loglake", type="rest", uri=http_url + "/iceberg", token=token)
+      def assert_raises(error, action):
+          try:
+              action()
+          except error:
+              return
+          raise AssertionError(f"expected {error}")
+      catalog = open_catalog("admin:" + password)
+      """;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void createTable() throws SQLException {
+    cluster = TestCluster.getShared();
+    cluster.execute(
+        """
+        CREATE TABLE open_events (id BIGINT NOT NULL, event_time TIMESTAMP(3), name VARCHAR, flag BOOLEAN, small INTEGER,
+          ratio DOUBLE PRECISION, price DECIMAL(7, 2), total DECIMAL(18, 4), birthday DATE, tags MAP<VARCHAR, VARCHAR>)
+        WITH (time_column = 'event_time', bucket_by = 'name', kafka_partitions = '2')""");
+    cluster.execute("CREATE TABLE open_empty (id BIGINT) WITH (kafka_partitions = '1')");
+    cluster.produce(
+        "open_events",
+        IntStream.range(0, 20_000)
+            .mapToObj(
+                id ->
+                    id % 10 == 0
+                        ? "{\"id\": %d, \"event_time\": %d}".formatted(id, 1_800_000_000_000L + id)
+                        : """
+        {"id": %d, "event_time": %d, "name": "né-%d", "flag": %b, "small": %d, "ratio": %d.5, "price": "%d.25", "total": "-%d.0625", \
+        "birthday": "19%02d-02-03", "tags": {"a": "%d", "b": null}}"""
+                            .formatted(
+                                id,
+                                1_800_000_000_000L + id * 1001L,
+                                id % 700,
+                                id % 3 == 0,
+                                id * 7919 % 5000,
+                                id,
+                                id,
+                                id * 1_000_003L,
+                                id % 100,
+                                id % 5))
+            .toList());
+    cluster.waitForRowCount("open_events", 20_000);
+    cluster.execute("ALTER TABLE open_events ADD COLUMN added VARCHAR");
+    cluster.produce("open_events", List.of("{\"id\": 20000, \"added\": \"new\"}"));
+    cluster.waitForRowCount("open_events", 20_001);
+  }
+
+  private static void runScript(String script) {
+    List<String> httpUrls = cluster.getStatus().httpUrls();
+    Programs.runPython(
+            PRELUDE + script,
+            cluster.getSqlUrl(),
+            httpUrls.getFirst(),
+            httpUrls.getLast(),
+            cluster.getAdminPassword())
+        .requireSuccess();
+  }
+
+  @Test
+  void returnsSameRowsAsSqlAtEachSnapshot() {
+    runScript(
+        """
+        def read_rows(scan):
+            rows = sorted(scan.to_arrow().to_pylist(), key=lambda row: row["id"])
+            return [tuple(dict(value) if isinstance(value, list) else value for value in row.values()) for row in rows]
+        assert catalog.list_namespaces() == [("public",)]
+        assert ("public", "open_events") in catalog.list_tables("public")
+        assert catalog.table_exists("public.open_events") and not catalog.table_exists("public.missing")
+        assert catalog.load_table("public.open_empty").scan().to_arrow().num_rows == 0
+        table = catalog.load_table("public.open_events")
+        sql.execute(f"SET snapshot_id = {table.current_snapshot().snapshot_id}")
+        expected = sql.execute("SELECT * FROM open_events ORDER BY id").fetchall()
+        assert len(expected) == 20001 and expected[-1][-1] == "new"
+        assert read_rows(table.scan()) == expected
+        filtered = sql.execute("SELECT * FROM open_events WHERE event_time >= '2027-01-15 10:00:00' AND name = 'né-7' ORDER BY id").fetchall()
+        assert filtered and read_rows(table.scan(row_filter="event_time >= '2027-01-15T10:00:00' AND name = 'né-7'")) == filtered
+        assert len(list(table.scan(row_filter="event_time > '2030-01-01T00:00:00'").plan_files())) < len(list(table.scan().plan_files()))
+        earlier = next(snapshot for snapshot in table.snapshots() if int(snapshot.summary["total-records"]) > 0)
+        sql.execute(f"SET snapshot_id = {earlier.snapshot_id}")
+        expected_ids = sql.execute("SELECT id FROM open_events ORDER BY id").fetchall()
+        assert 0 < len(expected_ids) < 20001
+        assert read_rows(table.scan(snapshot_id=earlier.snapshot_id, selected_fields=("id",))) == expected_ids
+        """);
+  }
+
+  @Test
+  void servesOnlyReadsOfAuthenticatedUsers() {
+    runScript(
+        """
+        def read_object(table, url, location, secret=None):
+            properties = table.io.properties
+            filesystem = pyarrow.fs.S3FileSystem(endpoint_override=url, region="us-east-1", access_key=properties["s3.access-key-id"], secret_key=secret or properties["s3.secret-access-key"])
+            return filesystem.open_input_file(location.removeprefix("s3://")).read()
+        assert_raises(exceptions.UnauthorizedError, lambda: open_catalog("admin:wrong").list_namespaces())
+        assert requests.delete(http_url + "/iceberg/v1/namespaces/public/tables/open_events", auth=("admin", password)).status_code == 403
+        assert_raises(exceptions.NoSuchTableError, lambda: catalog.load_table("public.missing"))
+        sql.execute("CREATE USER open_reader PASSWORD 'first password'")
+        table = open_catalog("open_reader:first password").load_table("public.open_events")
+        manifest = table.current_snapshot().manifests(table.io)[0].manifest_path
+        data_file = next(iter(table.scan().plan_files())).file.file_path
+        assert read_object(table, http_url, manifest) == read_object(table, other_http_url, manifest)
+        assert read_object(table, other_http_url, data_file)[:4] == b"PAR1"
+        assert requests.get(http_url + data_file.removeprefix("s3:/")).status_code == 403
+        assert_raises(OSError, lambda: read_object(table, http_url, data_file, secret="wrong"))
+        assert_raises(OSError, lambda: read_object(catalog.load_table("public.open_empty"), http_url, data_file))
+        assert_raises(OSError, lambda: table.io.delete(data_file))
+        sql.execute("ALTER USER open_reader PASSWORD 'second password'")
+        assert_raises(OSError, lambda: read_object(table, http_url, data_file))
+        """);
+    assertThat(
+            Programs.runLogLake(
+                    "verify", "--dir", cluster.getDirectory().toString(), "--table", "open_events")
+                .requireSuccess())
+        .contains("20001");
+  }
+}

@@ -1,0 +1,147 @@
+package io.loglake.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.loglake.core.ErrorCode;
+import io.loglake.core.Futures;
+import io.loglake.core.cluster.Role;
+import io.loglake.core.config.Settings;
+import io.loglake.core.storage.ByteRange;
+import io.loglake.core.storage.ObjectStore.ObjectInfo;
+import io.loglake.core.storage.ObjectStore.ReadPriority;
+import io.loglake.s3.S3ObjectStore;
+import io.loglake.server.local.ClusterOptions;
+import io.loglake.server.local.PortRange;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Stores objects and a whole cluster's tables in MinIO on loopback. */
+class S3StorageTest {
+  private static final PortRange PORTS = PortRange.reserve();
+  private static final Map<String, String> SETTINGS =
+      Map.of(
+          "s3.bucket",
+          "logs",
+          "s3.endpoint",
+          "http://127.0.0.1:" + PORTS.getBasePort(),
+          "s3.access_key_id",
+          "test-user",
+          "s3.secret_access_key",
+          "test-password");
+  private static Process minio;
+
+  @BeforeAll
+  static void startMinio(@TempDir Path directory) throws IOException {
+    Files.createDirectories(directory.resolve("data/logs"));
+    ProcessBuilder builder =
+        new ProcessBuilder(
+                Programs.findProgram("minio"),
+                "server",
+                "--address",
+                "127.0.0.1:" + PORTS.getBasePort(),
+                "--certs-dir",
+                directory.resolve("certificates").toString(),
+                directory.resolve("data").toString())
+            .redirectErrorStream(true)
+            .redirectOutput(Path.of("target", "minio.log").toFile());
+    builder
+        .environment()
+        .putAll(
+            Map.of(
+                "MINIO_ROOT_USER",
+                "test-user",
+                "MINIO_ROOT_PASSWORD",
+                "test-password",
+                "MINIO_BROWSER",
+                "off",
+                "MINIO_UPDATE",
+                "off"));
+    minio = builder.start();
+    try (S3ObjectStore store = new S3ObjectStore(new Settings(SETTINGS))) {
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .ignoreExceptions()
+          .until(() -> store.listObjects("").get().isEmpty());
+    }
+  }
+
+  @AfterAll
+  static void stopMinio() throws InterruptedException {
+    try (PORTS) {
+      minio.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  void writesReadsListsAndDeletesObjects() {
+    byte[] content = new byte[3 << 20];
+    new Random(1).nextBytes(content);
+    try (S3ObjectStore store = new S3ObjectStore(new Settings(SETTINGS))) {
+      Futures.await(store.writeObject("objects/a", content));
+      List<ByteRange> ranges =
+          List.of(
+              new ByteRange(2 << 20, 1 << 20),
+              new ByteRange(10, 100),
+              new ByteRange(50, 10),
+              new ByteRange(7, 0),
+              new ByteRange(5000, 1));
+      assertThat(Futures.await(store.readRanges("objects/a", ranges, ReadPriority.LOOKUP)))
+          .containsExactlyElementsOf(
+              ranges.stream()
+                  .map(
+                      range ->
+                          Arrays.copyOfRange(
+                              content, (int) range.offset(), (int) range.offset() + range.length()))
+                  .toList());
+      assertThat(Futures.await(store.readObject("objects/a"))).isEqualTo(content);
+      assertThat(Futures.await(store.listObjects("objects/")))
+          .containsExactly(new ObjectInfo("objects/a", content.length));
+      Futures.await(store.deleteObject("objects/a"));
+      Futures.await(store.deleteObject("objects/a"));
+      assertThatThrownBy(() -> Futures.await(store.readObject("objects/a")))
+          .hasFieldOrPropertyWithValue("errorCode", ErrorCode.UNAVAILABLE);
+    }
+  }
+
+  @Test
+  void ingestsCompactsAndQueriesWithoutBlobNodes() throws SQLException {
+    ClusterOptions options =
+        TestCluster.SMALL.withNodeCount(Role.BLOB, 0).withSetting("compaction.level0_delay", "1s");
+    for (Map.Entry<String, String> setting : SETTINGS.entrySet()) {
+      options = options.withSetting(setting.getKey(), setting.getValue());
+    }
+    try (TestCluster cluster = TestCluster.start(options)) {
+      cluster.execute(
+          "CREATE TABLE events (id BIGINT) WITH (bucket_by = 'id', kafka_partitions = '2')");
+      for (int round = 0; round < 2; round++) {
+        cluster.produce(
+            "events", IntStream.range(0, 5000).mapToObj("{\"id\": %d}"::formatted).toList());
+        cluster.waitForRowCount("events", 5000L * (round + 1));
+      }
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(
+              () ->
+                  cluster
+                      .queryRows("SELECT compaction_level > 0, row_count FROM system.files")
+                      .equals(List.of("t|10000")));
+      assertThat(cluster.queryRows("SELECT count(DISTINCT id), sum(id) FROM events"))
+          .containsExactly("5000|24995000");
+      Programs.runLogLake("verify", "--dir", cluster.getDirectory().toString(), "--table", "events")
+          .requireSuccess();
+    }
+  }
+}
