@@ -162,7 +162,9 @@ final class ReportOptions {
         - Busy cores: %s
         - Answers: %d of %d samples equal the oracle, %d differ
         """,
-                report.dataset().getScale(),
+                java.math.BigDecimal.valueOf(report.dataset().getScale())
+                    .stripTrailingZeros()
+                    .toPlainString(),
                 report.startRowCount(),
                 report.bytesPerRow(),
                 report.nodeCount(),

@@ -30,6 +30,7 @@ import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -80,8 +81,8 @@ public final class PeersCommand implements Callable<Integer> {
       names = "--warmup",
       paramLabel = "T",
       description =
-          "Time for the JIT compiler before each reference class; other shapes get a quarter. Default: 20s.")
-  private Duration warmup = Duration.ofSeconds(20);
+          "Time for the JIT compiler before each reference class; other shapes get a quarter. Default: 40s.")
+  private Duration warmup = Duration.ofSeconds(40);
 
   @Option(
       names = "--no-cold",
@@ -199,10 +200,16 @@ public final class PeersCommand implements Callable<Integer> {
                   .limit(shape.isReferenceClass() ? COLD_QUERY_COUNT : 1)
                   .toList()));
     }
+    Map<Shape, Iterator<Shape.Query>> warmupQueries =
+        com.google.common.collect.Maps.toMap(
+            shapes, shape -> shape.drawQueries(dataset, WARMUP_SEED).iterator());
+    // Shapes share code, so a shape is measured only after all have run.
+    for (Shape shape : warmupTime.isZero() ? List.<Shape>of() : shapes) {
+      warmUp(runner, shape, Objects.requireNonNull(warmupQueries.get(shape)), warmupTime);
+    }
     Map<Shape, Cost> costs = new EnumMap<>(Shape.class);
     for (Shape shape : shapes) {
-      warmUp(
-          runner, shape, dataset, shape.isReferenceClass() ? warmupTime : warmupTime.dividedBy(4));
+      warmUp(runner, shape, Objects.requireNonNull(warmupQueries.get(shape)), warmupTime);
       List<Shape.Query> queries =
           shape.drawQueries(dataset, MEASURED_SEED).limit(shape.getQueryCount()).toList();
       QueryRunner.Outcome warm = runner.runQueries(queries);
@@ -224,13 +231,13 @@ public final class PeersCommand implements Callable<Integer> {
     return costs;
   }
 
-  private static void warmUp(QueryRunner runner, Shape shape, Dataset dataset, Duration duration)
+  private static void warmUp(
+      QueryRunner runner, Shape shape, Iterator<Shape.Query> queries, Duration duration)
       throws IOException {
     Iterator<List<Shape.Query>> batches =
         com.google.common.collect.Iterators.partition(
-            shape.drawQueries(dataset, WARMUP_SEED).iterator(),
-            Math.ceilDiv(shape.getQueryCount(), 4));
-    long endNanos = System.nanoTime() + duration.toNanos();
+            queries, Math.ceilDiv(shape.getQueryCount(), 4));
+    long endNanos = System.nanoTime() + duration.toNanos() / (shape.isReferenceClass() ? 2 : 8);
     boolean hasFailed;
     do {
       hasFailed = !runner.runQueries(batches.next()).error().isEmpty();
