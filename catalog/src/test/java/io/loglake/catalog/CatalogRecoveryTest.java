@@ -151,7 +151,9 @@ class CatalogRecoveryTest {
     EMPTY,
     OLD_COPY,
     FLIPPED_LOG,
-    FLIPPED_SNAPSHOT
+    FLIPPED_SNAPSHOT,
+    FLIPPED_DIGEST,
+    FLIPPED_METADATA
   }
 
   /** The leader stays in office, so it still believes that the follower has the whole log. */
@@ -180,6 +182,8 @@ class CatalogRecoveryTest {
       switch (damage) {
         case EMPTY -> cluster.wipeDisk(follower);
         case OLD_COPY -> cluster.rollBackDisk(follower);
+        case FLIPPED_DIGEST -> flipBits(cluster.getDataDirectory(follower), ".*\\.md5");
+        case FLIPPED_METADATA -> flipBits(cluster.getDataDirectory(follower), "raft-meta.*");
         case FLIPPED_LOG -> flipBits(cluster.getDataDirectory(follower), "log_.*");
         case FLIPPED_SNAPSHOT -> flipBits(cluster.getDataDirectory(follower), "snapshot\\.[0-9_]+");
       }
@@ -237,7 +241,7 @@ class CatalogRecoveryTest {
       assertThat(files).isNotEmpty();
       for (Path file : files) {
         byte[] content = Files.readAllBytes(file);
-        content[Math.min(40, content.length - 1)] ^= 4;
+        content[Math.min(20, content.length - 1)] ^= 16;
         Files.write(file, content);
       }
     }

@@ -50,6 +50,10 @@ final class ProgressWitness implements AutoCloseable {
     }
   }
 
+  void deleteProgress() throws IOException {
+    Files.deleteIfExists(path);
+  }
+
   void writeProgress(Progress progress) throws IOException {
     if (isDisabled) {
       return;

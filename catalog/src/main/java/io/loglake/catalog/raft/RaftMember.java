@@ -212,10 +212,12 @@ public final class RaftMember implements AutoCloseable {
                         && known.getErrorCode() == ErrorCode.INVALID_CONFIGURATION));
   }
 
-  /** Moves unreadable storage aside, but only if a peer has a log to copy. */
+  /** Moves unreadable storage aside, but only if the peers can replace all of it. */
   private void quarantineStorage() throws IOException {
-    if (probePeers().stream()
-        .anyMatch(peer -> !peer.progress().lastEntry().equals(LogPosition.EMPTY))) {
+    List<RecoveryGate.Status> peers = probePeers();
+    if (new RecoveryGate(options.addresses().size()).areSufficient(peers)
+        && peers.stream()
+            .anyMatch(peer -> !peer.progress().lastEntry().equals(LogPosition.EMPTY))) {
       Path quarantine = options.dataDirectory().resolve("raft.damaged");
       if (Files.exists(quarantine)) {
         MoreFiles.deleteRecursively(quarantine, RecursiveDeleteOption.ALLOW_INSECURE);

@@ -56,11 +56,15 @@ public record RaftOptions(
     return dataDirectory.resolve("raft");
   }
 
+  static List<String> createPeerIds(int memberCount) {
+    return IntStream.range(0, memberCount).mapToObj(index -> PEER_ID_PREFIX + index).toList();
+  }
+
   RaftGroup createGroup() {
     return RaftGroup.valueOf(
         GROUP_ID,
-        IntStream.range(0, addresses.size())
-            .mapToObj(index -> RaftPeer.newBuilder().setId(PEER_ID_PREFIX + index).build())
+        createPeerIds(addresses.size()).stream()
+            .map(id -> RaftPeer.newBuilder().setId(id).build())
             .toList());
   }
 

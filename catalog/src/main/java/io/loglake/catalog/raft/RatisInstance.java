@@ -8,10 +8,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -73,18 +75,13 @@ final class RatisInstance implements AutoCloseable {
   void start(boolean trustsLocalState) throws IOException {
     Optional<Progress> witnessed = witness.readProgress();
     server.start();
-    int storedMemberCount = getDivision().getRaftConf().getCurrentPeers().size();
-    if (storedMemberCount != options.addresses().size()) {
-      throw new LogLakeException(
-          ErrorCode.INVALID_CONFIGURATION,
-          "catalog.addresses has %d members, but the stored catalog has %d"
-              .formatted(options.addresses().size(), storedMemberCount));
-    }
+    validateStorage();
     forceStorageToDisk();
     Progress local = getProgress();
     if (trustsLocalState || witnessed.filter(local::isAtLeast).isPresent()) {
       gate.trustLocalState(local);
     } else if (witnessed.isPresent()) {
+      witness.deleteProgress();
       LOGGER.warn(
           "The catalog directory is empty or rolled back: stored={}, acknowledged={}",
           local,
@@ -201,6 +198,33 @@ final class RatisInstance implements AutoCloseable {
   public void close() throws IOException {
     try (witness) {
       server.close();
+    }
+  }
+
+  /**
+   * Ratis starts with a damaged member list or snapshot digest, and then never applies an entry.
+   */
+  private void validateStorage() throws IOException {
+    Set<String> storedIds =
+        getDivision().getRaftConf().getCurrentPeers().stream()
+            .map(peer -> peer.getId().toString())
+            .collect(Collectors.toSet());
+    if (storedIds.size() % 2 == 0
+        || !storedIds.equals(Set.copyOf(RaftOptions.createPeerIds(storedIds.size())))) {
+      throw new IOException("The stored member list is damaged: memberIds=" + storedIds);
+    }
+    if (storedIds.size() != options.addresses().size()) {
+      throw new LogLakeException(
+          ErrorCode.INVALID_CONFIGURATION,
+          "catalog.addresses has %d members, but the stored catalog has %d"
+              .formatted(options.addresses().size(), storedIds.size()));
+    }
+    SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
+    long snapshotIndex = snapshot == null ? -1 : snapshot.getIndex();
+    if (getDivision().getRaftLog().getStartIndex() > snapshotIndex + 1) {
+      throw new IOException(
+          "The log does not continue the snapshot: snapshotIndex=%d, logStartIndex=%d"
+              .formatted(snapshotIndex, getDivision().getRaftLog().getStartIndex()));
     }
   }
 

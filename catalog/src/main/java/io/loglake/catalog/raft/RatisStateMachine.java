@@ -104,6 +104,12 @@ final class RatisStateMachine extends BaseStateMachine {
             () -> {
               SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
               if (snapshot != null) {
+                // A follower would reject this snapshot forever if its digest were wrong.
+                if (snapshot.hasMd5()) {
+                  MD5FileUtil.verifySavedMD5(
+                      snapshot.getFile().getPath().toFile(),
+                      MD5FileUtil.computeMd5ForFile(snapshot.getFile().getPath().toFile()));
+                }
                 state.loadImage(Files.readAllBytes(snapshot.getFile().getPath()));
                 setLastAppliedTermIndex(snapshot.getTermIndex());
               }

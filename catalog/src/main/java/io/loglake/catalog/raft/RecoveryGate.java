@@ -34,11 +34,15 @@ final class RecoveryGate {
    * may have been part of: either enough members with a bound of their own, or all members.
    */
   boolean tryOpen(Progress local, List<Status> peers) {
-    long boundedPeerCount = peers.stream().filter(Status::hasLowerBound).count();
-    if (peers.size() == memberCount - 1 || boundedPeerCount > memberCount / 2) {
+    if (areSufficient(peers)) {
       lowerBound = peers.stream().map(Status::progress).reduce(local, Progress::computeMaximum);
     }
     return isOpen();
+  }
+
+  boolean areSufficient(List<Status> peers) {
+    return peers.size() == memberCount - 1
+        || peers.stream().filter(Status::hasLowerBound).count() > memberCount / 2;
   }
 
   boolean isOpen() {
