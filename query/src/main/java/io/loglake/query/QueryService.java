@@ -44,7 +44,8 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
           "Heap memory that one task of a query may use on a node. 0: three quarters of the node's query memory.");
   public static final List<Setting<?>> SETTINGS =
       Stream.<Setting<?>>concat(
-              Stream.of(MAX_CONCURRENCY, MAX_MEMORY), ScanService.SETTINGS.stream())
+              Stream.of(MAX_CONCURRENCY, MAX_MEMORY, LayoutService.MIN_SHARD_ROWS),
+              ScanService.SETTINGS.stream())
           .toList();
 
   private static final Logger LOG = LoggerFactory.getLogger(QueryService.class);

@@ -7,6 +7,7 @@ import io.loglake.core.Json;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
+import io.loglake.core.config.Setting;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.query.worker.Protocol;
@@ -24,6 +25,11 @@ import java.util.concurrent.TimeUnit;
  * lease.
  */
 public final class LayoutService {
+  public static final Setting<Integer> MIN_SHARD_ROWS =
+      Setting.ofInteger(
+          "query.min_shard_rows",
+          "250000",
+          "A table is not divided into shards smaller than this.");
   public static final Duration ROUND_INTERVAL = Duration.ofSeconds(3);
   private static final String LEASE_NAME = "query/layout";
 
@@ -95,7 +101,10 @@ public final class LayoutService {
           Map<String, Long> load = loadByTable.getOrDefault(tableId, Map.of());
           ShardLayout next =
               new LayoutPlanner(
-                      TableSize.measure(table, node.clock().millis()),
+                      TableSize.measure(
+                          table,
+                          node.clock().millis(),
+                          Math.max(1, node.settings().get(MIN_SHARD_ROWS))),
                       workers,
                       lastUpNanosByNode.keySet())
                   .planLayout(

@@ -14,16 +14,16 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /** The row count of a table and the estimated row counts of its hot buckets. */
-record TableSize(long rowCount, Map<Integer, Long> hotBucketRowCounts) {
+record TableSize(long rowCount, Map<Integer, Long> hotBucketRowCounts, long minShardRowCount) {
   private static final int SHARDS_PER_CORE = 4;
-  private static final long MIN_SHARD_ROW_COUNT = 250_000;
+
   private static final long MAX_SHARD_ROW_COUNT = 24_000_000;
   private static final long MAX_WHOLE_BUCKET_ROW_COUNT = 100_000_000;
   private static final double MAX_NODE_SHARE = 0.75;
   private static final int MAX_SHARD_COUNT = 1 << 14;
 
   /** Estimates hot buckets from the files of the last day, which bounds the metadata read. */
-  static TableSize measure(TableSnapshot table, long nowMillis) {
+  static TableSize measure(TableSnapshot table, long nowMillis, long minShardRowCount) {
     List<DataFile> files =
         table.findFiles(
             BucketRange.ALL,
@@ -34,7 +34,7 @@ record TableSize(long rowCount, Map<Integer, Long> hotBucketRowCounts) {
       file.hotBucketRowCounts()
           .forEach((bucket, count) -> rowCounts.merge(bucket, count, Long::sum));
     }
-    return new TableSize(table.getRowCount(), rowCounts);
+    return new TableSize(table.getRowCount(), rowCounts, minShardRowCount);
   }
 
   /**
@@ -43,7 +43,7 @@ record TableSize(long rowCount, Map<Integer, Long> hotBucketRowCounts) {
   int computeRangeCount(int coreCount) {
     long count =
         Math.max(
-            Math.min(rowCount / MIN_SHARD_ROW_COUNT, (long) SHARDS_PER_CORE * coreCount * 3 / 4),
+            Math.min(rowCount / minShardRowCount, (long) SHARDS_PER_CORE * coreCount * 3 / 4),
             rowCount / MAX_SHARD_ROW_COUNT);
     return (int) LongMath.ceilingPowerOfTwo(Math.clamp(count, 1, MAX_SHARD_COUNT));
   }
@@ -70,7 +70,7 @@ record TableSize(long rowCount, Map<Integer, Long> hotBucketRowCounts) {
       int half = Integer.highestOneBit(range.start() ^ (range.end() - 1));
       return cutRange(range, (range.end() - 1) & -half);
     }
-    long meanRowCount = Math.max(MIN_SHARD_ROW_COUNT, rowCount / rangeCount);
+    long meanRowCount = Math.max(minShardRowCount, rowCount / rangeCount);
     if (range.getBucketCount() == 1) {
       // Stripes cost more per row, so a bucket stays whole while one node can balance it.
       long maxRowCount =

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 
 class LayoutPlannerTest {
   private static final TableSize SKEWED_TABLE =
-      new TableSize(2_000_000_000L, Map.of(0, 40_000_000L, 777, 100_000_000L));
+      new TableSize(2_000_000_000L, Map.of(0, 40_000_000L, 777, 100_000_000L), 250_000);
 
   @Test
   void coversEveryRowOnceWhileTheTableGrowsAndHotKeysMove() {
@@ -30,7 +30,10 @@ class LayoutPlannerTest {
       hotRowCounts.put(random.nextInt(Buckets.BUCKET_COUNT), rowCount / 10);
       layout =
           planLayout(
-              new TableSize(rowCount, hotRowCounts), 2 + random.nextInt(8), layout, Map.of());
+              new TableSize(rowCount, hotRowCounts, 250_000),
+              2 + random.nextInt(8),
+              layout,
+              Map.of());
 
       double[] coverage = new double[Buckets.BUCKET_COUNT];
       for (ShardLayout.Entry entry : layout.entries()) {
