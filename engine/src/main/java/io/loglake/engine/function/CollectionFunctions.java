@@ -160,6 +160,21 @@ final class CollectionFunctions {
                     concatenateLists(
                         row.getNullable(0), Collections.singletonList(row.getNullable(1)))));
     registry.addGeneric(
+        "array_prepend ||",
+        types -> {
+          Typing reversed = requireArrayAndElement(DataType::createArray).resolve(types.reversed());
+          return reversed == null
+              ? null
+              : new Typing(reversed.argumentTypes().reversed(), reversed.resultType());
+        },
+        call ->
+            Kernels.mapRows(
+                call,
+                true,
+                row ->
+                    concatenateLists(
+                        Collections.singletonList(row.getNullable(0)), row.getNullable(1))));
+    registry.addGeneric(
         "array_cat ||",
         requireTwoArrays(type -> type),
         call ->

@@ -34,8 +34,11 @@ final class Kernels {
   }
 
   static LogLakeException createArgumentError(String format, Object... values) {
-    return new LogLakeException(
-        ErrorCode.INVALID_PARAMETER_VALUE, String.format(Locale.ROOT, format, values));
+    return createError(ErrorCode.INVALID_PARAMETER_VALUE, format, values);
+  }
+
+  static LogLakeException createError(ErrorCode code, String format, Object... values) {
+    return new LogLakeException(code, String.format(Locale.ROOT, format, values));
   }
 
   /** Refuses a text value of {@code length} characters before it is built. */

@@ -1,6 +1,7 @@
 package io.loglake.engine.function;
 
 import com.google.common.math.BigIntegerMath;
+import io.loglake.core.ErrorCode;
 import io.loglake.core.type.DataType;
 import io.loglake.engine.value.Numbers;
 import java.math.BigDecimal;
@@ -86,8 +87,13 @@ final class MathFunctions {
                 (value, _) -> {
                   double result = function.applyAsDouble(value);
                   if (Double.isNaN(result) && !Double.isNaN(value)) {
-                    throw Kernels.createArgumentError(
-                        "Argument of %s is outside its domain: %s", call.function(), value);
+                    throw Kernels.createError(
+                        call.function().equals("sqrt")
+                            ? ErrorCode.INVALID_ARGUMENT_FOR_POWER
+                            : ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE,
+                        "Argument of %s is outside its domain: %s",
+                        call.function(),
+                        value);
                   }
                   return result;
                 }));
@@ -114,14 +120,21 @@ final class MathFunctions {
 
   private static double checkPositive(double value) {
     if (value <= 0) {
-      throw Kernels.createArgumentError("Logarithm needs a positive argument: %s", value);
+      throw Kernels.createError(
+          ErrorCode.INVALID_ARGUMENT_FOR_LOGARITHM,
+          "Logarithm needs a positive argument: %s",
+          value);
     }
     return value;
   }
 
   private static double computePower(double base, double exponent) {
     if ((base == 0 && exponent < 0) || (base < 0 && Math.floor(exponent) < exponent)) {
-      throw Kernels.createArgumentError("Power is undefined: base=%s, exponent=%s", base, exponent);
+      throw Kernels.createError(
+          ErrorCode.INVALID_ARGUMENT_FOR_POWER,
+          "Power is undefined: base=%s, exponent=%s",
+          base,
+          exponent);
     }
     return base == 1 ? 1 : StrictMath.pow(base, exponent);
   }

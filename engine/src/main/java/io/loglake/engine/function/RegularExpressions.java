@@ -63,7 +63,8 @@ final class RegularExpressions {
     try {
       return Pattern.compile(translatePattern(text), options);
     } catch (PatternSyntaxException exception) {
-      throw Kernels.createArgumentError(
+      throw Kernels.createError(
+          ErrorCode.INVALID_REGULAR_EXPRESSION,
           "Invalid regular expression (backreferences and lookaround are not supported): %s",
           exception.getMessage());
     }

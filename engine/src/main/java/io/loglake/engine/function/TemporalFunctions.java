@@ -2,6 +2,8 @@ package io.loglake.engine.function;
 
 import static io.loglake.engine.value.Timestamps.DAY_MILLIS;
 
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.value.Numbers;
@@ -47,6 +49,15 @@ final class TemporalFunctions {
     registry.addBinary(
         "add_months(timestamp, integer) timestamp",
         (millis, months) -> Timestamps.toMillis(Timestamps.toDateTime(millis).plusMonths(months)));
+    registry.addBinary("age(timestamp, timestamp) interval", TemporalFunctions::computeAge);
+    registry.addRows("isfinite(timestamp) boolean", _ -> true);
+    registry.addRows(
+        "make_interval(integer?, integer?, integer?, integer?, integer?, integer?, double?) interval",
+        TemporalFunctions::createInterval);
+    addTemplated(
+        registry,
+        "to_char(interval, text) text",
+        (template, row) -> template.formatInterval(row.getLong(0)));
     registry.addUnary("justify_hours(interval) interval", millis -> millis);
     registry.addUnary("date(timestamp) date", Timestamps::toEpochDay);
     for (String type : List.of("timestamp", "interval")) {
@@ -240,5 +251,31 @@ final class TemporalFunctions {
     }
     return Numbers.checkRange(
         millis - Math.floorMod(millis - originMillis, strideMillis), DataType.TIMESTAMP);
+  }
+
+  private static long computeAge(long endMillis, long startMillis) {
+    if (Timestamps.toDateTime(startMillis)
+            .until(Timestamps.toDateTime(endMillis), java.time.temporal.ChronoUnit.MONTHS)
+        != 0) {
+      throw createMonthsError("age");
+    }
+    return endMillis - startMillis;
+  }
+
+  private static long createInterval(Arguments row) {
+    if (row.getInt(0, 0) != 0 || row.getInt(1, 0) != 0) {
+      throw createMonthsError("make_interval");
+    }
+    return (7L * row.getInt(2, 0) + row.getInt(3, 0)) * DAY_MILLIS
+        + row.getInt(4, 0) * Timestamps.HOUR_MILLIS
+        + row.getInt(5, 0) * Timestamps.MINUTE_MILLIS
+        + (row.size() > 6 ? roundMillis(row.getDouble(6) * Timestamps.SECOND_MILLIS) : 0);
+  }
+
+  private static LogLakeException createMonthsError(String function) {
+    return Kernels.createError(
+        ErrorCode.FEATURE_NOT_SUPPORTED,
+        "The result of %s has months, but an INTERVAL value has a fixed length; subtract timestamps or use add_months",
+        function);
   }
 }

@@ -3,6 +3,7 @@ package io.loglake.engine.function;
 import static io.loglake.core.type.DataType.VARCHAR;
 
 import com.google.common.base.Splitter;
+import io.loglake.core.ErrorCode;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.LongVector;
@@ -283,7 +284,8 @@ final class TextFunctions {
 
   private static String extractSubstring(String text, long start, long length) {
     if (length < 0) {
-      throw Kernels.createArgumentError("Substring length must not be negative: length=%d", length);
+      throw Kernels.createError(
+          ErrorCode.SUBSTRING_ERROR, "Substring length must not be negative: length=%d", length);
     }
     return text.substring(findOffset(text, start - 1), findOffset(text, start - 1 + length));
   }

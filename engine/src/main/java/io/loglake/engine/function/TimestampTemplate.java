@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -73,6 +74,33 @@ final class TimestampTemplate {
                 matchCase(token, time.getDayOfWeek().name().substring(0, ABBREVIATION_LENGTH));
             default -> formatNumber(token, computeField(token.field(), time));
           });
+    }
+    return text.toString();
+  }
+
+  /** Formats the days and the time of day of a non-negative interval. */
+  String formatInterval(long millis) {
+    LocalDateTime time = Timestamps.toDateTime(millis);
+    StringBuilder text = new StringBuilder();
+    for (Token token : tokens) {
+      if (millis < 0
+          || !(isFraction(token.field())
+              || Set.of("", "DD", "HH24", "HH12", "HH", "MI", "SS", "SSSS")
+                  .contains(token.field()))) {
+        throw Kernels.createError(
+            ErrorCode.FEATURE_NOT_SUPPORTED,
+            "to_char formats only the days and time fields of a non-negative interval: field=%s, millis=%d",
+            token.text(),
+            millis);
+      }
+      text.append(
+          token.field().isEmpty()
+              ? token.text()
+              : formatNumber(
+                  token,
+                  token.field().equals("DD")
+                      ? millis / Timestamps.DAY_MILLIS
+                      : computeField(token.field(), time)));
     }
     return text.toString();
   }
