@@ -33,11 +33,6 @@
       <artifactId>calcite-core</artifactId>
       <version>${calcite.version}</version>
     </dependency>
-    <dependency>
-      <groupId>org.postgresql</groupId>
-      <artifactId>postgresql</artifactId>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 
   <!-- Generates the parser from Calcite's grammar template and src/main/codegen. -->
@@ -108,7 +103,24 @@
             <configuration>
               <cfgFile>${project.basedir}/src/main/codegen/config.fmpp</cfgFile>
               <templateDirectory>${project.basedir}/src/main/codegen/templates</templateDirectory>
+              <outputDirectory>${project.build.directory}/fmpp</outputDirectory>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <!-- FMPP always rewrites its output. This copy changes only with the content, which keeps builds incremental. -->
+      <plugin>
+        <artifactId>maven-resources-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>copy-grammar</id>
+            <phase>generate-sources</phase>
+            <goals><goal>copy-resources</goal></goals>
+            <configuration>
               <outputDirectory>${project.build.directory}/grammar</outputDirectory>
+              <resources>
+                <resource><directory>${project.build.directory}/fmpp</directory></resource>
+              </resources>
             </configuration>
           </execution>
         </executions>

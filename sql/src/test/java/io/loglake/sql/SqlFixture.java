@@ -1,6 +1,5 @@
 package io.loglake.sql;
 
-import com.google.common.io.Resources;
 import io.loglake.catalog.LocalCatalog;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Settings;
@@ -17,15 +16,10 @@ import io.loglake.engine.QueryContext;
 import io.loglake.engine.SimpleQueryContext;
 import io.loglake.engine.ValueText;
 import io.loglake.engine.plan.PlanNode;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -35,33 +29,25 @@ import java.util.stream.IntStream;
 final class SqlFixture implements PlanExecutor {
   final LocalCatalog catalog = new LocalCatalog();
   final List<TableDefinition> createdTopics = new ArrayList<>();
+  final MemoryObjectStore store = new MemoryObjectStore();
   final SqlService service =
-      new SqlService(catalog, this, new MemoryObjectStore(), Settings.DEFAULTS, createdTopics::add);
+      new SqlService(catalog, this, store, Settings.DEFAULTS, createdTopics::add);
   final SqlSession session = service.openSession("admin", Map.of());
   final List<PlanNode> executedPlans = new ArrayList<>();
   private final Map<Long, List<Batch>> batchesByTableId = new HashMap<>();
 
-  /** Returns a fixture with the tables of {@code tables.sql}. */
-  static SqlFixture createWithTables() {
-    SqlFixture fixture = new SqlFixture();
-    for (String sql : fixture.session.splitStatements(readResource("tables.sql"))) {
-      Matcher insert = Pattern.compile("\\s*INSERT INTO (\\w+)(.*)", Pattern.DOTALL).matcher(sql);
-      if (insert.matches()) {
-        fixture.loadRows(insert.group(1), insert.group(2));
-      } else {
-        fixture.queryRows(sql);
-      }
-    }
-    return fixture;
-  }
-
-  static String readResource(String name) {
-    try {
-      return Resources.toString(
-          Resources.getResource(SqlFixture.class, name), StandardCharsets.UTF_8);
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
+  SqlFixture() {
+    queryRows(
+        """
+        CREATE TABLE events (user_id BIGINT, event_time TIMESTAMP(3) NOT NULL, event_type VARCHAR, campaign_id INTEGER,
+          amount DECIMAL(12, 2), properties MAP<VARCHAR, VARCHAR>)
+        WITH (time_column = 'event_time', partition_by = 'event_type', bucket_by = 'user_id')""");
+    loadRows(
+        "events",
+        """
+        SELECT n::bigint % 3, TIMESTAMP '2024-01-01' + n * INTERVAL '1 minute', (ARRAY['view', 'buy'])[n % 2 + 1], n,
+          (n / 4.0)::decimal(12, 2), '{"plan": "pro"}'::json
+        FROM generate_series(1, 10) AS n""");
   }
 
   /** Returns each row as its text values joined by "|". */

@@ -8,16 +8,6 @@ final class PlannerChecks {
   private PlannerChecks() {}
 
   static void register(ScalarRegistry registry) {
-    registry.addUnary(
-        "check_single_row(bigint) boolean",
-        rowCount -> {
-          if (rowCount > 1) {
-            throw new LogLakeException(
-                ErrorCode.CARDINALITY_VIOLATION,
-                "more than one row returned by a subquery used as an expression");
-          }
-          return 1;
-        });
     registry.addBinary(
         "check_set_size(bigint, bigint) bigint",
         (rowCount, limit) -> {

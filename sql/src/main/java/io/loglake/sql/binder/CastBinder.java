@@ -23,7 +23,6 @@ final class CastBinder {
           "current_timestamp",
           "transaction_timestamp",
           "statement_timestamp",
-          "clock_timestamp",
           "to_timestamp");
   private static final Set<String> UTC_NAMES =
       Set.of("utc", "etc/utc", "gmt", "etc/gmt", "z", "zulu", "uct");

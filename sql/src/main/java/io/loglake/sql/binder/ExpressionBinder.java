@@ -7,6 +7,7 @@ import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.sql.parser.PostgresOperators;
 import io.loglake.sql.plan.Ordering;
 import io.loglake.sql.plan.Predicates;
+import io.loglake.sql.plan.ScalarExpressions;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayDeque;
@@ -14,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlDynamicParam;
@@ -137,13 +137,23 @@ record ExpressionBinder(
   }
 
   private Expression bindCase(SqlCase node) {
-    // Calcite has rewritten "CASE x WHEN y" to "CASE WHEN x = y", repeating x.
+    Expression operand =
+        node.getValueOperand() == null
+            ? null
+            : PredicateBinder.requireStable(bindExpression(node.getValueOperand()));
     List<Expression> conditions =
         node.getWhenOperands().stream()
-            .map(condition -> bindCondition(condition, "CASE/WHEN"))
+            .map(
+                when ->
+                    operand == null
+                        ? bindCondition(when, "CASE/WHEN")
+                        : getCoercion().createCall("=", operand, bindExpression(when)))
             .toList();
     List<Expression> results = new ArrayList<>(bindExpressions(node.getThenOperands()));
-    results.add(bindExpression(Objects.requireNonNull(node.getElseOperand())));
+    results.add(
+        node.getElseOperand() == null
+            ? getCoercion().createUntypedLiteral(null)
+            : bindExpression(node.getElseOperand()));
     results = getCoercion().unifyTypes(results);
     List<Expression> arguments = new ArrayList<>();
     for (int index = 0; index < conditions.size(); index++) {
@@ -151,7 +161,7 @@ record ExpressionBinder(
       arguments.add(results.get(index));
     }
     arguments.add(results.getLast());
-    return getCoercion().createCall("case", arguments);
+    return ScalarExpressions.checkSize(getCoercion().createCall("case", arguments));
   }
 
   private Expression bindCall(SqlCall call) {

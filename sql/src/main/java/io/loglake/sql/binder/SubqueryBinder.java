@@ -84,11 +84,7 @@ final class SubqueryBinder {
             correlation.createSubquery(query.relation()),
             AggregateFunction.create("count"),
             AggregateFunction.create("any_value", value));
-    return ScalarExpressions.createCall(
-        "case",
-        ScalarExpressions.createCall("check_single_row", results.getFirst()),
-        results.getLast(),
-        new Literal(null, value.type()));
+    return ScalarExpressions.createCall("check_single_row", results.getFirst(), results.getLast());
   }
 
   /** Binds {@code ARRAY(query)}, which keeps the order of the query. */

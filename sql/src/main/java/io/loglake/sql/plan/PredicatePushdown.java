@@ -168,6 +168,7 @@ final class PredicatePushdown {
     List<Expression> right = new ArrayList<>();
     List<Expression> condition = new ArrayList<>();
     List<Expression> above = new ArrayList<>();
+    Relation leftInput = removeFilters(join.left(), left);
     conjuncts.forEach(conjunct -> (isMovable(conjunct, leftIds) ? left : above).add(conjunct));
     for (Expression conjunct : Predicates.splitFilter(join.condition())) {
       (isMovable(conjunct, rightIds)
@@ -180,7 +181,7 @@ final class PredicatePushdown {
         .forEach(right::add);
     return new Join(
             join.type(),
-            pushPredicates(join.left(), left),
+            pushPredicates(leftInput, left),
             pushPredicates(join.right(), right),
             Predicates.createAnd(condition))
         .applyFilter(above);
@@ -193,7 +194,9 @@ final class PredicatePushdown {
   private Relation orderInnerJoins(Join join, List<Expression> outerConjuncts) {
     List<Relation> inputs = new ArrayList<>();
     List<Expression> conjuncts = new ArrayList<>();
-    flattenInnerJoins(join, inputs, conjuncts);
+    flattenInnerJoins(join.left(), inputs, conjuncts);
+    flattenInnerJoins(join.right(), inputs, conjuncts);
+    conjuncts.addAll(Predicates.splitFilter(join.condition()));
     conjuncts.addAll(outerConjuncts);
     conjuncts.addAll(deriveConjuncts(conjuncts, conjuncts));
     inputs.replaceAll(
@@ -227,13 +230,29 @@ final class PredicatePushdown {
 
   private static void flattenInnerJoins(
       Relation relation, List<Relation> inputs, List<Expression> conjuncts) {
-    if (relation instanceof Join join && join.type() == JoinType.INNER) {
+    Relation unfiltered = removeFilters(relation, conjuncts);
+    if (unfiltered instanceof Join join
+        && join.type() == JoinType.INNER
+        && !ScalarExpressions.isVolatile(join.condition())) {
       flattenInnerJoins(join.left(), inputs, conjuncts);
       flattenInnerJoins(join.right(), inputs, conjuncts);
       conjuncts.addAll(Predicates.splitFilter(join.condition()));
     } else {
-      inputs.add(relation);
+      inputs.add(unfiltered);
     }
+  }
+
+  /**
+   * Moves the filters at the top of a join's input to {@code conjuncts}, from which the other
+   * inputs derive theirs.
+   */
+  private static Relation removeFilters(Relation relation, List<Expression> conjuncts) {
+    if (!(relation instanceof Filter filter) || ScalarExpressions.isVolatile(filter.predicate())) {
+      return relation;
+    }
+    Relation input = removeFilters(filter.input(), conjuncts);
+    conjuncts.addAll(Predicates.splitFilter(filter.predicate()));
+    return input;
   }
 
   private static boolean isConnected(BitSet leftIds, BitSet rightIds, List<Expression> conjuncts) {

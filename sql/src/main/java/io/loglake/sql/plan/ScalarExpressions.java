@@ -4,6 +4,7 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.engine.ExpressionCompiler;
 import io.loglake.engine.FunctionCatalog;
+import io.loglake.engine.function.ScalarRegistry;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.ColumnReference;
@@ -21,8 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Construction and analysis of scalar expressions. */
 public final class ScalarExpressions {
   public static final Set<String> COMPARISONS = Set.of("=", "<>", "<", "<=", ">", ">=");
-  private static final Set<String> VOLATILE_FUNCTIONS =
-      Set.of("random", "gen_random_uuid", "clock_timestamp");
+
   private static final int MAX_NODE_COUNT = 300_000;
 
   private ScalarExpressions() {}
@@ -63,7 +63,7 @@ public final class ScalarExpressions {
 
   public static boolean isVolatile(Expression expression) {
     return expression instanceof Call call
-        && (VOLATILE_FUNCTIONS.contains(call.function())
+        && (ScalarRegistry.isVolatile(call.function())
             || call.arguments().stream().anyMatch(ScalarExpressions::isVolatile));
   }
 

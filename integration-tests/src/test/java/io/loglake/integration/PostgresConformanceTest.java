@@ -1,8 +1,8 @@
-package io.loglake.sql;
+package io.loglake.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.loglake.core.LogLakeException;
+import io.loglake.core.Json;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -12,13 +12,21 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 
@@ -30,16 +38,38 @@ import org.junit.jupiter.api.TestFactory;
  */
 final class PostgresConformanceTest {
   private static final Path QUERY_FILE =
-      Path.of("src/test/resources/io/loglake/sql/conformance.txt");
+      Path.of("src/test/resources/io/loglake/integration/conformance.txt");
   private static final String RESULT_PREFIX = "=> ";
   private static final int MAX_RESULT_LENGTH = 300;
 
-  @TestFactory
-  Stream<DynamicTest> returnsWhatPostgresReturns() throws IOException, SQLException {
+  private static TestCluster cluster;
+  private static Connection connection;
+
+  @BeforeAll
+  static void loadTables() throws IOException, SQLException {
     if (System.getProperty("postgres.url") != null) {
       recordResults(System.getProperty("postgres.url"));
     }
-    SqlFixture fixture = SqlFixture.createWithTables();
+    cluster = TestCluster.start(TestCluster.SMALL);
+    connection = cluster.connect();
+    for (String sql :
+        Files.readString(QUERY_FILE.resolveSibling("conformance_tables.sql")).split(";\n")) {
+      Matcher insert = Pattern.compile("\\s*INSERT INTO (\\w+)(.*)", Pattern.DOTALL).matcher(sql);
+      if (insert.matches()) {
+        insertRows(insert.group(1), insert.group(2));
+      } else {
+        cluster.execute(sql);
+      }
+    }
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @TestFactory
+  Stream<DynamicTest> returnsWhatPostgresReturns() throws IOException {
     List<String> lines = Files.readAllLines(QUERY_FILE);
     return IntStream.range(0, lines.size())
         .filter(index -> isQuery(lines.get(index)))
@@ -50,23 +80,64 @@ final class PostgresConformanceTest {
                     () -> {
                       String sql = lines.get(index);
                       try {
-                        SqlSession.Statement statement =
-                            fixture.session.prepareStatement(sql, List.of());
-                        String result =
-                            formatResult(
-                                sql,
-                                statement.getColumns().stream()
-                                    .map(SqlSession.ResultColumn::name)
-                                    .toList(),
-                                SqlFixture.executeStatement(statement, List.of()));
-                        assertThat(RESULT_PREFIX + result).as(sql).isEqualTo(lines.get(index + 1));
-                      } catch (LogLakeException exception) {
-                        assertThat(
-                                RESULT_PREFIX + formatError(exception.getErrorCode().getSqlState()))
+                        assertThat(RESULT_PREFIX + runQuery(connection, sql))
+                            .as(sql)
+                            .isEqualTo(lines.get(index + 1));
+                      } catch (SQLException exception) {
+                        assertThat(RESULT_PREFIX + formatError(exception.getSQLState()))
                             .as("%s: %s", sql, exception.getMessage())
                             .isEqualTo(lines.get(index + 1));
                       }
                     }));
+  }
+
+  /** Runs each example of the manual that follows a comment with its expected rows. */
+  @TestFactory
+  Stream<DynamicTest> runsTheExamplesOfTheManual() throws IOException {
+    List<MatchResult> examples =
+        Pattern.compile("<!-- tested: (.*?) -->\n```sql\n(.*?)```", Pattern.DOTALL)
+            .matcher(Files.readString(Programs.REPOSITORY_ROOT.resolve("docs/sql.md")))
+            .results()
+            .toList();
+    assertThat(examples).isNotEmpty();
+    return examples.stream()
+        .map(
+            example ->
+                DynamicTest.dynamicTest(
+                    example.group(2),
+                    () ->
+                        assertThat(String.join("; ", cluster.queryRows(example.group(2))))
+                            .isEqualTo(example.group(1))));
+  }
+
+  /** Sends the rows of {@code query} through the table's topic. */
+  private static void insertRows(String table, String query) throws IOException, SQLException {
+    List<String> names =
+        cluster.queryRows(
+            "SELECT column_name FROM information_schema.columns WHERE table_schema = 'public' AND table_name = '"
+                + table
+                + "' ORDER BY ordinal_position");
+    List<String> records = new ArrayList<>();
+    try (ResultSet result = connection.createStatement().executeQuery(query)) {
+      while (result.next()) {
+        Map<String, Object> fields = new HashMap<>();
+        for (int column = 1; column <= names.size(); column++) {
+          String text = result.getString(column);
+          fields.put(
+              names.get(column - 1),
+              text == null
+                  ? null
+                  : switch (result.getMetaData().getColumnTypeName(column)) {
+                    case "json" -> Json.MAPPER.readTree(text);
+                    case "bool" -> result.getBoolean(column);
+                    default -> text;
+                  });
+        }
+        records.add(Json.MAPPER.writeValueAsString(fields));
+      }
+    }
+    cluster.produce(table, records);
+    cluster.waitForRowCount(table, records.size());
   }
 
   private static boolean isQuery(String line) {
@@ -75,12 +146,11 @@ final class PostgresConformanceTest {
 
   private static void recordResults(String url) throws IOException, SQLException {
     List<String> lines = new ArrayList<>();
-    try (Connection connection = DriverManager.getConnection(url);
-        java.sql.Statement statement = connection.createStatement()) {
-      statement.setEscapeProcessing(false);
+    try (Connection postgres = DriverManager.getConnection(url);
+        Statement statement = postgres.createStatement()) {
       statement.execute(
           "SET TIME ZONE 'UTC';"
-              + SqlFixture.readResource("tables.sql")
+              + Files.readString(QUERY_FILE.resolveSibling("conformance_tables.sql"))
                   .replace("CREATE TABLE", "CREATE TEMPORARY TABLE")
                   .replace("MAP<VARCHAR, VARCHAR>", "jsonb")
                   .replaceAll("\\) WITH \\(.*\\);", ");"));
@@ -89,15 +159,21 @@ final class PostgresConformanceTest {
           lines.add(line);
         }
         if (isQuery(line)) {
-          lines.add(RESULT_PREFIX + queryPostgres(statement, line));
+          try {
+            lines.add(RESULT_PREFIX + runQuery(postgres, line));
+          } catch (SQLException exception) {
+            lines.add(RESULT_PREFIX + formatError(exception.getSQLState()));
+          }
         }
       }
     }
     Files.write(QUERY_FILE, lines);
   }
 
-  private static String queryPostgres(java.sql.Statement statement, String sql) {
-    try (ResultSet result = statement.executeQuery(sql)) {
+  private static String runQuery(Connection database, String sql) throws SQLException {
+    try (Statement statement = database.createStatement()) {
+      statement.setEscapeProcessing(false);
+      ResultSet result = statement.executeQuery(sql);
       List<String> names = new ArrayList<>();
       for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
         names.add(result.getMetaData().getColumnLabel(column));
@@ -111,8 +187,6 @@ final class PostgresConformanceTest {
         rows.add(row);
       }
       return formatResult(sql, names, rows);
-    } catch (SQLException exception) {
-      return formatError(exception.getSQLState());
     }
   }
 
