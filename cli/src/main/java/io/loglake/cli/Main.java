@@ -4,6 +4,8 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Units;
 import io.loglake.server.NodeProcess;
 import io.loglake.server.config.Logging;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
@@ -42,9 +44,16 @@ public final class Main {
     Logging.configureTool();
     CommandLine commandLine =
         createCommandLine()
-            .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
+            .setOut(
+                new PrintWriter(
+                    new FileOutputStream(FileDescriptor.out), true, StandardCharsets.UTF_8))
             .setErr(new PrintWriter(System.err, true, StandardCharsets.UTF_8));
-    System.exit(commandLine.execute(arguments));
+    int exitCode = commandLine.execute(arguments);
+    if (commandLine.getOut().checkError() && exitCode == 0) {
+      printFailure(commandLine, "Cannot write to standard output");
+      exitCode = CommandLine.ExitCode.SOFTWARE;
+    }
+    System.exit(exitCode);
   }
 
   /** Returns the parser of all commands, for tests that run one in their own process. */

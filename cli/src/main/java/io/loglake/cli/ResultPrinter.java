@@ -1,7 +1,10 @@
 package io.loglake.cli;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.base.CharMatcher;
+import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.type.PostgresType;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -16,12 +19,12 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.commons.csv.CSVFormat;
 import org.jline.utils.AttributedString;
 import org.jspecify.annotations.Nullable;
 
 /** Prints a JDBC result as a table, as CSV or as JSON. CSV and JSON stream. */
 final class ResultPrinter {
+  private static final CharMatcher CSV_DELIMITERS = CharMatcher.anyOf(",\"\r\n");
   private static final Set<String> NUMBER_TYPES = Set.of("int4", "int8", "float8", "numeric");
 
   /** The values of {@code --format}. */
@@ -55,7 +58,7 @@ final class ResultPrinter {
       }
       case CSV -> {
         output.print(formatCsvLine(new ArrayList<>(names)));
-        while (result.next()) {
+        while (advanceRow(output, result)) {
           output.print(formatCsvLine(readRow(result, names.size())));
         }
       }
@@ -128,8 +131,23 @@ final class ResultPrinter {
   /** As in PostgreSQL's CSV, NULL is an empty field and the empty string is quoted. */
   private static String formatCsvLine(List<@Nullable String> values) {
     return values.stream()
-        .map(value -> value == null ? "" : CSVFormat.RFC4180.format(value))
+        .map(value -> value == null ? "" : quoteCsvField(value))
         .collect(Collectors.joining(",", "", "\n"));
+  }
+
+  private static String quoteCsvField(String value) {
+    return value.isEmpty() || CSV_DELIMITERS.matchesAnyOf(value)
+        ? '"' + value.replace("\"", "\"\"") + '"'
+        : value;
+  }
+
+  /** Advances {@code result}, and fails if the output was closed or its disk is full. */
+  private static boolean advanceRow(PrintWriter output, ResultSet result) throws SQLException {
+    boolean hasRow = result.next();
+    if ((!hasRow || result.getRow() % 10_000 == 0) && output.checkError()) {
+      throw new LogLakeException(ErrorCode.UNAVAILABLE, "Cannot write to standard output");
+    }
+    return hasRow;
   }
 
   private static void printJson(
@@ -137,7 +155,7 @@ final class ResultPrinter {
       throws SQLException, IOException {
     JsonGenerator json = Json.MAPPER.createGenerator(output);
     json.writeStartArray();
-    while (result.next()) {
+    while (advanceRow(output, result)) {
       json.writeStartObject();
       for (int index = 0; index < names.size(); index++) {
         String value = result.getString(index + 1);

@@ -114,10 +114,7 @@ final class SqlCommand implements Callable<Integer> {
     String script = "";
     while (!QUIT_COMMAND.matcher(script).matches()
         && (script.isBlank()
-            || !splitStatements(script + "\nunfinished")
-                .getLast()
-                .replaceAll("--.*", "")
-                .strip()
+            || !removeLineComments(splitStatements(script + "\nunfinished").getLast())
                 .equals("unfinished"))) {
       try {
         script += reader.readLine(script.isBlank() ? "loglake=> " : "loglake-> ") + "\n";
@@ -128,6 +125,10 @@ final class SqlCommand implements Callable<Integer> {
       }
     }
     return script;
+  }
+
+  private static String removeLineComments(String text) {
+    return text.replaceAll("(?m)^\\s*--.*", "").strip();
   }
 
   private static List<String> splitStatements(String script) throws SQLException {
@@ -141,6 +142,9 @@ final class SqlCommand implements Callable<Integer> {
     // The driver fetches a result in parts only inside a transaction.
     connection.setAutoCommit(false);
     for (String statementText : splitStatements(script)) {
+      if (removeLineComments(statementText).isEmpty()) {
+        continue;
+      }
       try (Statement statement = connection.createStatement()) {
         statement.setEscapeProcessing(false);
         statement.setFetchSize(10_000);

@@ -30,6 +30,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -185,6 +186,11 @@ class ClusterOperationsTest {
 
   @Test
   void everyNodeServesProbesAndMetrics() throws IOException, InterruptedException {
+    cluster
+        .getStatus()
+        .sqlUrls()
+        .forEach(url -> Programs.runPsql(url, "SELECT count(*) FROM readings").requireSuccess());
+    StringBuilder allMetrics = new StringBuilder();
     try (HttpClient client = HttpClient.newHttpClient()) {
       for (ClusterStatus.NodeStatus node : cluster.getStatus().nodes()) {
         await()
@@ -198,15 +204,25 @@ class ClusterOperationsTest {
                                 HttpResponse.BodyHandlers.discarding())
                             .statusCode()
                         == 200);
-        assertThat(
-                client
-                    .send(
-                        HttpRequest.newBuilder(URI.create(node.httpUrl() + "/metrics")).build(),
-                        HttpResponse.BodyHandlers.ofString())
-                    .body())
-            .contains("# TYPE jvm_memory_used_bytes gauge", "\nloglake_");
+        String metrics =
+            client
+                .send(
+                    HttpRequest.newBuilder(URI.create(node.httpUrl() + "/metrics")).build(),
+                    HttpResponse.BodyHandlers.ofString())
+                .body();
+        assertThat(metrics).contains("# TYPE jvm_memory_used_bytes gauge", "\nloglake_");
+        allMetrics.append(metrics);
       }
     }
+
+    String manual = Files.readString(Programs.REPOSITORY_ROOT.resolve("docs/operations.md"));
+    assertThat(
+            Pattern.compile("`(loglake_\\w+)`")
+                .matcher(manual)
+                .results()
+                .map(match -> match.group(1)))
+        .isNotEmpty()
+        .allMatch(name -> allMetrics.indexOf("# TYPE " + name + " ") >= 0, "is served");
   }
 
   @Test

@@ -258,7 +258,7 @@ public final class Node implements AutoCloseable {
     SqlService sql =
         new SqlService(
             connection.getCatalog(),
-            executor,
+            new MeteredPlanExecutor(executor, meterRegistry),
             connection.getObjectStore(),
             settings,
             topics::createTopicIfMissing);

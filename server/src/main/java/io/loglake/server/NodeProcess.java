@@ -41,8 +41,8 @@ public final class NodeProcess {
 
   /** Returns only by throwing, if the node cannot start. */
   public static void run(Set<Role> roles, Settings settings) {
-    Node node = new Node(roles, settings);
     Logging.configureNode(settings, Node.getNodeId(settings));
+    Node node = new Node(roles, settings);
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, failure) ->
             LOG.error("Uncaught exception in thread {}", thread.getName(), failure));

@@ -33,8 +33,7 @@ record ClusterLayout(
     HTTP,
     SQL,
     KAFKA,
-    KAFKA_CONTROLLER,
-    S3
+    KAFKA_CONTROLLER
   }
 
   /** One process. */

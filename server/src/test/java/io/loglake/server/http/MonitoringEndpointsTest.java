@@ -1,0 +1,59 @@
+package io.loglake.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.loglake.core.config.Settings;
+import io.loglake.server.auth.Authenticator;
+import io.loglake.server.config.ServerSettings;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MonitoringEndpointsTest {
+  @ParameterizedTest
+  @CsvSource({"127.0.0.1, 200", "0.0.0.0, 401"})
+  void metricsNeedAPasswordOffLoopback(String bindHost, int expectedAnonymousStatus)
+      throws IOException, InterruptedException {
+    AtomicBoolean isReady = new AtomicBoolean();
+    try (HttpListener listener =
+        new HttpListener(
+            new Settings(Map.of("http.port", "0", "node.bind_host", bindHost)),
+            ServerSettings.HTTP_PORT)) {
+      MonitoringEndpoints.register(
+          listener,
+          new HttpAuthenticator(new Authenticator("password", _ -> Optional.empty())),
+          isReady::get,
+          new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
+
+      assertThat(fetchStatus(listener, "/metrics", "")).isEqualTo(expectedAnonymousStatus);
+      assertThat(fetchStatus(listener, "/metrics", "Bearer admin:password")).isEqualTo(200);
+      assertThat(fetchStatus(listener, "/health", "")).isEqualTo(200);
+      assertThat(fetchStatus(listener, "/ready", "")).isEqualTo(503);
+      isReady.set(true);
+      assertThat(fetchStatus(listener, "/ready", "")).isEqualTo(200);
+    }
+  }
+
+  private static int fetchStatus(HttpListener listener, String path, String authorization)
+      throws IOException, InterruptedException {
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      return client
+          .send(
+              HttpRequest.newBuilder(
+                      URI.create("http://127.0.0.1:" + listener.getAddress().getPort() + path))
+                  .header("Authorization", authorization)
+                  .build(),
+              HttpResponse.BodyHandlers.discarding())
+          .statusCode();
+    }
+  }
+}
