@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.CreateTopicsResult;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
@@ -143,10 +144,18 @@ public final class SourceTopics implements AutoCloseable {
    * offset is the last stable offset, which excludes open transactions.
    */
   public Map<Integer, Long> listOffsets(Topic topic, OffsetSpec specification, Duration timeout) {
+    return listOffsets(
+        topic.name(),
+        IntStream.range(0, topic.partitionCount()).boxed().toList(),
+        specification,
+        timeout);
+  }
+
+  public Map<Integer, Long> listOffsets(
+      String topicName, List<Integer> partitions, OffsetSpec specification, Duration timeout) {
     Map<TopicPartition, OffsetSpec> request = new HashMap<>();
-    for (int partition = 0; partition < topic.partitionCount(); partition++) {
-      request.put(new TopicPartition(topic.name(), partition), specification);
-    }
+    partitions.forEach(
+        partition -> request.put(new TopicPartition(topicName, partition), specification));
     var result =
         getAdmin()
             .listOffsets(

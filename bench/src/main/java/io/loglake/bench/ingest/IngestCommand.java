@@ -107,6 +107,11 @@ public final class IngestCommand implements Callable<Integer> {
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting of all nodes.")
   private Map<String, String> settings = new HashMap<>();
 
+  @Option(
+      names = "--writer-java-option",
+      description = "A JVM flag of the writers, such as a profiler agent.")
+  private List<String> writerJavaOptions = List.of();
+
   @Option(names = "--seed", description = "Seed of the generator.")
   private long seed = 1;
 
@@ -129,6 +134,11 @@ public final class IngestCommand implements Callable<Integer> {
               @Override
               public Map<String, String> getSettings(String nodeId) {
                 return getNodeSettings(nodeId);
+              }
+
+              @Override
+              public List<String> getJvmOptions(String nodeId) {
+                return nodeId.startsWith("writer") ? writerJavaOptions : List.of();
               }
             });
     Thread cleanUp = new Thread(() -> deleteCluster(nodes, directory));

@@ -17,7 +17,7 @@ public final class RecordConverter {
   public static final int MAX_RECORD_BYTES = 1 << 20;
 
   private static final int MAX_BATCH_INPUT_BYTES = 4 << 20;
-  private static final int MAX_BATCH_ROWS = 8192;
+  private static final int MAX_BATCH_ROWS = 4096;
   private static final int MAX_BATCH_VALUES = 1 << 18;
   private static final int BYTE_ORDER_MARK = 0xbfbbef;
 

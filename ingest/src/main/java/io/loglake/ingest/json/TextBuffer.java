@@ -1,74 +1,103 @@
 package io.loglake.ingest.json;
 
-import io.loglake.core.vector.BytesVector;
+import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.DictionaryVector;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** A growing sequence of byte strings. Its arrays are reused from batch to batch. */
+/**
+ * The text values of a batch. They are dictionary codes while the distinct values are few, because
+ * hashing a value that is in the CPU cache costs less than copying it now and hashing it later.
+ */
 final class TextBuffer {
-  private byte[] bytes = new byte[256];
-  private int[] offsets = new int[17];
+  private static final int NULL_CODE = -1;
+
+  /** A dictionary that fills within this many values has too many distinct ones to be useful. */
+  private static final int MIN_VALUES_PER_DICTIONARY = 1 << 16;
+
+  /** After that, this many values are stored flat before a dictionary is tried again. */
+  private static final int FLAT_VALUE_COUNT = 1 << 22;
+
+  private final ByteStrings flatValues = new ByteStrings();
+  private @Nullable TextDictionary dictionary = new TextDictionary();
+  private int[] codes = new int[16];
   private int size;
+
+  /** The values of earlier batches since the dictionary was created or discarded. */
+  private long earlierValueCount;
+
+  private long flatValueLimit;
 
   int size() {
     return size;
   }
 
-  int getByteCount() {
-    return offsets[size];
-  }
-
   /** Appends a value from a padded array. */
   void appendValue(byte[] source, int start, int length) {
-    int offset = offsets[size];
-    if (size + 2 > offsets.length || offset + length + JsonScanner.PADDING_BYTES > bytes.length) {
-      grow(offset + length);
+    if (dictionary != null) {
+      int code = dictionary.findOrAddValue(source, start, length);
+      if (code != TextDictionary.FULL) {
+        if (size == codes.length) {
+          codes = Arrays.copyOf(codes, 2 * size);
+        }
+        codes[size++] = code;
+        return;
+      }
+      discardDictionary(dictionary);
     }
-    if (length <= 2 * Long.BYTES) {
-      JsonScanner.WORDS.set(bytes, offset, JsonScanner.readWord(source, start));
-      JsonScanner.WORDS.set(
-          bytes, offset + Long.BYTES, JsonScanner.readWord(source, start + Long.BYTES));
-    } else {
-      System.arraycopy(source, start, bytes, offset, length);
-    }
-    offsets[++size] = offset + length;
+    flatValues.appendValue(source, start, length);
+    size++;
   }
 
-  /** Appends empty values until there are {@code newSize}, or removes the values from there on. */
+  /** Appends NULL values until there are {@code newSize}, or removes the values from there on. */
   void setSize(int newSize) {
-    if (newSize + 1 > offsets.length) {
-      offsets = Arrays.copyOf(offsets, 2 * newSize);
-    }
-    for (int index = size; index < newSize; index++) {
-      offsets[index + 1] = offsets[index];
+    if (dictionary == null) {
+      flatValues.setSize(newSize);
+    } else if (newSize > size) {
+      if (newSize > codes.length) {
+        codes = Arrays.copyOf(codes, 2 * newSize);
+      }
+      Arrays.fill(codes, size, newSize, NULL_CODE);
     }
     size = newSize;
   }
 
   boolean areEqual(int left, int right) {
-    return Arrays.equals(
-        bytes, offsets[left], offsets[left + 1], bytes, offsets[right], offsets[right + 1]);
+    return dictionary == null ? flatValues.areEqual(left, right) : codes[left] == codes[right];
   }
 
+  /** Returns a value that is not NULL. */
   byte[] getValue(int index) {
-    return Arrays.copyOfRange(bytes, offsets[index], offsets[index + 1]);
+    return dictionary == null
+        ? flatValues.getValue(index)
+        : dictionary.values.getValue(codes[index]);
   }
 
   /** Returns a copy of the values and empties this buffer. */
-  BytesVector takeVector(boolean @Nullable [] nulls) {
-    BytesVector vector =
-        new BytesVector(
-            Arrays.copyOf(bytes, offsets[size]), Arrays.copyOf(offsets, size + 1), nulls, size);
-    size = 0;
+  ColumnVector takeVector(boolean @Nullable [] nulls) {
+    ColumnVector vector =
+        dictionary == null
+            ? flatValues.copyVector(nulls)
+            : new DictionaryVector(Arrays.copyOf(codes, size), dictionary.getSnapshot(), size);
+    earlierValueCount += size;
+    setSize(0);
+    if (dictionary == null && earlierValueCount >= flatValueLimit) {
+      dictionary = new TextDictionary();
+      earlierValueCount = 0;
+    }
     return vector;
   }
 
-  private void grow(int byteCount) {
-    if (size + 2 > offsets.length) {
-      offsets = Arrays.copyOf(offsets, 2 * offsets.length);
+  private void discardDictionary(TextDictionary fullDictionary) {
+    for (int index = 0; index < size; index++) {
+      if (codes[index] == NULL_CODE) {
+        flatValues.setSize(index + 1);
+      } else {
+        flatValues.appendFrom(fullDictionary.values, codes[index]);
+      }
     }
-    if (byteCount + JsonScanner.PADDING_BYTES > bytes.length) {
-      bytes = Arrays.copyOf(bytes, 2 * byteCount + JsonScanner.PADDING_BYTES);
-    }
+    dictionary = null;
+    flatValueLimit = earlierValueCount < MIN_VALUES_PER_DICTIONARY ? FLAT_VALUE_COUNT : 0;
+    earlierValueCount = 0;
   }
 }

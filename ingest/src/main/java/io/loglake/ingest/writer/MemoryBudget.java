@@ -11,7 +11,7 @@ final class MemoryBudget {
     this.limitBytes = limitBytes;
   }
 
-  /** Readers stop while this holds, so each exceeds the limit by at most one poll. */
+  /** Readers stop while this holds, so each exceeds the limit by at most one batch. */
   boolean isExhausted() {
     return usedBytes.get() >= limitBytes;
   }

@@ -1,6 +1,7 @@
 package io.loglake.ingest.writer;
 
 import io.loglake.core.table.SourcePosition;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * reading anything twice. Non-volatile fields belong to the reader that holds the task.
  */
 final class PartitionTask {
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
   final PartitionShare share;
   final AtomicReference<@Nullable SourceReader> holder = new AtomicReference<>();
 
@@ -32,7 +35,7 @@ final class PartitionTask {
   /** Whether the next segment carries this task's range even if it is empty. */
   boolean isRangeRequired;
 
-  /** Whether the consumer is positioned for this task. */
+  /** Whether the fetcher is positioned for this task. */
   boolean isFetching;
 
   long nextAttemptNanos = System.nanoTime();
@@ -40,6 +43,35 @@ final class PartitionTask {
   PartitionTask(PartitionShare share) {
     this.share = share;
     sessionStart = rangeStart = position = new SourcePosition("", 0, -1);
+  }
+
+  void startSession(SourcePosition committed) {
+    long firstOffset = share.findNextOffset(committed.nextOffset());
+    sessionStart = committed;
+    rangeStart =
+        position =
+            firstOffset == committed.nextOffset()
+                ? committed
+                : new SourcePosition(committed.topicId(), firstOffset, -1);
+    session = new ReadSession(share, firstOffset);
+    nextAttemptNanos = System.nanoTime();
+  }
+
+  /** Ends the session without invalidating its rows. The next one starts after a delay. */
+  void endSession() {
+    session = null;
+    isFetching = false;
+    lagRecords = 0;
+    nextAttemptNanos = System.nanoTime() + RETRY_DELAY.toNanos();
+  }
+
+  /**
+   * Returns whether the position is the start of a stripe whose predecessor may not be committed.
+   */
+  boolean followsOtherStripe() {
+    return share.isStriped()
+        && !position.equals(sessionStart)
+        && position.nextOffset() % share.stripeLength() == 0;
   }
 
   boolean hasValidSession() {

@@ -1,0 +1,31 @@
+package io.loglake.ingest.fetch;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.apache.kafka.common.record.internal.RecordBatch;
+
+/** What one fetch returned for one partition. */
+public sealed interface FetchResult {
+  int partition();
+
+  /**
+   * Whole batches in offset order. The first may start before the requested offset.
+   *
+   * @param lagRecords the offsets between the last batch and the last stable offset
+   */
+  record Batches(int partition, List<SourceBatch> batches, long lagRecords)
+      implements FetchResult {}
+
+  /** The requested offset is below the start or beyond the end of the log. Fetching has stopped. */
+  record OutOfRange(int partition) implements FetchResult {}
+
+  /**
+   * The log no longer holds what was read from {@code divergentOffset} on. Fetching has stopped.
+   */
+  record Diverged(int partition, long divergentOffset) implements FetchResult {}
+
+  /**
+   * {@code isVisible} is false for a transaction marker and for a batch of an aborted transaction.
+   */
+  record SourceBatch(RecordBatch header, ByteBuffer bytes, boolean isVisible) {}
+}
