@@ -56,5 +56,11 @@ futures now.
 
 - Ratis's leader does not resend to a wiped follower while no new entry exists, because it keeps the old
   match index. An idle leader appends an entry every 2 s, which also stores the catalog time.
+- One run of the recovery test left a follower that never applied anything. When the first
+  leader is deposed before it replicates entry 0, the next leader's heartbeat has no previous entry, which
+  Ratis counts as a match at index 0: the follower commits the stale entry and then rejects the real one
+  forever. We clamp the commit index of such requests (`RatisInstanceTest` reproduces it).
+- Bit flips in `bench faults` showed that Ratis starts with a damaged member list or snapshot digest, and
+  that a damaged digest stops its deletion of old snapshots. We validate the first two and delete ourselves.
 - A failed snapshot installation is retried without delay; the transport waits 1 s.
 - `ratis-metrics-default` is needed at run time although nothing reads its meters.

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,13 +99,15 @@ final class FileTree {
         selectFiles(removed, start, end, Side.BOTH).stream()
             .map(DataFile::path)
             .collect(Collectors.toSet());
-    List<DataFile> files =
-        addedHere.isEmpty() && removedHere.isEmpty()
-            ? original.files
-            : Stream.concat(
-                    original.files.stream().filter(file -> !removedHere.contains(file.path())),
-                    addedHere.stream())
-                .toList();
+    List<DataFile> files = original.files;
+    if (!addedHere.isEmpty() || !removedHere.isEmpty()) {
+      files = new ArrayList<>(original.files.size() + addedHere.size());
+      files.addAll(original.files);
+      if (!removedHere.isEmpty()) {
+        files.removeIf(file -> removedHere.contains(file.path()));
+      }
+      files.addAll(addedHere);
+    }
     int middle = (start + end) / 2;
     var updated =
         new FileTree(

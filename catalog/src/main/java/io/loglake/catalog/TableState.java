@@ -12,6 +12,7 @@ import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TimeRange;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -21,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** One version of a table. Recent files are inline; settled files are in manifests. */
 final class TableState implements TableSnapshot {
@@ -29,7 +31,10 @@ final class TableState implements TableSnapshot {
   private final long rowCount;
   private final long fileCount;
   private final FileTree inlineFiles;
+
+  /** By descending maximum time, so that a query of recent data stops early. */
   private final Map<String, ManifestReference> manifests;
+
   private final FileTree rejectedFiles;
   private final Map<Integer, SourcePosition> positions;
   private final ManifestStore manifestStore;
@@ -143,8 +148,15 @@ final class TableState implements TableSnapshot {
 
   /** Moves inline files to manifests. The contents, and therefore the version, do not change. */
   TableState applySettlement(Delta.Settlement settlement) {
-    Map<String, ManifestReference> newManifests = new LinkedHashMap<>(manifests);
-    settlement.manifests().forEach(manifest -> newManifests.put(manifest.path(), manifest));
+    Map<String, ManifestReference> newManifests =
+        Maps.uniqueIndex(
+            Stream.concat(manifests.values().stream(), settlement.manifests().stream())
+                .sorted(
+                    Comparator.comparingLong(
+                            (ManifestReference manifest) -> manifest.times().maxMillis())
+                        .reversed())
+                .toList(),
+            ManifestReference::path);
     return new TableState(
         definition,
         version,
@@ -267,6 +279,7 @@ final class TableState implements TableSnapshot {
     }
     manifestStore.readManifests(
         manifests.values().stream()
+            .takeWhile(manifest -> manifest.times().maxMillis() >= times.minMillis())
             .filter(
                 manifest ->
                     manifest.buckets().overlaps(buckets) && manifest.times().overlaps(times))

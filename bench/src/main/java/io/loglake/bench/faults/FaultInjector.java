@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,7 @@ final class FaultInjector {
       return "%s %s for %d s%s"
           .formatted(
               kind,
-              String.join(",", nodeIds),
+              kind == FaultKind.RESTART_ALL ? "all nodes" : String.join(",", nodeIds),
               duration.toSeconds(),
               isReversed ? ", reversed" : "");
     }
@@ -49,9 +50,11 @@ final class FaultInjector {
   }
 
   /**
-   * Draws the parameters of a fault on a node of {@code role}, or of a random role if it is null.
+   * Draws the parameters of a fault on a node of {@code role}, or of a random role if it is null. A
+   * long fault lasts 65 s, past every lease and timeout.
    */
-  static Plan drawPlan(FaultKind kind, @Nullable Role role, Random random) {
+  static Plan drawPlan(
+      FaultKind kind, @Nullable Role role, boolean allowsLongFault, Random random) {
     List<Role> roles =
         role != null
             ? List.of(role)
@@ -76,7 +79,10 @@ final class FaultInjector {
           case RESTART_ALL -> allIds;
           default -> List.of(nodeId);
         };
-    boolean isLong = kind == FaultKind.PAUSE && random.nextInt(3) == 0;
+    boolean isLong =
+        Set.of(FaultKind.PAUSE, FaultKind.KILL_MINORITY, FaultKind.CUT_MINORITY).contains(kind)
+            && allowsLongFault
+            && random.nextInt(3) == 0;
     return new Plan(
         kind,
         nodeIds,

@@ -142,8 +142,12 @@ public final class FaultsCommand implements Callable<Integer> {
         report.checkedReadCount(),
         report.errorCounts());
     printLine(
-        "freshness p50=%.1f s p99=%.1f s max=%.1f s",
-        report.freshnessP50Seconds(), report.freshnessP99Seconds(), report.freshnessMaxSeconds());
+        "freshness p50=%.1f s p99=%.1f s max=%.1f s; slowest send=%.1f s; slowest read=%.1f s",
+        report.freshnessP50Seconds(),
+        report.freshnessP99Seconds(),
+        report.freshnessMaxSeconds(),
+        history.computeMaxSendSeconds(),
+        history.computeMaxReadSeconds());
     violations.stream()
         .collect(Collectors.groupingBy(Violation::kind, TreeMap::new, Collectors.toList()))
         .forEach(
@@ -183,6 +187,7 @@ public final class FaultsCommand implements Callable<Integer> {
             FaultInjector.drawPlan(
                 FaultKind.valueOf(parts[0]),
                 parts.length == 1 ? null : Role.valueOf(parts[1]),
+                faultNames.isEmpty(),
                 random));
       } catch (IllegalArgumentException exception) {
         throw new CommandLine.ParameterException(

@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,23 @@ record History(
     static long hashContent(String content) {
       return Hashing.murmur3_128().hashUnencodedChars(content).asLong();
     }
+  }
+
+  /** Returns the longest time from a record's scheduled send to its outcome. */
+  double computeMaxSendSeconds() {
+    return IntStream.range(0, sends.size())
+        .mapToDouble(
+            id ->
+                sends.get(id).completedMicros() / 1e6 - (double) id / generator.recordsPerSecond())
+        .max()
+        .orElse(0);
+  }
+
+  double computeMaxReadSeconds() {
+    return reads.stream()
+        .mapToDouble(read -> (read.endMicros() - read.startMicros()) / 1e6)
+        .max()
+        .orElse(0);
   }
 
   void writeFile(Path path) throws IOException {

@@ -145,6 +145,18 @@ final class RatisInstance implements AutoCloseable {
   byte[] handleAppendEntries(byte[] bytes) throws IOException {
     var request = AppendEntriesRequestProto.parseFrom(bytes);
     checkLeader(request.getServerRequest(), request.getLeaderTerm());
+    if (!request.hasPreviousLog()) {
+      // Ratis takes a missing previous entry for a match at index 0, and would commit a stale entry
+      // there.
+      long lastIndex =
+          request.getEntriesCount() == 0
+              ? RaftLog.INVALID_LOG_INDEX
+              : request.getEntriesList().getLast().getIndex();
+      request =
+          request.toBuilder()
+              .setLeaderCommit(Math.min(request.getLeaderCommit(), lastIndex))
+              .build();
+    }
     byte[] reply = server.appendEntries(request).toByteArray();
     persistProgress(false);
     return reply;

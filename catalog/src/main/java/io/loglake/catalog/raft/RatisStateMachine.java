@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
@@ -142,6 +143,15 @@ final class RatisStateMachine extends BaseStateMachine {
     forceToDisk(file.getParentFile().toPath());
     storage.updateLatestSnapshot(
         new SingleFileSnapshotInfo(new FileInfo(file.toPath(), digest), applied));
+    // Ratis stops deleting old snapshots once it cannot parse the digest of one.
+    try (Stream<Path> paths = Files.list(file.getParentFile().toPath())) {
+      for (Path path : paths.toList()) {
+        if (!path.equals(file.toPath())
+            && !path.equals(MD5FileUtil.getDigestFileForFile(file).toPath())) {
+          Files.delete(path);
+        }
+      }
+    }
     return applied.getIndex();
   }
 }
