@@ -180,7 +180,7 @@ final class PredicatePushdown {
         .filter(conjunct -> isMovable(conjunct, rightIds))
         .forEach(right::add);
     return new Join(
-            join.type(),
+            filtersLeft ? join.type() : JoinType.LEFT,
             pushPredicates(leftInput, left),
             pushPredicates(join.right(), right),
             Predicates.createAnd(condition))
