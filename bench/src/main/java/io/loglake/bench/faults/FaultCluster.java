@@ -47,27 +47,21 @@ final class FaultCluster implements AutoCloseable {
    * with the faults.
    */
   private static final Map<String, String> SETTINGS =
-      Map.of(
-          "writer.checkpoint_interval",
-          "1s",
-          "catalog.snapshot_retention",
-          "20s",
-          "catalog.upload_timeout",
-          "40s",
-          "catalog.inline_file_limit",
-          "16",
-          "catalog.log_snapshot_entries",
-          "200",
-          "kafka.trim_delay",
-          "10s",
-          "blob.repair_interval",
-          "5s",
-          "blob.repair_delay",
-          "10s",
-          "blob.scrub_interval",
-          "10s",
-          "log.format",
-          "text");
+      Map.ofEntries(
+          Map.entry("writer.checkpoint_interval", "1s"),
+          Map.entry("catalog.snapshot_retention", "20s"),
+          Map.entry("catalog.upload_timeout", "40s"),
+          Map.entry("catalog.inline_file_limit", "16"),
+          Map.entry("catalog.log_snapshot_entries", "200"),
+          Map.entry("kafka.trim_delay", "10s"),
+          Map.entry("blob.repair_interval", "5s"),
+          Map.entry("blob.repair_delay", "10s"),
+          Map.entry("blob.scrub_interval", "10s"),
+          Map.entry("compaction.level0_delay", "8s"),
+          Map.entry("compaction.level1_delay", "40s"),
+          Map.entry("compaction.target_file_size", "1MiB"),
+          Map.entry("query.min_shard_rows", "10000"),
+          Map.entry("log.format", "text"));
 
   private final Path directory;
   private final List<String> nodeIds =

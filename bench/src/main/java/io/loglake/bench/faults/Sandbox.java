@@ -28,7 +28,7 @@ final class Sandbox {
           "--kill-child",
           "--mount-proc");
 
-  private static final String SUBNET = "10.77.0.";
+  private static final String SUBNET = "10.213.0.";
 
   /**
    * No interface has this gateway's hardware address, so packets routed to it are lost silently.
