@@ -61,7 +61,8 @@ final class FaultInjector {
             : kind == FaultKind.FLIP_BITS
                 ? List.of(Role.CATALOG, Role.BLOB, Role.QUERY)
                 : List.of(Role.values());
-    String nodeId = pick(FaultCluster.getNodeIds(pick(roles, random)), random);
+    List<String> roleNodeIds = FaultCluster.getNodeIds(pick(roles, random));
+    String nodeId = pick(roleNodeIds, random);
     List<String> allIds =
         Arrays.stream(Role.values())
             .flatMap(each -> FaultCluster.getNodeIds(each).stream())
@@ -76,6 +77,8 @@ final class FaultInjector {
               List.of(
                   nodeId,
                   pick(allIds.stream().filter(other -> !other.equals(nodeId)).toList(), random));
+          case KILL_MAJORITY ->
+              roleNodeIds.stream().filter(other -> !other.equals(nodeId)).toList();
           case RESTART_ALL -> allIds;
           default -> List.of(nodeId);
         };
@@ -98,6 +101,13 @@ final class FaultInjector {
       case KILL, KILL_MINORITY -> {
         nodes.killNodes(targets);
         sleep(plan.duration());
+      }
+      case KILL_MAJORITY -> {
+        nodes.killNodes(targets);
+        for (String target : targets) {
+          sleep(plan.duration());
+          nodes.launchNodes(List.of(target));
+        }
       }
       case STOP -> {
         nodes.stopNodes(targets);

@@ -20,6 +20,8 @@ enum FaultKind {
   KILL_MINORITY,
   /** A minority of every role, which stays connected within itself, is cut from the rest. */
   CUT_MINORITY,
+  /** SIGKILL of all nodes of one role but one. They return one at a time. */
+  KILL_MAJORITY,
   /** One node is killed or paused several times in quick succession. */
   FLAP,
   /** One node restarts with an empty data directory. */
