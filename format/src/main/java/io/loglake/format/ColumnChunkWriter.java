@@ -1,17 +1,14 @@
 package io.loglake.format;
 
-import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DictionaryVector;
-import io.loglake.core.vector.DoubleVector;
 import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.MapVector;
 import io.loglake.core.vector.Vectors;
 import io.loglake.format.ParquetSchema.Leaf;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -28,6 +25,7 @@ import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageLocation;
 import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes the pages of one leaf column and keeps them until the file is assembled. */
 final class ColumnChunkWriter {
@@ -77,16 +75,14 @@ final class ColumnChunkWriter {
   }
 
   /**
-   * Joins input values into the vector that pages are gathered from, as dictionary codes while they
-   * fit.
+   * Returns the values of {@code slices} as codes of this chunk's dictionary, or null once it is
+   * full.
    */
-  ColumnVector prepareValues(List<VectorSlice> slices) {
-    DictionaryVector encoded =
-        leaf.type().kind() == TypeKind.VARCHAR ? dictionary.encode(slices) : null;
-    return encoded != null ? encoded : VectorSlice.concatenate(slices);
+  @Nullable DictionaryVector encodeWithDictionary(List<VectorSlice> slices) {
+    return dictionary.encode(slices);
   }
 
-  /** Writes a page of a column that is not a map. */
+  /** Writes a page of a column that is not a map. Doubles come as their bits. */
   void writeFlatPage(ColumnVector values, PageCodec codec) {
     int rowCount = values.size();
     int[] definitionLevels = getScratch(rowCount);
@@ -102,11 +98,13 @@ final class ColumnChunkWriter {
         definitionLevels[row] = nulls[row] ? 0 : 1;
         valueCount += definitionLevels[row] - 1;
       }
-    } else {
-      Arrays.fill(definitionLevels, 0, rowCount, 1);
     }
     levels.setSize(0);
-    if (leaf.maxDefinitionLevel() > 0) {
+    if (leaf.maxDefinitionLevel() > 0 && valueCount == rowCount) {
+      levels.writeInt(0);
+      RleHybrid.writeRun(1, rowCount, 1, levels);
+      ByteSink.INTS.set(levels.getArray(), 0, levels.size() - Integer.BYTES);
+    } else if (leaf.maxDefinitionLevel() > 0) {
       writeLevels(definitionLevels, rowCount, 1);
     } else if (valueCount < rowCount) {
       throw createNullError();
@@ -187,12 +185,7 @@ final class ColumnChunkWriter {
           codec,
           (candidate, sink) -> TextCodec.encode(candidate, present, sink));
     } else {
-      long[] numbers =
-          values instanceof LongVector longs
-              ? longs.values()
-              : Arrays.stream(((DoubleVector) values).values())
-                  .mapToLong(Double::doubleToRawLongBits)
-                  .toArray();
+      long[] numbers = ((LongVector) values).values();
       if (nullCount > 0) {
         removeNulls(numbers, values.size(), scratch);
       }

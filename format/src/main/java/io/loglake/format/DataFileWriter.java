@@ -5,6 +5,7 @@ import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.DictionaryVector;
 import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.MapVector;
 import java.io.IOException;
@@ -12,10 +13,11 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.FileMetaData;
@@ -97,58 +99,70 @@ public final class DataFileWriter {
     if (positions.length == 0) {
       return;
     }
-    long rowBytes =
-        1
-            + VectorSlice.estimateFlatBytes(batches)
-                / batches.stream().mapToLong(Batch::rowCount).sum();
-    int pageCount =
-        Math.ceilDiv(
-            positions.length,
-            Math.clamp(
-                MAX_PAGE_BYTES / rowBytes,
-                1,
-                level == 0 ? LEVEL_0_PAGE_ROWS : COMPACTED_PAGE_ROWS));
-    List<int[]> pages =
-        IntStream.range(0, pageCount)
+    int inputRowCount = batches.stream().mapToInt(Batch::rowCount).reduce(0, Math::addExact);
+    long rowBytes = 1 + VectorSlice.estimateFlatBytes(batches) / inputRowCount;
+    int maxPageRows =
+        Math.clamp(
+            MAX_PAGE_BYTES / rowBytes, 1, level == 0 ? LEVEL_0_PAGE_ROWS : COMPACTED_PAGE_ROWS);
+    int pageCount = Math.ceilDiv(positions.length, maxPageRows);
+    List<RowRange> pages =
+        LongStream.range(0, pageCount)
             .mapToObj(
                 page ->
-                    Arrays.copyOfRange(
-                        positions,
-                        (int) ((long) positions.length * page / pageCount),
-                        (int) (positions.length * (page + 1L) / pageCount)))
+                    new RowRange(
+                        (int) (positions.length * page / pageCount),
+                        (int) (positions.length * (page + 1) / pageCount)))
             .toList();
+    ColumnGatherer gatherer = new ColumnGatherer(inputRowCount, positions, maxPageRows);
     RowChecksum checksum = new RowChecksum(positions.length);
     try (PageCodec codec = PageCodec.acquire()) {
       for (int columnIndex = 0; columnIndex < writersByColumn.size(); columnIndex++) {
-        writeColumn(columnIndex, batches, pages, checksum, codec);
+        writeColumn(
+            columnIndex, stageColumn(columnIndex, batches, gatherer), pages, checksum, codec);
       }
     }
-    pages.forEach(page -> index.finishPage(page.length));
+    pages.forEach(page -> index.finishPage(page.getRowCount()));
     rowCount += positions.length;
     rowChecksum += checksum.computeSum();
   }
 
+  private ColumnGatherer.StagedColumn stageColumn(
+      int columnIndex, List<Batch> batches, ColumnGatherer gatherer) {
+    List<ColumnChunkWriter> leaves = writersByColumn.get(columnIndex);
+    List<VectorSlice> slices = VectorSlice.listColumn(batches, columnIndex);
+    return switch (schema.columns().get(columnIndex).type().kind()) {
+      case VARCHAR ->
+          leaves.getFirst().encodeWithDictionary(slices) instanceof DictionaryVector codes
+              ? gatherer.stageCodes(codes)
+              : gatherer.stageText(slices);
+      case BINARY -> gatherer.stageText(slices);
+      case MAP ->
+          gatherer.stageMaps(
+              slices,
+              joinEntries(slices, MapVector::keys, leaves.getFirst()),
+              joinEntries(slices, MapVector::values, leaves.getLast()));
+      default -> gatherer.stageNumbers(slices);
+    };
+  }
+
+  private static ColumnVector joinEntries(
+      List<VectorSlice> maps, Function<MapVector, ColumnVector> child, ColumnChunkWriter leaf) {
+    List<VectorSlice> entries = maps.stream().map(slice -> slice.sliceEntries(child)).toList();
+    return Objects.requireNonNullElseGet(
+        leaf.encodeWithDictionary(entries), () -> VectorSlice.concatenate(entries));
+  }
+
   private void writeColumn(
       int columnIndex,
-      List<Batch> batches,
-      List<int[]> pages,
+      ColumnGatherer.StagedColumn source,
+      List<RowRange> pages,
       RowChecksum checksum,
       PageCodec codec) {
     Column column = schema.columns().get(columnIndex);
     List<ColumnChunkWriter> leaves = writersByColumn.get(columnIndex);
-    List<VectorSlice> slices =
-        batches.stream()
-            .map(batch -> new VectorSlice(batch.getColumn(columnIndex), 0, batch.rowCount()))
-            .toList();
-    ColumnVector source =
-        leaves.size() == 1 ? leaves.getFirst().prepareValues(slices) : prepareMaps(slices, leaves);
-    int firstRow = 0;
-    for (int[] page : pages) {
-      ColumnVector values =
-          source.gather(
-              source instanceof MapVector maps ? skipNullMaps(maps, page) : page, page.length);
-      checksum.addValues(column.fieldId(), values, firstRow);
-      firstRow += page.length;
+    for (RowRange page : pages) {
+      ColumnVector values = source.gatherRows(page.start(), page.getRowCount());
+      checksum.addValues(column, values, page.start());
       if (column.fieldId() == schema.bucketFieldId()) {
         index.addKeys(values);
       }
@@ -163,33 +177,6 @@ public final class DataFileWriter {
         leaves.getFirst().writeFlatPage(values, codec);
       }
     }
-  }
-
-  /**
-   * Replaces the positions of NULL maps by -1, so that their unspecified entries are not gathered.
-   */
-  private static int[] skipNullMaps(MapVector maps, int[] positions) {
-    int[] result = new int[positions.length];
-    for (int index = 0; index < positions.length; index++) {
-      result[index] = maps.isNull(positions[index]) ? -1 : positions[index];
-    }
-    return result;
-  }
-
-  private static MapVector prepareMaps(List<VectorSlice> slices, List<ColumnChunkWriter> leaves) {
-    int size = slices.stream().mapToInt(VectorSlice::size).sum();
-    return new MapVector(
-        VectorSlice.concatenateOffsets(slices, vector -> ((MapVector) vector).offsets(), size),
-        leaves
-            .getFirst()
-            .prepareValues(
-                slices.stream().map(slice -> slice.sliceEntries(MapVector::keys)).toList()),
-        leaves
-            .getLast()
-            .prepareValues(
-                slices.stream().map(slice -> slice.sliceEntries(MapVector::values)).toList()),
-        VectorSlice.concatenateNulls(slices, size),
-        size);
   }
 
   /** Assembles the file, which needs at least one row. The writer cannot be used afterwards. */

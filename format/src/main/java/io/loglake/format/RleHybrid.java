@@ -11,12 +11,18 @@ final class RleHybrid {
   static void encode(int[] values, int count, int bitWidth, ByteSink sink) {
     // A shorter run saves less than its header and that of the next literal run cost.
     int minRunLength = bitWidth < 8 ? 48 : 24;
+    int probeStride = minRunLength / GROUP_SIZE;
     int literalStart = 0;
     int position = 0;
     while (position + minRunLength <= count) {
       int value = values[position];
       int end = position + 1;
-      if (values[position + minRunLength - 1] == value) {
+      // Several probes in one branch keep random levels from being mispredicted as runs.
+      int difference = 0;
+      for (int probe = 1; probe <= GROUP_SIZE; probe++) {
+        difference |= values[position + probe * probeStride - 1] ^ value;
+      }
+      if (difference == 0) {
         while (end < count && values[end] == value) {
           end++;
         }
@@ -26,15 +32,19 @@ final class RleHybrid {
         continue;
       }
       writeLiterals(values, literalStart, position, bitWidth, sink);
-      sink.writeVarLong((long) (end - position) << 1);
-      sink.write(value);
-      if (bitWidth > 8) {
-        sink.write(value >>> 8);
-      }
+      writeRun(value, end - position, bitWidth, sink);
       position = end;
       literalStart = end;
     }
     writeLiterals(values, literalStart, count, bitWidth, sink);
+  }
+
+  static void writeRun(int value, int length, int bitWidth, ByteSink sink) {
+    sink.writeVarLong((long) length << 1);
+    sink.write(value);
+    if (bitWidth > 8) {
+      sink.write(value >>> 8);
+    }
   }
 
   private static void writeLiterals(int[] values, int start, int end, int bitWidth, ByteSink sink) {

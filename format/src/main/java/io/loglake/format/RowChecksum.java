@@ -1,6 +1,7 @@
 package io.loglake.format;
 
 import io.loglake.core.table.Column;
+import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
@@ -8,7 +9,6 @@ import io.loglake.core.vector.DictionaryVector;
 import io.loglake.core.vector.DoubleVector;
 import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.MapVector;
-import io.loglake.core.vector.ObjectVector;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -30,14 +30,33 @@ public final class RowChecksum {
   public static long computeChecksum(List<Column> columns, Batch batch) {
     RowChecksum checksum = new RowChecksum(batch.rowCount());
     for (int index = 0; index < columns.size(); index++) {
-      checksum.addValues(columns.get(index).fieldId(), batch.getColumn(index), 0);
+      checksum.addValues(columns.get(index), batch.getColumn(index), 0);
     }
     return checksum.computeSum();
   }
 
   /** Adds the values of one column to the rows from {@code firstRow}. */
-  void addValues(int fieldId, ColumnVector vector, int firstRow) {
-    addHashes(mix(fieldId), vector, rowHashes, firstRow);
+  void addValues(Column column, ColumnVector vector, int firstRow) {
+    long seed = mix(column.fieldId());
+    if (column.type().kind() == TypeKind.DOUBLE) {
+      // Round numbers differ only in their upper bits, which a linear term would mostly discard.
+      long[] hashes =
+          Arrays.stream(getBits(vector), 0, vector.size())
+              .map(bits -> mix(Double.doubleToLongBits(Double.longBitsToDouble(bits))))
+              .toArray();
+      addNumbers(seed, hashes, VectorSlice.getNulls(vector), vector.size(), rowHashes, firstRow);
+    } else {
+      addHashes(seed, vector, rowHashes, firstRow);
+    }
+  }
+
+  /** Returns the values of a LongVector, or the bits of those of a DoubleVector. */
+  static long[] getBits(ColumnVector vector) {
+    return vector instanceof LongVector longs
+        ? longs.values()
+        : Arrays.stream(((DoubleVector) vector).values(), 0, vector.size())
+            .mapToLong(Double::doubleToRawLongBits)
+            .toArray();
   }
 
   long computeSum() {
@@ -55,16 +74,7 @@ public final class RowChecksum {
     switch (vector) {
       case LongVector longs ->
           addNumbers(seed, longs.values(), longs.nulls(), size, target, offset);
-      case DoubleVector doubles ->
-          addNumbers(
-              seed,
-              Arrays.stream(doubles.values(), 0, size)
-                  .mapToLong(value -> mix(Double.doubleToLongBits(value)))
-                  .toArray(),
-              doubles.nulls(),
-              size,
-              target,
-              offset);
+
       case BytesVector text -> {
         for (int index = 0; index < size; index++) {
           target[offset + index] += text.isNull(index) ? 0 : (hashBytes(text, index) + 1) * factor;
@@ -79,8 +89,9 @@ public final class RowChecksum {
               target,
               offset);
       case MapVector maps -> addMaps(seed, maps, target, offset);
-      case ObjectVector _ ->
-          throw new IllegalArgumentException("ObjectVector is not a stored type");
+      default ->
+          throw new IllegalArgumentException(
+              "Unexpected vector: " + vector.getClass().getSimpleName());
     }
   }
 

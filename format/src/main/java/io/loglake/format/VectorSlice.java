@@ -62,10 +62,13 @@ public record VectorSlice(ColumnVector vector, int start, int end) {
 
   /** Returns the column at {@code columnIndex} of all {@code batches} as one vector. */
   public static ColumnVector concatenateColumn(List<Batch> batches, int columnIndex) {
-    return concatenate(
-        batches.stream()
-            .map(batch -> new VectorSlice(batch.getColumn(columnIndex), 0, batch.rowCount()))
-            .toList());
+    return concatenate(listColumn(batches, columnIndex));
+  }
+
+  static List<VectorSlice> listColumn(List<Batch> batches, int columnIndex) {
+    return batches.stream()
+        .map(batch -> new VectorSlice(batch.getColumn(columnIndex), 0, batch.rowCount()))
+        .toList();
   }
 
   /**
@@ -140,7 +143,7 @@ public record VectorSlice(ColumnVector vector, int start, int end) {
     return target;
   }
 
-  static boolean @Nullable [] concatenateNulls(List<VectorSlice> slices, int size) {
+  private static boolean @Nullable [] concatenateNulls(List<VectorSlice> slices, int size) {
     boolean[] result = null;
     int position = 0;
     for (VectorSlice slice : slices) {
@@ -154,7 +157,7 @@ public record VectorSlice(ColumnVector vector, int start, int end) {
     return result;
   }
 
-  static int[] concatenateOffsets(
+  private static int[] concatenateOffsets(
       List<VectorSlice> slices, Function<ColumnVector, int[]> array, int size) {
     int[] result = new int[size + 1];
     int position = 0;
