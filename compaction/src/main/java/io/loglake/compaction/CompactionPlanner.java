@@ -51,7 +51,7 @@ final class CompactionPlanner implements AutoCloseable {
   private final ObjectStore store;
   private final TaskDispatcher dispatcher;
   private final CompactionPolicy policy;
-  private final DebtPublisher debtPublisher;
+
   private final ExecutorService jobThreads =
       Executors.newThreadPerTaskExecutor(
           Thread.ofPlatform().daemon().name("compaction-job-", 0).factory());
@@ -84,7 +84,6 @@ final class CompactionPlanner implements AutoCloseable {
     this.monotonicMillis = monotonicMillis;
     dispatcher = new TaskDispatcher(catalog, client);
     policy = new CompactionPolicy(settings);
-    debtPublisher = new DebtPublisher(catalog, settings);
   }
 
   double getMaxDebt() {
@@ -122,7 +121,8 @@ final class CompactionPlanner implements AutoCloseable {
         try {
           debts.put(
               tableId,
-              debtPublisher.computeDebt(
+              DebtPublisher.computeDebt(
+                  settings,
                   planFileSet(table, new FileSet.Key(tableId, false), slotCount, nowMillis)
                       .listLevel0Files(),
                   slotCount));
@@ -136,7 +136,7 @@ final class CompactionPlanner implements AutoCloseable {
       }
     }
     maxDebt = debts.values().stream().reduce(0.0, Math::max);
-    debtPublisher.publishDebts(debts);
+    DebtPublisher.publishDebts(catalog, debts);
   }
 
   private FileSet planFileSet(TableSnapshot table, FileSet.Key key, int slotCount, long nowMillis) {
@@ -246,6 +246,9 @@ final class CompactionPlanner implements AutoCloseable {
     try {
       problem =
           Futures.await(job.result) instanceof CommitResult.Conflict(String reason) ? reason : "";
+      if (!problem.isEmpty()) {
+        job.files.invalidate();
+      }
     } catch (LogLakeException exception) {
       problem = String.valueOf(exception.getMessage());
     }
@@ -266,7 +269,6 @@ final class CompactionPlanner implements AutoCloseable {
             problem.isEmpty() ? "committed" : "failed")
         .increment();
     if (!problem.isEmpty()) {
-      job.files.invalidate();
       LOGGER.warn(
           "Compaction job did not commit: tableId={}, operation={}, fileCount={}, cause={}",
           job.key.tableId(),

@@ -16,9 +16,6 @@ import java.util.stream.Collectors;
 final class CompactionPolicy {
   static final int FINAL_LEVEL = 2;
 
-  /** Bounds the memory of a task, which holds a page and the dictionaries of each input. */
-  static final int MAX_INPUT_COUNT = 128;
-
   private static final int SMALL_FILE_MERGE_COUNT = 8;
 
   /** A table is idle after this many level-0 delays without a new level-0 file. */
@@ -54,13 +51,14 @@ final class CompactionPolicy {
     List<Candidate> files =
         candidates.stream().filter(candidate -> candidate.file.level() == 0).toList();
     boolean isDue =
-        files.size() >= MAX_INPUT_COUNT
+        files.size() >= settings.getMaxInputCount()
             || files.stream().mapToLong(candidate -> candidate.file.sizeBytes()).sum()
                 >= settings.getMaxJobBytes()
             || isOverdue(files, settings.level0Delay());
     return isDue
         ? Optional.of(
-            JobPlan.createMerge(selectOldest(files, MAX_INPUT_COUNT, settings.getMaxJobBytes()), 1))
+            JobPlan.createMerge(
+                selectOldest(files, settings.getMaxInputCount(), settings.getMaxJobBytes()), 1))
         : Optional.empty();
   }
 
@@ -92,7 +90,9 @@ final class CompactionPolicy {
         return Optional.of(
             JobPlan.createMerge(
                 selectOldest(
-                    group, Math.min(MAX_INPUT_COUNT, settings.mergeFactor()), Long.MAX_VALUE),
+                    group,
+                    Math.min(settings.getMaxInputCount(), settings.mergeFactor()),
+                    Long.MAX_VALUE),
                 FINAL_LEVEL));
       }
       group.stream().filter(candidate -> settings.isSmall(candidate.file)).forEach(smallFiles::add);
@@ -110,7 +110,8 @@ final class CompactionPolicy {
         .map(
             files ->
                 JobPlan.createMerge(
-                    selectOldest(files, MAX_INPUT_COUNT, settings.targetFileBytes()), FINAL_LEVEL));
+                    selectOldest(files, settings.getMaxInputCount(), settings.targetFileBytes()),
+                    FINAL_LEVEL));
   }
 
   private GroupKey createGroupKey(DataFile file) {

@@ -10,6 +10,7 @@ import io.loglake.rpc.RpcServer;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -43,7 +44,8 @@ public final class CompactionService implements AutoCloseable {
 
   private CompactionService(
       NodeContext context, Catalog catalog, ObjectStore store, RpcClient client) {
-    CompactionSettings settings = CompactionSettings.parse(context.settings());
+    CompactionSettings settings =
+        CompactionSettings.parse(context.settings()).fitToHeap(context.heapBytes());
     this.catalog = catalog;
     worker = new MergeWorker(context, settings, catalog, store);
     plannerFactory =
@@ -76,6 +78,8 @@ public final class CompactionService implements AutoCloseable {
           () -> service.holdsLease = catalog.tryAcquireLease(LEASE_NAME, LEASE_DURATION),
           LEASE_INTERVAL);
       service.scheduleStep(service::planJobs, PLANNING_INTERVAL);
+    } else {
+      service.scheduleStep(service::clearDebts, LEASE_DURATION);
     }
     return service;
   }
@@ -108,6 +112,15 @@ public final class CompactionService implements AutoCloseable {
       planner = current;
     }
     current.planJobs();
+  }
+
+  /** If no writer compacts, debts from an earlier run would slow ingest for ever. */
+  private void clearDebts() {
+    if (!catalog.getProperties(DebtPublisher.KEY_PREFIX).isEmpty()
+        && catalog.tryAcquireLease(LEASE_NAME, LEASE_DURATION)) {
+      DebtPublisher.publishDebts(catalog, Map.of());
+      catalog.releaseLease(LEASE_NAME);
+    }
   }
 
   private void stopPlanner() {

@@ -18,7 +18,7 @@ public record CompactionSettings(
       Setting.ofBytes(
           "compaction.target_file_size",
           "128MiB",
-          "Compacted files have between half of this size and this size; at most 512MiB.");
+          "Size of compacted files; at most 512MiB. A writer with little heap lowers it.");
   public static final Setting<Duration> LEVEL_0_DELAY =
       Setting.ofDuration(
           "compaction.level0_delay",
@@ -36,6 +36,13 @@ public record CompactionSettings(
           "A merge starts without delay once its input fills this many files of the target size; 2 to 256.");
   public static final List<Setting<?>> SETTINGS =
       List.of(ENABLED, TARGET_FILE_SIZE, LEVEL_0_DELAY, LEVEL_1_DELAY, MERGE_FACTOR);
+
+  /** A task holds its output twice while it assembles the file, and as much again in inputs. */
+  private static final int TASK_HEAP_FACTOR = 4;
+
+  private static final long MIN_FITTED_FILE_BYTES = 8 << 20;
+  private static final int MIN_INPUT_LIMIT = 32;
+  private static final int MAX_INPUT_LIMIT = 128;
 
   public CompactionSettings {
     if (targetFileBytes < 16 << 10
@@ -62,6 +69,26 @@ public record CompactionSettings(
    */
   boolean isSmall(DataFile file) {
     return file.sizeBytes() < targetFileBytes / 3;
+  }
+
+  /** Lowers the target size until one task fits {@code heapBytes}. */
+  CompactionSettings fitToHeap(long heapBytes) {
+    return new CompactionSettings(
+        Math.min(targetFileBytes, Math.max(MIN_FITTED_FILE_BYTES, heapBytes / TASK_HEAP_FACTOR)),
+        level0Delay,
+        level1Delay,
+        mergeFactor);
+  }
+
+  long getTaskHeapBytes() {
+    return TASK_HEAP_FACTOR * targetFileBytes;
+  }
+
+  /**
+   * Returns the most inputs of one task, which holds a decoded page and the dictionaries of each.
+   */
+  int getMaxInputCount() {
+    return Math.clamp(targetFileBytes >> 20, MIN_INPUT_LIMIT, MAX_INPUT_LIMIT);
   }
 
   long getMaxJobBytes() {

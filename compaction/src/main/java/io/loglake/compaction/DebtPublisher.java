@@ -11,20 +11,16 @@ import java.util.Map;
  * above 1.
  */
 final class DebtPublisher {
-  private static final String KEY_PREFIX = "compaction/debt/";
+  static final String KEY_PREFIX = "compaction/debt/";
   private static final int TOLERATED_FILE_COUNT = 1000;
   private static final int TOLERATED_JOB_COUNT = 4;
   private static final int TOLERATED_TASKS_PER_SLOT = 4;
   private static final double MIN_CHANGE = 0.1;
-  private final Catalog catalog;
-  private final CompactionSettings settings;
 
-  DebtPublisher(Catalog catalog, CompactionSettings settings) {
-    this.catalog = catalog;
-    this.settings = settings;
-  }
+  private DebtPublisher() {}
 
-  double computeDebt(List<DataFile> level0Files, int slotCount) {
+  static double computeDebt(
+      CompactionSettings settings, List<DataFile> level0Files, int slotCount) {
     double toleratedBytes =
         (double)
             Math.max(
@@ -36,7 +32,7 @@ final class DebtPublisher {
   }
 
   /** Only a table whose debt is above 1 has a property. */
-  void publishDebts(Map<Long, Double> debtsByTableId) {
+  static void publishDebts(Catalog catalog, Map<Long, Double> debtsByTableId) {
     Map<String, Catalog.Property> stale = new HashMap<>(catalog.getProperties(KEY_PREFIX));
     debtsByTableId.forEach(
         (tableId, debt) -> {

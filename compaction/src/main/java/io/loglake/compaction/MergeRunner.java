@@ -27,10 +27,13 @@ final class MergeRunner {
   /**
    * The decoded size of the rows that are sorted at once; one column of them fits the CPU cache.
    */
-  static final long MAX_CHUNK_BYTES = 32 << 20;
+  private static final long MAX_CHUNK_BYTES = 32 << 20;
 
-  /** The size of one fetch from all inputs together; two fetches are in memory at a time. */
-  static final long FETCH_BYTES = 24 << 20;
+  /**
+   * One fetch from all inputs together is this part of the target size; two are in memory at a
+   * time.
+   */
+  private static final double FETCH_SHARE = 0.2;
 
   private static final String RETURNED_PATH = "returned";
   private final MergeTask task;
@@ -79,7 +82,11 @@ final class MergeRunner {
                             input.reader,
                             task.schema().columns(),
                             input.pages,
-                            (long) (FETCH_BYTES * input.estimateBytes() / inputBytes)))
+                            (long)
+                                (FETCH_SHARE
+                                    * task.targetFileBytes()
+                                    * input.estimateBytes()
+                                    / inputBytes)))
                 .toList(),
             chunkBytes);
     RollingWriter mainWriter = new RollingWriter(task, rowCount, chunkBytes, this::storeFile);

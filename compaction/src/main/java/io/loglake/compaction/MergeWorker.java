@@ -28,11 +28,13 @@ final class MergeWorker implements AutoCloseable {
       NodeContext context, CompactionSettings settings, Catalog catalog, ObjectStore store) {
     this.catalog = catalog;
     this.store = store;
-    long taskHeapBytes =
-        2 * (settings.targetFileBytes() + MergeRunner.MAX_CHUNK_BYTES + MergeRunner.FETCH_BYTES);
+
     executor =
         Executors.newFixedThreadPool(
-            Math.clamp(context.heapBytes() / taskHeapBytes, 1, Math.max(1, context.coreCount())),
+            Math.clamp(
+                context.heapBytes() / settings.getTaskHeapBytes(),
+                1,
+                Math.max(1, context.coreCount())),
             Thread.ofPlatform().daemon().name("compaction-merge-", 0).factory());
     rowCounter = context.meterRegistry().counter("loglake.compaction.rows.written");
     byteCounter = context.meterRegistry().counter("loglake.compaction.bytes.written");

@@ -72,7 +72,7 @@ final class ColumnGatherer {
         slices.stream().anyMatch(slice -> VectorSlice.getNulls(slice.vector()) != null);
     int firstRow = 0;
     for (VectorSlice slice : slices) {
-      scatterLongs(RowChecksum.getBits(slice.vector()), firstRow, slice.size());
+      scatterLongs(VectorSlice.getBits(slice.vector()), firstRow, slice.size());
       if (hasNulls) {
         scatterNulls(VectorSlice.getNulls(slice.vector()), firstRow, slice.size());
       }

@@ -17,7 +17,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.stream.LongStream;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.FileMetaData;
@@ -42,11 +41,6 @@ public final class DataFileWriter {
   private static final int LEVEL_0_DICTIONARY_BYTES = 128 << 10;
   private static final int COMPACTED_PAGE_ROWS = 4096;
   private static final int COMPACTED_DICTIONARY_BYTES = 1 << 20;
-
-  /**
-   * Limits the mean in-memory size of a page's rows over all columns, for tables with wide rows.
-   */
-  private static final long MAX_PAGE_BYTES = 8 << 20;
 
   private final TableSchema schema;
   private final int level;
@@ -100,19 +94,8 @@ public final class DataFileWriter {
       return;
     }
     int inputRowCount = batches.stream().mapToInt(Batch::rowCount).reduce(0, Math::addExact);
-    long rowBytes = 1 + VectorSlice.estimateFlatBytes(batches) / inputRowCount;
-    int maxPageRows =
-        Math.clamp(
-            MAX_PAGE_BYTES / rowBytes, 1, level == 0 ? LEVEL_0_PAGE_ROWS : COMPACTED_PAGE_ROWS);
-    int pageCount = Math.ceilDiv(positions.length, maxPageRows);
-    List<RowRange> pages =
-        LongStream.range(0, pageCount)
-            .mapToObj(
-                page ->
-                    new RowRange(
-                        (int) (positions.length * page / pageCount),
-                        (int) (positions.length * (page + 1) / pageCount)))
-            .toList();
+    int maxPageRows = level == 0 ? LEVEL_0_PAGE_ROWS : COMPACTED_PAGE_ROWS;
+    List<RowRange> pages = PageSplitter.splitRows(batches, inputRowCount, positions, maxPageRows);
     ColumnGatherer gatherer = new ColumnGatherer(inputRowCount, positions, maxPageRows);
     RowChecksum checksum = new RowChecksum(positions.length);
     try (PageCodec codec = PageCodec.acquire()) {

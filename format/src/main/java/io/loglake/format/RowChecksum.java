@@ -6,7 +6,6 @@ import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DictionaryVector;
-import io.loglake.core.vector.DoubleVector;
 import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.MapVector;
 import java.util.Arrays;
@@ -41,22 +40,13 @@ public final class RowChecksum {
     if (column.type().kind() == TypeKind.DOUBLE) {
       // Round numbers differ only in their upper bits, which a linear term would mostly discard.
       long[] hashes =
-          Arrays.stream(getBits(vector), 0, vector.size())
+          Arrays.stream(VectorSlice.getBits(vector), 0, vector.size())
               .map(bits -> mix(Double.doubleToLongBits(Double.longBitsToDouble(bits))))
               .toArray();
       addNumbers(seed, hashes, VectorSlice.getNulls(vector), vector.size(), rowHashes, firstRow);
     } else {
       addHashes(seed, vector, rowHashes, firstRow);
     }
-  }
-
-  /** Returns the values of a LongVector, or the bits of those of a DoubleVector. */
-  static long[] getBits(ColumnVector vector) {
-    return vector instanceof LongVector longs
-        ? longs.values()
-        : Arrays.stream(((DoubleVector) vector).values(), 0, vector.size())
-            .mapToLong(Double::doubleToRawLongBits)
-            .toArray();
   }
 
   long computeSum() {

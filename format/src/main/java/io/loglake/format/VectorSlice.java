@@ -121,6 +121,15 @@ public record VectorSlice(ColumnVector vector, int start, int end) {
         : this;
   }
 
+  /** Returns the values of a LongVector, or the bits of those of a DoubleVector. */
+  static long[] getBits(ColumnVector vector) {
+    return vector instanceof LongVector longs
+        ? longs.values()
+        : Arrays.stream(((DoubleVector) vector).values(), 0, vector.size())
+            .mapToLong(Double::doubleToRawLongBits)
+            .toArray();
+  }
+
   static boolean @Nullable [] getNulls(ColumnVector vector) {
     return switch (vector) {
       case LongVector longs -> longs.nulls();

@@ -14,6 +14,7 @@ import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Buckets;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
+import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ColumnVector;
@@ -175,6 +176,34 @@ class DataFileTest {
       }
     }
     assertThat(detectedCount).isGreaterThan(encoded.content().length / 4);
+  }
+
+  @Test
+  void boundsPageSizeWhenOneKeyHasWideRows() {
+    TableSchema schema = TableSchema.REJECTED_RECORDS;
+    List<List<Object>> rows =
+        LongStream.range(0, 20_000)
+            .mapToObj(
+                row ->
+                    List.<Object>of(
+                        "reason", new byte[row % 500 == 0 ? 400_000 : 1], row % 500, row, 0L))
+            .toList();
+    DataFileReader reader =
+        openFile(
+            DataFileWriter.writeFile(
+                schema,
+                0,
+                "file",
+                List.of(
+                    Vectors.createBatch(
+                        schema.columns().stream().map(Column::type).toList(), rows))));
+    List<FetchedRows> pages =
+        await(reader.fetchBuckets(schema.columns(), BucketRange.ALL, TimeRange.ALL, SCAN))
+            .splitByPage();
+    assertThat(pages)
+        .hasSizeBetween(20, 30)
+        .allMatch(page -> page.decodeBatch().getSizeBytes() < 2 << 20);
+    assertThat(pages.stream().mapToInt(FetchedRows::getRowCount).sum()).isEqualTo(rows.size());
   }
 
   @Test

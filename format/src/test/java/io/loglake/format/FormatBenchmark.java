@@ -76,7 +76,7 @@ final class FormatBenchmark {
     }
   }
 
-  private static List<Batch> generateBatches(double recordsPerSecond, long seconds) {
+  static List<Batch> generateBatches(double recordsPerSecond, long seconds) {
     long startMillis = 1_800_000_000_000L;
     List<Batch> batches = new ArrayList<>();
     EventBatchBuilder[] builder = {new EventBatchBuilder(BATCH_ROWS)};
@@ -95,7 +95,7 @@ final class FormatBenchmark {
     return batches;
   }
 
-  private static long getCpuNanos() {
+  static long getCpuNanos() {
     return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
   }
 }
