@@ -35,6 +35,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What an operator does to a running cluster. */
 class ClusterOperationsTest {
@@ -105,6 +106,33 @@ class ClusterOperationsTest {
         .extracting(ClusterStatus.NodeStatus::id)
         .containsExactly("writer-1");
     assertThat(after.sqlUrls()).isEqualTo(before.sqlUrls());
+  }
+
+  @Test
+  void secondClusterOnTheSamePortsFailsToStart(@TempDir Path otherDirectory) {
+    String basePort =
+        Integer.toString(
+            URI.create(cluster.getStatus().getNode("catalog-1").httpUrl()).getPort() - 1);
+
+    Programs.Outcome outcome =
+        Programs.runLogLake(
+            "cluster",
+            "start",
+            "--dir",
+            otherDirectory.toString(),
+            "--base-port",
+            basePort,
+            "--catalog=1",
+            "--blob=1",
+            "--writer=0",
+            "--query=0",
+            "--kafka=0");
+
+    assertThat(outcome.exitCode()).isEqualTo(1);
+    assertThat(outcome.errorOutput().lines())
+        .singleElement()
+        .asString()
+        .contains("Address already in use");
   }
 
   @Test

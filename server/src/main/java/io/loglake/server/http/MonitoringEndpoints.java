@@ -8,6 +8,9 @@ import java.util.function.BooleanSupplier;
 
 /** {@code /health}, {@code /ready} and {@code /metrics}, which every node serves. */
 public final class MonitoringEndpoints {
+  /** Lets a launcher tell its own node from another program on the same port. */
+  public static final String PROCESS_ID_HEADER = "LogLake-Process-Id";
+
   private MonitoringEndpoints() {}
 
   /**
@@ -23,6 +26,9 @@ public final class MonitoringEndpoints {
         "/ready",
         exchange -> {
           boolean ready = isReady.getAsBoolean();
+          exchange
+              .getResponseHeaders()
+              .set(PROCESS_ID_HEADER, Long.toString(ProcessHandle.current().pid()));
           HttpResponses.sendText(exchange, ready ? 200 : 503, ready ? "ready" : "not ready");
         });
     HttpHandler metrics =

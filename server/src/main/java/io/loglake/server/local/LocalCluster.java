@@ -15,6 +15,7 @@ import io.loglake.rpc.Tls;
 import io.loglake.server.auth.Authenticator;
 import io.loglake.server.config.Configuration;
 import io.loglake.server.config.ServerSettings;
+import io.loglake.server.http.MonitoringEndpoints;
 import io.loglake.server.local.ClusterLayout.Listener;
 import io.loglake.server.local.ClusterLayout.LocalNode;
 import java.io.IOException;
@@ -22,6 +23,7 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
+import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.channels.FileChannel;
@@ -207,7 +209,7 @@ public final class LocalCluster {
     Optional<ProcessHandle> process = launcher.findProcess();
     boolean isRunning = process.isPresent() && readProcessState(process.get()) != 'T';
     return (isRunning
-            ? probe(client, getHttpUrl(settings, node) + "/health")
+            ? sendProbe(client, getHttpUrl(settings, node) + "/health", _ -> true)
             : CompletableFuture.completedFuture(false))
         .thenApply(
             isUp ->
@@ -315,7 +317,11 @@ public final class LocalCluster {
         pendingNodes.removeAll(
             pendingNodes.stream()
                 .takeWhile(
-                    node -> Futures.await(probe(client, getHttpUrl(settings, node) + "/ready")))
+                    node ->
+                        isReady(
+                            client,
+                            getHttpUrl(settings, node),
+                            Objects.requireNonNull(processes.get(node))))
                 .collect(Collectors.toSet()));
       }
       client.shutdownNow();
@@ -362,12 +368,28 @@ public final class LocalCluster {
     return builder.build();
   }
 
-  private static CompletableFuture<Boolean> probe(HttpClient client, String url) {
+  private static boolean isReady(HttpClient client, String httpUrl, Process process) {
+    return Futures.await(
+        sendProbe(
+            client,
+            httpUrl + "/ready",
+            headers ->
+                headers
+                    .allValues(MonitoringEndpoints.PROCESS_ID_HEADER)
+                    .contains(Long.toString(process.pid()))));
+  }
+
+  private static CompletableFuture<Boolean> sendProbe(
+      HttpClient client, String url, Predicate<HttpHeaders> areHeadersExpected) {
     return client
         .sendAsync(
             HttpRequest.newBuilder(URI.create(url)).timeout(PROBE_TIMEOUT).build(),
             HttpResponse.BodyHandlers.discarding())
-        .handle((response, failure) -> failure == null && response.statusCode() == 200);
+        .handle(
+            (response, failure) ->
+                failure == null
+                    && response.statusCode() == 200
+                    && areHeadersExpected.test(response.headers()));
   }
 
   private static String getHttpUrl(Settings settings, LocalNode node) {
