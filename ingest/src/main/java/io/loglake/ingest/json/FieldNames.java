@@ -9,12 +9,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Resolves the field names of records to columns. It remembers which names followed each name, so
- * that with any stable field order a name costs three word comparisons and no hashing.
+ * that with any stable field order a name costs two word comparisons and no hashing.
  */
 final class FieldNames {
   private static final int MAX_CACHED_NAMES = 4096;
   private static final int MAX_CACHED_NAME_BYTES = 256;
-  private static final int INLINE_BYTES = 3 * Long.BYTES;
+  private static final int INLINE_BYTES = 2 * Long.BYTES;
   private static final int CACHE_SLOT_COUNT = 2 * MAX_CACHED_NAMES;
 
   private final Map<String, ColumnBuffer> columnsByName = new HashMap<>();
@@ -27,7 +27,7 @@ final class FieldNames {
 
   /** The source text from the end of one value to the start of the next, such as {@code ,"id":}. */
   static final class Field {
-    final byte[] text;
+    final int length;
     final @Nullable ColumnBuffer column;
     final boolean isExactName;
 
@@ -36,15 +36,15 @@ final class FieldNames {
 
     @Nullable Field alternateNext;
 
+    private final byte[] text;
     private final long word0;
     private final long word1;
-    private final long word2;
     private final long mask0;
     private final long mask1;
-    private final long mask2;
 
     private Field(byte[] text, @Nullable ColumnBuffer column, boolean isExactName) {
       this.text = text;
+      length = text.length;
       this.column = column;
       this.isExactName = isExactName;
       byte[] words = Arrays.copyOf(text, INLINE_BYTES);
@@ -52,22 +52,19 @@ final class FieldNames {
       Arrays.fill(masks, 0, Math.min(text.length, INLINE_BYTES), (byte) -1);
       word0 = JsonScanner.readWord(words, 0);
       word1 = JsonScanner.readWord(words, 8);
-      word2 = JsonScanner.readWord(words, 16);
       mask0 = JsonScanner.readWord(masks, 0);
       mask1 = JsonScanner.readWord(masks, 8);
-      mask2 = JsonScanner.readWord(masks, 16);
     }
 
     /** The text has no zero byte, so it never matches across the end of a record. */
     boolean matches(byte[] bytes, int position) {
       long difference =
           ((JsonScanner.readWord(bytes, position) ^ word0) & mask0)
-              | ((JsonScanner.readWord(bytes, position + 8) ^ word1) & mask1)
-              | ((JsonScanner.readWord(bytes, position + 16) ^ word2) & mask2);
+              | ((JsonScanner.readWord(bytes, position + Long.BYTES) ^ word1) & mask1);
       return difference == 0
-          && (text.length <= INLINE_BYTES
-              || (position + text.length <= bytes.length
-                  && Arrays.equals(text, 0, text.length, bytes, position, position + text.length)));
+          && (length <= INLINE_BYTES
+              || (position + length <= bytes.length
+                  && Arrays.equals(text, 0, length, bytes, position, position + length)));
     }
   }
 

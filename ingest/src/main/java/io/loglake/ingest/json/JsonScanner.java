@@ -54,19 +54,26 @@ final class JsonScanner {
 
   /** Returns the position of the next quote, backslash, control character or non-ASCII byte. */
   static int skipPlainText(byte[] bytes, int start) {
-    for (int position = start; ; position += Long.BYTES) {
-      long word = readWord(bytes, position);
-      // A subtraction borrows only from bytes above a match, so the lowest flag is exact.
-      long flags =
-          (((word ^ ('"' * LOW_BITS)) - LOW_BITS)
-                  | ((word ^ ('\\' * LOW_BITS)) - LOW_BITS)
-                  | (word - ' ' * LOW_BITS)
-                  | word)
-              & HIGH_BITS;
-      if (flags != 0) {
-        return position + (Long.numberOfTrailingZeros(flags) >>> 3);
+    // Two words a step, joined without a branch, because the lengths of short values are random.
+    for (int position = start; ; position += 2 * Long.BYTES) {
+      int firstBits = countPlainBits(readWord(bytes, position));
+      int secondBits = countPlainBits(readWord(bytes, position + Long.BYTES));
+      int bitCount = firstBits + (secondBits & -(firstBits >>> 6));
+      if (bitCount < 2 * Long.SIZE) {
+        return position + (bitCount >>> 3);
       }
     }
+  }
+
+  /** Returns the index of the high bit of the first special byte, or 64. */
+  private static int countPlainBits(long word) {
+    // A subtraction borrows only from bytes above a match, so the lowest flag is exact. Flipping
+    // bit 1 turns a quote into a space, so one subtraction finds quotes and control characters.
+    return Long.numberOfTrailingZeros(
+        (((word ^ (2 * LOW_BITS)) - '!' * LOW_BITS)
+                | ((word ^ ('\\' * LOW_BITS)) - LOW_BITS)
+                | word)
+            & HIGH_BITS);
   }
 
   int skipWhitespace(int start) {

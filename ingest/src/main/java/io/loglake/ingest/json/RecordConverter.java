@@ -135,7 +135,7 @@ public final class RecordConverter {
           field = scanField(previous, position, isFirst ? '{' : ',');
         }
       }
-      position = readField(field, record, scanner.skipWhitespace(position + field.text.length));
+      position = readField(field, record, scanner.skipWhitespace(position + field.length));
       previous = field;
     }
     if (position != length) {

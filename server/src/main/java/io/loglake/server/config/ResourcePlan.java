@@ -86,6 +86,11 @@ public record ResourcePlan(Set<Role> roles, int coreCount, long memoryBytes) {
     long heapBytes = Math.min(MAX_HEAP_BYTES, roles.stream().mapToLong(this::planHeapBytes).sum());
     long directBytes =
         roles.stream().mapToLong(this::getOffHeapBytes).sum() + Math.max(heapBytes, 512 * MIB);
+    // A writer's heap would shrink after each full collection and fault its pages in again.
+    long minHeapBytes =
+        roles.contains(Role.WRITER)
+            ? Math.min(heapBytes, coreCount * 3 * GIB)
+            : Math.min(heapBytes / 2, 512 * MIB);
     List<String> options =
         new ArrayList<>(
             List.of(
@@ -93,7 +98,7 @@ public record ResourcePlan(Set<Role> roles, int coreCount, long memoryBytes) {
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-Xmx" + heapBytes / MIB + "m",
-                "-Xms" + Math.min(heapBytes / 2, 512 * MIB) / MIB + "m",
+                "-Xms" + minHeapBytes / MIB + "m",
                 "-XX:MaxDirectMemorySize=" + directBytes / MIB + "m",
                 "-XX:ActiveProcessorCount=" + coreCount,
                 "-XX:+UseCompactObjectHeaders",
