@@ -62,5 +62,7 @@ futures now.
   forever. We clamp the commit index of such requests (`RatisInstanceTest` reproduces it).
 - Bit flips in `bench faults` showed that Ratis starts with a damaged member list or snapshot digest, and
   that a damaged digest stops its deletion of old snapshots. We validate the first two and delete ourselves.
+- A leader whose port is blocked still replicates over its outgoing connections, so Raft keeps it while no
+  client can reach it. Members now probe whoever sends them messages and refuse a peer that they cannot call.
 - A failed snapshot installation is retried without delay; the transport waits 1 s.
 - `ratis-metrics-default` is needed at run time although nothing reads its meters.

@@ -123,6 +123,22 @@ class ReplicatedCatalogTest {
   }
 
   @Test
+  void replacesLeaderThatSendsButAcceptsNoCalls() throws IOException {
+    try (var cluster = new TestCluster(directory, 3).startAll()) {
+      CatalogClient writer = cluster.startClient("writer");
+      long tableId = createTable(writer, "events");
+      int leader = cluster.awaitLeader();
+
+      List.of("writer", "member0", "member1", "member2")
+          .forEach(source -> cluster.cutLink(source, leader));
+
+      appendRows(writer, tableId, 0, 1);
+      cluster.healLinks();
+      waitUntil(() -> cluster.getSnapshotId(leader) == 2);
+    }
+  }
+
+  @Test
   void marksOnlySilentNodeDownAcrossLeaderChange() throws IOException {
     try (var cluster = new TestCluster(directory, 3).startAll()) {
       CatalogClient observer = cluster.startClient("observer");

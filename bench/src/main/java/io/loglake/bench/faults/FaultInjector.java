@@ -131,6 +131,11 @@ final class FaultInjector {
         cluster.sendSignal(nodeId, "STOP");
         cluster.getSandbox().fillDisk(nodeId);
         cluster.sendSignal(nodeId, "CONT");
+        if (random.nextBoolean()) {
+          sleep(Duration.ofSeconds(3));
+          nodes.killNodes(targets);
+          nodes.launchNodes(targets);
+        }
         sleep(plan.duration());
         cluster.getSandbox().freeDisk(nodeId);
       }

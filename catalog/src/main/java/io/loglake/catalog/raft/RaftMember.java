@@ -147,6 +147,10 @@ public final class RaftMember implements AutoCloseable {
     executor.shutdown();
   }
 
+  static CompletableFuture<byte[]> probePeer(RpcClient rpcClient, String address) {
+    return rpcClient.call(address, PROBE, new byte[0], PROBE_TIMEOUT);
+  }
+
   private void superviseInstances() {
     boolean trustsLocalState = options.trustsLocalState();
     do {
@@ -235,8 +239,7 @@ public final class RaftMember implements AutoCloseable {
             .filter(address -> !address.equals(options.getSelfAddress()))
             .map(
                 address ->
-                    rpcClient
-                        .call(address, PROBE, new byte[0], PROBE_TIMEOUT)
+                    probePeer(rpcClient, address)
                         .thenApply(
                             reply -> Optional.of(Json.decode(reply, RecoveryGate.Status.class)))
                         .exceptionally(_ -> Optional.empty()))

@@ -24,6 +24,7 @@ import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -40,6 +41,7 @@ final class RatisInstance implements AutoCloseable {
 
   private final RaftOptions options;
   private final RecoveryGate gate;
+  private final PeerMonitor peerMonitor;
   private final ProgressWitness witness;
   private final RatisStateMachine stateMachine;
   private final RaftServer server;
@@ -52,6 +54,10 @@ final class RatisInstance implements AutoCloseable {
       throws IOException {
     this.options = options;
     this.gate = new RecoveryGate(options.addresses().size());
+    this.peerMonitor =
+        new PeerMonitor(
+            options.electionTimeout().multipliedBy(2),
+            address -> RaftMember.probePeer(rpcClient, address));
     this.witness =
         new ProgressWitness(
             options.witnessDirectory(), options.dataDirectory(), options.getSelfAddress());
@@ -133,7 +139,7 @@ final class RatisInstance implements AutoCloseable {
 
   byte[] handleRequestVote(byte[] bytes) throws IOException {
     var request = RequestVoteRequestProto.parseFrom(bytes);
-    checkRecipient(request.getServerRequest());
+    checkRoute(request.getServerRequest());
     checkCandidate(request);
     // Ratis discards the vote of a member whose reply shows an empty log. Behind the gate it is
     // safe.
@@ -273,7 +279,7 @@ final class RatisInstance implements AutoCloseable {
   }
 
   private void checkLeader(RaftRpcRequestProto header, long leaderTerm) throws IOException {
-    checkRecipient(header);
+    checkRoute(header);
     if (!gate.allowsLeader(leaderTerm)) {
       throw new RatisTransport.PeerException(
           "The recovering member refuses the leader: address=%s, leaderTerm=%d"
@@ -281,11 +287,16 @@ final class RatisInstance implements AutoCloseable {
     }
   }
 
-  private void checkRecipient(RaftRpcRequestProto header) throws IOException {
+  private void checkRoute(RaftRpcRequestProto header) throws IOException {
     if (!header.getReplyId().equals(options.getSelfId().toByteString())) {
       throw new RatisTransport.PeerException(
           "catalog.addresses differs between members: expected=%s, actual=%s"
               .formatted(header.getReplyId().toStringUtf8(), options.getSelfId()));
+    }
+    String senderAddress = options.getAddress(RaftPeerId.valueOf(header.getRequestorId()));
+    if (peerMonitor.isUnreachable(senderAddress)) {
+      throw new RatisTransport.PeerException(
+          "The sender accepts no calls: address=" + senderAddress);
     }
   }
 }
