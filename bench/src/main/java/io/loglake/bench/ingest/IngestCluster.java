@@ -64,15 +64,16 @@ final class IngestCluster implements AutoCloseable {
           (nodeId, values) ->
               increases.put(
                   nodeId,
-                  new HashMap<>(
-                      com.google.common.collect.Maps.transformEntries(
-                          values,
-                          (name, value) ->
-                              value
-                                  - earlier
-                                      .valuesByNode
-                                      .getOrDefault(nodeId, Map.of())
-                                      .getOrDefault(name, 0.0)))));
+                  values.entrySet().stream()
+                      .collect(
+                          java.util.stream.Collectors.toMap(
+                              Map.Entry::getKey,
+                              series ->
+                                  series.getValue()
+                                      - earlier
+                                          .valuesByNode
+                                          .getOrDefault(nodeId, Map.of())
+                                          .getOrDefault(series.getKey(), 0.0)))));
       return new Sample(increases);
     }
   }
