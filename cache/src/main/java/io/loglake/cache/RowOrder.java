@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
  * @param runStarts the first row of each run, then the row count
  * @param times the time of each row
  */
-record RowOrder(int[] positions, int[] runStarts, long[] times, BitSet keyStartRows) {
+record RowOrder(int[] positions, int[] runStarts, long[] times) {
   /** A longer pause starts a new run, which keeps very late rows out of their session's range. */
   private static final long MAX_GAP_MILLIS = 1 << 20;
 
@@ -160,7 +160,7 @@ record RowOrder(int[] positions, int[] runStarts, long[] times, BitSet keyStartR
       }
     }
     runStarts.add(times.length);
-    return new RowOrder(positions, runStarts.toIntArray(), times, keyStartRows);
+    return new RowOrder(positions, runStarts.toIntArray(), times);
   }
 
   private static boolean exceeds(long earlierMillis, long laterMillis, long limitMillis) {

@@ -148,7 +148,7 @@ final class SegmentBuilder {
             new RowOrder.Input(keys, times, clusterValues, sourceRows), segment.shard);
     int[] firstPositions = new int[order.runStarts().length - 1];
     Arrays.setAll(firstPositions, run -> order.positions()[order.runStarts()[run]]);
-    Block runs = Runs.encode(order.runStarts(), order.times(), order.keyStartRows());
+    Block runs = Runs.encode(order.runStarts(), order.times());
     segment.origin = new Segment.Origin(fileRows, clusterColumn, new Runs(runs).getTimes());
     insertBlock(Structure.RUNS, runs);
     insertBlock(Structure.TIMES, TimeColumn.encode(order.runStarts(), order.times()));

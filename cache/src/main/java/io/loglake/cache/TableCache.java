@@ -70,6 +70,10 @@ public final class TableCache {
         fieldId -> new ColumnCodec(column.type(), fieldId != getSchema().bucketFieldId()));
   }
 
+  public int getSegmentRows() {
+    return segmentRows;
+  }
+
   public TableSchema getSchema() {
     return latest.getDefinition().schema();
   }

@@ -7,7 +7,6 @@ import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.LongVector;
 import io.loglake.engine.plan.AggregateCall;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The state of one aggregate function for all groups. */
@@ -47,21 +46,27 @@ interface Accumulator {
     public void addBatch(ShardView view, SegmentReader reader, RangeGroups batch, int groupLimit) {
       counts = ensureCapacity(counts, groupLimit);
       long[] target = counts;
-      int[] entries = batch.entries;
-      int rangeCount = batch.ranges.getCount();
-      for (int entry = 0, end = batch.firstEntries[rangeCount]; entry < end; entry++) {
-        target[entries[entry]]++;
-      }
-      for (int range = 0; range < rangeCount; range++) {
-        int firstEntry = batch.firstEntries[range];
-        target[entries[firstEntry]] +=
-            batch.ranges.getLength(range) - (batch.firstEntries[range + 1] - firstEntry);
+      int[] groups = batch.groups;
+      if (batch.hasEntryPerRow) {
+        for (int entry = 0; entry < batch.entryCount; entry++) {
+          target[groups[entry]]++;
+        }
+      } else {
+        for (int entry = 0; entry < batch.entryCount; entry++) {
+          target[groups[entry]] += batch.lengths[entry];
+        }
       }
     }
 
     /** Returns the groups that have a row. */
     int[] findGroups() {
-      return IntStream.range(0, counts.length).filter(group -> counts[group] != 0).toArray();
+      int[] groups = new int[counts.length + 1];
+      int groupCount = 0;
+      for (int group = 0; group < counts.length; group++) {
+        groups[groupCount] = group;
+        groupCount += (int) (-counts[group] >>> 63);
+      }
+      return Arrays.copyOf(groups, groupCount);
     }
 
     @Override

@@ -109,7 +109,7 @@ final class AggregateKernel {
       for (int nextRun = 0; nextRun < segment.getRuns().getRunCount(); ) {
         batch.ranges.clear();
         nextRun = rows.collectRanges(nextRun, BATCH_ROWS, batch.ranges);
-        batch.computeGroups(grouping);
+        grouping.computeGroups(batch);
         for (Accumulator accumulator : pass.accumulators.values()) {
           accumulator.addBatch(view, segment, batch, grouping.getGroupLimit());
         }
@@ -133,7 +133,8 @@ final class AggregateKernel {
         && call.distinct()
         && column != null
         && column.fieldId() == task.schema.bucketFieldId()) {
-      return accumulators.computeIfAbsent(DistinctKeyCount.class, _ -> new DistinctKeyCount());
+      return accumulators.computeIfAbsent(
+          DistinctKeyCount.class, _ -> new DistinctKeyCount(task.resources));
     }
     if (column == null
         || !column.type().isLongBacked()

@@ -21,10 +21,10 @@ final class ColumnStatistics implements Accumulator {
   private static final int SUM = 1;
   private static final int MIN = 2;
   private static final int MAX = 3;
-  private static final int STRIDE = 4;
 
   private final Column column;
   private long[] state = new long[0];
+  private int stride = SUM + 1;
   private boolean needsSum;
   private boolean needsExtremes;
 
@@ -35,6 +35,7 @@ final class ColumnStatistics implements Accumulator {
   void addFunction(String function) {
     needsSum |= function.equals("sum");
     needsExtremes |= function.equals("min") || function.equals("max");
+    stride = needsExtremes ? MAX + 1 : stride;
   }
 
   @Override
@@ -44,21 +45,22 @@ final class ColumnStatistics implements Accumulator {
 
   @Override
   public void addBatch(ShardView view, SegmentReader reader, RangeGroups batch, int groupLimit) {
-    state = Accumulator.ensureCapacity(state, Math.multiplyExact(STRIDE, groupLimit));
+    state = Accumulator.ensureCapacity(state, Math.multiplyExact(stride, groupLimit));
     CachedColumn values = reader.getColumn(column);
     if (values instanceof FixedColumn fixed && fixed.isSparse()) {
       addSparseValues(fixed, batch);
       return;
     }
-    RowRanges ranges = batch.ranges;
-    LongVector vector = (LongVector) values.readValues(ranges);
-    for (int range = 0, position = 0; range < ranges.getCount(); range++) {
-      int stride = batch.getEntryStride(range);
-      for (int entry = batch.firstEntries[range], end = position + ranges.getLength(range);
+    if (values instanceof FixedColumn fixed) {
+      fixed.prefetchRanges(batch.ranges, batch.prefetcher);
+    }
+    LongVector vector = (LongVector) values.readValues(batch.ranges);
+    for (int entry = 0, position = 0; entry < batch.entryCount; entry++) {
+      for (int end = position + (batch.hasEntryPerRow ? 1 : batch.lengths[entry]);
           position < end;
-          position++, entry += stride) {
+          position++) {
         if (!vector.isNull(position)) {
-          addValue(batch.entries[entry], vector.values()[position]);
+          addValue(batch.groups[entry], vector.values()[position]);
         }
       }
     }
@@ -77,9 +79,9 @@ final class ColumnStatistics implements Accumulator {
     boolean[] nulls = new boolean[groups.length];
     for (int index = 0; index < groups.length; index++) {
       boolean hasValue =
-          STRIDE * (groups[index] + 1L) <= state.length
-              && state[STRIDE * groups[index] + COUNT] != 0;
-      values[index] = hasValue ? state[STRIDE * groups[index] + field] : 0;
+          stride * (groups[index] + 1L) <= state.length
+              && state[stride * groups[index] + COUNT] != 0;
+      values[index] = hasValue ? state[stride * groups[index] + field] : 0;
       nulls[index] = !hasValue && field != COUNT;
     }
     if (call.type().kind() != TypeKind.NUMERIC) {
@@ -100,25 +102,34 @@ final class ColumnStatistics implements Accumulator {
 
   private void addSparseValues(FixedColumn values, RangeGroups batch) {
     RowRanges ranges = batch.ranges;
+    int[] candidates = new int[ranges.getCount()];
+    int candidateCount = 0;
     for (int range = 0; range < ranges.getCount(); range++) {
       int run = ranges.getRun(range);
-      int entry = values.getFirstEntry(run);
-      int end = values.getFirstEntry(run + 1);
-      int stride = batch.getEntryStride(range);
-      int firstGroupEntry = batch.firstEntries[range];
-      if (entry == end && values.getRunValue(run) != 0) {
-        for (int index = 0; index < ranges.getLength(range); index++) {
-          addValue(
-              batch.entries[firstGroupEntry + index * stride],
-              values.getBase() + values.getRunValue(run));
-        }
+      candidates[candidateCount] = range;
+      candidateCount +=
+          Long.signum(
+                  values.getRunValue(run)
+                      | (values.getFirstEntry(run + 1) - values.getFirstEntry(run)))
+              & 1;
+    }
+    for (int index = 0; index < candidateCount; index++) {
+      values.prefetchRun(ranges.getRun(candidates[index]), batch.prefetcher);
+    }
+    batch.prefetcher.loadLines();
+    for (int candidate = 0; candidate < candidateCount; candidate++) {
+      int range = candidates[candidate];
+      int run = ranges.getRun(range);
+      int length = ranges.getLength(range);
+      for (int index = 0; index < length && values.isConstant(run); index++) {
+        addValue(batch.findGroup(range, index), values.getBase() + values.getRunValue(run));
       }
-      for (; entry < end; entry++) {
+      for (int entry = values.getFirstEntry(run), end = values.getFirstEntry(run + 1);
+          entry < end;
+          entry++) {
         int index = values.getEntryOffset(entry) - ranges.getOffset(range);
-        if (index >= 0 && index < ranges.getLength(range)) {
-          addValue(
-              batch.entries[firstGroupEntry + index * stride],
-              values.getBase() + values.getEntry(entry));
+        if (index >= 0 && index < length) {
+          addValue(batch.findGroup(range, index), values.getBase() + values.getEntry(entry));
         }
       }
     }
@@ -126,7 +137,7 @@ final class ColumnStatistics implements Accumulator {
 
   /** A sum beyond 64 bits throws ArithmeticException, and the engine's wider sum takes over. */
   private void addValue(int group, long value) {
-    int start = STRIDE * group;
+    int start = stride * group;
     boolean isFirst = state[start + COUNT]++ == 0;
     if (needsSum) {
       state[start + SUM] = Math.addExact(state[start + SUM], value);

@@ -10,70 +10,150 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * {@code count(DISTINCT key)} without a hash set. It chains the ranges of each key across segments,
- * then visits one key at a time and counts a group when that group last saw another key.
+ * {@code count(DISTINCT key)} without a hash set. A key's runs are adjacent within a segment, so a
+ * group counts a key when it last saw another one. The groups of each visit of a key are kept, and
+ * at the end of the shard, keys that several segments have are corrected.
  */
 final class DistinctKeyCount implements Accumulator {
+  private final ScanResources resources;
   private long[] counts = new long[0];
+  private int[] lastVisitByGroup = new int[0];
   private @Nullable KeyOrdinals ordinals;
-  private int[] lastRangeByOrdinal = new int[0];
+  private @Nullable Buffers buffers;
+  private int visitCount;
+  private int entryCount;
+  private int repeatedKeyCount;
+  private int lastOrdinal = -1;
 
-  /** Per range, from index 1: the previous range of its key or 0, and the end of its entries. */
-  private int[] previousRanges = new int[64];
+  /** A visit is the adjacent ranges of one key; visits are numbered from 1, and 0 ends a list. */
+  static final class Buffers {
+    /** All zero between shards. */
+    private int[] lastVisitByOrdinal = new int[0];
 
-  private int[] entryEnds = new int[64];
-  private int[] entries = new int[64];
-  private int[] seenOrdinals = new int[64];
-  private int rangeCount;
-  private int keyCount;
+    private int[] visitOrdinals = new int[1];
+    private int[] previousVisits = new int[1];
+    private int[] entryEnds = new int[1];
+    private int[] entries = new int[0];
+    private int[] repeatedOrdinals = new int[0];
+
+    long getSizeBytes() {
+      return 4L
+          * (lastVisitByOrdinal.length
+              + 3L * previousVisits.length
+              + entries.length
+              + repeatedOrdinals.length);
+    }
+  }
+
+  DistinctKeyCount(ScanResources resources) {
+    this.resources = resources;
+  }
 
   @Override
   public void addBatch(ShardView view, SegmentReader reader, RangeGroups batch, int groupLimit) {
     counts = Accumulator.ensureCapacity(counts, groupLimit);
-    if (ordinals == null) {
+    lastVisitByGroup = grow(lastVisitByGroup, groupLimit);
+    if (ordinals == null || buffers == null) {
       ordinals = view.getKeyOrdinals();
+      buffers = resources.takeDistinctBuffers();
     }
     long runOrdinals = ordinals.getRunOrdinals(reader);
-    int addedCount = batch.ranges.getCount();
-    int firstEntry = entryEnds[rangeCount];
-    int addedEntryCount = batch.firstEntries[addedCount];
-    lastRangeByOrdinal = grow(lastRangeByOrdinal, ordinals.getLimit());
-    previousRanges = grow(previousRanges, rangeCount + addedCount + 1);
-    entryEnds = grow(entryEnds, rangeCount + addedCount + 1);
-    seenOrdinals = grow(seenOrdinals, keyCount + addedCount + 1);
-    entries = grow(entries, Math.addExact(firstEntry, addedEntryCount));
-    System.arraycopy(batch.entries, 0, entries, firstEntry, addedEntryCount);
-    for (int index = 0; index < addedCount; index++) {
-      int ordinal = NativeMemory.getInt(runOrdinals, batch.ranges.getRun(index));
-      int range = ++rangeCount;
-      int previous = lastRangeByOrdinal[ordinal];
-      lastRangeByOrdinal[ordinal] = range;
-      previousRanges[range] = previous;
-      entryEnds[range] = firstEntry + batch.firstEntries[index + 1];
-      seenOrdinals[keyCount] = ordinal;
-      keyCount += (previous - 1) >>> 31;
+    int rangeCount = batch.ranges.getCount();
+    Buffers memory = buffers;
+    memory.lastVisitByOrdinal = grow(memory.lastVisitByOrdinal, ordinals.getLimit());
+    memory.visitOrdinals = grow(memory.visitOrdinals, visitCount + rangeCount + 1);
+    memory.previousVisits = grow(memory.previousVisits, visitCount + rangeCount + 1);
+    memory.entryEnds = grow(memory.entryEnds, visitCount + rangeCount + 1);
+    memory.repeatedOrdinals = grow(memory.repeatedOrdinals, repeatedKeyCount + rangeCount + 1);
+    memory.entries = grow(memory.entries, Math.addExact(entryCount, batch.entryCount + 1));
+    int[] rangeOrdinals = new int[rangeCount];
+    for (int range = 0; range < rangeCount; range++) {
+      rangeOrdinals[range] = NativeMemory.getInt(runOrdinals, batch.ranges.getRun(range));
     }
+    int firstVisit = visitCount + 1;
+    countVisits(memory, batch, rangeOrdinals);
+    linkVisits(memory, firstVisit);
+  }
+
+  private void countVisits(Buffers memory, RangeGroups batch, int[] rangeOrdinals) {
+    long[] target = counts;
+    int[] lastVisits = lastVisitByGroup;
+    int[] groups = batch.groups;
+    int[] entries = memory.entries;
+    int visit = visitCount;
+    int count = entryCount;
+    int previousOrdinal = lastOrdinal;
+    for (int range = 0; range < rangeOrdinals.length; range++) {
+      int ordinal = rangeOrdinals[range];
+      if (ordinal == KeyOrdinals.NULL_ORDINAL) {
+        continue;
+      }
+      visit += ordinal == previousOrdinal ? 0 : 1;
+      previousOrdinal = ordinal;
+      int entry = batch.firstEntries[range];
+      int end = batch.firstEntries[range + 1];
+      do {
+        int group = groups[entry];
+        int isNew = (lastVisits[group] - visit) >>> 31;
+        lastVisits[group] = visit;
+        target[group] += isNew;
+        entries[count] = group;
+        count += isNew;
+      } while (++entry < end);
+      memory.visitOrdinals[visit] = ordinal;
+      memory.entryEnds[visit] = count;
+    }
+    visitCount = visit;
+    entryCount = count;
+    lastOrdinal = previousOrdinal;
+  }
+
+  private void linkVisits(Buffers memory, int firstVisit) {
+    int count = repeatedKeyCount;
+    for (int visit = firstVisit; visit <= visitCount; visit++) {
+      int ordinal = memory.visitOrdinals[visit];
+      int previous = memory.lastVisitByOrdinal[ordinal];
+      memory.lastVisitByOrdinal[ordinal] = visit;
+      memory.previousVisits[visit] = previous;
+      // A key is listed at its second visit.
+      memory.repeatedOrdinals[count] = ordinal;
+      count += (-previous & (memory.previousVisits[previous] - 1)) >>> 31;
+    }
+    repeatedKeyCount = count;
   }
 
   @Override
   public void finishShard() {
-    int[] lastKeyByGroup = new int[counts.length];
-    for (int key = 1; key <= keyCount; key++) {
-      int ordinal = seenOrdinals[key - 1];
-      for (int range = ordinal == KeyOrdinals.NULL_ORDINAL ? 0 : lastRangeByOrdinal[ordinal];
-          range != 0;
-          range = previousRanges[range]) {
-        for (int entry = entryEnds[range - 1], end = entryEnds[range]; entry < end; entry++) {
-          int group = entries[entry];
-          counts[group] += (lastKeyByGroup[group] - key) >>> 31;
-          lastKeyByGroup[group] = key;
+    Buffers memory = buffers;
+    if (memory == null) {
+      return;
+    }
+    long[] target = counts;
+    int[] lastKeys = lastVisitByGroup;
+    for (int index = 0; index < repeatedKeyCount; index++) {
+      int key = visitCount + 1 + index;
+      for (int visit = memory.lastVisitByOrdinal[memory.repeatedOrdinals[index]];
+          visit != 0;
+          visit = memory.previousVisits[visit]) {
+        for (int entry = memory.entryEnds[visit - 1], end = memory.entryEnds[visit];
+            entry < end;
+            entry++) {
+          int group = memory.entries[entry];
+          target[group] -= ~(lastKeys[group] - key) >>> 31;
+          lastKeys[group] = key;
         }
       }
-      lastRangeByOrdinal[ordinal] = 0;
     }
-    ordinals = null;
-    rangeCount = 0;
-    keyCount = 0;
+    for (int visit = 1; visit <= visitCount; visit++) {
+      memory.lastVisitByOrdinal[memory.visitOrdinals[visit]] = 0;
+    }
+    Arrays.fill(lastVisitByGroup, 0);
+    resources.returnDistinctBuffers(memory);
+    buffers = null;
+    visitCount = 0;
+    entryCount = 0;
+    repeatedKeyCount = 0;
+    lastOrdinal = -1;
   }
 
   @Override
@@ -83,8 +163,7 @@ final class DistinctKeyCount implements Accumulator {
 
   @Override
   public long getSizeBytes() {
-    return 12L * counts.length
-        + 4L * (lastRangeByOrdinal.length + 3L * previousRanges.length + entries.length);
+    return 12L * counts.length + (buffers == null ? 0 : buffers.getSizeBytes());
   }
 
   private static int[] grow(int[] values, int size) {

@@ -1,8 +1,9 @@
 package io.loglake.scan;
 
+import com.google.common.base.Suppliers;
 import io.loglake.cache.KeyOrdinals;
 import io.loglake.cache.SegmentReader;
-import io.loglake.cache.block.NativeMemory;
+import io.loglake.cache.column.Runs;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TimeRange;
@@ -14,21 +15,23 @@ import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.scan.ScanTask.ShardReader;
+import io.loglake.scan.filter.Bitmaps;
+import io.loglake.scan.filter.BlockName;
 import io.loglake.scan.filter.Condition;
 import io.loglake.scan.filter.ScanFilter;
 import io.loglake.scan.filter.Selection;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Computes {@code window_funnel} over the table's time, grouped by the bucket key and other
@@ -38,6 +41,9 @@ final class FunnelKernel {
   private static final String LEVEL_FUNCTION = "window_funnel";
   private static final String STEPS_FUNCTION = "window_funnel_steps";
   private static final TimeRange NON_NULL_TIMES = new TimeRange(Long.MIN_VALUE + 1, Long.MAX_VALUE);
+
+  /** Smaller segments are merged before an index repays its cost. */
+  private static final int MIN_INDEXED_ROWS = 1 << 16;
 
   /** Longer than any span of valid times, and safe to subtract from one. */
   private static final long MAX_WINDOW_MILLIS = 1L << 60;
@@ -54,9 +60,9 @@ final class FunnelKernel {
 
   private final List<Condition> filterConditions;
   private final boolean isImpliedExactly;
-  private final FunnelState state = new FunnelState();
-  private final Long2IntOpenHashMap entityByKeyAndGroup = new Long2IntOpenHashMap();
-  private int[] entityByOrdinal = new int[0];
+
+  /** Names the span index block of each prefix of the steps; empty if the funnel is not indexed. */
+  private final List<BlockName> prefixNames = new ArrayList<>();
 
   /** Throws {@link KernelDeclinedException} if {@code aggregate} has another shape. */
   FunnelKernel(ScanTask task, PlanNode.Aggregate aggregate) {
@@ -73,6 +79,7 @@ final class FunnelKernel {
                         groupExpressions.get(index), task.schema.bucketFieldId()))
             .toArray();
     if (keyPositions.length != 1
+        || funnel.arguments().size() - 1 > FunnelState.MAX_STEP_COUNT
         || !task.pipeline.isColumn(
             outputs.get(funnel.arguments().getFirst()), task.schema.timeFieldId())
         || !(funnel.constants().getFirst().value() instanceof Long window && window >= 0)
@@ -111,6 +118,17 @@ final class FunnelKernel {
                 .flatMap(step -> Objects.requireNonNull(step.getFirst().getValues()).stream())
                 .collect(Collectors.toSet())
                 .equals(impliedConditions.getFirst().getValues());
+    List<Object> stepNames = new ArrayList<>(List.of(SpanIndex.class));
+    boolean isIndexed = aggregate.calls().size() == 1;
+    for (List<Condition> step : stepConditions) {
+      stepNames.add(step.stream().map(Condition::getName).toList());
+      prefixNames.add(BlockName.of(stepNames.toArray()));
+      isIndexed &=
+          step.stream().allMatch(Condition::isOnCodes) && task.recordUse(prefixNames.getLast());
+    }
+    if (!isIndexed) {
+      prefixNames.clear();
+    }
   }
 
   static boolean isFunnel(PlanNode.Aggregate aggregate) {
@@ -126,12 +144,10 @@ final class FunnelKernel {
     LongArrayList steps = new LongArrayList();
     computeShards(
         grouping,
-        () -> {
-          for (int entity = 1; entity <= state.entityCount; entity++) {
-            groups.add(state.entityGroups[entity]);
-            levels.add(state.entityLevels[entity]);
-            steps.add(Integer.toUnsignedLong(state.entitySteps[entity]));
-          }
+        (group, state) -> {
+          groups.add(group);
+          levels.add(FunnelState.getLevel(state));
+          steps.add((int) state);
         });
     List<ColumnVector> columns = grouping.decodeGroups(groups.toIntArray());
     aggregate
@@ -155,12 +171,12 @@ final class FunnelKernel {
     LongArrayList counts = new LongArrayList();
     computeShards(
         grouping,
-        () -> {
-          counts.size(Math.multiplyExact(grouping.getGroupLimit(), levelCount));
-          long[] elements = counts.elements();
-          for (int entity = 1; entity <= state.entityCount; entity++) {
-            elements[state.entityGroups[entity] * levelCount + state.entityLevels[entity]]++;
+        (group, state) -> {
+          int cell = group * levelCount + FunnelState.getLevel(state);
+          if (cell >= counts.size()) {
+            counts.size(Math.multiplyExact(grouping.getGroupLimit(), levelCount));
           }
+          counts.elements()[cell]++;
         });
     int[] cells =
         IntStream.range(0, counts.size()).filter(cell -> counts.getLong(cell) != 0).toArray();
@@ -186,7 +202,7 @@ final class FunnelKernel {
         && conclusion.getValues().containsAll(premise.getValues());
   }
 
-  private void computeShards(Grouping grouping, Runnable stateConsumer) {
+  private void computeShards(Grouping grouping, EntityConsumer consumer) {
     List<Column> columns =
         Stream.concat(
                 grouping.getColumns(),
@@ -197,166 +213,113 @@ final class FunnelKernel {
             .distinct()
             .toList();
     task.table.recordUse(columns, task.context);
+    FunnelState state = task.resources.takeFunnelState();
+    FunnelScan scan =
+        new FunnelScan(
+            state, stepConditions.size(), windowMillis, aggregate.calls().size() > 1, grouping);
     try (MemoryAccount memory = new MemoryAccount(task.context)) {
       for (Shard shard : task.shards) {
-        ScanFilter filter = task.createFilter(shard).withConditions(filterConditions);
         try (ShardReader reader = task.openShard(shard, columns)) {
-          state.clear();
-          entityByKeyAndGroup.clear();
-          Arrays.fill(entityByOrdinal, 0);
-          KeyOrdinals ordinals = reader.view().getKeyOrdinals();
-          List<SegmentSteps> segments = new ArrayList<>();
-          for (SegmentReader segment : reader.segments()) {
-            task.context.checkCanceled();
-            Selection selection = filter.selectRows(segment, task.context);
-            task.recordRows(segment, selection);
-            if (!selection.isEmpty()) {
-              grouping.bind(reader.view(), segment, selection);
-              SegmentScan scan =
-                  new SegmentScan(segment, segments.size(), selection, grouping, ordinals);
-              scan.addRuns();
-              segments.add(scan.steps);
-              memory.updateUsage(state.getSizeBytes() + 24L * entityByKeyAndGroup.size());
-            }
-          }
-          new FunnelSolver(state, segments.toArray(SegmentSteps[]::new), windowMillis, memory)
-              .computeLevels();
+          computeShard(
+              reader,
+              task.createFilter(shard).withConditions(filterConditions),
+              grouping,
+              state,
+              scan,
+              memory);
           task.recordFiles(reader);
         }
-        stateConsumer.run();
+        for (int index = 0; index < state.entityCount; index++) {
+          int entity = state.entities[index];
+          if (state.states[entity] < 0) {
+            consumer.accept(grouping.isEmpty() ? 0 : state.groups[entity], state.states[entity]);
+          }
+        }
       }
     }
+    state.clear(0);
+    task.resources.returnFunnelState(state);
   }
 
-  /** Adds the runs of one segment to the state. */
-  private final class SegmentScan {
-    private final SegmentSteps steps;
-    private final int segmentIndex;
-    private final Selection stepFilter;
-    private final Grouping grouping;
-    private final long runOrdinals;
-
-    /** The rows that make an entity exist, or null if those are the rows of the steps. */
-    private final @Nullable Selection existence;
-
-    SegmentScan(
-        SegmentReader segment,
-        int segmentIndex,
-        Selection selection,
-        Grouping grouping,
-        KeyOrdinals ordinals) {
-      this.segmentIndex = segmentIndex;
-      this.grouping = grouping;
-      stepFilter =
-          task.getTimes().minMillis() > Long.MIN_VALUE
-              ? selection
-              : ScanFilter.restrictTimes(selection, NON_NULL_TIMES, segment);
-      existence =
-          isImpliedExactly && stepFilter.equals(selection)
-              ? null
-              : ScanFilter.restrict(selection, impliedConditions, segment, task.context);
-      Selection candidates = stepFilter.selectWholeRuns();
-      steps =
-          new SegmentSteps(
-              segment,
-              stepFilter,
-              stepConditions.stream()
-                  .map(
-                      conditions ->
-                          ScanFilter.restrict(candidates, conditions, segment, task.context))
-                  .toArray(Selection[]::new));
-      runOrdinals = ordinals.getRunOrdinals(segment);
-      if (entityByOrdinal.length < ordinals.getLimit()) {
-        entityByOrdinal =
-            Arrays.copyOf(entityByOrdinal, ordinals.getLimit() + ordinals.getLimit() / 4);
+  private void computeShard(
+      ShardReader reader,
+      ScanFilter filter,
+      Grouping grouping,
+      FunnelState state,
+      FunnelScan scan,
+      MemoryAccount memory) {
+    Map<SegmentReader, Selection> selections = new LinkedHashMap<>();
+    for (SegmentReader segment : reader.segments()) {
+      Selection selection = filter.selectRows(segment, task.context);
+      task.recordRows(segment, selection);
+      if (!selection.isEmpty()) {
+        selections.put(segment, selection);
       }
     }
+    state.clear(
+        grouping.isEmpty()
+            ? 0
+            : selections.values().stream()
+                .mapToInt(selection -> Bitmaps.countBits(selection.getAnyRuns()))
+                .sum());
+    KeyOrdinals ordinals = reader.view().getKeyOrdinals();
+    List<SegmentSteps> segments = new ArrayList<>();
+    IntArrayList recordEnds = new IntArrayList();
+    selections.forEach(
+        (segment, selection) -> {
+          task.context.checkCanceled();
+          grouping.bind(reader.view(), segment, selection);
+          FunnelScan.Input input = createInput(segment, selection, ordinals);
+          scan.addSegment(input, grouping.isEmpty() ? ordinals.getLimit() : 0);
+          segments.add(input.steps());
+          recordEnds.add(state.recordCount);
+          memory.updateUsage(state.getSizeBytes());
+        });
+    new FunnelSolver(state, segments, windowMillis, memory).resolveLevels(recordEnds);
+  }
 
-    void addRuns() {
-      int stepCount = stepConditions.size();
-      long[] stepRuns = new long[stepCount];
-      long[] filterRuns = stepFilter.getAllRuns();
-      for (int word = 0; word < filterRuns.length; word++) {
-        long anyStep = 0;
-        long uncertain = ~filterRuns[word];
-        for (int step = 0; step < stepCount; step++) {
-          stepRuns[step] = steps.getStep(step).getAnyRuns()[word];
-          anyStep |= stepRuns[step];
-          uncertain |= steps.getStep(step).getUncertainRuns()[word];
-        }
-        for (long bits = existence == null ? anyStep : existence.getAnyRuns()[word];
-            bits != 0;
-            bits &= bits - 1) {
-          int run = word << 6 | Long.numberOfTrailingZeros(bits);
-          int runSteps = 0;
-          for (int step = 0; step < stepCount; step++) {
-            runSteps |= ((int) (stepRuns[step] >>> run) & 1) << step;
-          }
-          if ((uncertain >>> run & 1) != 0 && runSteps != 0) {
-            steps.openRun(run);
-            runSteps = steps.findSteps(runSteps);
-          }
-          if (runSteps != 0 || (existence != null && existence.hasRows(run))) {
-            addRun(run, runSteps);
-          }
-        }
-      }
-    }
+  private FunnelScan.Input createInput(
+      SegmentReader segment, Selection selection, KeyOrdinals ordinals) {
+    Selection stepFilter =
+        task.getTimes().minMillis() > Long.MIN_VALUE
+            ? selection
+            : selection.restrictTimes(NON_NULL_TIMES, segment);
+    Selection existence =
+        isImpliedExactly && stepFilter.equals(selection)
+            ? null
+            : ScanFilter.restrict(selection, impliedConditions, segment, task.context);
+    Runs runs = segment.getRuns();
+    boolean usesIndex =
+        !prefixNames.isEmpty()
+            && runs.getRowCount() >= Math.min(MIN_INDEXED_ROWS, task.table.getSegmentRows() / 4)
+            && Bitmaps.countBits(stepFilter.getAllRuns()) > runs.getRunCount() / Long.SIZE;
+    SpanIndex index =
+        usesIndex
+            ? new SpanIndex(
+                segment,
+                prefixNames,
+                windowMillis,
+                Suppliers.memoize(() -> bindSteps(segment, Selection.selectAll(runs))))
+            : null;
+    return new FunnelScan.Input(
+        bindSteps(segment, stepFilter),
+        stepFilter,
+        existence,
+        index,
+        ordinals.getRunOrdinals(segment));
+  }
 
-    private void addRun(int run, int runSteps) {
-      int ordinal = NativeMemory.getInt(runOrdinals, run);
-      int group = grouping.getRunGroup(run);
-      if (group == Grouping.MIXED) {
-        addMixedRun(run, ordinal, runSteps);
-        return;
-      }
-      int entity = findEntity(ordinal, group);
-      if (runSteps != 0) {
-        state.addRecord(entity, segmentIndex, run, runSteps);
-      }
-    }
+  private SegmentSteps bindSteps(SegmentReader segment, Selection filter) {
+    Selection candidates = filter.selectWholeRuns();
+    return new SegmentSteps(
+        segment,
+        filter,
+        stepConditions.stream()
+            .map(conditions -> ScanFilter.restrict(candidates, conditions, segment, task.context))
+            .toArray(Selection[]::new));
+  }
 
-    private void addMixedRun(int run, int ordinal, int runSteps) {
-      int[] groups = new int[Long.SIZE];
-      int[] rowSteps = new int[Long.SIZE];
-      for (int offset = 0, length = steps.runs.getLength(run);
-          offset < length;
-          offset += Long.SIZE) {
-        long rows = existence == null ? 0 : existence.matchRows(run, offset, length);
-        for (int bits = runSteps; bits != 0; bits &= bits - 1) {
-          steps.openRun(run);
-          long stepRows = steps.readRows(Integer.numberOfTrailingZeros(bits), offset);
-          rows |= stepRows;
-          for (; stepRows != 0; stepRows &= stepRows - 1) {
-            rowSteps[Long.numberOfTrailingZeros(stepRows)] |= Integer.lowestOneBit(bits);
-          }
-        }
-        if (rows != 0) {
-          grouping.readGroups(run, offset, Math.min(Long.SIZE, length - offset), groups, 0);
-        }
-        for (; rows != 0; rows &= rows - 1) {
-          int index = Long.numberOfTrailingZeros(rows);
-          int entity = findEntity(ordinal, groups[index]);
-          if (rowSteps[index] != 0) {
-            state.addEvent(entity, steps.getTime(offset + index), rowSteps[index]);
-            rowSteps[index] = 0;
-          }
-        }
-      }
-    }
-
-    /** The first entity of a key is found by ordinal, and its other groups by hash. */
-    private int findEntity(int ordinal, int group) {
-      int entity = entityByOrdinal[ordinal];
-      if (entity == 0) {
-        entity = state.addEntity(group);
-        entityByOrdinal[ordinal] = entity;
-      } else if (state.entityGroups[entity] != group) {
-        entity =
-            entityByKeyAndGroup.putIfAbsent((long) ordinal << 32 | group, state.entityCount + 1);
-        entity = entity == 0 ? state.addEntity(group) : entity;
-      }
-      return entity;
-    }
+  private interface EntityConsumer {
+    void accept(int group, long state);
   }
 }

@@ -1,25 +1,43 @@
 package io.loglake.scan;
 
+import io.loglake.cache.block.Prefetcher;
 import io.loglake.cache.column.Runs;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
- * Computes the level of every entity. The steps that an entity has bound its level from above, and
- * single runs bound it from below; only where the bounds differ does it search across runs.
+ * Finishes the entities whose best single run stays below the bound that their steps allow, by
+ * searching for chains across runs and through ties.
  */
 final class FunnelSolver {
-  /** An entity with more records is searched in sorted arrays rather than run by run. */
-  private static final int MAX_SEARCHED_RECORDS = 48;
+  /** An entity with more runs is searched in sorted arrays rather than run by run. */
+  private static final int MAX_SEARCHED_RUNS = 64;
+
+  private static final int BATCH_ENTITIES = 32;
 
   private final FunnelState state;
-  private final SegmentSteps[] segments;
+  private final List<SegmentSteps> segments;
   private final long windowMillis;
   private final MemoryAccount memory;
-  private final IntArrayList records = new IntArrayList();
-  private final long[] minTimes = new long[MAX_SEARCHED_RECORDS];
-  private final long[] maxTimes = new long[MAX_SEARCHED_RECORDS];
+  private final Prefetcher prefetcher = new Prefetcher();
+
+  /** A link is a record of an unresolved entity. Each entity's links form a list that 0 ends. */
+  private int linkCount;
+
+  private int[] linkRecords = new int[0];
+  private int[] previousLinks = new int[0];
+  private int[] linkSegments = new int[0];
+  private int[] linkSteps = new int[0];
+  private long[] minTimes = new long[0];
+  private long[] maxTimes = new long[0];
+  private boolean[] hasTies = new boolean[0];
+
+  /** The links of the current entity. */
+  private final IntArrayList links = new IntArrayList();
+
+  private long earliestChainTime;
 
   private interface StepTimes {
     /** Returns the first time of {@code step} at or after {@code minTime}, or {@code NO_TIME}. */
@@ -27,107 +45,173 @@ final class FunnelSolver {
   }
 
   FunnelSolver(
-      FunnelState state, SegmentSteps[] segments, long windowMillis, MemoryAccount memory) {
+      FunnelState state, List<SegmentSteps> segments, long windowMillis, MemoryAccount memory) {
     this.state = state;
     this.segments = segments;
     this.windowMillis = windowMillis;
     this.memory = memory;
   }
 
-  void computeLevels() {
-    for (int entity = 1; entity <= state.entityCount; entity++) {
-      state.entityLevels[entity] = (byte) (state.entitySteps[entity] & 1);
+  /** {@code recordEnds} holds the end of each segment's records. */
+  void resolveLevels(IntArrayList recordEnds) {
+    int[] unresolved = new int[state.entityCount + 1];
+    int unresolvedCount = 0;
+    for (int index = 0; index < state.entityCount; index++) {
+      unresolved[unresolvedCount] = state.entities[index];
+      unresolvedCount += FunnelState.isUnresolved(state.states[state.entities[index]]);
     }
-    // Runs that can reach the upper bound go first: most of them make the others unnecessary.
-    for (int record = 1; record <= state.recordCount; record++) {
-      int entity = state.recordEntities[record];
-      int maxLevel = FunnelState.countLeadingSteps(state.recordSteps[record]);
-      if (maxLevel > state.entityLevels[entity]
-          & maxLevel == FunnelState.countLeadingSteps(state.entitySteps[entity])) {
-        evaluateRun(entity, record, maxLevel);
+    if (unresolvedCount == 0) {
+      return;
+    }
+    linkRecords(recordEnds);
+    IntArrayList batch = new IntArrayList();
+    for (int index = 0; index < unresolvedCount; index++) {
+      if (prefetchCandidates(unresolved[index])) {
+        batch.add(unresolved[index]);
+      }
+      if (batch.size() == BATCH_ENTITIES || index == unresolvedCount - 1) {
+        prefetcher.loadLines();
+        for (int position = 0; position < batch.size(); position++) {
+          resolveEntity(batch.getInt(position));
+        }
+        batch.clear();
       }
     }
-    for (int entity = 1; entity <= state.entityCount; entity++) {
-      if (state.entityLevels[entity] < FunnelState.countLeadingSteps(state.entitySteps[entity])) {
-        resolveEntity(entity);
+    for (int index = 0; index < unresolvedCount; index++) {
+      state.lastLinks[unresolved[index]] = 0;
+    }
+  }
+
+  private void linkRecords(IntArrayList recordEnds) {
+    linkRecords = new int[state.recordCount + 2];
+    int count = 1;
+    for (int record = 0; record < state.recordCount; record++) {
+      linkRecords[count] = record;
+      count +=
+          FunnelState.isUnresolved(state.states[state.recordEntities[record]])
+              & -state.recordSteps[record] >>> 31;
+    }
+    linkCount = count;
+    previousLinks = new int[count];
+    linkSegments = new int[count];
+    linkSteps = new int[count];
+    minTimes = new long[count];
+    maxTimes = new long[count];
+    hasTies = new boolean[count];
+    for (int segment = 0, link = 1; segment < segments.size(); segment++) {
+      Runs runs = segments.get(segment).runs;
+      for (int end = recordEnds.getInt(segment);
+          link < linkCount && linkRecords[link] < end;
+          link++) {
+        int record = linkRecords[link];
+        int run = state.recordRuns[record];
+        previousLinks[link] = state.lastLinks[state.recordEntities[record]];
+        state.lastLinks[state.recordEntities[record]] = link;
+        linkSegments[link] = segment;
+        linkSteps[link] = state.recordSteps[record];
+        minTimes[link] = runs.getMinTime(run);
+        maxTimes[link] = runs.getMaxTime(run);
+        hasTies[link] = (runs.getFlags(run) & Runs.HAS_TIES) != 0;
       }
     }
   }
 
-  private void evaluateRun(int entity, int record, int maxLevel) {
-    SegmentSteps segment = openRecord(record);
-    // With ties, row order misses chains, so this is only a lower bound.
-    int level = segment.computeLevel(state.entityLevels[entity], maxLevel, windowMillis);
-    state.entityLevels[entity] = (byte) Math.max(level, state.entityLevels[entity]);
+  /** Returns whether the entity may reach a higher level. */
+  private boolean prefetchCandidates(int entity) {
+    int lastLink = state.lastLinks[entity];
+    if (state.eventCount > 0 && state.lastEvents[entity] != 0) {
+      return true;
+    }
+    if (previousLinks[lastLink] == 0 && !hasTies[lastLink]) {
+      return false;
+    }
+    collectLinks(entity);
+    if (links.size() > MAX_SEARCHED_RUNS) {
+      return true;
+    }
+    int level = FunnelState.getLevel(state.states[entity]) + 1;
+    long candidates = findCandidates(level);
+    for (long bits = candidates; bits != 0; bits &= bits - 1) {
+      int link = links.getInt(Long.numberOfTrailingZeros(bits));
+      segments
+          .get(linkSegments[link])
+          .prefetchRun(
+              state.recordRuns[linkRecords[link]],
+              linkSteps[link] & ((1 << level) - 1),
+              true,
+              prefetcher);
+    }
+    return candidates != 0;
+  }
+
+  private void collectLinks(int entity) {
+    links.clear();
+    for (int link = state.lastLinks[entity]; link != 0; link = previousLinks[link]) {
+      links.add(link);
+    }
   }
 
   private void resolveEntity(int entity) {
-    int upperBound = FunnelState.countLeadingSteps(state.entitySteps[entity]);
-    records.clear();
-    for (int record = state.lastRecords[entity];
-        record != 0;
-        record = state.previousRecords[record]) {
-      records.add(record);
-      int maxLevel = FunnelState.countLeadingSteps(state.recordSteps[record]);
-      if (maxLevel > state.entityLevels[entity] && maxLevel < upperBound) {
-        evaluateRun(entity, record, maxLevel);
-      }
-    }
-    int level = state.entityLevels[entity];
-    if (state.lastEvents[entity] != 0 || records.size() > MAX_SEARCHED_RECORDS) {
-      StepTimes times = sortTimes(entity, upperBound);
-      while (level < upperBound && hasChain(times, level + 1, Long.MIN_VALUE)) {
-        level++;
-      }
-    } else if (records.size() > 1 || hasTies(records.getInt(0))) {
-      for (int index = 0; index < records.size(); index++) {
-        Runs runs = segments[state.recordSegments[records.getInt(index)]].runs;
-        minTimes[index] = runs.getMinTime(state.recordRuns[records.getInt(index)]);
-        maxTimes[index] = runs.getMaxTime(state.recordRuns[records.getInt(index)]);
-      }
-      while (level < upperBound && hasChainAcrossRuns(level + 1)) {
+    int upperBound = FunnelState.countLeadingSteps((int) state.states[entity]);
+    int level = FunnelState.getLevel(state.states[entity]);
+    collectLinks(entity);
+    if (state.lastEvents[entity] != 0 || links.size() > MAX_SEARCHED_RUNS) {
+      level = searchSortedTimes(entity, level, upperBound);
+    } else {
+      while (level < upperBound) {
+        long candidates = findCandidates(level + 1);
+        if (candidates == 0
+            || !hasChain(
+                (step, time) -> findEarliestTime(candidates, step, time),
+                level + 1,
+                earliestChainTime)) {
+          break;
+        }
         level++;
       }
     }
-    state.entityLevels[entity] = (byte) level;
+    state.states[entity] |= FunnelState.encodeLevel(level);
   }
 
-  /** Searches only near runs with the last step that have a neighbor in the window, or ties. */
-  private boolean hasChainAcrossRuns(int level) {
+  /**
+   * Returns the links that a chain of {@code level} steps may use: those within the window before a
+   * run with the last step, if that run has such a neighbor or ties.
+   */
+  private long findCandidates(int level) {
+    int[] elements = links.elements();
     long candidates = 0;
-    long minTime = Long.MAX_VALUE;
-    for (int last = 0; last < records.size(); last++) {
-      if ((state.recordSteps[records.getInt(last)] >>> (level - 1) & 1) == 0) {
+    earliestChainTime = Long.MAX_VALUE;
+    for (int last = 0; last < links.size(); last++) {
+      if ((linkSteps[elements[last]] >>> (level - 1) & 1) == 0) {
         continue;
       }
+      long fromTime = minTimes[elements[last]] - windowMillis;
+      long toTime = maxTimes[elements[last]];
       long neighbors = 0;
       int steps = 0;
-      for (int other = 0; other < records.size(); other++) {
-        if (minTimes[other] <= maxTimes[last] && maxTimes[other] >= minTimes[last] - windowMillis) {
-          neighbors |= 1L << other;
-          steps |= state.recordSteps[records.getInt(other)];
-        }
+      for (int other = 0; other < links.size(); other++) {
+        long isNeighbor =
+            ~((toTime - minTimes[elements[other]]) | (maxTimes[elements[other]] - fromTime)) >> 63;
+        neighbors |= isNeighbor & 1L << other;
+        steps |= (int) isNeighbor & linkSteps[elements[other]];
       }
       if (FunnelState.countLeadingSteps(steps) >= level
-          && (Long.bitCount(neighbors) > 1 || hasTies(records.getInt(last)))) {
+          && (Long.bitCount(neighbors) > 1 || hasTies[elements[last]])) {
         candidates |= neighbors;
-        minTime = Math.min(minTime, minTimes[last] - windowMillis);
+        earliestChainTime = Math.min(earliestChainTime, fromTime);
       }
     }
-    long searched = candidates;
-    return searched != 0
-        && hasChain((step, time) -> findEarliestTime(searched, step, time), level, minTime);
+    return candidates;
   }
 
   private long findEarliestTime(long candidates, int step, long minTime) {
     long earliest = SegmentSteps.NO_TIME;
     for (long bits = candidates; bits != 0; bits &= bits - 1) {
-      int index = Long.numberOfTrailingZeros(bits);
-      int record = records.getInt(index);
-      if ((state.recordSteps[record] >>> step & 1) != 0
-          && maxTimes[index] >= minTime
-          && minTimes[index] < earliest) {
-        earliest = Math.min(earliest, openRecord(record).findEarliestTime(step, minTime));
+      int link = links.getInt(Long.numberOfTrailingZeros(bits));
+      if ((linkSteps[link] >>> step & 1) != 0
+          && maxTimes[link] >= minTime
+          && minTimes[link] < earliest) {
+        earliest = Math.min(earliest, openLink(link).findEarliestTime(step, minTime));
       }
     }
     return earliest;
@@ -151,19 +235,19 @@ final class FunnelSolver {
     }
   }
 
-  private StepTimes sortTimes(int entity, int stepCount) {
-    LongArrayList[] timesByStep = new LongArrayList[stepCount];
+  private int searchSortedTimes(int entity, int level, int upperBound) {
+    LongArrayList[] timesByStep = new LongArrayList[upperBound];
     long sizeBytes = state.getSizeBytes();
-    for (int step = 0; step < stepCount; step++) {
+    for (int step = 0; step < upperBound; step++) {
       LongArrayList times = new LongArrayList();
       for (int event = state.lastEvents[entity]; event != 0; event = state.previousEvents[event]) {
         if ((state.eventSteps[event] >>> step & 1) != 0) {
           times.add(state.eventTimes[event]);
         }
       }
-      for (int index = 0; index < records.size(); index++) {
-        if ((state.recordSteps[records.getInt(index)] >>> step & 1) != 0) {
-          collectTimes(records.getInt(index), step, times);
+      for (int index = 0; index < links.size(); index++) {
+        if ((linkSteps[links.getInt(index)] >>> step & 1) != 0) {
+          collectTimes(openLink(links.getInt(index)), step, times);
           memory.updateUsage(sizeBytes + 12L * times.size());
         }
       }
@@ -171,35 +255,31 @@ final class FunnelSolver {
       sizeBytes += 12L * times.size();
       timesByStep[step] = times;
     }
-    return (step, minTime) -> {
-      LongArrayList times = timesByStep[step];
-      int index = Arrays.binarySearch(times.elements(), 0, times.size(), minTime);
-      return index >= 0
-          ? minTime
-          : ~index < times.size() ? times.getLong(~index) : SegmentSteps.NO_TIME;
-    };
+    StepTimes sortedTimes =
+        (step, minTime) -> {
+          LongArrayList times = timesByStep[step];
+          int index = Arrays.binarySearch(times.elements(), 0, times.size(), minTime);
+          return index >= 0
+              ? minTime
+              : ~index < times.size() ? times.getLong(~index) : SegmentSteps.NO_TIME;
+        };
+    while (level < upperBound && hasChain(sortedTimes, level + 1, Long.MIN_VALUE)) {
+      level++;
+    }
+    return level;
   }
 
-  private void collectTimes(int record, int step, LongArrayList times) {
-    SegmentSteps segment = openRecord(record);
-    for (int offset = 0, length = segment.runs.getLength(state.recordRuns[record]);
-        offset < length;
-        offset += Long.SIZE) {
+  private static void collectTimes(SegmentSteps segment, int step, LongArrayList times) {
+    for (int offset = segment.getStart(); offset < segment.getEnd(); offset += Long.SIZE) {
       for (long rows = segment.readRows(step, offset); rows != 0; rows &= rows - 1) {
         times.add(segment.getTime(offset + Long.numberOfTrailingZeros(rows)));
       }
     }
   }
 
-  private boolean hasTies(int record) {
-    return (segments[state.recordSegments[record]].runs.getFlags(state.recordRuns[record])
-            & Runs.HAS_TIES)
-        != 0;
-  }
-
-  private SegmentSteps openRecord(int record) {
-    SegmentSteps segment = segments[state.recordSegments[record]];
-    segment.openRun(state.recordRuns[record]);
+  private SegmentSteps openLink(int link) {
+    SegmentSteps segment = segments.get(linkSegments[link]);
+    segment.openRun(state.recordRuns[linkRecords[link]]);
     return segment;
   }
 }

@@ -6,14 +6,13 @@ import io.loglake.cache.ShardView;
 import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.column.FixedColumn;
 import io.loglake.cache.column.RowRanges;
-import io.loglake.cache.column.Runs;
-import io.loglake.cache.column.TimeColumn;
 import io.loglake.cache.column.ValueDictionary;
 import io.loglake.cache.column.VectorParts;
 import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.LongVector;
+import io.loglake.scan.filter.BlockName;
 import io.loglake.scan.filter.Selection;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -37,6 +36,13 @@ sealed interface GroupDimension {
   void bind(ShardView view, SegmentReader reader, Selection selection);
 
   int getRunCode(int run);
+
+  default void prefetchRanges(RangeGroups batch) {}
+
+  /** Fills in the entries of {@code batch} if this dimension has a faster way than row by row. */
+  default boolean tryComputeGroups(RangeGroups batch) {
+    return false;
+  }
 
   void readCodes(int run, int offset, int length, int[] target, int position);
 
@@ -78,6 +84,11 @@ sealed interface GroupDimension {
     }
 
     @Override
+    public void prefetchRanges(RangeGroups batch) {
+      Objects.requireNonNull(values).prefetchRanges(batch.ranges, batch.prefetcher);
+    }
+
+    @Override
     public int getRunCode(int run) {
       FixedColumn bound = Objects.requireNonNull(values);
       return bound.isConstant(run) ? (int) bound.getRunValue(run) : Grouping.MIXED;
@@ -98,24 +109,24 @@ sealed interface GroupDimension {
   final class TimeBin implements GroupDimension {
     private static final int CODE_BITS = 24;
     private static final int RECENT_BIN_COUNT = 512;
-    private static final long NULL_BIN = Long.MIN_VALUE;
 
     private final long widthMillis;
     private final long originMillis;
-    private final Long2IntOpenHashMap codeByStart = new Long2IntOpenHashMap();
-    private final LongArrayList starts = new LongArrayList(List.of(NULL_BIN));
-    private final long[] recentStarts = new long[RECENT_BIN_COUNT];
-    private final int[] recentCodes = new int[RECENT_BIN_COUNT];
-    private @Nullable SegmentReader reader;
-    private @Nullable Runs runs;
-    private @Nullable TimeColumn times;
+    private final BlockName blockName;
+    private final Long2IntOpenHashMap codeByBin = new Long2IntOpenHashMap();
 
-    /** The start of the bin that {@link #findCode} found last. */
-    private long binStart;
+    /** The start of each code's bin. Code 0 is NULL. */
+    private final LongArrayList starts = new LongArrayList(new long[1]);
+
+    private final long[] recentBins = new long[RECENT_BIN_COUNT];
+    private final int[] recentCodes = new int[RECENT_BIN_COUNT];
+    private @Nullable TimeBins bins;
 
     TimeBin(long widthMillis, long originMillis) {
       this.widthMillis = widthMillis;
       this.originMillis = originMillis;
+      blockName = BlockName.of(TimeBins.class, widthMillis, originMillis);
+      Arrays.fill(recentBins, Long.MIN_VALUE);
     }
 
     @Override
@@ -129,46 +140,55 @@ sealed interface GroupDimension {
     }
 
     @Override
-    public void bind(ShardView view, SegmentReader newReader, Selection selection) {
-      reader = newReader;
-      runs = newReader.getRuns();
-      times = null;
+    public void bind(ShardView view, SegmentReader reader, Selection selection) {
+      bins = new TimeBins(reader, blockName, widthMillis, originMillis);
     }
 
     @Override
     public int getRunCode(int run) {
-      Runs bound = Objects.requireNonNull(runs);
-      if (bound.getMinTime(run) == NULL_BIN) {
-        return 0;
+      TimeBins bound = Objects.requireNonNull(bins);
+      int piece = bound.getFirstPiece(run);
+      return bound.getFirstPiece(run + 1) == piece + 1 ? findCode(bound, piece) : Grouping.MIXED;
+    }
+
+    @Override
+    public void prefetchRanges(RangeGroups batch) {
+      for (int range = 0; range < batch.ranges.getCount(); range++) {
+        Objects.requireNonNull(bins).prefetchRun(batch.ranges.getRun(range), batch.prefetcher);
       }
-      if (bound.getSpan(run) >= widthMillis) {
-        return Grouping.MIXED;
+      batch.prefetcher.loadLines();
+    }
+
+    @Override
+    public boolean tryComputeGroups(RangeGroups batch) {
+      TimeBins bound = Objects.requireNonNull(bins);
+      RowRanges ranges = batch.ranges;
+      prefetchRanges(batch);
+      batch.startEntries(false, true);
+      for (int range = 0; range < ranges.getCount(); range++) {
+        int offset = ranges.getOffset(range);
+        int end = offset + ranges.getLength(range);
+        for (int piece = bound.getFirstPiece(ranges.getRun(range)); offset < end; piece++) {
+          int pieceEnd = Math.min(end, bound.getEnd(piece));
+          if (pieceEnd > offset) {
+            batch.addEntry(findCode(bound, piece), pieceEnd - offset);
+            offset = pieceEnd;
+          }
+        }
+        batch.firstEntries[range + 1] = batch.entryCount;
       }
-      int code = findCode(bound.getMinTime(run));
-      return bound.getMaxTime(run) < binStart + widthMillis ? code : Grouping.MIXED;
+      return true;
     }
 
     @Override
     public void readCodes(int run, int offset, int length, int[] target, int position) {
-      Runs bound = Objects.requireNonNull(runs);
-      long runTime = bound.getMinTime(run);
-      if (runTime == NULL_BIN) {
-        Arrays.fill(target, position, position + length, 0);
-        return;
-      }
-      if (times == null) {
-        times = Objects.requireNonNull(reader).getTimes();
-      }
-      TimeColumn column = times;
-      int firstRow = bound.getStart(run) + offset;
-      long binEndOffset = -1;
-      for (int index = 0, code = 0; index < length; index++) {
-        int timeOffset = column.getOffset(firstRow + index);
-        if (timeOffset >= binEndOffset) {
-          code = findCode(runTime + timeOffset);
-          binEndOffset = binStart + widthMillis - runTime;
+      TimeBins bound = Objects.requireNonNull(bins);
+      for (int piece = bound.getFirstPiece(run), index = 0; index < length; piece++) {
+        int end = Math.min(length, bound.getEnd(piece) - offset);
+        if (end > index) {
+          Arrays.fill(target, position + index, position + end, findCode(bound, piece));
+          index = end;
         }
-        target[position + index] = code;
       }
     }
 
@@ -178,21 +198,27 @@ sealed interface GroupDimension {
       return new LongVector(starts.elements(), null, starts.size()).gather(codes, codes.length);
     }
 
-    private int findCode(long timeMillis) {
-      long bin = Math.floorDiv(timeMillis - originMillis, widthMillis);
+    private int findCode(TimeBins bound, int piece) {
+      if (bound.getBin(piece) == TimeBins.NULL_BIN) {
+        return 0;
+      }
+      long bin = bound.getFirstBin() + bound.getBin(piece);
       int slot = (int) bin & (RECENT_BIN_COUNT - 1);
-      binStart = bin * widthMillis + originMillis;
-      if (recentStarts[slot] != binStart || recentCodes[slot] == 0) {
-        if (codeByStart.putIfAbsent(binStart, starts.size()) == 0) {
-          starts.add(binStart);
-        }
-        if (starts.size() > 1 << CODE_BITS) {
-          throw new KernelDeclinedException("too many time bins");
-        }
-        recentStarts[slot] = binStart;
-        recentCodes[slot] = codeByStart.get(binStart);
+      if (recentBins[slot] != bin) {
+        recentBins[slot] = bin;
+        recentCodes[slot] = assignCode(bin);
       }
       return recentCodes[slot];
+    }
+
+    private int assignCode(long bin) {
+      if (codeByBin.putIfAbsent(bin, starts.size()) == 0) {
+        starts.add(bin * widthMillis + originMillis);
+      }
+      if (starts.size() > 1 << CODE_BITS) {
+        throw new KernelDeclinedException("too many time bins");
+      }
+      return codeByBin.get(bin);
     }
   }
 

@@ -2,6 +2,7 @@ package io.loglake.scan;
 
 import io.loglake.cache.SegmentReader;
 import io.loglake.cache.ShardView;
+import io.loglake.cache.column.RowRanges;
 import io.loglake.cache.column.Runs;
 import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
@@ -81,6 +82,38 @@ final class Grouping {
       codes = codes << dimension.getCodeBits() | code;
     }
     return findGroup(codes);
+  }
+
+  /** Fills in the entries of the ranges of {@code batch}. */
+  void computeGroups(RangeGroups batch) {
+    if (dimensions.length == 1 && dimensions[0].tryComputeGroups(batch)) {
+      return;
+    }
+    RowRanges ranges = batch.ranges;
+    batch.startEntries(false, false);
+    for (int range = 0, group;
+        range < ranges.getCount() && (group = getRunGroup(ranges.getRun(range))) != MIXED;
+        range++) {
+      batch.addEntry(group, ranges.getLength(range));
+      batch.firstEntries[range + 1] = range + 1;
+    }
+    if (batch.entryCount == ranges.getCount()) {
+      return;
+    }
+    for (GroupDimension dimension : dimensions) {
+      dimension.prefetchRanges(batch);
+    }
+    batch.startEntries(true, true);
+    for (int range = 0; range < ranges.getCount(); range++) {
+      readGroups(
+          ranges.getRun(range),
+          ranges.getOffset(range),
+          ranges.getLength(range),
+          batch.groups,
+          batch.entryCount);
+      batch.entryCount += ranges.getLength(range);
+      batch.firstEntries[range + 1] = batch.entryCount;
+    }
   }
 
   /** Writes the groups of {@code length} rows from {@code offset} of {@code run}. */

@@ -1,42 +1,59 @@
 package io.loglake.scan;
 
+import io.loglake.cache.block.Prefetcher;
 import io.loglake.cache.column.RowRanges;
-import java.util.Arrays;
 
 /**
- * The groups of a batch of row ranges. A range has one entry if its rows share a group, and one per
- * row otherwise. Reused between batches.
+ * The groups of a batch of row ranges, as entries. Either every row has an entry, or an entry
+ * covers consecutive rows of one range. Reused between batches.
  */
 final class RangeGroups {
   final RowRanges ranges = new RowRanges();
-  int[] firstEntries = new int[1];
-  int[] entries = new int[0];
+  final Prefetcher prefetcher = new Prefetcher();
+  boolean hasEntryPerRow;
+  int entryCount;
 
-  void computeGroups(Grouping grouping) {
-    int count = ranges.getCount();
-    if (firstEntries.length <= count) {
-      firstEntries = new int[2 * count];
+  /** The first entry of each range, then the entry count. */
+  int[] firstEntries = new int[1];
+
+  int[] groups = new int[0];
+
+  /** The row count of each entry, unless {@link #hasEntryPerRow}. */
+  int[] lengths = new int[0];
+
+  /**
+   * Starts to describe {@link #ranges}. There is room for one entry per row if {@code
+   * hasManyEntries}, else per range.
+   */
+  void startEntries(boolean isPerRow, boolean hasManyEntries) {
+    hasEntryPerRow = isPerRow;
+    entryCount = 0;
+    if (firstEntries.length <= ranges.getCount()) {
+      firstEntries = new int[2 * ranges.getCount()];
     }
-    int entryCount = 0;
-    for (int range = 0; range < count; range++) {
-      int run = ranges.getRun(range);
-      int group = grouping.getRunGroup(run);
-      int length = group == Grouping.MIXED ? ranges.getLength(range) : 1;
-      if (entryCount + length > entries.length) {
-        entries = Arrays.copyOf(entries, 2 * (entryCount + length));
-      }
-      if (group == Grouping.MIXED) {
-        grouping.readGroups(run, ranges.getOffset(range), length, entries, entryCount);
-      } else {
-        entries[entryCount] = group;
-      }
-      entryCount += length;
-      firstEntries[range + 1] = entryCount;
+    int capacity = hasManyEntries ? ranges.getRowCount() : ranges.getCount();
+    if (groups.length < capacity) {
+      groups = new int[capacity + capacity / 4];
+    }
+    if (!isPerRow && lengths.length < capacity) {
+      lengths = new int[groups.length];
     }
   }
 
-  /** Returns 1 if {@code range} has an entry per row, and 0 if it has one for all. */
-  int getEntryStride(int range) {
-    return firstEntries[range + 1] - firstEntries[range] > 1 ? 1 : 0;
+  void addEntry(int group, int length) {
+    groups[entryCount] = group;
+    lengths[entryCount++] = length;
+  }
+
+  /** Returns the group of the row at {@code index} within {@code range}. */
+  int findGroup(int range, int index) {
+    int entry = firstEntries[range];
+    if (hasEntryPerRow) {
+      return groups[entry + index];
+    }
+    while (index >= lengths[entry]) {
+      index -= lengths[entry++];
+    }
+    return groups[entry];
   }
 }

@@ -4,7 +4,6 @@ import io.loglake.cache.CacheSettings;
 import io.loglake.cache.SegmentCache;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.config.Setting;
-import io.loglake.core.config.Settings;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableChange;
@@ -21,15 +20,20 @@ public final class ScanService implements AutoCloseable {
           "scan.kernels",
           "true",
           "Whether aggregates and funnels run on encoded data; false runs them in the generic engine");
+  public static final Setting<Boolean> ADAPTIVE_INDEXES =
+      Setting.ofBoolean(
+          "scan.adaptive_indexes",
+          "true",
+          "Whether per-segment results of recurring predicates and funnel steps are cached");
   public static final List<Setting<?>> SETTINGS =
-      Stream.concat(CacheSettings.SETTINGS.stream(), Stream.of(KERNELS)).toList();
+      Stream.concat(CacheSettings.SETTINGS.stream(), Stream.of(KERNELS, ADAPTIVE_INDEXES)).toList();
 
   private final SegmentCache cache;
-  private final Settings settings;
+  private final ScanResources resources;
 
   public ScanService(NodeContext node, ObjectStore store) {
     cache = new SegmentCache(node, store);
-    settings = node.settings();
+    resources = new ScanResources(node);
   }
 
   /** Returns the source of the rows of {@code shard}, for use by one thread. */
@@ -43,7 +47,7 @@ public final class ScanService implements AutoCloseable {
    * of other tables.
    */
   public PlanSource createSource(TableSnapshot snapshot, List<Shard> shards, QueryContext context) {
-    return new ShardSource(cache.getTable(snapshot), snapshot, shards, context, settings);
+    return new ShardSource(cache.getTable(snapshot), snapshot, shards, context, resources);
   }
 
   /** Receives every commit in order. Does not block. */

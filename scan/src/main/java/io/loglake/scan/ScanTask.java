@@ -17,6 +17,7 @@ import io.loglake.engine.QueryContext;
 import io.loglake.engine.QueryContext.Counter;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expressions;
+import io.loglake.scan.filter.BlockName;
 import io.loglake.scan.filter.Condition;
 import io.loglake.scan.filter.ScanFilter;
 import io.loglake.scan.filter.Selection;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows that one pipeline reads from some shards of a snapshot. Not thread-safe. */
 final class ScanTask implements ReadContext {
+  final ScanResources resources;
   final TableCache table;
   final TableSchema schema;
   final ScanPipeline pipeline;
@@ -41,11 +43,13 @@ final class ScanTask implements ReadContext {
   private long hitCount;
 
   ScanTask(
+      ScanResources resources,
       TableCache table,
       TableSnapshot snapshot,
       List<Shard> shards,
       ScanPipeline pipeline,
       QueryContext context) {
+    this.resources = resources;
     this.table = table;
     this.snapshot = snapshot;
     this.pipeline = pipeline;
@@ -57,7 +61,12 @@ final class ScanTask implements ReadContext {
   }
 
   Condition createCondition(Expression predicate) {
-    return new Condition(table, pipeline.scan().columns(), predicate);
+    return new Condition(table, pipeline.scan().columns(), predicate, this::recordUse);
+  }
+
+  /** Returns whether recent scans have used {@code name} often enough to index it. */
+  boolean recordUse(BlockName name) {
+    return !isLookup() && resources.usage.recordUse(name, context);
   }
 
   List<Condition> createConditions(Expression predicate) {

@@ -2,6 +2,7 @@ package io.loglake.scan;
 
 import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.NativeMemory;
+import io.loglake.cache.block.Prefetcher;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.column.TimeColumn;
 import io.loglake.scan.filter.BitmapFilter;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of one segment that satisfy each step of a funnel, and searches among them. One run is
- * open at a time, and offsets are relative to it.
+ * open at a time, and offsets are relative to its first row.
  */
 final class SegmentSteps {
   static final long NO_TIME = Long.MAX_VALUE;
@@ -25,11 +26,12 @@ final class SegmentSteps {
   /** The address of each step's cached row bitmap, or 0. */
   private final long[] rowBitmaps;
 
-  private final long[] filterRows = new long[Runs.MAX_RUN_LENGTH / Long.SIZE + 1];
+  private final long[] filterRows = new long[Runs.MAX_RUN_LENGTH / Long.SIZE + 2];
   private @Nullable TimeColumn times;
   private int run = -1;
+  private int firstRow;
   private int start;
-  private int length;
+  private int end;
   private boolean isFiltered;
 
   /** A row satisfies a step if both {@code filter} and that element of {@code steps} select it. */
@@ -51,17 +53,42 @@ final class SegmentSteps {
     return steps[step];
   }
 
+  /** Adds what a search of {@code someRun} for the steps in the bit mask {@code stepMask} reads. */
+  void prefetchRun(int someRun, int stepMask, boolean includesTimes, Prefetcher prefetcher) {
+    int row = runs.getStart(someRun);
+    for (int step = 0; step < rowBitmaps.length; step++) {
+      if (rowBitmaps[step] != 0) {
+        prefetcher.addRange(rowBitmaps[step] + (row >>> 3), 24 & -(stepMask >>> step & 1));
+      } else if ((stepMask >>> step & 1) != 0) {
+        steps[step].prefetchRows(someRun, prefetcher);
+      }
+    }
+    filter.prefetchRows(someRun, prefetcher);
+    if (includesTimes) {
+      getTimes().prefetchRows(row, runs.getLength(someRun), prefetcher);
+    }
+  }
+
   void openRun(int newRun) {
     if (newRun == run) {
       return;
     }
     run = newRun;
-    start = runs.getStart(run);
-    length = runs.getStart(run + 1) - start;
+    firstRow = runs.getStart(run);
+    start = filter.getStart(run);
+    end = filter.getEnd(run);
     isFiltered = !Bitmaps.isSet(filter.getAllRuns(), run);
-    for (int offset = 0; isFiltered && offset < length; offset += Long.SIZE) {
-      filterRows[offset >>> 6] = filter.matchRows(run, offset, length);
+    for (int offset = start; isFiltered && offset < end; offset += Long.SIZE) {
+      filterRows[(offset - start) >>> 6] = filter.matchRows(run, offset, end);
     }
+  }
+
+  int getStart() {
+    return start;
+  }
+
+  int getEnd() {
+    return end;
   }
 
   /** Returns those of {@code candidateSteps}, a bit mask, that a row of the open run satisfies. */
@@ -69,18 +96,20 @@ final class SegmentSteps {
     int found = 0;
     for (int bits = candidateSteps; bits != 0; bits &= bits - 1) {
       found |=
-          findNextRow(Integer.numberOfTrailingZeros(bits), 0) < 0 ? 0 : Integer.lowestOneBit(bits);
+          Integer.lowestOneBit(bits)
+              & ~(findNextRow(Integer.numberOfTrailingZeros(bits), start) >> 31);
     }
     return found;
   }
 
   /**
    * Returns the level of the open run alone if it exceeds {@code knownLevel}, and at most that
-   * otherwise. The run has no ties and has the first {@code maxLevel} steps.
+   * otherwise. The run may have the first {@code maxLevel} steps. Chains follow row order, so for a
+   * run with ties the result is a lower bound.
    */
   int computeLevel(int knownLevel, int maxLevel, long windowMillis) {
     int level = 0;
-    int lastRow = 0;
+    int lastRow = start;
     for (int row; level < maxLevel && (row = findNextRow(level, lastRow)) >= 0; level++) {
       lastRow = row;
     }
@@ -88,23 +117,33 @@ final class SegmentSteps {
       return level;
     }
     while (level > Math.max(1, knownLevel) && !hasChain(level, lastRow, windowMillis)) {
-      lastRow = findChainEnd(--level, 0);
+      lastRow = findChainEnd(--level, start);
     }
     return level;
   }
 
   /**
-   * Returns the first time at or after {@code minTime} of a step that the open run has, or {@link
-   * #NO_TIME}.
+   * Returns the first time at or after {@code minTime} of a step that the open run may have, or
+   * {@link #NO_TIME}.
    */
   long findEarliestTime(int step, long minTime) {
-    long runTime = runs.getMinTime(run);
-    int row = findNextRow(step, minTime <= runTime ? 0 : getTimes().findOffset(run, minTime));
+    int row =
+        findNextRow(
+            step,
+            minTime <= runs.getMinTime(run)
+                ? start
+                : Math.max(start, getTimes().findOffset(run, minTime)));
     return row < 0 ? NO_TIME : getTime(row);
   }
 
   long getTime(int offset) {
-    return runs.getMinTime(run) + getTimes().getOffset(start + offset);
+    return runs.getMinTime(run) + getTimes().getOffset(firstRow + offset);
+  }
+
+  /** Returns the milliseconds between two rows. */
+  int getDistance(int firstOffset, int lastOffset) {
+    TimeColumn column = getTimes();
+    return column.getOffset(firstRow + lastOffset) - column.getOffset(firstRow + firstOffset);
   }
 
   /**
@@ -114,43 +153,47 @@ final class SegmentSteps {
   long readRows(int step, int offset) {
     long rows =
         rowBitmaps[step] != 0
-            ? NativeMemory.getBits(rowBitmaps[step], start + offset)
-                & Bitmaps.getLowBits(length - offset)
-            : steps[step].matchRows(run, offset, length);
-    return isFiltered
-        ? rows
-            & (filterRows[offset >>> 6] >>> offset | filterRows[(offset >>> 6) + 1] << 1 << ~offset)
-        : rows;
-  }
-
-  /** Tries each minimal chain of {@code level} steps, from the one that ends at {@code lastRow}. */
-  private boolean hasChain(int level, int lastRow, long windowMillis) {
-    TimeColumn column = getTimes();
-    while (lastRow >= 0) {
-      int firstRow = lastRow;
-      for (int step = level - 2; step >= 0; step--) {
-        firstRow = findPreviousRow(step, firstRow);
-      }
-      if (column.getOffset(start + lastRow) - column.getOffset(start + firstRow) <= windowMillis) {
-        return true;
-      }
-      lastRow = findChainEnd(level, firstRow + 1);
-    }
-    return false;
+            ? NativeMemory.getBits(rowBitmaps[step], firstRow + offset)
+                & Bitmaps.getLowBits(end - offset)
+            : steps[step].matchRows(run, offset, end);
+    return isFiltered ? rows & Bitmaps.readBits(filterRows, offset - start) : rows;
   }
 
   /**
    * Returns the last row of the earliest chain of {@code level} steps from {@code row} on, or -1.
    */
-  private int findChainEnd(int level, int row) {
+  int findChainEnd(int level, int row) {
     for (int step = 0; step < level && row >= 0; step++) {
       row = findNextRow(step, row);
     }
     return row;
   }
 
+  /**
+   * Returns the first row of the latest chain of {@code level} steps that ends at {@code row}. One
+   * must exist.
+   */
+  int findChainStart(int level, int row) {
+    for (int step = level - 2; step >= 0; step--) {
+      row = findPreviousRow(step, row);
+    }
+    return row;
+  }
+
+  /** Tries each minimal chain of {@code level} steps, from the one that ends at {@code lastRow}. */
+  private boolean hasChain(int level, int lastRow, long windowMillis) {
+    while (lastRow >= 0) {
+      int chainStart = findChainStart(level, lastRow);
+      if (getDistance(chainStart, lastRow) <= windowMillis) {
+        return true;
+      }
+      lastRow = findChainEnd(level, chainStart + 1);
+    }
+    return false;
+  }
+
   private int findNextRow(int step, int offset) {
-    for (; offset < length; offset += Long.SIZE) {
+    for (; offset < end; offset += Long.SIZE) {
       long rows = readRows(step, offset);
       if (rows != 0) {
         return offset + Long.numberOfTrailingZeros(rows);
@@ -159,12 +202,11 @@ final class SegmentSteps {
     return -1;
   }
 
-  /** There must be a row of {@code step} at or before {@code lastOffset}. */
   private int findPreviousRow(int step, int lastOffset) {
     for (; ; lastOffset -= Long.SIZE) {
-      int offset = Math.max(0, lastOffset - 63);
+      int offset = Math.max(start, lastOffset - 63);
       long rows = readRows(step, offset) << (63 - lastOffset + offset);
-      if (rows != 0 || offset == 0) {
+      if (rows != 0 || offset == start) {
         return lastOffset - Long.numberOfLeadingZeros(rows);
       }
     }

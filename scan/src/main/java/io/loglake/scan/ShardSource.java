@@ -2,7 +2,6 @@ package io.loglake.scan;
 
 import io.loglake.cache.TableCache;
 import io.loglake.core.LogLakeException;
-import io.loglake.core.config.Settings;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableSchema;
@@ -39,25 +38,25 @@ final class ShardSource implements PlanSource {
   private final TableSnapshot snapshot;
   private final List<Shard> shards;
   private final QueryContext context;
-  private final Settings settings;
+  private final ScanResources resources;
 
   ShardSource(
       TableCache table,
       TableSnapshot snapshot,
       List<Shard> shards,
       QueryContext context,
-      Settings settings) {
+      ScanResources resources) {
     this.table = table;
     this.snapshot = snapshot;
     this.shards = shards;
     this.context = context;
-    this.settings = settings;
+    this.resources = resources;
   }
 
   @Override
   public @Nullable BatchStream tryOpen(PlanNode node) {
     if (node instanceof PlanNode.Aggregate aggregate) {
-      return settings.get(ScanService.KERNELS) ? tryOpenAggregate(aggregate) : null;
+      return resources.usesKernels ? tryOpenAggregate(aggregate) : null;
     }
     if (node instanceof PlanNode.Sort sort) {
       return tryOpenTopRows(sort);
@@ -196,7 +195,7 @@ final class ShardSource implements PlanSource {
   }
 
   private ScanTask createTask(ScanPipeline pipeline) {
-    return new ScanTask(table, snapshot, shards, pipeline, context);
+    return new ScanTask(resources, table, snapshot, shards, pipeline, context);
   }
 
   private BatchStream executeOver(PlanNode plan, BatchStream input) {

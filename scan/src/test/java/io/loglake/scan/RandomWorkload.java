@@ -169,7 +169,7 @@ final class RandomWorkload {
   private PlanNode createFunnel(List<Expression> conjuncts) {
     List<String> kinds =
         Stream.generate(() -> KINDS.get(random.nextInt(KINDS.size())))
-            .limit(pick(1, 2, 3, 4, 5, 5, 32))
+            .limit(pick(1, 2, 3, 4, 5, 12, 30))
             .toList();
     List<Expression> steps =
         kinds.stream()

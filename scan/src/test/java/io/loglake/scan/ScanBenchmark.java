@@ -31,16 +31,16 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Measures the CPU time of each reference query shape on one core's share of the peak workload: 50
- * million rows over 10,000 seconds in four shards. Arguments: seconds per shape, a regular
- * expression of shapes, then settings as {@code key=value}.
+ * Measures the CPU time of each reference query shape on two shards of the peak workload: 25
+ * million rows over 10,000 seconds. Arguments: queries per shape, a regular expression of shapes,
+ * then settings as {@code key=value}.
  */
 public final class ScanBenchmark {
   private static final long END_MILLIS = 1_800_000_000_000L;
   private static final long HISTORY_MILLIS = 10_000_000;
-  private static final int RECORDS_PER_SECOND = 5000;
-  private static final int USER_COUNT = Integer.getInteger("scan.userCount", 125_000);
-  private static final int SHARD_COUNT = 4;
+  private static final int RECORDS_PER_SECOND = 2500;
+  private static final int USER_COUNT = Integer.getInteger("scan.userCount", 62_500);
+  private static final int SHARD_COUNT = 2;
   private static final List<String> STEPS =
       List.of(
           "impression",
@@ -78,11 +78,11 @@ public final class ScanBenchmark {
     try (TestTable table =
         new TestTable(
             EventSchema.TABLE_SCHEMA, Files.createTempDirectory("scan-benchmark"), settings)) {
-      new ScanBenchmark().run(table, Double.parseDouble(arguments[0]), arguments[1]);
+      new ScanBenchmark().run(table, Integer.parseInt(arguments[0]), arguments[1]);
     }
   }
 
-  private void run(TestTable table, double seconds, String shapePattern) {
+  private void run(TestTable table, int queryCount, String shapePattern) {
     appendHistory(table);
     Map<String, Function<List<Expression>, PlanNode>> shapes = createShapes();
     shapes.keySet().removeIf(name -> !name.matches(shapePattern));
@@ -99,24 +99,33 @@ public final class ScanBenchmark {
         "load: %.1f s, %.1f fetched bytes/row%n",
         (System.nanoTime() - startNanos) / 1e9,
         (double) table.getLoadedBytes() / table.getSnapshot().getRowCount());
-    for (boolean isWarmUp : new boolean[] {true, false}) {
-      shapes.forEach((name, shape) -> measureShape(table, isWarmUp ? null : name, shape, seconds));
+    for (boolean isWarmUp : new boolean[] {true, true, true, false}) {
+      if (isWarmUp) {
+        shapes.values().forEach(shape -> measureShape(table, null, shape, queryCount));
+      } else {
+        reportShapes(table, shapes, queryCount);
+      }
     }
     System.out.printf(
         "cache: %.1f bytes/row%n",
         (double) table.service.getCache().getMemoryBytes() / table.getSnapshot().getRowCount());
   }
 
+  private void reportShapes(
+      TestTable table, Map<String, Function<List<Expression>, PlanNode>> shapes, int queryCount) {
+    shapes.forEach((name, shape) -> measureShape(table, name, shape, queryCount));
+  }
+
   private void measureShape(
-      TestTable table, String name, Function<List<Expression>, PlanNode> shape, double seconds) {
-    random.setSeed(name == null ? 1 : 2);
+      TestTable table, String name, Function<List<Expression>, PlanNode> shape, int queryCount) {
+    random.setSeed(1);
     long totalNanos = 0;
     long totalRows = 0;
     long shortestNanos = Long.MAX_VALUE;
-    int queryCount = 0;
+
     long startBytes = THREADS.getCurrentThreadAllocatedBytes();
-    for (; totalNanos < seconds * 1e9; queryCount++) {
-      long durationMillis = (long) (HISTORY_MILLIS / Math.pow(200, random.nextDouble()));
+    for (int query = 0; query < queryCount; query++) {
+      long durationMillis = (long) (HISTORY_MILLIS / Math.pow(200, query * 0.618034 % 1));
       List<Expression> conjuncts = new ArrayList<>();
       long endMillis =
           random.nextInt(5) > 0

@@ -41,7 +41,7 @@ class ScanDifferentialTest {
     Map<String, String> settings =
         Map.of(
             "cache.segment_rows",
-            seed % 2 == 0 ? "2000000" : "3000",
+            seed % 2 == 0 ? "10000" : "3000",
             "cache.memory_size",
             seed % 3 == 0 ? "200KiB" : "1GiB",
             "cache.disk_size",
@@ -83,11 +83,15 @@ class ScanDifferentialTest {
       TestTable table, RandomWorkload workload, TestTable.Snapshot snapshot, List<Shard> shards) {
     List<Batch> rows =
         shards.stream().flatMap(shard -> table.readRows(snapshot.files(), shard).stream()).toList();
-    for (int index = 0; index < 10; index++) {
+    for (int index = 0; index < 6; index++) {
       PlanNode plan = workload.createPlan();
-      assertThat(countRows(table.execute(plan, snapshot, shards)))
-          .as("version=%d, shards=%s, plan=%s", snapshot.version(), shards, plan)
-          .isEqualTo(countRows(TestTable.executeGeneric(plan, rows)));
+      Map<List<Object>, Long> expected = countRows(TestTable.executeGeneric(plan, rows));
+      // The third use of a predicate or a funnel builds its index, and the fourth finds it.
+      for (int repetition = 0; repetition < 4; repetition++) {
+        assertThat(countRows(table.execute(plan, snapshot, shards)))
+            .as("version=%d, shards=%s, plan=%s", snapshot.version(), shards, plan)
+            .isEqualTo(expected);
+      }
     }
   }
 

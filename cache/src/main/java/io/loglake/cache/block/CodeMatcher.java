@@ -4,6 +4,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.ShortVector;
+import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
 /** Compares 64 codes in native memory at once. This is the only use of the Vector API here. */
@@ -24,6 +25,22 @@ public final class CodeMatcher {
       bits |=
           ByteVector.fromMemorySegment(BYTES, MEMORY, address + index, ByteOrder.nativeOrder())
                   .eq((byte) code)
+                  .toLong()
+              << index;
+    }
+    return bits;
+  }
+
+  /**
+   * Returns a bit for each of the 64 unsigned bytes at {@code address} below {@code limit}, which
+   * is at most 255.
+   */
+  public static long matchBytesBelow(long address, int limit) {
+    long bits = 0;
+    for (int index = 0; index < Long.SIZE; index += BYTES.length()) {
+      bits |=
+          ByteVector.fromMemorySegment(BYTES, MEMORY, address + index, ByteOrder.nativeOrder())
+                  .compare(VectorOperators.ULT, (byte) Math.max(0, limit))
                   .toLong()
               << index;
     }

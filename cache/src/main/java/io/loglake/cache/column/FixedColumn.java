@@ -3,6 +3,7 @@ package io.loglake.cache.column;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.CodeMatcher;
 import io.loglake.cache.block.NativeMemory;
+import io.loglake.cache.block.Prefetcher;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.ColumnVector;
@@ -149,6 +150,24 @@ public final class FixedColumn implements CachedColumn {
       return code > 0xff ? 0 : CodeMatcher.matchBytes(address, code);
     }
     return CodeMatcher.matchShorts(address, code);
+  }
+
+  /** Adds the entries of {@code run}. */
+  public void prefetchRun(int run, Prefetcher prefetcher) {
+    int firstEntry = getFirstEntry(run);
+    int count = getFirstEntry(run + 1) - firstEntry;
+    prefetcher.addRange(entries + (long) width * firstEntry, width * count);
+    if (isSparse) {
+      prefetcher.addRange(entryOffsets + 2L * firstEntry, 2 * count);
+    }
+  }
+
+  /** Loads the entries of the runs of {@code ranges} into the CPU cache. */
+  public void prefetchRanges(RowRanges ranges, Prefetcher prefetcher) {
+    for (int range = 0; range < ranges.getCount() && entryCount > 0; range++) {
+      prefetchRun(ranges.getRun(range), prefetcher);
+    }
+    prefetcher.loadLines();
   }
 
   /** Copies the codes of {@code length} rows from {@code offset} of {@code run}. */

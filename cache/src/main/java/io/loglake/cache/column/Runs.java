@@ -1,11 +1,12 @@
 package io.loglake.cache.column;
 
 import io.loglake.cache.block.Block;
+import io.loglake.cache.block.CodeMatcher;
 import io.loglake.cache.block.NativeMemory;
 import io.loglake.core.table.TimeRange;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.function.IntToLongFunction;
 
 /**
  * The division of a segment into runs. A run is a sequence of rows in time order that have the same
@@ -18,35 +19,40 @@ public final class Runs {
   /** Set if two rows of the run have the same time. */
   public static final int HAS_TIES = 1;
 
-  /** Set on the first run of each key. */
-  public static final int STARTS_KEY = 2;
+  /** Ranks are below this. A time's rank is the number of the segment's time quantiles up to it. */
+  public static final int RANK_LIMIT = 128;
 
   private final int runCount;
   private final int rowCount;
-  private final int keyCount;
+
   private final long minTime;
   private final long maxTime;
   private final long starts;
   private final long minTimes;
   private final long spans;
   private final long flags;
+  private final long quantiles;
+  private final long minRanks;
+  private final long maxRanks;
 
   public Runs(Block block) {
     runCount = (int) block.getHeader(0);
     rowCount = (int) block.getHeader(1);
-    keyCount = (int) block.getHeader(2);
-    minTime = block.getHeader(3);
-    maxTime = block.getHeader(4);
+    minTime = block.getHeader(2);
+    maxTime = block.getHeader(3);
     starts = block.getSection(0);
     minTimes = block.getSection(1);
     spans = block.getSection(2);
     flags = block.getSection(3);
+    quantiles = block.getSection(4);
+    minRanks = block.getSection(5);
+    maxRanks = block.getSection(6);
   }
 
   /**
    * Encodes runs from their first rows, which end with the row count, and the times of all rows.
    */
-  public static Block encode(int[] runStarts, long[] times, BitSet keyStartRows) {
+  public static Block encode(int[] runStarts, long[] times) {
     int runCount = runStarts.length - 1;
     long[] minTimes = new long[runCount];
     int[] spans = new int[runCount];
@@ -62,16 +68,52 @@ public final class Runs {
       for (int row = start; row < last; row++) {
         hasTies |= times[row] == times[row + 1];
       }
-      flags[run] = (byte) ((hasTies ? HAS_TIES : 0) | (keyStartRows.get(start) ? STARTS_KEY : 0));
+      flags[run] = (byte) (hasTies ? HAS_TIES : 0);
       minTime = Math.min(minTime, times[start]);
       maxTime = Math.max(maxTime, times[last]);
     }
+    long[] quantiles = new long[RANK_LIMIT - 1];
+    Arrays.setAll(
+        quantiles,
+        index -> runCount == 0 ? 0 : times[(int) ((long) index * times.length / quantiles.length)]);
+    Arrays.sort(quantiles);
+    byte[] minRanks = new byte[runCount];
+    byte[] maxRanks = new byte[runCount];
+    for (int run = 0; run < runCount; run++) {
+      minRanks[run] = (byte) findRank(index -> quantiles[index], minTimes[run]);
+      maxRanks[run] = (byte) findRank(index -> quantiles[index], minTimes[run] + spans[run]);
+    }
     return Block.create(
-        new long[] {runCount, runStarts[runCount], keyStartRows.cardinality(), minTime, maxTime},
+        new long[] {runCount, runStarts[runCount], minTime, maxTime},
         MemorySegment.ofArray(runStarts),
         MemorySegment.ofArray(minTimes),
         MemorySegment.ofArray(spans),
-        MemorySegment.ofArray(flags));
+        MemorySegment.ofArray(flags),
+        MemorySegment.ofArray(quantiles),
+        MemorySegment.ofArray(minRanks),
+        MemorySegment.ofArray(maxRanks));
+  }
+
+  public int findRank(long timeMillis) {
+    return findRank(index -> NativeMemory.getLong(quantiles, index), timeMillis);
+  }
+
+  private static int findRank(IntToLongFunction quantiles, long timeMillis) {
+    int rank = 0;
+    for (int step = RANK_LIMIT / 2; step > 0; step /= 2) {
+      rank += quantiles.applyAsLong(rank + step - 1) <= timeMillis ? step : 0;
+    }
+    return rank;
+  }
+
+  /** Returns which of the 64 runs from {@code 64 * word} start at a rank below {@code limit}. */
+  public long matchMinRanksBelow(int word, int limit) {
+    return CodeMatcher.matchBytesBelow(minRanks + (long) word * Long.SIZE, limit);
+  }
+
+  /** Returns which of the 64 runs from {@code 64 * word} end at a rank below {@code limit}. */
+  public long matchMaxRanksBelow(int word, int limit) {
+    return CodeMatcher.matchBytesBelow(maxRanks + (long) word * Long.SIZE, limit);
   }
 
   public int getRunCount() {
@@ -80,10 +122,6 @@ public final class Runs {
 
   public int getRowCount() {
     return rowCount;
-  }
-
-  public int getKeyCount() {
-    return keyCount;
   }
 
   public TimeRange getTimes() {

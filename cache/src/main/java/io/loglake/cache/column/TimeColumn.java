@@ -2,6 +2,7 @@ package io.loglake.cache.column;
 
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.NativeMemory;
+import io.loglake.cache.block.Prefetcher;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.LongVector;
 import java.lang.foreign.MemorySegment;
@@ -43,6 +44,10 @@ public final class TimeColumn implements CachedColumn {
       low += (getOffset(low + (length >>> 1) - 1) - target) >> 31 & length >>> 1;
     }
     return low - start;
+  }
+
+  public void prefetchRows(int firstRow, int rowCount, Prefetcher prefetcher) {
+    prefetcher.addRange(offsets + 4L * firstRow, 4 * rowCount);
   }
 
   @Override

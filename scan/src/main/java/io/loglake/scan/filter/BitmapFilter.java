@@ -2,6 +2,7 @@ package io.loglake.scan.filter;
 
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.NativeMemory;
+import io.loglake.cache.block.Prefetcher;
 import io.loglake.cache.column.Runs;
 import java.lang.foreign.MemorySegment;
 
@@ -54,5 +55,10 @@ public final class BitmapFilter implements RowFilter {
   @Override
   public long matchRows(int run, int offset) {
     return NativeMemory.getBits(rowBitmap, runs.getStart(run) + offset);
+  }
+
+  @Override
+  public void prefetchRows(int run, Prefetcher prefetcher) {
+    prefetcher.addAddress(rowBitmap + (runs.getStart(run) >>> 3));
   }
 }

@@ -38,9 +38,33 @@ public final class Bitmaps {
     bitmap[(index >>> 6) + 1] |= bits >>> 1 >>> ~index;
   }
 
-  static void intersect(long[] target, long[] other) {
+  public static void intersect(long[] target, long[] other) {
     for (int word = 0; word < target.length; word++) {
       target[word] &= other[word];
     }
+  }
+
+  /** Returns the 64 bits from {@code index} on. The bitmap needs one spare word. */
+  public static long readBits(long[] bitmap, int index) {
+    return bitmap[index >>> 6] >>> index | bitmap[(index >>> 6) + 1] << 1 << ~index;
+  }
+
+  public static int countBits(long[] bitmap) {
+    int count = 0;
+    for (long word : bitmap) {
+      count += Long.bitCount(word);
+    }
+    return count;
+  }
+
+  /** Returns the indexes of the {@code count} set bits. */
+  public static int[] listBits(long[] bitmap, int count) {
+    int[] indexes = new int[count];
+    for (int word = 0, position = 0; position < count; word++) {
+      for (long bits = bitmap[word]; bits != 0; bits &= bits - 1) {
+        indexes[position++] = word << 6 | Long.numberOfTrailingZeros(bits);
+      }
+    }
+    return indexes;
   }
 }

@@ -2,10 +2,12 @@ package io.loglake.scan.filter;
 
 import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.Block;
+import io.loglake.cache.block.Prefetcher;
 import io.loglake.cache.column.FixedColumn;
 import io.loglake.cache.column.Runs;
 import io.loglake.core.table.Column;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,17 +24,39 @@ final class CodeFilters {
 
   private record BitmapName(int fieldId, int code) {}
 
+  /** Some of the codes below {@code codeLimit}. */
+  static final class CodeSet {
+    private final int[] codes;
+    private final int codeLimit;
+    private long @Nullable [] bitmap;
+
+    CodeSet(int[] codes, int codeLimit) {
+      this.codes = codes;
+      this.codeLimit = codeLimit;
+    }
+
+    private long[] getBitmap() {
+      if (bitmap == null) {
+        bitmap = Bitmaps.createEmpty(Math.max(codeLimit, Arrays.stream(codes).max().orElse(0) + 1));
+        for (int code : codes) {
+          Bitmaps.setBit(bitmap, code);
+        }
+      }
+      return bitmap;
+    }
+  }
+
   private CodeFilters() {}
 
   /** Returns null if the segment stores {@code column} without codes. */
   static @Nullable RowFilter createFilter(
       SegmentReader reader,
       Column column,
-      Supplier<int @Nullable []> codeSupplier,
-      int @Nullable [] knownCodes) {
-    if (knownCodes != null && knownCodes.length == 1) {
+      Supplier<@Nullable CodeSet> codeSupplier,
+      @Nullable CodeSet knownCodes) {
+    if (knownCodes != null && knownCodes.codes.length == 1) {
       // A cached bitmap is enough, even if the column itself has been evicted.
-      Block bitmap = reader.findBlock(new BitmapName(column.fieldId(), knownCodes[0]));
+      Block bitmap = reader.findBlock(new BitmapName(column.fieldId(), knownCodes.codes[0]));
       if (bitmap != null) {
         return new BitmapFilter(bitmap, reader.getRuns());
       }
@@ -40,14 +64,15 @@ final class CodeFilters {
     if (!(reader.getColumn(column) instanceof FixedColumn values && values.isCoded())) {
       return null;
     }
-    int[] codes = codeSupplier.get();
-    if (codes == null) {
+    CodeSet codeSet = codeSupplier.get();
+    if (codeSet == null) {
       return null;
     }
+    int[] codes = codeSet.codes;
     Runs runs = reader.getRuns();
     if (codes.length > MAX_INDEXED_CODES
         || (values.getEntryCount() == 0 && runs.getRunCount() <= MAX_SCANNED_RUNS)) {
-      return new CodeSetFilter(values, codes);
+      return new CodeSetFilter(values, codeSet.getBitmap());
     }
     RunIndex index = new RunIndex(reader, column.fieldId(), values);
     List<RowFilter> filters = new ArrayList<>();
@@ -86,6 +111,11 @@ final class CodeFilters {
     public long matchRows(int run, int offset) {
       return values.matchCode(run, offset, code);
     }
+
+    @Override
+    public void prefetchRows(int run, Prefetcher prefetcher) {
+      values.prefetchRun(run, prefetcher);
+    }
   }
 
   /** The disjunction of filters that can match the rows of any run. */
@@ -121,6 +151,13 @@ final class CodeFilters {
       }
       return rows;
     }
+
+    @Override
+    public void prefetchRows(int run, Prefetcher prefetcher) {
+      for (RowFilter filter : filters) {
+        filter.prefetchRows(run, prefetcher);
+      }
+    }
   }
 
   /** Looks up each run's or row's code in a bitmap of codes. */
@@ -128,12 +165,9 @@ final class CodeFilters {
     private final FixedColumn values;
     private final long[] matchingCodes;
 
-    CodeSetFilter(FixedColumn values, int[] codes) {
+    CodeSetFilter(FixedColumn values, long[] matchingCodes) {
       this.values = values;
-      matchingCodes = Bitmaps.createEmpty(values.getDictionary().getCodeLimit());
-      for (int code : codes) {
-        Bitmaps.setBit(matchingCodes, code);
-      }
+      this.matchingCodes = matchingCodes;
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.loglake.scan.filter;
 
 import io.loglake.cache.SegmentReader;
 import io.loglake.cache.TableCache;
+import io.loglake.cache.block.Block;
 import io.loglake.cache.column.ValueDictionary;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
@@ -21,6 +22,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,11 +33,22 @@ public final class Condition {
   private final Expression predicate;
   private final @Nullable Set<@Nullable Object> values;
   private @Nullable Evaluator evaluator;
-  private int @Nullable [] codes;
+  private final BlockName name;
+  private final boolean isDeterministic;
+  private final boolean isFrequent;
+  private CodeFilters.@Nullable CodeSet codes;
   private int evaluatedCodeLimit;
 
-  /** The column references of {@code predicate} index {@code scanColumns}. */
-  public Condition(TableCache table, List<Column> scanColumns, Expression predicate) {
+  /**
+   * The column references of {@code predicate} index {@code scanColumns}.
+   *
+   * @param isFrequent tells from a predicate's name whether its result is worth caching
+   */
+  public Condition(
+      TableCache table,
+      List<Column> scanColumns,
+      Expression predicate,
+      Predicate<BlockName> isFrequent) {
     this.table = table;
     List<Integer> indexes = Expressions.findColumns(predicate).stream().boxed().toList();
     columns = indexes.stream().map(scanColumns::get).toList();
@@ -44,6 +57,17 @@ public final class Condition {
             predicate,
             reference -> new ColumnReference(indexes.indexOf(reference.index()), reference.type()));
     values = columns.size() == 1 ? extractValues(this.predicate, 0) : null;
+    isDeterministic = isDeterministic(predicate);
+    name =
+        BlockName.of(
+            columns.stream().map(Column::fieldId).toList(),
+            values != null ? values : this.predicate);
+    this.isFrequent = isDeterministic && values == null && isFrequent.test(name);
+  }
+
+  /** Returns a name that is equal for equal predicates, or null if the result may vary. */
+  public @Nullable BlockName getName() {
+    return isDeterministic ? name : null;
   }
 
   /**
@@ -114,15 +138,25 @@ public final class Condition {
     return columns.size() == 1
         && columns.getFirst().type().kind() != TypeKind.MAP
         && !getDictionary().isFull()
-        && isDeterministic(predicate);
+        && isDeterministic;
   }
 
   /** Returns a filter on dictionary codes, which never fails, or null if there is none. */
   public @Nullable RowFilter tryBindCodes(SegmentReader reader) {
-    return isOnCodes()
-        ? CodeFilters.createFilter(
-            reader, columns.getFirst(), this::findCodes, values == null ? null : findCodes())
-        : null;
+    Block bitmap = isFrequent ? reader.findBlock(name) : null;
+    if (bitmap != null) {
+      return new BitmapFilter(bitmap, reader.getRuns());
+    }
+    RowFilter filter =
+        isOnCodes()
+            ? CodeFilters.createFilter(
+                reader, columns.getFirst(), this::findCodes, values == null ? null : findCodes())
+            : null;
+    return filter == null || !isFrequent
+        ? filter
+        : new BitmapFilter(
+            reader.getDerivedBlock(name, () -> BitmapFilter.buildBlock(reader.getRuns(), filter)),
+            reader.getRuns());
   }
 
   /** Returns a filter. It may raise a data error for a row that another condition rejects. */
@@ -136,12 +170,14 @@ public final class Condition {
   }
 
   /** Returns the matching codes among those assigned so far, or null if a value raises an error. */
-  private int @Nullable [] findCodes() {
+  private CodeFilters.@Nullable CodeSet findCodes() {
     ValueDictionary dictionary = getDictionary();
     int codeLimit = dictionary.getCodeLimit();
     if (codeLimit != evaluatedCodeLimit) {
       evaluatedCodeLimit = codeLimit;
-      codes = values != null ? dictionary.findCodes(values) : evaluateCodes(dictionary, codeLimit);
+      int[] matches =
+          values != null ? dictionary.findCodes(values) : evaluateCodes(dictionary, codeLimit);
+      codes = matches == null ? null : new CodeFilters.CodeSet(matches, codeLimit);
     }
     return codes;
   }

@@ -46,8 +46,7 @@ final class ExpressionFilter implements RowFilter {
 
   @Override
   public long matchRows(int run, int offset) {
-    int row = runs.getStart(run) + offset;
-    return rows[row >>> 6] >>> row | rows[(row >>> 6) + 1] << 1 << ~row;
+    return Bitmaps.readBits(rows, runs.getStart(run) + offset);
   }
 
   private void evaluateRuns(RowRanges ranges, long[] anyRuns, long[] allRuns) {

@@ -1,5 +1,7 @@
 package io.loglake.scan.filter;
 
+import io.loglake.cache.block.Prefetcher;
+
 /** A predicate bound to one segment. It answers per run where it can, and per row otherwise. */
 public interface RowFilter {
   /**
@@ -14,4 +16,7 @@ public interface RowFilter {
    * #restrictRuns} kept. Bits past the end of the run are unspecified.
    */
   long matchRows(int run, int offset);
+
+  /** Adds what {@link #matchRows} reads for {@code run}. */
+  default void prefetchRows(int run, Prefetcher prefetcher) {}
 }

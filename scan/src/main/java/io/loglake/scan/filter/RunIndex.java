@@ -19,11 +19,11 @@ final class RunIndex {
   private final long listStarts;
   private final long postings;
 
-  private record BlockName(int fieldId) {}
+  private record IndexName(int fieldId) {}
 
   RunIndex(SegmentReader reader, int fieldId, FixedColumn column) {
     Block block =
-        reader.getDerivedBlock(new BlockName(fieldId), () -> buildBlock(reader.getRuns(), column));
+        reader.getDerivedBlock(new IndexName(fieldId), () -> buildBlock(reader.getRuns(), column));
     codeCount = (int) block.getHeader(0);
     postingWidth = (int) block.getHeader(1);
     codes = block.getSection(0);

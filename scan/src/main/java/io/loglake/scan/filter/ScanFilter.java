@@ -49,15 +49,7 @@ public record ScanFilter(TimeRange times, @Nullable ColumnVector keys, List<Cond
         selection = selection.restrict(filter);
       }
     }
-    return restrictTimes(selection, times, reader);
-  }
-
-  public static Selection restrictTimes(
-      Selection selection, TimeRange range, SegmentReader reader) {
-    TimeRange bounds = reader.getRuns().getTimes();
-    return bounds.minMillis() >= range.minMillis() && bounds.maxMillis() <= range.maxMillis()
-        ? selection
-        : selection.restrict(new TimeFilter(reader, range));
+    return selection.restrictTimes(times, reader);
   }
 
   public static Selection restrict(

@@ -1,22 +1,35 @@
 package io.loglake.scan.filter;
 
+import io.loglake.cache.SegmentReader;
+import io.loglake.cache.block.Prefetcher;
 import io.loglake.cache.column.RowRanges;
 import io.loglake.cache.column.Runs;
+import io.loglake.core.table.TimeRange;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of one segment that pass a conjunction of filters. Immutable. */
+/**
+ * The rows of one segment that pass a conjunction of filters and lie in a time range. The time
+ * range clips a run to a contiguous part; filters select rows within that part. Immutable.
+ */
 public final class Selection {
   private final Runs runs;
   private final RowFilter[] filters;
+  private final @Nullable TimeClip clip;
   private final long[] anyRuns;
   private final long[] allRuns;
   private final long[] uncertainRuns;
 
   private Selection(
-      Runs runs, RowFilter[] filters, long[] anyRuns, long[] allRuns, long[] uncertainRuns) {
+      Runs runs,
+      RowFilter[] filters,
+      @Nullable TimeClip clip,
+      long[] anyRuns,
+      long[] allRuns,
+      long[] uncertainRuns) {
     this.runs = runs;
     this.filters = filters;
+    this.clip = clip;
     this.anyRuns = anyRuns;
     this.allRuns = allRuns;
     this.uncertainRuns = uncertainRuns;
@@ -24,12 +37,12 @@ public final class Selection {
 
   public static Selection selectAll(Runs runs) {
     long[] all = Bitmaps.createFull(runs.getRunCount());
-    return new Selection(runs, new RowFilter[0], all, all, new long[all.length]);
+    return new Selection(runs, new RowFilter[0], null, all, all, new long[all.length]);
   }
 
   /** Returns every row of the runs of this selection. */
   public Selection selectWholeRuns() {
-    return new Selection(runs, new RowFilter[0], anyRuns, anyRuns, new long[anyRuns.length]);
+    return new Selection(runs, new RowFilter[0], null, anyRuns, anyRuns, new long[anyRuns.length]);
   }
 
   public Selection restrict(RowFilter filter) {
@@ -38,12 +51,35 @@ public final class Selection {
     filter.restrictRuns(any, all);
     long[] uncertain = new long[any.length];
     for (int word = 0; word < any.length; word++) {
-      uncertain[word] = any[word] & (uncertainRuns[word] | ~(all[word] | allRuns[word]));
+      uncertain[word] =
+          any[word]
+              & (uncertainRuns[word] | (~all[word] & (~allRuns[word] | getClippedRuns(word))));
       all[word] &= any[word] & allRuns[word];
     }
     RowFilter[] combined = Arrays.copyOf(filters, filters.length + 1);
     combined[filters.length] = filter;
-    return new Selection(runs, combined, any, all, uncertain);
+    return new Selection(runs, combined, clip, any, all, uncertain);
+  }
+
+  /** Applies a time range. A selection takes one range that excludes any row of the segment. */
+  public Selection restrictTimes(TimeRange range, SegmentReader reader) {
+    if (runs.getTimes().minMillis() >= range.minMillis()
+        && runs.getTimes().maxMillis() <= range.maxMillis()) {
+      return this;
+    }
+    if (clip != null) {
+      throw new IllegalStateException("The selection already has a time range: range=" + range);
+    }
+    long[] any = anyRuns.clone();
+    TimeClip newClip = new TimeClip(reader, range, any);
+    long[] all = new long[any.length];
+    long[] uncertain = new long[any.length];
+    for (int word = 0; word < any.length; word++) {
+      all[word] = any[word] & allRuns[word];
+      uncertain[word] =
+          any[word] & (uncertainRuns[word] | (~allRuns[word] & newClip.clippedRuns[word]));
+    }
+    return new Selection(runs, filters, newClip, any, all, uncertain);
   }
 
   /** Returns the runs that may have a selected row. */
@@ -51,7 +87,7 @@ public final class Selection {
     return anyRuns;
   }
 
-  /** Returns runs in which every row is selected. */
+  /** Returns runs in which every row in the time range is selected. */
   public long[] getAllRuns() {
     return allRuns;
   }
@@ -59,6 +95,23 @@ public final class Selection {
   /** Returns those of {@link #getAnyRuns} that may turn out to have no selected row. */
   public long[] getUncertainRuns() {
     return uncertainRuns;
+  }
+
+  /** Returns one word of the bitmap of runs that may have rows outside the time range. */
+  public long getClippedRuns(int word) {
+    return clip == null ? 0 : clip.clippedRuns[word];
+  }
+
+  /** Returns the offset of the first row of {@code run} in the time range. */
+  public int getStart(int run) {
+    return clip != null && Bitmaps.isSet(clip.clippedRuns, run) ? clip.getStart(run) : 0;
+  }
+
+  /** Returns the offset after the last row of {@code run} in the time range. */
+  public int getEnd(int run) {
+    return clip != null && Bitmaps.isSet(clip.clippedRuns, run)
+        ? clip.getEnd(run)
+        : runs.getLength(run);
   }
 
   public boolean isEmpty() {
@@ -76,11 +129,11 @@ public final class Selection {
   }
 
   /**
-   * Returns a bit per selected row, for up to 64 rows from {@code offset} of one of {@link
-   * #getAnyRuns}.
+   * Returns a bit per selected row, for up to 64 rows from {@code offset} to {@code end} of one of
+   * {@link #getAnyRuns}. Those rows must be in the time range.
    */
-  public long matchRows(int run, int offset, int runLength) {
-    long rows = Bitmaps.getLowBits(runLength - offset);
+  public long matchRows(int run, int offset, int end) {
+    long rows = Bitmaps.getLowBits(end - offset);
     if (!Bitmaps.isSet(allRuns, run)) {
       for (int index = 0; index < filters.length && rows != 0; index++) {
         rows &= filters[index].matchRows(run, offset);
@@ -89,13 +142,22 @@ public final class Selection {
     return rows;
   }
 
+  /** Adds what {@link #matchRows} reads for {@code run}. */
+  public void prefetchRows(int run, Prefetcher prefetcher) {
+    if (!Bitmaps.isSet(allRuns, run)) {
+      for (RowFilter filter : filters) {
+        filter.prefetchRows(run, prefetcher);
+      }
+    }
+  }
+
   /** Returns whether {@code run} has a selected row. */
   public boolean hasRows(int run) {
     if (!Bitmaps.isSet(uncertainRuns, run)) {
       return Bitmaps.isSet(anyRuns, run);
     }
-    for (int offset = 0, length = runs.getLength(run); offset < length; offset += Long.SIZE) {
-      if (matchRows(run, offset, length) != 0) {
+    for (int offset = getStart(run), end = getEnd(run); offset < end; offset += Long.SIZE) {
+      if (matchRows(run, offset, end) != 0) {
         return true;
       }
     }
@@ -116,23 +178,24 @@ public final class Selection {
         if (ranges.getRowCount() >= maxRowCount) {
           return run;
         }
+        int start = getStart(run);
         if ((all >>> run & 1) != 0) {
-          ranges.addRange(run, 0, runs.getLength(run));
+          ranges.addRange(run, start, getEnd(run) - start);
         } else {
-          collectRows(run, ranges);
+          collectRows(run, start, getEnd(run), ranges);
         }
       }
     }
     return runs.getRunCount();
   }
 
-  private void collectRows(int run, RowRanges ranges) {
-    for (int offset = 0, length = runs.getLength(run); offset < length; offset += Long.SIZE) {
-      for (long rows = matchRows(run, offset, length);
+  private void collectRows(int run, int start, int end, RowRanges ranges) {
+    for (int offset = start; offset < end; offset += Long.SIZE) {
+      for (long rows = matchRows(run, offset, end);
           rows != 0;
           rows &= rows + Long.lowestOneBit(rows)) {
-        int start = Long.numberOfTrailingZeros(rows);
-        ranges.extendRange(run, offset + start, Long.numberOfTrailingZeros(~(rows >>> start)));
+        int first = Long.numberOfTrailingZeros(rows);
+        ranges.extendRange(run, offset + first, Long.numberOfTrailingZeros(~(rows >>> first)));
       }
     }
   }

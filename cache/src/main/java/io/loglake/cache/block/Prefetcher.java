@@ -1,0 +1,48 @@
+package io.loglake.cache.block;
+
+/**
+ * Brings cache lines into the CPU cache. Java has no prefetch instruction, but the loads of a tight
+ * loop overlap: each then costs about 14 ns instead of 200 to 500. Not thread-safe.
+ */
+public final class Prefetcher {
+  private static final int CAPACITY = 1024;
+  private static final int LINE_BYTES = 64;
+
+  private final long[] addresses = new long[CAPACITY];
+  private int count;
+
+  /** Keeps the loads from being optimized away. */
+  @SuppressWarnings("unused")
+  private int checksum;
+
+  public void addAddress(long address) {
+    if (count == CAPACITY) {
+      loadLines();
+    }
+    addresses[count++] = address;
+  }
+
+  /** Adds up to four lines of a range, without branches. The hardware follows longer ranges. */
+  public void addRange(long address, int byteCount) {
+    if (count > CAPACITY - 4) {
+      loadLines();
+    }
+    addresses[count] = address;
+    addresses[count + 1] = address + LINE_BYTES;
+    addresses[count + 2] = address + 2 * LINE_BYTES;
+    addresses[count + 3] = address + 3 * LINE_BYTES;
+    int lineCount =
+        Math.min(4, ((int) (address & (LINE_BYTES - 1)) + byteCount + LINE_BYTES - 1) / LINE_BYTES);
+    count += lineCount;
+  }
+
+  /** Loads the lines that were added. They must lie within blocks that are still referenced. */
+  public void loadLines() {
+    int sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum += NativeMemory.getUnsignedByte(addresses[index], 0);
+    }
+    checksum = sum;
+    count = 0;
+  }
+}

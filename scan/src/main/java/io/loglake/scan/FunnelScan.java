@@ -1,0 +1,296 @@
+package io.loglake.scan;
+
+import io.loglake.cache.block.NativeMemory;
+import io.loglake.cache.block.Prefetcher;
+import io.loglake.scan.filter.Selection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds the runs of one segment to a {@link FunnelState}, each with its steps and the level that it
+ * reaches on its own. It works on batches, in loops without dependent loads.
+ */
+final class FunnelScan {
+  private static final int BATCH_RUNS = 256;
+  private static final long LOW_BIT_OF_EACH_BYTE = 0x0101010101010101L;
+
+  private final FunnelState state;
+  private final int stepCount;
+  private final long windowMillis;
+  private final boolean needsExactSteps;
+  private final Grouping grouping;
+  private final Prefetcher prefetcher = new Prefetcher();
+
+  /**
+   * Bitmaps over the 64 runs of one word, and their transposition to one byte per run and eight
+   * steps.
+   */
+  private final long[] stepWords;
+
+  private final long[] levelWords;
+  private final long[] stepBytes;
+  private final long[] levelBytes;
+
+  /** Per run of a batch: the run, and a state that has {@code EXISTS} only if it is final. */
+  private final int[] batchRuns = new int[BATCH_RUNS + Long.SIZE];
+
+  private final long[] batchStates = new long[BATCH_RUNS + Long.SIZE];
+  private final int[] batchGroups = new int[BATCH_RUNS + Long.SIZE];
+  private final int[] pending = new int[BATCH_RUNS + Long.SIZE];
+  private int batchSize;
+
+  /** Keeps the loads of hash slots from being optimized away. */
+  @SuppressWarnings("unused")
+  private int slotChecksum;
+
+  /**
+   * One segment's part of a funnel.
+   *
+   * @param existence the rows that make an entity exist, or null if those are the rows of the steps
+   * @param runOrdinals the address of each run's key ordinal
+   */
+  record Input(
+      SegmentSteps steps,
+      Selection filter,
+      @Nullable Selection existence,
+      @Nullable SpanIndex index,
+      long runOrdinals) {}
+
+  FunnelScan(
+      FunnelState state,
+      int stepCount,
+      long windowMillis,
+      boolean needsExactSteps,
+      Grouping grouping) {
+    this.state = state;
+    this.stepCount = stepCount;
+    this.windowMillis = windowMillis;
+    this.needsExactSteps = needsExactSteps;
+    this.grouping = grouping;
+    stepWords = new long[stepCount];
+    levelWords = new long[stepCount];
+    stepBytes = new long[(stepCount + 7) & ~7];
+    levelBytes = new long[stepBytes.length];
+  }
+
+  void addSegment(Input input, int ordinalLimit) {
+    int wordCount = input.filter.getAnyRuns().length;
+    for (int word = 0; word < wordCount; word++) {
+      if ((input.existence == null ? input.filter : input.existence).getAnyRuns()[word] != 0) {
+        collectRuns(input, word);
+      }
+      if (batchSize >= BATCH_RUNS || word == wordCount - 1) {
+        state.ensureCapacity(batchSize, ordinalLimit);
+        int firstRecord = state.recordCount;
+        if (!grouping.isEmpty()) {
+          assignGroups(input);
+        }
+        addRecords(input, firstRecord);
+        evaluatePendingRuns(input, firstRecord);
+        batchSize = 0;
+      }
+    }
+  }
+
+  private void collectRuns(Input input, int word) {
+    SpanIndex index = input.index;
+    long anyStep = 0;
+    long undecided = ~input.filter.getAllRuns()[word];
+    for (int step = 0; step < stepCount; step++) {
+      Selection rows = input.steps.getStep(step);
+      stepWords[step] = rows.getAnyRuns()[word];
+      anyStep |= stepWords[step];
+      undecided |= rows.getUncertainRuns()[word];
+      if (index != null) {
+        levelWords[step] = index.matchCertainRuns(step, word);
+        undecided |= index.matchUndecidedRuns(step, word);
+      } else {
+        levelWords[step] = step == 0 ? stepWords[0] : 0;
+      }
+    }
+    if (index == null && stepCount > 1) {
+      undecided |= stepWords[0] & stepWords[1];
+    }
+    long runs = anyStep;
+    if (input.existence != null) {
+      runs = input.existence.getAnyRuns()[word];
+      undecided |= ~anyStep & input.existence.getUncertainRuns()[word];
+    }
+    transposeWords(stepWords, stepBytes);
+    transposeWords(levelWords, levelBytes);
+    int firstIndex = batchSize;
+    int size = batchSize;
+    for (long bits = runs; bits != 0; bits &= bits - 1, size++) {
+      int bit = Long.numberOfTrailingZeros(bits);
+      long runState = FunnelState.EXISTS;
+      for (int plane = 0; plane < stepCount; plane += Byte.SIZE) {
+        runState |=
+            ((stepBytes[plane + (bit >>> 3)] >>> (bit << 3) & 0xff)
+                    | (levelBytes[plane + (bit >>> 3)] >>> (bit << 3) & 0xff) << Integer.SIZE)
+                << plane;
+      }
+      batchRuns[size] = word << 6 | bit;
+      batchStates[size] = runState & (0xffffffffL | (undecided >>> bit & 1) - 1);
+    }
+    batchSize = size;
+    for (long bits = runs & ~undecided & input.filter.getClippedRuns(word);
+        bits != 0;
+        bits &= bits - 1) {
+      checkClippedRun(input, firstIndex + Long.bitCount(runs & (Long.lowestOneBit(bits) - 1)));
+    }
+  }
+
+  /** A clipped run keeps the level of the whole run if the indexed chain lies within the range. */
+  private void checkClippedRun(Input input, int index) {
+    int run = batchRuns[index];
+    int level = FunnelState.getLevel(batchStates[index]);
+    if (input.index == null
+        || level == 0
+        || input.filter.getStart(run) > input.index.getChainStart(level, run)
+        || input.filter.getEnd(run) < input.steps.runs.getLength(run)) {
+      batchStates[index] &= 0xffffffffL;
+    }
+  }
+
+  private void transposeWords(long[] words, long[] bytes) {
+    for (int plane = 0; plane < stepCount; plane += Byte.SIZE) {
+      for (int part = 0; part < Long.BYTES; part++) {
+        long result = 0;
+        for (int step = plane, end = Math.min(stepCount, plane + Byte.SIZE); step < end; step++) {
+          result |=
+              Long.expand(words[step] >>> (Byte.SIZE * part), LOW_BIT_OF_EACH_BYTE)
+                  << (step - plane);
+        }
+        bytes[plane + part] = result;
+      }
+    }
+  }
+
+  /** Finds each run's group, and takes the runs of several groups out of the batch. */
+  private void assignGroups(Input input) {
+    int size = 0;
+    for (int index = 0; index < batchSize; index++) {
+      batchGroups[size] = grouping.getRunGroup(batchRuns[index]);
+      if (batchGroups[size] == Grouping.MIXED) {
+        addMixedRun(input, batchRuns[index], (int) batchStates[index]);
+      } else {
+        batchRuns[size] = batchRuns[index];
+        batchStates[size++] = batchStates[index];
+      }
+    }
+    batchSize = size;
+    state.ensureCapacity(size, 0);
+    int checksum = 0;
+    for (int index = 0; index < size; index++) {
+      checksum +=
+          state.loadSlot(
+              NativeMemory.getInt(input.runOrdinals, batchRuns[index]), batchGroups[index]);
+    }
+    slotChecksum = checksum;
+  }
+
+  private void addRecords(Input input, int firstRecord) {
+    int[] entities = state.recordEntities;
+    for (int index = 0; index < batchSize; index++) {
+      entities[firstRecord + index] = NativeMemory.getInt(input.runOrdinals, batchRuns[index]);
+      state.recordSteps[firstRecord + index] = (int) batchStates[index];
+    }
+    for (int index = 0; index < batchSize && !grouping.isEmpty(); index++) {
+      entities[firstRecord + index] =
+          state.findEntity(entities[firstRecord + index], batchGroups[index]);
+    }
+    System.arraycopy(batchRuns, 0, state.recordRuns, firstRecord, batchSize);
+    for (int index = 0; index < batchSize; index++) {
+      state.addState(entities[firstRecord + index], batchStates[index] & batchStates[index] >> 63);
+    }
+    state.recordCount += batchSize;
+  }
+
+  /** Reads the rows of the undecided runs, except those that cannot raise their entity's level. */
+  private void evaluatePendingRuns(Input input, int firstRecord) {
+    int undecidedCount = 0;
+    for (int index = 0; index < batchSize; index++) {
+      pending[undecidedCount] = index;
+      undecidedCount += (int) (~batchStates[index] >>> 63);
+    }
+    int pendingCount = 0;
+    for (int position = 0; position < undecidedCount; position++) {
+      int index = pending[position];
+      int entity = state.recordEntities[firstRecord + index];
+      int steps = (int) batchStates[index];
+      int needsRows =
+          needsExactSteps
+              ? 1
+              : (FunnelState.getLevel(state.states[entity])
+                      - Math.max(1, FunnelState.countLeadingSteps(steps)))
+                  >>> 31;
+      state.states[entity] |= steps & (needsRows - 1);
+      pending[pendingCount] = index;
+      pendingCount += needsRows;
+    }
+    SegmentSteps steps = input.steps;
+    for (int position = 0; position < pendingCount; position++) {
+      int run = batchRuns[pending[position]];
+      int runSteps = (int) batchStates[pending[position]];
+      steps.prefetchRun(
+          run, runSteps, (runSteps & 3) == 3 && steps.runs.getSpan(run) > windowMillis, prefetcher);
+    }
+    prefetcher.loadLines();
+    for (int position = 0; position < pendingCount; position++) {
+      evaluateRun(input, firstRecord + pending[position]);
+    }
+  }
+
+  private void evaluateRun(Input input, int record) {
+    int run = state.recordRuns[record];
+    int entity = state.recordEntities[record];
+    int steps = state.recordSteps[record];
+    int knownLevel = FunnelState.getLevel(state.states[entity]);
+    int level = 0;
+    if (steps != 0
+        && (needsExactSteps || knownLevel < Math.max(1, FunnelState.countLeadingSteps(steps)))) {
+      input.steps.openRun(run);
+      level =
+          input.steps.computeLevel(knownLevel, FunnelState.countLeadingSteps(steps), windowMillis);
+      int reachedSteps = (1 << level) - 1;
+      steps = reachedSteps | input.steps.findSteps(steps & ~reachedSteps);
+      state.recordSteps[record] = steps;
+    }
+    if (steps != 0 || (input.existence != null && input.existence.hasRows(run))) {
+      state.states[entity] |= FunnelState.EXISTS | steps | FunnelState.encodeLevel(level);
+    }
+  }
+
+  private void addMixedRun(Input input, int run, int runSteps) {
+    int[] groups = new int[Long.SIZE];
+    int[] rowSteps = new int[Long.SIZE];
+    int ordinal = NativeMemory.getInt(input.runOrdinals, run);
+    Selection rowsInRange = input.existence == null ? input.filter : input.existence;
+    for (int offset = rowsInRange.getStart(run), end = rowsInRange.getEnd(run);
+        offset < end;
+        offset += Long.SIZE) {
+      long rows = input.existence == null ? 0 : input.existence.matchRows(run, offset, end);
+      for (int bits = runSteps; bits != 0; bits &= bits - 1) {
+        input.steps.openRun(run);
+        long stepRows = input.steps.readRows(Integer.numberOfTrailingZeros(bits), offset);
+        rows |= stepRows;
+        for (; stepRows != 0; stepRows &= stepRows - 1) {
+          rowSteps[Long.numberOfTrailingZeros(stepRows)] |= Integer.lowestOneBit(bits);
+        }
+      }
+      if (rows != 0) {
+        grouping.readGroups(run, offset, Math.min(Long.SIZE, end - offset), groups, 0);
+        state.ensureCapacity(Long.SIZE, 0);
+      }
+      for (; rows != 0; rows &= rows - 1) {
+        int index = Long.numberOfTrailingZeros(rows);
+        int entity = state.findEntity(ordinal, groups[index]);
+        if (rowSteps[index] == 0) {
+          state.addState(entity, FunnelState.EXISTS);
+        } else {
+          state.addEvent(entity, input.steps.getTime(offset + index), rowSteps[index]);
+          rowSteps[index] = 0;
+        }
+      }
+    }
+  }
+}

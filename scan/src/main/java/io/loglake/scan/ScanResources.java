@@ -1,0 +1,42 @@
+package io.loglake.scan;
+
+import io.loglake.core.cluster.NodeContext;
+import io.loglake.scan.filter.UsageTracker;
+import java.util.Objects;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+
+/** What the scans of one node share. Thread-safe. */
+final class ScanResources {
+  /** Working memory larger than this is left to the garbage collector. */
+  private static final long MAX_POOLED_BYTES = 32 << 20;
+
+  final boolean usesKernels;
+  final UsageTracker usage;
+  private final BlockingQueue<FunnelState> funnelStates;
+  private final BlockingQueue<DistinctKeyCount.Buffers> distinctBuffers;
+
+  ScanResources(NodeContext node) {
+    usesKernels = node.settings().get(ScanService.KERNELS);
+    usage = new UsageTracker(node.settings().get(ScanService.ADAPTIVE_INDEXES));
+    funnelStates = new ArrayBlockingQueue<>(node.coreCount());
+    distinctBuffers = new ArrayBlockingQueue<>(node.coreCount());
+  }
+
+  FunnelState takeFunnelState() {
+    return Objects.requireNonNullElseGet(funnelStates.poll(), FunnelState::new);
+  }
+
+  /** Only a kernel that succeeds returns its memory, which is then in a consistent state. */
+  void returnFunnelState(FunnelState state) {
+    var _ = state.getSizeBytes() < MAX_POOLED_BYTES && funnelStates.offer(state);
+  }
+
+  DistinctKeyCount.Buffers takeDistinctBuffers() {
+    return Objects.requireNonNullElseGet(distinctBuffers.poll(), DistinctKeyCount.Buffers::new);
+  }
+
+  void returnDistinctBuffers(DistinctKeyCount.Buffers buffers) {
+    var _ = buffers.getSizeBytes() < MAX_POOLED_BYTES && distinctBuffers.offer(buffers);
+  }
+}

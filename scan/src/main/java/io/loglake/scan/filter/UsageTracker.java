@@ -1,0 +1,43 @@
+package io.loglake.scan.filter;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.loglake.engine.QueryContext;
+import java.time.Duration;
+
+/** Tells which predicates and funnels recur often enough to be worth an index. Thread-safe. */
+public final class UsageTracker {
+  private static final int MIN_QUERY_COUNT = 3;
+  private static final int MAX_ENTRY_COUNT = 20_000;
+
+  private final boolean isEnabled;
+  private final Cache<Integer, Usage> usageByHash =
+      Caffeine.newBuilder()
+          .maximumSize(MAX_ENTRY_COUNT)
+          .expireAfterAccess(Duration.ofMinutes(10))
+          .build();
+
+  private record Usage(int queryCount, int lastQueryHash) {}
+
+  /** If {@code isEnabled} is false, nothing is ever frequent. */
+  public UsageTracker(boolean isEnabled) {
+    this.isEnabled = isEnabled;
+  }
+
+  /**
+   * Records that {@code query} uses {@code item}, and returns whether several recent queries have.
+   */
+  public boolean recordUse(Object item, QueryContext query) {
+    if (!isEnabled) {
+      return false;
+    }
+    int itemHash = item.hashCode();
+    int queryHash = System.identityHashCode(query);
+    Usage usage = usageByHash.getIfPresent(itemHash);
+    if (usage == null || (usage.queryCount < MIN_QUERY_COUNT && usage.lastQueryHash != queryHash)) {
+      usage = new Usage(usage == null ? 1 : usage.queryCount + 1, queryHash);
+      usageByHash.put(itemHash, usage);
+    }
+    return usage.queryCount >= MIN_QUERY_COUNT;
+  }
+}
