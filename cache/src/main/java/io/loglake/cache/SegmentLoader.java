@@ -59,7 +59,7 @@ final class SegmentLoader implements AutoCloseable {
                 node.heapBytes() / ((long) HEAP_BYTES_PER_LOADED_ROW * segmentRows),
                 1,
                 node.coreCount() + 1));
-    remoteBytes = node.meterRegistry().counter("cache.loaded.bytes");
+    remoteBytes = node.meterRegistry().counter("loglake.cache.loaded.bytes");
   }
 
   /**

@@ -10,6 +10,7 @@ import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.scan.ScanTask.ShardReader;
+import io.loglake.scan.filter.Bitmaps;
 import io.loglake.scan.filter.Condition;
 import io.loglake.scan.filter.ScanFilter;
 import io.loglake.scan.filter.Selection;
@@ -26,7 +27,7 @@ import java.util.stream.Stream;
  * the bucket key. Its cost is per run wherever the filter and the groups are constant in a run.
  */
 final class AggregateKernel {
-  private static final int BATCH_ROWS = 16_384;
+  private static final int BATCH_RUNS = 192;
 
   private final ScanTask task;
   private final PlanNode.Aggregate aggregate;
@@ -106,9 +107,11 @@ final class AggregateKernel {
     grouping.bind(view, segment, selection);
     for (Pass pass : passes.values()) {
       Selection rows = ScanFilter.restrict(selection, pass.conditions, segment, task.context);
-      for (int nextRun = 0; nextRun < segment.getRuns().getRunCount(); ) {
+      int[] runs = Bitmaps.listBits(rows.getAnyRuns(), Bitmaps.countBits(rows.getAnyRuns()));
+      for (int from = 0; from < runs.length; from += BATCH_RUNS) {
         batch.ranges.clear();
-        nextRun = rows.collectRanges(nextRun, BATCH_ROWS, batch.ranges);
+        rows.collectRuns(
+            runs, from, Math.min(runs.length, from + BATCH_RUNS), batch.ranges, batch.prefetcher);
         grouping.computeGroups(batch);
         for (Accumulator accumulator : pass.accumulators.values()) {
           accumulator.addBatch(view, segment, batch, grouping.getGroupLimit());

@@ -102,6 +102,7 @@ final class ColumnStatistics implements Accumulator {
 
   private void addSparseValues(FixedColumn values, RangeGroups batch) {
     RowRanges ranges = batch.ranges;
+    values.prefetchRunValues(ranges, batch.prefetcher);
     int[] candidates = new int[ranges.getCount()];
     int candidateCount = 0;
     for (int range = 0; range < ranges.getCount(); range++) {

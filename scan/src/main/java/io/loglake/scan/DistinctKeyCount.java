@@ -66,6 +66,7 @@ final class DistinctKeyCount implements Accumulator {
     memory.entryEnds = grow(memory.entryEnds, visitCount + rangeCount + 1);
     memory.repeatedOrdinals = grow(memory.repeatedOrdinals, repeatedKeyCount + rangeCount + 1);
     memory.entries = grow(memory.entries, Math.addExact(entryCount, batch.entryCount + 1));
+    batch.ranges.prefetchRunElements(runOrdinals, Integer.BYTES, batch.prefetcher);
     int[] rangeOrdinals = new int[rangeCount];
     for (int range = 0; range < rangeCount; range++) {
       rangeOrdinals[range] = NativeMemory.getInt(runOrdinals, batch.ranges.getRun(range));

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FunnelScan {
   private static final int BATCH_RUNS = 256;
+  private static final int PREFETCH_WORDS = 16;
   private static final long LOW_BIT_OF_EACH_BYTE = 0x0101010101010101L;
 
   private final FunnelState state;
@@ -37,10 +38,6 @@ final class FunnelScan {
   private final int[] batchGroups = new int[BATCH_RUNS + Long.SIZE];
   private final int[] pending = new int[BATCH_RUNS + Long.SIZE];
   private int batchSize;
-
-  /** Keeps the loads of hash slots from being optimized away. */
-  @SuppressWarnings("unused")
-  private int slotChecksum;
 
   /**
    * One segment's part of a funnel.
@@ -75,6 +72,9 @@ final class FunnelScan {
   void addSegment(Input input, int ordinalLimit) {
     int wordCount = input.filter.getAnyRuns().length;
     for (int word = 0; word < wordCount; word++) {
+      if (word % PREFETCH_WORDS == 0) {
+        prefetchWords(input, word, Math.min(wordCount, word + PREFETCH_WORDS));
+      }
       if ((input.existence == null ? input.filter : input.existence).getAnyRuns()[word] != 0) {
         collectRuns(input, word);
       }
@@ -89,6 +89,22 @@ final class FunnelScan {
         batchSize = 0;
       }
     }
+  }
+
+  private void prefetchWords(Input input, int from, int to) {
+    for (int word = from; word < to; word++) {
+      long runs = input.filter.getAnyRuns()[word];
+      if (runs != 0) {
+        int first = Long.numberOfTrailingZeros(runs);
+        prefetcher.addRange(
+            input.runOrdinals + 4L * (word << 6 | first),
+            4 * (Long.SIZE - Long.numberOfLeadingZeros(runs) - first));
+        if (input.index != null) {
+          input.index.prefetchWord(word, prefetcher);
+        }
+      }
+    }
+    prefetcher.loadLines();
   }
 
   private void collectRuns(Input input, int word) {
@@ -146,7 +162,7 @@ final class FunnelScan {
     if (input.index == null
         || level == 0
         || input.filter.getStart(run) > input.index.getChainStart(level, run)
-        || input.filter.getEnd(run) < input.steps.runs.getLength(run)) {
+        || input.filter.hasClippedEnd(run)) {
       batchStates[index] &= 0xffffffffL;
     }
   }
@@ -185,7 +201,7 @@ final class FunnelScan {
           state.loadSlot(
               NativeMemory.getInt(input.runOrdinals, batchRuns[index]), batchGroups[index]);
     }
-    slotChecksum = checksum;
+    Prefetcher.keepLoads(checksum);
   }
 
   private void addRecords(Input input, int firstRecord) {
@@ -193,12 +209,23 @@ final class FunnelScan {
     for (int index = 0; index < batchSize; index++) {
       entities[firstRecord + index] = NativeMemory.getInt(input.runOrdinals, batchRuns[index]);
       state.recordSteps[firstRecord + index] = (int) batchStates[index];
+      long isExact =
+          batchStates[index] >>> 63
+              & ~input.filter.getClippedRuns(batchRuns[index] >>> 6) >>> batchRuns[index];
+      state.recordLevels[firstRecord + index] =
+          (byte)
+              (FunnelState.getLevel(batchStates[index]) | (int) isExact * FunnelState.EXACT_STEPS);
     }
     for (int index = 0; index < batchSize && !grouping.isEmpty(); index++) {
       entities[firstRecord + index] =
           state.findEntity(entities[firstRecord + index], batchGroups[index]);
     }
     System.arraycopy(batchRuns, 0, state.recordRuns, firstRecord, batchSize);
+    int checksum = 0;
+    for (int index = 0; index < batchSize; index++) {
+      checksum += (int) state.states[entities[firstRecord + index]];
+    }
+    Prefetcher.keepLoads(checksum);
     for (int index = 0; index < batchSize; index++) {
       state.addState(entities[firstRecord + index], batchStates[index] & batchStates[index] >> 63);
     }
@@ -229,6 +256,10 @@ final class FunnelScan {
     }
     SegmentSteps steps = input.steps;
     for (int position = 0; position < pendingCount; position++) {
+      steps.runs.prefetchRun(batchRuns[pending[position]], prefetcher);
+    }
+    prefetcher.loadLines();
+    for (int position = 0; position < pendingCount; position++) {
       int run = batchRuns[pending[position]];
       int runSteps = (int) batchStates[pending[position]];
       steps.prefetchRun(
@@ -254,6 +285,8 @@ final class FunnelScan {
       int reachedSteps = (1 << level) - 1;
       steps = reachedSteps | input.steps.findSteps(steps & ~reachedSteps);
       state.recordSteps[record] = steps;
+      state.recordLevels[record] =
+          (byte) ((level > knownLevel ? level : steps & 1) | FunnelState.EXACT_STEPS);
     }
     if (steps != 0 || (input.existence != null && input.existence.hasRows(run))) {
       state.states[entity] |= FunnelState.EXISTS | steps | FunnelState.encodeLevel(level);

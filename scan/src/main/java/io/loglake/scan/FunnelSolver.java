@@ -1,7 +1,6 @@
 package io.loglake.scan;
 
 import io.loglake.cache.block.Prefetcher;
-import io.loglake.cache.column.Runs;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -18,25 +17,17 @@ final class FunnelSolver {
   private static final int BATCH_ENTITIES = 32;
 
   private final FunnelState state;
-  private final List<SegmentSteps> segments;
+  private final FunnelLinks links;
+  private final SegmentSteps[] segments;
   private final long windowMillis;
   private final MemoryAccount memory;
   private final Prefetcher prefetcher = new Prefetcher();
 
-  /** A link is a record of an unresolved entity. Each entity's links form a list that 0 ends. */
+  /** The current entity, its links, and a time before which no new chain of it starts. */
+  private int entity;
+
+  private int firstLink;
   private int linkCount;
-
-  private int[] linkRecords = new int[0];
-  private int[] previousLinks = new int[0];
-  private int[] linkSegments = new int[0];
-  private int[] linkSteps = new int[0];
-  private long[] minTimes = new long[0];
-  private long[] maxTimes = new long[0];
-  private boolean[] hasTies = new boolean[0];
-
-  /** The links of the current entity. */
-  private final IntArrayList links = new IntArrayList();
-
   private long earliestChainTime;
 
   private interface StepTimes {
@@ -47,158 +38,120 @@ final class FunnelSolver {
   FunnelSolver(
       FunnelState state, List<SegmentSteps> segments, long windowMillis, MemoryAccount memory) {
     this.state = state;
-    this.segments = segments;
+    this.segments = segments.toArray(SegmentSteps[]::new);
     this.windowMillis = windowMillis;
     this.memory = memory;
+    links = state.links;
   }
 
   /** {@code recordEnds} holds the end of each segment's records. */
   void resolveLevels(IntArrayList recordEnds) {
-    int[] unresolved = new int[state.entityCount + 1];
-    int unresolvedCount = 0;
-    for (int index = 0; index < state.entityCount; index++) {
-      unresolved[unresolvedCount] = state.entities[index];
-      unresolvedCount += FunnelState.isUnresolved(state.states[state.entities[index]]);
-    }
-    if (unresolvedCount == 0) {
-      return;
-    }
-    linkRecords(recordEnds);
-    IntArrayList batch = new IntArrayList();
-    for (int index = 0; index < unresolvedCount; index++) {
-      if (prefetchCandidates(unresolved[index])) {
-        batch.add(unresolved[index]);
+    int unresolvedCount = links.collectLinks(state, segments, recordEnds, prefetcher);
+    int[] batch = new int[BATCH_ENTITIES];
+    for (int index = 0, size = 0; index < unresolvedCount; index++) {
+      openEntity(index);
+      if (needsSortedTimes()) {
+        searchSortedTimes();
+      } else if (linkCount > 1 || links.hasTies(firstLink)) {
+        long candidates = findCandidates();
+        batch[size] = index;
+        size += candidates == 0 ? 0 : 1;
+        prefetchLinks(candidates);
       }
-      if (batch.size() == BATCH_ENTITIES || index == unresolvedCount - 1) {
+      if (size == BATCH_ENTITIES || index == unresolvedCount - 1) {
         prefetcher.loadLines();
-        for (int position = 0; position < batch.size(); position++) {
-          resolveEntity(batch.getInt(position));
+        while (size > 0) {
+          openEntity(batch[--size]);
+          searchRuns();
         }
-        batch.clear();
-      }
-    }
-    for (int index = 0; index < unresolvedCount; index++) {
-      state.lastLinks[unresolved[index]] = 0;
-    }
-  }
-
-  private void linkRecords(IntArrayList recordEnds) {
-    linkRecords = new int[state.recordCount + 2];
-    int count = 1;
-    for (int record = 0; record < state.recordCount; record++) {
-      linkRecords[count] = record;
-      count +=
-          FunnelState.isUnresolved(state.states[state.recordEntities[record]])
-              & -state.recordSteps[record] >>> 31;
-    }
-    linkCount = count;
-    previousLinks = new int[count];
-    linkSegments = new int[count];
-    linkSteps = new int[count];
-    minTimes = new long[count];
-    maxTimes = new long[count];
-    hasTies = new boolean[count];
-    for (int segment = 0, link = 1; segment < segments.size(); segment++) {
-      Runs runs = segments.get(segment).runs;
-      for (int end = recordEnds.getInt(segment);
-          link < linkCount && linkRecords[link] < end;
-          link++) {
-        int record = linkRecords[link];
-        int run = state.recordRuns[record];
-        previousLinks[link] = state.lastLinks[state.recordEntities[record]];
-        state.lastLinks[state.recordEntities[record]] = link;
-        linkSegments[link] = segment;
-        linkSteps[link] = state.recordSteps[record];
-        minTimes[link] = runs.getMinTime(run);
-        maxTimes[link] = runs.getMaxTime(run);
-        hasTies[link] = (runs.getFlags(run) & Runs.HAS_TIES) != 0;
       }
     }
   }
 
-  /** Returns whether the entity may reach a higher level. */
-  private boolean prefetchCandidates(int entity) {
-    int lastLink = state.lastLinks[entity];
-    if (state.eventCount > 0 && state.lastEvents[entity] != 0) {
-      return true;
-    }
-    if (previousLinks[lastLink] == 0 && !hasTies[lastLink]) {
-      return false;
-    }
-    collectLinks(entity);
-    if (links.size() > MAX_SEARCHED_RUNS) {
-      return true;
-    }
-    int level = FunnelState.getLevel(state.states[entity]) + 1;
-    long candidates = findCandidates(level);
+  private void openEntity(int index) {
+    entity = links.getEntity(index);
+    firstLink = links.getFirstLink(index);
+    linkCount = links.getFirstLink(index + 1) - firstLink;
+  }
+
+  private boolean needsSortedTimes() {
+    return linkCount > MAX_SEARCHED_RUNS || (state.eventCount > 0 && state.lastEvents[entity] != 0);
+  }
+
+  private int getLevel() {
+    return FunnelState.getLevel(state.states[entity]);
+  }
+
+  private void raiseLevel() {
+    state.states[entity] |= FunnelState.encodeLevel(getLevel() + 1);
+  }
+
+  private void prefetchLinks(long candidates) {
+    int neededSteps = (2 << getLevel()) - 1;
     for (long bits = candidates; bits != 0; bits &= bits - 1) {
-      int link = links.getInt(Long.numberOfTrailingZeros(bits));
-      segments
-          .get(linkSegments[link])
-          .prefetchRun(
-              state.recordRuns[linkRecords[link]],
-              linkSteps[link] & ((1 << level) - 1),
-              true,
-              prefetcher);
-    }
-    return candidates != 0;
-  }
-
-  private void collectLinks(int entity) {
-    links.clear();
-    for (int link = state.lastLinks[entity]; link != 0; link = previousLinks[link]) {
-      links.add(link);
+      int link = firstLink + Long.numberOfTrailingZeros(bits);
+      segments[links.getSegment(link)].prefetchRows(
+          links.getRun(link),
+          links.getFirstRow(link),
+          links.getLength(link),
+          links.getSteps(link) & neededSteps,
+          true,
+          prefetcher);
     }
   }
 
-  private void resolveEntity(int entity) {
-    int upperBound = FunnelState.countLeadingSteps((int) state.states[entity]);
-    int level = FunnelState.getLevel(state.states[entity]);
-    collectLinks(entity);
-    if (state.lastEvents[entity] != 0 || links.size() > MAX_SEARCHED_RUNS) {
-      level = searchSortedTimes(entity, level, upperBound);
-    } else {
-      while (level < upperBound) {
-        long candidates = findCandidates(level + 1);
-        if (candidates == 0
-            || !hasChain(
-                (step, time) -> findEarliestTime(candidates, step, time),
-                level + 1,
-                earliestChainTime)) {
-          break;
-        }
-        level++;
+  private void searchRuns() {
+    while (true) {
+      long candidates = findCandidates();
+      if (candidates == 0
+          || !hasChain(
+              (step, time) -> findEarliestTime(candidates, step, time),
+              getLevel() + 1,
+              earliestChainTime)) {
+        return;
       }
+      raiseLevel();
     }
-    state.states[entity] |= FunnelState.encodeLevel(level);
   }
 
   /**
-   * Returns the links that a chain of {@code level} steps may use: those within the window before a
-   * run with the last step, if that run has such a neighbor or ties.
+   * Returns the links that a chain to the next level may use: those within the window before a run
+   * with the next step, if that run has such a neighbor or ties. First raises the level as far as
+   * the runs' levels and time ranges prove.
    */
-  private long findCandidates(int level) {
-    int[] elements = links.elements();
+  private long findCandidates() {
+    int level = getLevel();
     long candidates = 0;
     earliestChainTime = Long.MAX_VALUE;
-    for (int last = 0; last < links.size(); last++) {
-      if ((linkSteps[elements[last]] >>> (level - 1) & 1) == 0) {
+    for (int last = firstLink; last < firstLink + linkCount; last++) {
+      if ((links.getSteps(last) >>> level & 1) == 0) {
         continue;
       }
-      long fromTime = minTimes[elements[last]] - windowMillis;
-      long toTime = maxTimes[elements[last]];
+      long minTime = links.getMinTime(last);
+      long maxTime = links.getMaxTime(last);
       long neighbors = 0;
       int steps = 0;
-      for (int other = 0; other < links.size(); other++) {
+      long hasPredecessor = 0;
+      for (int index = 0; index < linkCount; index++) {
+        long otherMinTime = links.getMinTime(firstLink + index);
+        long otherMaxTime = links.getMaxTime(firstLink + index);
         long isNeighbor =
-            ~((toTime - minTimes[elements[other]]) | (maxTimes[elements[other]] - fromTime)) >> 63;
-        neighbors |= isNeighbor & 1L << other;
-        steps |= (int) isNeighbor & linkSteps[elements[other]];
+            ~((maxTime - otherMinTime) | (otherMaxTime - minTime + windowMillis)) >> 63;
+        neighbors |= isNeighbor & 1L << index;
+        steps |= (int) isNeighbor & links.getSteps(firstLink + index);
+        hasPredecessor |=
+            ~((minTime - otherMaxTime)
+                | (windowMillis - maxTime + otherMinTime)
+                | (links.getLevel(firstLink + index) - level));
       }
-      if (FunnelState.countLeadingSteps(steps) >= level
-          && (Long.bitCount(neighbors) > 1 || hasTies[elements[last]])) {
+      if (hasPredecessor < 0 && links.hasExactSteps(last)) {
+        raiseLevel();
+        return findCandidates();
+      }
+      if (FunnelState.countLeadingSteps(steps) > level
+          && (Long.bitCount(neighbors) > 1 || links.hasTies(last))) {
         candidates |= neighbors;
-        earliestChainTime = Math.min(earliestChainTime, fromTime);
+        earliestChainTime = Math.min(earliestChainTime, minTime - windowMillis);
       }
     }
     return candidates;
@@ -207,10 +160,10 @@ final class FunnelSolver {
   private long findEarliestTime(long candidates, int step, long minTime) {
     long earliest = SegmentSteps.NO_TIME;
     for (long bits = candidates; bits != 0; bits &= bits - 1) {
-      int link = links.getInt(Long.numberOfTrailingZeros(bits));
-      if ((linkSteps[link] >>> step & 1) != 0
-          && maxTimes[link] >= minTime
-          && minTimes[link] < earliest) {
+      int link = firstLink + Long.numberOfTrailingZeros(bits);
+      if ((links.getSteps(link) >>> step & 1) != 0
+          & links.getMaxTime(link) >= minTime
+          & links.getMinTime(link) < earliest) {
         earliest = Math.min(earliest, openLink(link).findEarliestTime(step, minTime));
       }
     }
@@ -235,7 +188,8 @@ final class FunnelSolver {
     }
   }
 
-  private int searchSortedTimes(int entity, int level, int upperBound) {
+  private void searchSortedTimes() {
+    int upperBound = FunnelState.countLeadingSteps((int) state.states[entity]);
     LongArrayList[] timesByStep = new LongArrayList[upperBound];
     long sizeBytes = state.getSizeBytes();
     for (int step = 0; step < upperBound; step++) {
@@ -245,9 +199,9 @@ final class FunnelSolver {
           times.add(state.eventTimes[event]);
         }
       }
-      for (int index = 0; index < links.size(); index++) {
-        if ((linkSteps[links.getInt(index)] >>> step & 1) != 0) {
-          collectTimes(openLink(links.getInt(index)), step, times);
+      for (int link = firstLink; link < firstLink + linkCount; link++) {
+        if ((links.getSteps(link) >>> step & 1) != 0) {
+          collectTimes(openLink(link), step, times);
           memory.updateUsage(sizeBytes + 12L * times.size());
         }
       }
@@ -263,10 +217,9 @@ final class FunnelSolver {
               ? minTime
               : ~index < times.size() ? times.getLong(~index) : SegmentSteps.NO_TIME;
         };
-    while (level < upperBound && hasChain(sortedTimes, level + 1, Long.MIN_VALUE)) {
-      level++;
+    while (getLevel() < upperBound && hasChain(sortedTimes, getLevel() + 1, Long.MIN_VALUE)) {
+      raiseLevel();
     }
-    return level;
   }
 
   private static void collectTimes(SegmentSteps segment, int step, LongArrayList times) {
@@ -278,8 +231,8 @@ final class FunnelSolver {
   }
 
   private SegmentSteps openLink(int link) {
-    SegmentSteps segment = segments.get(linkSegments[link]);
-    segment.openRun(state.recordRuns[linkRecords[link]]);
+    SegmentSteps segment = segments[links.getSegment(link)];
+    segment.openRun(links.getRun(link));
     return segment;
   }
 }

@@ -10,6 +10,10 @@ import java.util.Arrays;
  */
 final class FunnelState {
   static final int MAX_STEP_COUNT = 30;
+
+  /** Set unless a record's steps may include some that only its unselected rows satisfy. */
+  static final int EXACT_STEPS = 1 << 6;
+
   static final long LISTED = 1L << 62;
 
   /** Set once the entity is known to have a row. */
@@ -22,7 +26,9 @@ final class FunnelState {
 
   int[] groups = new int[0];
   int[] lastEvents = new int[0];
-  int[] lastLinks = new int[0];
+  int[] nextLinks = new int[0];
+
+  final FunnelLinks links = new FunnelLinks();
 
   /** The entities with a state. */
   int[] entities = new int[0];
@@ -35,6 +41,9 @@ final class FunnelState {
   int[] recordEntities = new int[0];
   int[] recordRuns = new int[0];
   int[] recordSteps = new int[0];
+
+  /** A level that the run reaches on its own, plus {@link #EXACT_STEPS}. */
+  byte[] recordLevels = new byte[0];
 
   /** An event is a row of a run that belongs to several entities. They are numbered from 1. */
   int eventCount;
@@ -92,13 +101,14 @@ final class FunnelState {
       states = Arrays.copyOf(states, limit + limit / 4);
       groups = Arrays.copyOf(groups, states.length);
       lastEvents = Arrays.copyOf(lastEvents, states.length);
-      lastLinks = new int[states.length];
+      nextLinks = new int[states.length];
       entities = Arrays.copyOf(entities, states.length + 1);
     }
     if (recordRuns.length < recordCount + addedCount) {
       recordRuns = Arrays.copyOf(recordRuns, 2 * (recordCount + addedCount));
       recordEntities = Arrays.copyOf(recordEntities, recordRuns.length);
       recordSteps = Arrays.copyOf(recordSteps, recordRuns.length);
+      recordLevels = Arrays.copyOf(recordLevels, recordRuns.length);
     }
   }
 
@@ -151,8 +161,9 @@ final class FunnelState {
   }
 
   long getSizeBytes() {
-    return 24L * states.length
-        + 12L * recordRuns.length
+    return links.getSizeBytes()
+        + 24L * states.length
+        + 13L * recordRuns.length
         + 16L * eventTimes.length
         + 4L * slots.length;
   }

@@ -153,10 +153,7 @@ sealed interface GroupDimension {
 
     @Override
     public void prefetchRanges(RangeGroups batch) {
-      for (int range = 0; range < batch.ranges.getCount(); range++) {
-        Objects.requireNonNull(bins).prefetchRun(batch.ranges.getRun(range), batch.prefetcher);
-      }
-      batch.prefetcher.loadLines();
+      Objects.requireNonNull(bins).prefetchRanges(batch.ranges, batch.prefetcher);
     }
 
     @Override

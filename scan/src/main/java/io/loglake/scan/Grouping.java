@@ -90,6 +90,9 @@ final class Grouping {
       return;
     }
     RowRanges ranges = batch.ranges;
+    for (GroupDimension dimension : dimensions) {
+      dimension.prefetchRanges(batch);
+    }
     batch.startEntries(false, false);
     for (int range = 0, group;
         range < ranges.getCount() && (group = getRunGroup(ranges.getRun(range))) != MIXED;
@@ -100,9 +103,7 @@ final class Grouping {
     if (batch.entryCount == ranges.getCount()) {
       return;
     }
-    for (GroupDimension dimension : dimensions) {
-      dimension.prefetchRanges(batch);
-    }
+
     batch.startEntries(true, true);
     for (int range = 0; range < ranges.getCount(); range++) {
       readGroups(

@@ -55,7 +55,24 @@ final class SegmentSteps {
 
   /** Adds what a search of {@code someRun} for the steps in the bit mask {@code stepMask} reads. */
   void prefetchRun(int someRun, int stepMask, boolean includesTimes, Prefetcher prefetcher) {
-    int row = runs.getStart(someRun);
+    prefetchRows(
+        someRun,
+        runs.getStart(someRun),
+        runs.getLength(someRun),
+        stepMask,
+        includesTimes,
+        prefetcher);
+  }
+
+  /** Like {@link #prefetchRun}, for a run whose first row and length are known. */
+  void prefetchRows(
+      int someRun,
+      int row,
+      int length,
+      int stepMask,
+      boolean includesTimes,
+      Prefetcher prefetcher) {
+    runs.prefetchRun(someRun, prefetcher);
     for (int step = 0; step < rowBitmaps.length; step++) {
       if (rowBitmaps[step] != 0) {
         prefetcher.addRange(rowBitmaps[step] + (row >>> 3), 24 & -(stepMask >>> step & 1));
@@ -65,7 +82,7 @@ final class SegmentSteps {
     }
     filter.prefetchRows(someRun, prefetcher);
     if (includesTimes) {
-      getTimes().prefetchRows(row, runs.getLength(someRun), prefetcher);
+      getTimes().prefetchRows(row, length, prefetcher);
     }
   }
 

@@ -90,6 +90,12 @@ final class SpanIndex {
     possibleLimit = (position >= 0 ? position + 1 : ~position + 1) << OFFSET_BITS;
   }
 
+  void prefetchWord(int word, Prefetcher prefetcher) {
+    for (long entries : entriesByLevel) {
+      prefetcher.addAddress(entries + (long) word * Long.SIZE + Long.SIZE - 1);
+    }
+  }
+
   /** Returns which of 64 runs certainly reach level {@code step + 1} on their own. */
   long matchCertainRuns(int step, int word) {
     return CodeMatcher.matchBytesBelow(

@@ -4,6 +4,7 @@ import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.block.Prefetcher;
+import io.loglake.cache.column.RowRanges;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.column.TimeColumn;
 import io.loglake.scan.filter.BlockName;
@@ -50,11 +51,14 @@ final class TimeBins {
     return NativeMemory.getUnsignedShort(ends, piece);
   }
 
-  void prefetchRun(int run, Prefetcher prefetcher) {
-    int piece = getFirstPiece(run);
-    int pieceCount = getFirstPiece(run + 1) - piece;
-    prefetcher.addRange(bins + 4L * piece, 4 * pieceCount);
-    prefetcher.addRange(ends + 2L * piece, 2 * pieceCount);
+  void prefetchRanges(RowRanges ranges, Prefetcher prefetcher) {
+    ranges.prefetchRunElements(firstPieces, Integer.BYTES, prefetcher);
+    for (int range = 0; range < ranges.getCount(); range++) {
+      int piece = getFirstPiece(ranges.getRun(range));
+      prefetcher.addRange(bins + 4L * piece, 4 * (getFirstPiece(ranges.getRun(range) + 1) - piece));
+      prefetcher.addAddress(ends + 2L * piece);
+    }
+    prefetcher.loadLines();
   }
 
   private static Block buildBlock(SegmentReader reader, long widthMillis, long originMillis) {

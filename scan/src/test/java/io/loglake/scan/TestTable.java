@@ -118,7 +118,7 @@ final class TestTable implements AutoCloseable {
   }
 
   long getLoadedBytes() {
-    return (long) meters.counter("cache.loaded.bytes").count();
+    return (long) meters.counter("loglake.cache.loaded.bytes").count();
   }
 
   DataFile writeFile(int level, List<Batch> batches) {

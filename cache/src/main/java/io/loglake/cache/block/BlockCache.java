@@ -41,10 +41,10 @@ public final class BlockCache implements AutoCloseable {
     memory = new Tier(memoryCapacityBytes);
     disk = new Tier(diskCapacityBytes);
     diskTier = new DiskTier(directory);
-    Gauge.builder("cache.memory.bytes", memory, tier -> tier.usedBytes).register(registry);
-    Gauge.builder("cache.disk.bytes", disk, tier -> tier.usedBytes).register(registry);
-    diskReadBytes = registry.counter("cache.disk.read.bytes");
-    evictedBytes = registry.counter("cache.evicted.bytes");
+    Gauge.builder("loglake.cache.memory.bytes", memory, tier -> tier.usedBytes).register(registry);
+    Gauge.builder("loglake.cache.disk.bytes", disk, tier -> tier.usedBytes).register(registry);
+    diskReadBytes = registry.counter("loglake.cache.disk.read.bytes");
+    evictedBytes = registry.counter("loglake.cache.evicted.bytes");
   }
 
   /** Returns a new reference to a cached block, which the caller must release, or null. */

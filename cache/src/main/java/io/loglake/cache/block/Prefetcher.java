@@ -11,9 +11,12 @@ public final class Prefetcher {
   private final long[] addresses = new long[CAPACITY];
   private int count;
 
-  /** Keeps the loads from being optimized away. */
-  @SuppressWarnings("unused")
-  private int checksum;
+  /** Uses the sum of some loads, so that the compiler cannot remove them. */
+  public static void keepLoads(int sum) {
+    if (sum == Integer.MIN_VALUE) {
+      Thread.onSpinWait();
+    }
+  }
 
   public void addAddress(long address) {
     if (count == CAPACITY) {
@@ -42,7 +45,16 @@ public final class Prefetcher {
     for (int index = 0; index < count; index++) {
       sum += NativeMemory.getUnsignedByte(addresses[index], 0);
     }
-    checksum = sum;
+    keepLoads(sum);
     count = 0;
+  }
+
+  /** Loads the elements at {@code indexes[from..to)} of a native array. */
+  public void loadElements(long array, int elementBytes, int[] indexes, int from, int to) {
+    int sum = 0;
+    for (int position = from; position < to; position++) {
+      sum += NativeMemory.getUnsignedByte(array, (long) indexes[position] * elementBytes);
+    }
+    keepLoads(sum);
   }
 }

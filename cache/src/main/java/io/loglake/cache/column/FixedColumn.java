@@ -162,8 +162,17 @@ public final class FixedColumn implements CachedColumn {
     }
   }
 
+  /** Loads the values and entry indexes of the runs of {@code ranges} into the CPU cache. */
+  public void prefetchRunValues(RowRanges ranges, Prefetcher prefetcher) {
+    ranges.prefetchRunElements(runValues, width, prefetcher);
+    if (entryCount > 0) {
+      ranges.prefetchRunElements(firstEntries, Integer.BYTES, prefetcher);
+    }
+  }
+
   /** Loads the entries of the runs of {@code ranges} into the CPU cache. */
   public void prefetchRanges(RowRanges ranges, Prefetcher prefetcher) {
+    prefetchRunValues(ranges, prefetcher);
     for (int range = 0; range < ranges.getCount() && entryCount > 0; range++) {
       prefetchRun(ranges.getRun(range), prefetcher);
     }

@@ -1,5 +1,6 @@
 package io.loglake.cache.column;
 
+import io.loglake.cache.block.Prefetcher;
 import java.util.Arrays;
 
 /** A growable list of row ranges of one segment. Each range lies within one run. */
@@ -45,6 +46,11 @@ public final class RowRanges {
       result.extendRange(runs[range], offsets[range] + positions[index] - rangeStart, 1);
     }
     return result;
+  }
+
+  /** Loads each range's run's element of a native array into the CPU cache. */
+  public void prefetchRunElements(long array, int elementBytes, Prefetcher prefetcher) {
+    prefetcher.loadElements(array, elementBytes, runs, 0, count);
   }
 
   public void clear() {

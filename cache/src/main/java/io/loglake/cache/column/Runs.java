@@ -3,6 +3,7 @@ package io.loglake.cache.column;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.CodeMatcher;
 import io.loglake.cache.block.NativeMemory;
+import io.loglake.cache.block.Prefetcher;
 import io.loglake.core.table.TimeRange;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
@@ -16,8 +17,10 @@ import java.util.function.IntToLongFunction;
 public final class Runs {
   public static final int MAX_RUN_LENGTH = 2048;
 
-  /** Set if two rows of the run have the same time. */
-  public static final int HAS_TIES = 1;
+  /**
+   * A run is stored as its first time, its first row, and its span with the sign bit set for ties.
+   */
+  private static final int RECORD_BYTES = 16;
 
   /** Ranks are below this. A time's rank is the number of the segment's time quantiles up to it. */
   public static final int RANK_LIMIT = 128;
@@ -27,10 +30,7 @@ public final class Runs {
 
   private final long minTime;
   private final long maxTime;
-  private final long starts;
-  private final long minTimes;
-  private final long spans;
-  private final long flags;
+  private final long records;
   private final long quantiles;
   private final long minRanks;
   private final long maxRanks;
@@ -40,13 +40,10 @@ public final class Runs {
     rowCount = (int) block.getHeader(1);
     minTime = block.getHeader(2);
     maxTime = block.getHeader(3);
-    starts = block.getSection(0);
-    minTimes = block.getSection(1);
-    spans = block.getSection(2);
-    flags = block.getSection(3);
-    quantiles = block.getSection(4);
-    minRanks = block.getSection(5);
-    maxRanks = block.getSection(6);
+    records = block.getSection(0);
+    quantiles = block.getSection(1);
+    minRanks = block.getSection(2);
+    maxRanks = block.getSection(3);
   }
 
   /**
@@ -54,21 +51,20 @@ public final class Runs {
    */
   public static Block encode(int[] runStarts, long[] times) {
     int runCount = runStarts.length - 1;
-    long[] minTimes = new long[runCount];
-    int[] spans = new int[runCount];
-    byte[] flags = new byte[runCount];
+    long[] records = new long[2 * runCount + 2];
+    records[2 * runCount + 1] = runStarts[runCount];
     long minTime = Long.MAX_VALUE;
     long maxTime = Long.MIN_VALUE;
     for (int run = 0; run < runCount; run++) {
       int start = runStarts[run];
       int last = runStarts[run + 1] - 1;
-      minTimes[run] = times[start];
-      spans[run] = Math.toIntExact(times[last] - times[start]);
       boolean hasTies = false;
       for (int row = start; row < last; row++) {
         hasTies |= times[row] == times[row + 1];
       }
-      flags[run] = (byte) (hasTies ? HAS_TIES : 0);
+      records[2 * run] = times[start];
+      records[2 * run + 1] =
+          (hasTies ? Long.MIN_VALUE : 0) | (times[last] - times[start]) << 32 | start;
       minTime = Math.min(minTime, times[start]);
       maxTime = Math.max(maxTime, times[last]);
     }
@@ -80,15 +76,12 @@ public final class Runs {
     byte[] minRanks = new byte[runCount];
     byte[] maxRanks = new byte[runCount];
     for (int run = 0; run < runCount; run++) {
-      minRanks[run] = (byte) findRank(index -> quantiles[index], minTimes[run]);
-      maxRanks[run] = (byte) findRank(index -> quantiles[index], minTimes[run] + spans[run]);
+      minRanks[run] = (byte) findRank(index -> quantiles[index], times[runStarts[run]]);
+      maxRanks[run] = (byte) findRank(index -> quantiles[index], times[runStarts[run + 1] - 1]);
     }
     return Block.create(
         new long[] {runCount, runStarts[runCount], minTime, maxTime},
-        MemorySegment.ofArray(runStarts),
-        MemorySegment.ofArray(minTimes),
-        MemorySegment.ofArray(spans),
-        MemorySegment.ofArray(flags),
+        MemorySegment.ofArray(records),
         MemorySegment.ofArray(quantiles),
         MemorySegment.ofArray(minRanks),
         MemorySegment.ofArray(maxRanks));
@@ -130,7 +123,7 @@ public final class Runs {
 
   /** Returns the first row of {@code run}, or the row count for the run after the last. */
   public int getStart(int run) {
-    return NativeMemory.getInt(starts, run);
+    return (int) NativeMemory.getLong(records, 2L * run + 1);
   }
 
   public int getLength(int run) {
@@ -138,20 +131,31 @@ public final class Runs {
   }
 
   public long getMinTime(int run) {
-    return NativeMemory.getLong(minTimes, run);
+    return NativeMemory.getLong(records, 2L * run);
   }
 
   /** Returns the milliseconds between the first and the last row of {@code run}. */
   public int getSpan(int run) {
-    return NativeMemory.getInt(spans, run);
+    return (int) (NativeMemory.getLong(records, 2L * run + 1) << 1 >>> 33);
   }
 
   public long getMaxTime(int run) {
     return getMinTime(run) + getSpan(run);
   }
 
-  public int getFlags(int run) {
-    return NativeMemory.getUnsignedByte(flags, run);
+  /** Returns whether two rows of {@code run} have the same time. */
+  public boolean hasTies(int run) {
+    return NativeMemory.getLong(records, 2L * run + 1) < 0;
+  }
+
+  public void prefetchRun(int run, Prefetcher prefetcher) {
+    prefetcher.addRange(records + (long) RECORD_BYTES * run, 2 * RECORD_BYTES);
+  }
+
+  /** Loads {@code runs[from..to)} into the CPU cache. */
+  public void prefetchRuns(int[] runs, int from, int to, Prefetcher prefetcher) {
+    prefetcher.loadElements(records, RECORD_BYTES, runs, from, to);
+    prefetcher.loadElements(records + RECORD_BYTES + Long.BYTES, RECORD_BYTES, runs, from, to);
   }
 
   /** Returns the first row of every run, followed by the row count. */

@@ -50,6 +50,11 @@ public final class TimeColumn implements CachedColumn {
     prefetcher.addRange(offsets + 4L * firstRow, 4 * rowCount);
   }
 
+  /** Loads {@code rows[0..count)} into the CPU cache. */
+  public void loadRows(int[] rows, int count, Prefetcher prefetcher) {
+    prefetcher.loadElements(offsets, Integer.BYTES, rows, 0, count);
+  }
+
   @Override
   public ColumnVector readValues(RowRanges ranges) {
     long[] values = new long[ranges.getRowCount()];

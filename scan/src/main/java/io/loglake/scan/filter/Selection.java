@@ -114,6 +114,11 @@ public final class Selection {
         : runs.getLength(run);
   }
 
+  /** Returns whether the last row of a clipped run is outside the time range. */
+  public boolean hasClippedEnd(int run) {
+    return clip != null && clip.hasEnd && clip.getEnd(run) < runs.getLength(run);
+  }
+
   public boolean isEmpty() {
     for (long word : anyRuns) {
       if (word != 0) {
@@ -170,7 +175,6 @@ public final class Selection {
    */
   public int collectRanges(int firstRun, int maxRowCount, RowRanges ranges) {
     for (int word = firstRun >>> 6; word < anyRuns.length; word++) {
-      long all = allRuns[word];
       for (long bits = anyRuns[word] & (word == firstRun >>> 6 ? -1L << firstRun : -1);
           bits != 0;
           bits &= bits - 1) {
@@ -178,15 +182,34 @@ public final class Selection {
         if (ranges.getRowCount() >= maxRowCount) {
           return run;
         }
-        int start = getStart(run);
-        if ((all >>> run & 1) != 0) {
-          ranges.addRange(run, start, getEnd(run) - start);
-        } else {
-          collectRows(run, start, getEnd(run), ranges);
-        }
+        collectRun(run, ranges);
       }
     }
     return runs.getRunCount();
+  }
+
+  /**
+   * Appends the selected rows of {@code someRuns[from..to)}, which are among {@link #getAnyRuns}.
+   */
+  public void collectRuns(
+      int[] someRuns, int from, int to, RowRanges ranges, Prefetcher prefetcher) {
+    runs.prefetchRuns(someRuns, from, to, prefetcher);
+    for (int index = from; index < to && filters.length > 0; index++) {
+      prefetchRows(someRuns[index], prefetcher);
+    }
+    prefetcher.loadLines();
+    for (int index = from; index < to; index++) {
+      collectRun(someRuns[index], ranges);
+    }
+  }
+
+  private void collectRun(int run, RowRanges ranges) {
+    int start = getStart(run);
+    if (Bitmaps.isSet(allRuns, run)) {
+      ranges.addRange(run, start, getEnd(run) - start);
+    } else {
+      collectRows(run, start, getEnd(run), ranges);
+    }
   }
 
   private void collectRows(int run, int start, int end, RowRanges ranges) {

@@ -1,6 +1,7 @@
 package io.loglake.scan.filter;
 
 import io.loglake.cache.SegmentReader;
+import io.loglake.cache.block.Prefetcher;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.column.TimeColumn;
 import io.loglake.core.table.TimeRange;
@@ -16,6 +17,7 @@ final class TimeClip {
   private static final int BATCH_RUNS = 256;
 
   final long[] clippedRuns;
+  final boolean hasEnd;
   private final int[] firstClipByWord;
   private final int[] starts;
   private final int[] ends;
@@ -31,6 +33,7 @@ final class TimeClip {
         runs.getTimes().maxMillis() <= range.maxMillis()
             ? Runs.RANK_LIMIT
             : runs.findRank(range.maxMillis());
+    hasEnd = maxRank < Runs.RANK_LIMIT;
     int count = 0;
     for (int word = 0; word < anyRuns.length; word++) {
       if (anyRuns[word] != 0) {
@@ -47,16 +50,18 @@ final class TimeClip {
     starts = new int[count];
     ends = new int[count];
     int[] clipped = Bitmaps.listBits(clippedRuns, count);
+    Search search = new Search(reader);
     for (int from = 0; from < count; from += BATCH_RUNS) {
       int to = Math.min(count, from + BATCH_RUNS);
+      runs.prefetchRuns(clipped, from, to, search.prefetcher);
       if (minRank >= 0) {
-        countEarlierRows(reader, clipped, from, to, range.minMillis(), starts);
+        search.countEarlierRows(clipped, from, to, range.minMillis(), starts);
       }
-      if (maxRank < Runs.RANK_LIMIT) {
-        countEarlierRows(reader, clipped, from, to, range.maxMillis() + 1, ends);
+      if (hasEnd) {
+        search.countEarlierRows(clipped, from, to, range.maxMillis() + 1, ends);
       }
       for (int index = from; index < to; index++) {
-        ends[index] = maxRank < Runs.RANK_LIMIT ? ends[index] : runs.getLength(clipped[index]);
+        ends[index] = hasEnd ? ends[index] : runs.getLength(clipped[index]);
         anyRuns[clipped[index] >>> 6] &=
             ~((long) ((ends[index] - starts[index] - 1) >>> 31) << clipped[index]);
       }
@@ -77,53 +82,85 @@ final class TimeClip {
   }
 
   /** Searches a batch of runs in lockstep, so that their cache misses overlap. */
-  private static void countEarlierRows(
-      SegmentReader reader, int[] clipped, int from, int to, long timeMillis, int[] counts) {
-    Runs runs = reader.getRuns();
-    TimeColumn times = reader.getTimes();
-    int[] indexes = new int[to - from];
-    int[] firstRows = new int[to - from];
-    int[] lengths = new int[to - from];
-    int[] targets = new int[to - from];
-    for (int index = from; index < to; index++) {
-      int run = clipped[index];
-      long minTime = runs.getMinTime(run);
-      firstRows[index - from] = runs.getStart(run);
-      lengths[index - from] = runs.getLength(run);
-      targets[index - from] =
-          minTime == Long.MIN_VALUE
-              ? (timeMillis == minTime ? 0 : 1)
-              : (int)
-                  (Math.max(minTime, Math.min(minTime + Integer.MAX_VALUE, timeMillis)) - minTime);
+  private static final class Search {
+    private final SegmentReader reader;
+    private final Runs runs;
+    private final Prefetcher prefetcher = new Prefetcher();
+
+    /**
+     * Per unfinished search: its clip, its time offset, the rows left, and the row to read next.
+     */
+    private final int[] clips = new int[BATCH_RUNS];
+
+    private final int[] targets = new int[BATCH_RUNS];
+    private final int[] firstRows = new int[BATCH_RUNS];
+    private final int[] lengths = new int[BATCH_RUNS];
+    private final int[] probes = new int[BATCH_RUNS];
+
+    Search(SegmentReader reader) {
+      this.reader = reader;
+      runs = reader.getRuns();
     }
-    int pendingCount = 0;
-    for (int index = 0; index < to - from; index++) {
+
+    void countEarlierRows(int[] clipped, int from, int to, long timeMillis, int[] counts) {
       int count = 0;
-      for (int offset = 0; offset < HEAD_ROWS; offset++) {
-        count +=
-            ((times.getOffset(firstRows[index] + offset) - targets[index])
-                    & (offset - lengths[index]))
-                >>> 31;
+      for (int clip = from; clip < to; clip++) {
+        int run = clipped[clip];
+        long minTime = runs.getMinTime(run);
+        boolean isEarlier = minTime + runs.getSpan(run) < timeMillis;
+        counts[clip] = isEarlier ? runs.getLength(run) : 0;
+        clips[count] = clip;
+        targets[count] = (int) (timeMillis - minTime);
+        firstRows[count] = runs.getStart(run);
+        lengths[count] = runs.getLength(run);
+        count += minTime < timeMillis & !isEarlier ? 1 : 0;
       }
-      counts[from + index] = count;
-      lengths[index] -= HEAD_ROWS;
-      indexes[pendingCount] = index;
-      pendingCount += ((HEAD_ROWS - 1 - count) & -lengths[index]) >>> 31;
+      if (count > 0) {
+        TimeColumn times = reader.getTimes();
+        for (count = searchHeads(times, count, counts); count > 0; ) {
+          count = halveRanges(times, count, counts);
+        }
+      }
     }
-    while (pendingCount > 0) {
+
+    private int searchHeads(TimeColumn times, int count, int[] counts) {
+      times.loadRows(firstRows, count, prefetcher);
       int remainingCount = 0;
-      for (int pending = 0; pending < pendingCount; pending++) {
-        int index = indexes[pending];
-        int half = lengths[index] >>> 1;
-        int isEarlier =
-            (times.getOffset(firstRows[index] + counts[from + index] + half) - targets[index])
-                >> 31;
-        counts[from + index] += isEarlier & (half + 1);
-        lengths[index] = half - (isEarlier & ~lengths[index] & 1);
-        indexes[remainingCount] = index;
-        remainingCount += -lengths[index] >>> 31;
+      for (int index = 0; index < count; index++) {
+        int earlierCount = 1;
+        for (int offset = 1; offset < HEAD_ROWS; offset++) {
+          earlierCount +=
+              ((times.getOffset(firstRows[index] + offset) - targets[index])
+                      & (offset - lengths[index]))
+                  >>> 31;
+        }
+        counts[clips[index]] = earlierCount;
+        moveSearch(index, remainingCount, firstRows[index] + HEAD_ROWS, lengths[index] - HEAD_ROWS);
+        remainingCount += earlierCount / HEAD_ROWS;
       }
-      pendingCount = remainingCount;
+      return remainingCount;
+    }
+
+    private int halveRanges(TimeColumn times, int count, int[] counts) {
+      times.loadRows(probes, count, prefetcher);
+      int remainingCount = 0;
+      for (int index = 0; index < count; index++) {
+        int half = lengths[index] >>> 1;
+        int isEarlier = (times.getOffset(probes[index]) - targets[index]) >> 31;
+        int length = half - (isEarlier & ~lengths[index] & 1);
+        counts[clips[index]] += isEarlier & (half + 1);
+        moveSearch(index, remainingCount, firstRows[index] + (isEarlier & (half + 1)), length);
+        remainingCount += -length >>> 31;
+      }
+      return remainingCount;
+    }
+
+    private void moveSearch(int index, int newIndex, int firstRow, int length) {
+      clips[newIndex] = clips[index];
+      targets[newIndex] = targets[index];
+      firstRows[newIndex] = firstRow;
+      lengths[newIndex] = length;
+      probes[newIndex] = firstRow + (length >> 1);
     }
   }
 }
