@@ -145,6 +145,8 @@
               <sourceDirectory>${project.build.directory}/grammar</sourceDirectory>
               <errorReporting>false</errorReporting>
               <userTokenManager>true</userTokenManager>
+              <!-- The ambiguity report crashes on tokens that have no lexical rule. -->
+              <sanityCheck>false</sanityCheck>
             </configuration>
           </execution>
         </executions>

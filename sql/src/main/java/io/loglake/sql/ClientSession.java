@@ -41,7 +41,9 @@ final class ClientSession implements SqlSession {
 
   /** What {@link #prepareStatement} bound, kept for an execution in the same request. */
   private record Description(
-      QueryStatement statement, StatementEnvironment environment, BoundQuery query) {}
+      QueryStatement statement,
+      StatementEnvironment environment,
+      @Nullable BoundQuery executableQuery) {}
 
   ClientSession(SqlService service, String userName, SessionParameters parameters) {
     this.service = service;
@@ -276,7 +278,9 @@ final class ClientSession implements SqlSession {
                 : new Binder(environment, new ArrayList<>(parameterTypes), null)
                     .bindStatement(query.tree());
         columns = listColumns(bound);
-        pendingDescription = new Description(this, environment, bound);
+        pendingDescription =
+            new Description(
+                this, environment, binder.isExecutable() && explain == null ? bound : null);
       } finally {
         if (pendingDescription == null) {
           environment.close();
@@ -306,13 +310,7 @@ final class ClientSession implements SqlSession {
       pendingDescription = null;
       StatementEnvironment environment =
           description == null ? createEnvironment() : description.environment();
-      BoundQuery described =
-          description == null
-                  || !parameterTypes.isEmpty()
-                  || environment.hasSkippedScalar()
-                  || explain != null
-              ? null
-              : description.query();
+      BoundQuery described = description == null ? null : description.executableQuery();
       RunningQuery execution =
           new RunningQuery(service, environment, sql, active -> activeQuery = active);
       openQueries.removeIf(RunningQuery::isClosed);

@@ -24,7 +24,6 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   private final long startTimeMillis = System.currentTimeMillis();
   private volatile @Nullable CatalogSnapshot snapshot;
   private @Nullable Function<QueryPlan, Literal> scalarEvaluator;
-  private boolean hasSkippedScalar;
 
   StatementEnvironment(SqlService service, SessionParameters parameters, UserAccount user) {
     this.service = service;
@@ -43,11 +42,6 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   /** Lets the binder run uncorrelated scalar subqueries. */
   void setScalarEvaluator(Function<QueryPlan, Literal> evaluator) {
     scalarEvaluator = evaluator;
-  }
-
-  /** Returns whether binding again with an evaluator would give a better plan. */
-  boolean hasSkippedScalar() {
-    return hasSkippedScalar;
   }
 
   /** Returns null if the statement has not read the catalog. */
@@ -87,7 +81,7 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
 
   @Override
   public Optional<Literal> evaluateScalar(Supplier<QueryPlan> plan) {
-    hasSkippedScalar |= scalarEvaluator == null;
+
     return scalarEvaluator == null
         ? Optional.empty()
         : Optional.of(scalarEvaluator.apply(plan.get()));

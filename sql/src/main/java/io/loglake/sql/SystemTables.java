@@ -57,6 +57,11 @@ final class SystemTables {
       UserDirectory users,
       Supplier<IngestControl> ingest) {
     this.catalog = catalog;
+    defineCatalogTables();
+    defineClusterTables(objectStore, queries, users, ingest);
+  }
+
+  private void defineCatalogTables() {
     defineTable(
         "snapshots",
         "table_name text, snapshot_id int8, committed_at timestamp, operation text, row_count int8, file_count int8, metadata_bytes int8",
@@ -113,6 +118,13 @@ final class SystemTables {
         "keywords",
         "word text",
         _ -> StatementParser.listReservedWords().stream().map(word -> createRow(word)));
+  }
+
+  private void defineClusterTables(
+      ObjectStore objectStore,
+      QueryRegistry queries,
+      UserDirectory users,
+      Supplier<IngestControl> ingest) {
     defineTable(
         "queries",
         "query_id text, user_name text, sql_text text, state text, snapshot_id int8, elapsed_ms int8, cpu_ms int8, rows_scanned int8, files_scanned int8, remote_bytes int8, "

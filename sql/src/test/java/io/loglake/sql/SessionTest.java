@@ -254,6 +254,8 @@ final class SessionTest {
   @ValueSource(
       strings = {
         "INSERT INTO events VALUES (1)",
+        "SELECT (SELECT 1 OFFSET user_id) FROM events",
+        "SELECT n FROM events, generate_series(1, 5, user_id) AS n",
         "CREATE VIEW v AS SELECT 1",
         "WITH RECURSIVE t AS (SELECT 1) TABLE t",
         "SELECT * FROM events TABLESAMPLE system (1)",

@@ -22,7 +22,7 @@ public interface BindEnvironment {
 
   /**
    * Runs a plan that outputs one row of one column. Returns empty if the statement is only being
-   * described or explained.
+   * explained.
    */
   Optional<Literal> evaluateScalar(Supplier<QueryPlan> plan);
 }

@@ -26,6 +26,8 @@ public final class Binder {
   private final TypeCoercion coercion;
   private final Set<Integer> storedTimestampIds = new HashSet<>();
   private int depth;
+  private boolean hasInstant;
+  private boolean hasInstantColumn;
 
   /**
    * {@code parameterValues} is null when the statement is only being described. A null parameter
@@ -36,7 +38,7 @@ public final class Binder {
       List<@Nullable DataType> parameterTypes,
       @Nullable List<@Nullable Object> parameterValues) {
     this.environment = environment;
-    coercion = new TypeCoercion(parameterTypes, parameterValues);
+    coercion = new TypeCoercion(parameterTypes, parameterValues, environment.getStartTimeMillis());
   }
 
   public BoundQuery bindStatement(SqlNode query) {
@@ -46,6 +48,11 @@ public final class Binder {
   /** Returns the declared and inferred parameter types, after {@link #bindStatement}. */
   public List<DataType> getParameterTypes() {
     return coercion.getParameterTypes();
+  }
+
+  /** Returns whether the bound query can run, which one that was only described may not. */
+  public boolean isExecutable() {
+    return !coercion.hasSkippedValue();
   }
 
   BindEnvironment getEnvironment() {
@@ -69,8 +76,26 @@ public final class Binder {
     return column;
   }
 
-  boolean isStoredTimestamp(ColumnReference column) {
-    return storedTimestampIds.contains(column.index());
+  /**
+   * Records that a result column may hold an instant, which is a timestamp with time zone in
+   * PostgreSQL.
+   */
+  void noteInstant() {
+    hasInstant = true;
+  }
+
+  /**
+   * Makes the instants noted so far visible as columns, after a query or a function in FROM is
+   * bound.
+   */
+  void finishQuery() {
+    hasInstantColumn = hasInstant;
+  }
+
+  /** Returns whether {@code column} is known to be a timestamp without time zone. */
+  boolean isLocalTimestamp(ColumnReference column) {
+    return storedTimestampIds.contains(column.index())
+        || column.type().equals(DataType.TIMESTAMP) && !hasInstantColumn;
   }
 
   /**

@@ -2,12 +2,15 @@ package io.loglake.sql.binder;
 
 import io.loglake.core.ErrorCode;
 import io.loglake.core.type.DataType;
+import io.loglake.core.type.TypeKind;
 import io.loglake.engine.ValueText;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.sql.plan.ScalarExpressions;
 import java.util.List;
+import java.util.Set;
+import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlNode;
 
 /**
@@ -18,6 +21,9 @@ import org.apache.calcite.sql.SqlNode;
 final class CalendarIntervals {
   private static final String MARKER = "calendar_interval";
 
+  private static final List<String> CONSTRUCTOR_UNITS =
+      List.of("years", "months", "weeks", "days", "hours", "mins", "secs");
+
   private CalendarIntervals() {}
 
   static Expression parseInterval(String text) {
@@ -26,6 +32,42 @@ final class CalendarIntervals {
     return interval.months() == 0
         ? millis
         : createInterval(new Literal((long) interval.months(), DataType.INTEGER), millis);
+  }
+
+  /** Binds {@code make_interval}, whose arguments are positional or named. */
+  static Expression bindConstructor(ExpressionBinder expressions, SqlCall call) {
+    Expression sum = new Literal(0L, DataType.INTERVAL);
+    for (int index = 0; index < call.operandCount(); index++) {
+      SqlCall namedArgument =
+          call.operand(index) instanceof SqlCall argument
+                  && argument.getOperator().getName().equals("=>")
+              ? argument
+              : null;
+      String unit =
+          namedArgument != null
+              ? ColumnNames.deriveName(namedArgument.operand(0))
+              : index < CONSTRUCTOR_UNITS.size() ? CONSTRUCTOR_UNITS.get(index) : "";
+      if (!CONSTRUCTOR_UNITS.contains(unit)) {
+        throw BindErrors.createError(
+            ErrorCode.UNDEFINED_FUNCTION,
+            call,
+            "the arguments of make_interval are " + CONSTRUCTOR_UNITS);
+      }
+      Expression count =
+          expressions.bindExpression(
+              namedArgument == null ? call.operand(index) : namedArgument.operand(1));
+      if (!(count instanceof Literal literal && Long.valueOf(0).equals(literal.value()))) {
+        sum =
+            bindArithmetic(
+                expressions.getCoercion(),
+                "+",
+                sum,
+                bindArithmetic(
+                    expressions.getCoercion(), "*", parseInterval("1 " + unit), count, call),
+                call);
+      }
+    }
+    return sum;
   }
 
   static Expression rejectMonths(Expression expression, SqlNode node) {
@@ -66,7 +108,9 @@ final class CalendarIntervals {
     Expression other = hasMonths(right) ? left : right;
     if (operator.equals("*")) {
       Expression factor = coercion.assignType(other, DataType.INTEGER);
-      if (!factor.type().equals(DataType.INTEGER) && !factor.type().equals(DataType.BIGINT)) {
+      if (!Set.of(TypeKind.INTEGER, TypeKind.BIGINT, TypeKind.DECIMAL)
+              .contains(factor.type().kind())
+          || factor.type().scale() > 0) {
         return rejectMonths(interval, node);
       }
       return ScalarExpressions.checkSize(

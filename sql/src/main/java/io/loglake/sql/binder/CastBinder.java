@@ -4,14 +4,17 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.engine.plan.Expression;
+import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.sql.parser.PostgresOperators;
 import io.loglake.sql.parser.TypeNames;
+import io.loglake.sql.plan.ScalarExpressions;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlDynamicParam;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 
@@ -49,6 +52,18 @@ final class CastBinder {
     if (type.equals(DataType.INTERVAL)) {
       if (value instanceof Literal literal && literal.value() instanceof String text) {
         return CalendarIntervals.parseInterval(text);
+      }
+      if (value instanceof Call concatenation
+          && concatenation.function().equals("||")
+          && concatenation.arguments().getLast() instanceof Literal literal
+          && literal.value() instanceof String unit
+          && unit.matches("(?i) *(month|year)s?")) {
+        return CalendarIntervals.bindArithmetic(
+            coercion,
+            "*",
+            CalendarIntervals.parseInterval("1 " + unit),
+            coercion.castExpression(concatenation.arguments().getFirst(), DataType.INTEGER),
+            call);
       }
       if (value.type().equals(type)) {
         return value;
@@ -121,6 +136,28 @@ final class CastBinder {
     return coercion.createCall(isInstant(valueNode) ? "to_local_time" : "timezone", zone, value);
   }
 
+  /**
+   * Returns whether {@code node}, which has a TIMESTAMP value, may itself turn values of other
+   * types into an instant.
+   */
+  static boolean mayCreateInstant(SqlNode node, Expression value) {
+    String name =
+        node instanceof SqlCall call
+            ? FunctionBinder.getFunctionName(call)
+            : node instanceof SqlIdentifier identifier ? identifier.names.getLast() : "";
+    boolean truncatesDate =
+        name.equals("date_trunc")
+            && (!(value instanceof Call truncation)
+                || truncation.arguments().stream()
+                    .anyMatch(argument -> ScalarExpressions.isCall(argument, "cast")));
+    return node instanceof SqlDynamicParam
+        || truncatesDate
+        || ZONED_FUNCTIONS.contains(name)
+        || name.equals("timezone")
+        || name.equals(PostgresOperators.AT_TIME_ZONE)
+        || getTypeName(node).startsWith("timestamptz");
+  }
+
   private boolean isInstant(SqlNode node) {
     String typeName = TypeNames.getBaseName(getTypeName(node));
     if (typeName.startsWith("timestamp") || typeName.equals("date")) {
@@ -131,7 +168,7 @@ final class CastBinder {
         return true;
       }
       if (expressions.bindExpression(node) instanceof ColumnReference column
-          && expressions.binder().isStoredTimestamp(column)) {
+          && expressions.binder().isLocalTimestamp(column)) {
         return false;
       }
     } else if (node instanceof SqlCall call) {
@@ -150,7 +187,7 @@ final class CastBinder {
         ErrorCode.FEATURE_NOT_SUPPORTED,
         node,
         "AT TIME ZONE cannot tell whether this value is an instant or a local time",
-        "Write value AT TIME ZONE 'UTC' AT TIME ZONE 'zone' after a cast to timestamp, or cast an instant to timestamptz.");
+        "Cast it to timestamptz if it is an instant, or to timestamp if it is a local time.");
   }
 
   /** Returns the target of a cast, or an empty string for any other node. */

@@ -66,6 +66,17 @@ record ExpressionBinder(
 
   /** Binds an expression that may be an interval of months. */
   Expression bindOperand(SqlNode node) {
+    Expression value = bindNode(node);
+    if (clause != Clause.WHERE
+        && clause != Clause.JOIN
+        && value.type().equals(DataType.TIMESTAMP)
+        && CastBinder.mayCreateInstant(node, value)) {
+      binder.noteInstant();
+    }
+    return value;
+  }
+
+  private Expression bindNode(SqlNode node) {
     return binder.bindNested(
         node,
         () ->
@@ -203,7 +214,13 @@ record ExpressionBinder(
       case MINUS_PREFIX ->
           CalendarIntervals.bindNegation(getCoercion(), bindOperand(call.operand(0)));
       case PLUS_PREFIX -> bindExpression(call.operand(0));
-      case ITEM -> bindOperator("element_at", call);
+      case ITEM ->
+          call.operand(1) instanceof SqlCall range && range.getOperator().getName().equals(":")
+              ? getCoercion()
+                  .createCall(
+                      "array_slice",
+                      bindExpressions(List.of(call.operand(0), range.operand(0), range.operand(1))))
+              : bindOperator("element_at", call);
       case ARRAY_VALUE_CONSTRUCTOR ->
           call.operandCount() == 0
               ? getCoercion().createUntypedLiteral("{}")
@@ -224,6 +241,7 @@ record ExpressionBinder(
     return switch (call.getOperator().getName()) {
       case "~", "~*", "!~", "!~*", "~~", "~~*", "!~~", "!~~*" ->
           new PredicateBinder(this).bindPatternMatch(call);
+      case "=>" -> throw BindErrors.createUnsupportedError(call, "a named argument");
       case "->>" -> bindOperator("element_at", call);
       case "->", "#>", "#>>" ->
           throw BindErrors.createError(

@@ -90,7 +90,7 @@ final class FromBinder {
                     SqlCall call = ((SqlCall) node).operand(0);
                     yield BoundTable.create(
                         new TableFunctions(binder).bindTableFunction(call, scope),
-                        FunctionBinder.getFunctionName(call));
+                        FunctionBinder.getFunctionName(TableFunctions.removeOrdinality(call)));
                   }
                   default ->
                       BoundTable.create(
@@ -106,7 +106,7 @@ final class FromBinder {
     boolean namesColumn =
         call.operand(0).getKind() == SqlKind.COLLECTION_TABLE
             && columnAliases.isEmpty()
-            && table.fields().size() == 1;
+            && table.fields().getFirst().name().equals(table.fields().getFirst().table());
     Iterator<String> names =
         ColumnNames.applyAliases(
                 table.selectAll().names(),

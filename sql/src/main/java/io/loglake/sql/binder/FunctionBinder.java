@@ -2,6 +2,7 @@ package io.loglake.sql.binder;
 
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
 import io.loglake.engine.FunctionCatalog;
@@ -19,6 +20,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -40,10 +42,17 @@ final class FunctionBinder {
           "current_role",
           "user",
           "current_schema",
-          "current_catalog");
+          "current_catalog",
+          "current_time",
+          "localtime");
 
   private static final Set<String> ORDERED_SET_AGGREGATES =
       Set.of("percentile_cont", "percentile_disc", "mode");
+
+  /** PostgreSQL's functions for types and features that LogLake lacks. */
+  private static final Pattern UNSUPPORTED_FUNCTIONS =
+      Pattern.compile(
+          "(jsonb?_|pg_|xml|ts_|txid_|to_json|row_to_json|to_ts).*|current_time|localtime|clock_timestamp|set_config|regexp_matches|to_number|nextval");
 
   private final ExpressionBinder expressions;
   private final TypeCoercion coercion;
@@ -75,8 +84,10 @@ final class FunctionBinder {
       return bindGroupAggregate(call, clauses);
     }
     if (FunctionCatalog.listWindowNames().contains(name)) {
-      throw BindErrors.createError(
-          ErrorCode.SYNTAX_ERROR, call, "window function " + name + " requires an OVER clause");
+      throw clauses.containsKey(SqlKind.WITHIN_GROUP)
+          ? BindErrors.createUnsupportedError(call, name + " WITHIN GROUP")
+          : BindErrors.createError(
+              ErrorCode.SYNTAX_ERROR, call, "window function " + name + " requires an OVER clause");
     }
     if (!clauses.isEmpty() || call.getFunctionQuantifier() != null) {
       throw createUndefinedFunctionError(name, "aggregate or window function", call);
@@ -91,6 +102,9 @@ final class FunctionBinder {
     // evaluated.
     if (name.equals("json_build_object") && expressions.deferred().isInputEmpty()) {
       return new Literal(null, DataType.MAP);
+    }
+    if (name.equals("make_interval")) {
+      return CalendarIntervals.bindConstructor(expressions, call);
     }
     if (name.equals("grouping")) {
       checkClause(expressions.clause().allowsAggregates, "grouping operations", call);
@@ -211,9 +225,19 @@ final class FunctionBinder {
     if (name.equals("count")
         && nodes.size() == 1
         && nodes.getFirst() instanceof SqlIdentifier star
-        && star.isStar()
-        && star.names.size() == 1) {
-      nodes.clear();
+        && star.isStar()) {
+      // A stored table's source offset is NULL only where an outer join found no row.
+      SqlIdentifier offset = star.setName(star.names.size() - 1, Column.SOURCE_OFFSET.name());
+      if (star.names.size() > 1
+          && operands.scope().fields().stream()
+              .noneMatch(
+                  field ->
+                      field.matchesName(
+                          star.names.get(star.names.size() - 2), Column.SOURCE_OFFSET.name()))) {
+        throw BindErrors.createUnsupportedError(
+            star, "counting the rows of a subquery with name.*");
+      }
+      nodes = new ArrayList<>(star.names.size() == 1 ? List.of() : List.of(offset));
     }
     List<SqlNode> orderNodes =
         !nodes.isEmpty() && nodes.getLast() instanceof SqlNodeList
@@ -240,6 +264,12 @@ final class FunctionBinder {
             operands::bindExpression);
     if (ORDERED_SET_AGGREGATES.contains(name)) {
       ordering.forEach(term -> values.add(term.expression()));
+    }
+    if ((name.equals("lag") || name.equals("lead")) && values.size() == 3) {
+      List<Expression> valueAndDefault =
+          coercion.unifyTypes(List.of(values.getFirst(), values.getLast()));
+      values.set(0, valueAndDefault.getFirst());
+      values.set(2, valueAndDefault.getLast());
     }
     FunctionCatalog.Signature signature =
         FunctionCatalog.resolveAggregate(name, coercion.listTypes(values));
@@ -305,6 +335,9 @@ final class FunctionBinder {
   }
 
   private static SqlException createUndefinedFunctionError(String name, String kind, SqlNode node) {
+    if (UNSUPPORTED_FUNCTIONS.matcher(name).matches()) {
+      return BindErrors.createUnsupportedError(node, "function " + name);
+    }
     List<String> candidates =
         Stream.of(
                 FunctionCatalog.listScalarNames(),

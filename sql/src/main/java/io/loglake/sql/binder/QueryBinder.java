@@ -40,9 +40,12 @@ final class QueryBinder {
   }
 
   BoundQuery bindQuery(SqlNode node, Scope scope) {
-    return node instanceof SqlOrderBy orderBy
-        ? bindQuery(orderBy.query, orderBy, scope)
-        : bindQuery(node, null, scope);
+    BoundQuery query =
+        node instanceof SqlOrderBy orderBy
+            ? bindQuery(orderBy.query, orderBy, scope)
+            : bindQuery(node, null, scope);
+    binder.finishQuery();
+    return query;
   }
 
   private BoundQuery bindQuery(SqlNode node, @Nullable SqlOrderBy orderBy, Scope scope) {

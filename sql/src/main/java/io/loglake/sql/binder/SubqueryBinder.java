@@ -43,7 +43,8 @@ final class SubqueryBinder {
     if (relation.findFreeIds().isEmpty()
         && !relation.isAlwaysEmpty()
         && !expressions.scope().hasSharedTable()
-        && ScalarExpressions.readsOnly(value, relation.findOutputIds())) {
+        && ScalarExpressions.readsOnly(value, relation.findOutputIds())
+        && !expressions.getCoercion().trySkipUnknownValue()) {
       ColumnReference result = expressions.binder().getAllocator().createColumn(value.type());
       Relation aggregate =
           new Relation.Aggregate(

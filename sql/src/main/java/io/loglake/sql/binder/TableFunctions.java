@@ -1,5 +1,7 @@
 package io.loglake.sql.binder;
 
+import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
@@ -8,11 +10,13 @@ import io.loglake.engine.FunctionCatalog;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.engine.plan.Expression.Literal;
+import io.loglake.sql.parser.PostgresOperators;
 import io.loglake.sql.plan.Relation;
 import io.loglake.sql.plan.ScalarExpressions;
 import java.time.Instant;
 import java.time.ZoneOffset;
-import java.util.Collections;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,7 +30,28 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds the set-returning functions. */
 final class TableFunctions {
-  static final Set<String> NAMES = Set.of("generate_series", "unnest", "generate_subscripts");
+  /**
+   * For each function that lists the elements of an array, the scalar function that returns the
+   * array.
+   */
+  private static final Map<String, String> ARRAY_FUNCTIONS =
+      Map.of(
+          "json_object_keys",
+          "map_keys",
+          "jsonb_object_keys",
+          "map_keys",
+          "json_each_text",
+          "map_keys",
+          "jsonb_each_text",
+          "map_keys",
+          "regexp_split_to_table",
+          "regexp_split_to_array",
+          "string_to_table",
+          "string_to_array");
+
+  static final Set<String> NAMES =
+      Sets.union(
+          Set.of("generate_series", "unnest", "generate_subscripts"), ARRAY_FUNCTIONS.keySet());
 
   /** The most rows that a function with column arguments returns for one input row. */
   private static final long MAX_CORRELATED_ROW_COUNT = 256;
@@ -40,7 +65,10 @@ final class TableFunctions {
   }
 
   /** Binds a function in FROM. A scalar function gives one row. */
-  BoundQuery bindTableFunction(SqlCall call, Scope scope) {
+  BoundQuery bindTableFunction(SqlCall node, Scope scope) {
+    SqlCall call = removeOrdinality(node);
+    boolean hasOrdinality = !call.equals(node);
+
     String name = FunctionBinder.getFunctionName(call);
     DeferredColumns deferred = new DeferredColumns(binder.getAllocator());
     ExpressionBinder expressions =
@@ -48,16 +76,26 @@ final class TableFunctions {
     if (NAMES.contains(name)) {
       List<Expression> arguments =
           call.getOperandList().stream().map(expressions::bindOperand).toList();
-      if (!coercion.isDescribing()
-          && !deferred.listDefinitions(DeferredColumns.Definition.class).isEmpty()) {
+      if (!deferred.listDefinitions(DeferredColumns.Definition.class).isEmpty()
+          && !coercion.trySkipUnknownValue()) {
         throw BindErrors.createUnsupportedError(call, "this subquery in the arguments of " + name);
       }
-      return bindRows(call, arguments);
+      BoundQuery rows = bindRows(call, arguments);
+      binder.finishQuery();
+      int columnCount = rows.names().size() - (hasOrdinality ? 0 : 1);
+      return new BoundQuery(
+          rows.relation(),
+          rows.names().subList(0, columnCount),
+          rows.columns().subList(0, columnCount));
+    }
+    if (hasOrdinality) {
+      throw BindErrors.createUnsupportedError(call, "WITH ORDINALITY after " + name);
     }
     return BuiltinDefinitions.bindView(binder, "pg_catalog." + name + "()")
         .orElseGet(
             () -> {
               List<Expression> value = List.of(expressions.bindExpression(call));
+              binder.finishQuery();
               return new BoundQuery(
                       deferred.attachOperators(Relation.SINGLE_ROW, value), List.of(name), value)
                   .renameColumns(binder.getAllocator());
@@ -82,6 +120,10 @@ final class TableFunctions {
                             ? argument
                             : correlation.bindArgument(argument))
                 .toList());
+    if (rows.columns().size() > 2) {
+      throw BindErrors.createUnsupportedError(
+          call, "a function with several result columns outside FROM");
+    }
     Expression value = rows.columns().getFirst();
     return expressions
         .deferred()
@@ -89,6 +131,10 @@ final class TableFunctions {
             new DeferredColumns.SetFunction(
                 call, correlation.createSubquery(rows.relation()), value),
             value.type());
+  }
+
+  static SqlCall removeOrdinality(SqlCall node) {
+    return node.getOperator().equals(PostgresOperators.WITH_ORDINALITY) ? node.operand(0) : node;
   }
 
   private static boolean isConstant(List<Expression> arguments) {
@@ -119,13 +165,16 @@ final class TableFunctions {
         coercion.createCall(
             "check_set_size", count, new Literal(MAX_CORRELATED_ROW_COUNT, DataType.BIGINT));
     Expression value = valueFactory.apply(number);
+    ColumnReference ordinality = binder.getAllocator().createColumn(DataType.BIGINT);
     ColumnReference output = binder.getAllocator().createColumn(value.type());
     return new BoundQuery(
         pairs
             .applyFilter(List.of(coercion.createCall("=", total, checkedCount)))
-            .applyDefinitions(Map.of(output, value)),
-        List.of(name),
-        List.of(output));
+            .applyDefinitions(
+                Map.of(
+                    output, value, ordinality, coercion.castExpression(number, DataType.BIGINT))),
+        List.of(name, "ordinality"),
+        List.of(output, ordinality));
   }
 
   private BoundQuery bindCorrelatedSeries(Expression start, Expression stop, long step) {
@@ -156,8 +205,41 @@ final class TableFunctions {
                     coercion.createCall("-", number, new Literal(1L, DataType.INTEGER)))));
   }
 
+  /** Returns the function's columns, followed by the number of each row. */
   private BoundQuery bindRows(SqlCall call, List<Expression> arguments) {
     String name = FunctionBinder.getFunctionName(call);
+    if (!ARRAY_FUNCTIONS.containsKey(name)) {
+      return bindRows(name, call, arguments);
+    }
+    BoundQuery elements =
+        bindRows(
+            "unnest", call, List.of(coercion.createCall(ARRAY_FUNCTIONS.get(name), arguments)));
+    if (!name.endsWith("_each_text")) {
+      return new BoundQuery(elements.relation(), List.of(name, "ordinality"), elements.columns());
+    }
+    Expression key = elements.columns().getFirst();
+    Relation.Extend keys =
+        elements.relation() instanceof Relation.Extend extend
+            ? extend
+            : new Relation.Extend(elements.relation(), Map.of());
+    Map<ColumnReference, Expression> definitions = new LinkedHashMap<>(keys.definitions());
+    ColumnReference value =
+        binder
+            .getAllocator()
+            .defineColumn(
+                definitions,
+                coercion.createCall(
+                    "element_at",
+                    arguments.getFirst(),
+                    ScalarExpressions.replaceColumns(key, keys.definitions())),
+                DataType.VARCHAR);
+    return new BoundQuery(
+        keys.input().applyDefinitions(definitions),
+        List.of("key", "value", "ordinality"),
+        List.of(key, value, elements.columns().getLast()));
+  }
+
+  private BoundQuery bindRows(String name, SqlCall call, List<Expression> arguments) {
     if (name.equals("generate_series") && (arguments.size() == 2 || arguments.size() == 3)) {
       return bindSeries(call, arguments);
     }
@@ -204,6 +286,13 @@ final class TableFunctions {
                 argument ->
                     Set.of(TypeKind.TIMESTAMP, TypeKind.DATE, TypeKind.INTERVAL)
                         .contains(argument.type().kind()));
+    if (arguments.stream()
+        .anyMatch(
+            argument ->
+                argument.type().equals(DataType.DATE)
+                    || coercion.isUntyped(argument) && isTemporal)) {
+      binder.noteInstant();
+    }
     DataType type =
         isTemporal
             ? DataType.TIMESTAMP
@@ -276,11 +365,20 @@ final class TableFunctions {
   }
 
   private BoundQuery createRows(String name, DataType type, Supplier<Stream<?>> values) {
-    List<ColumnReference> outputs = List.of(binder.getAllocator().createColumn(type));
+    List<ColumnReference> outputs =
+        List.of(
+            binder.getAllocator().createColumn(type),
+            binder.getAllocator().createColumn(DataType.BIGINT));
     return new BoundQuery(
         Relation.createSource(
-            outputs, 1000, () -> values.get().map(Collections::singletonList).iterator()),
-        List.of(name),
+            outputs,
+            1000,
+            () ->
+                Streams.mapWithIndex(
+                        values.get(),
+                        (value, index) -> Arrays.<@Nullable Object>asList(value, index + 1))
+                    .iterator()),
+        List.of(name, "ordinality"),
         outputs);
   }
 }

@@ -16,26 +16,43 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Gives types to quoted literals, NULL and parameters from the context in which they appear. */
 final class TypeCoercion {
   private static final int NOT_A_PARAMETER = -1;
+  private static final List<String> RELATIVE_DAYS = List.of("yesterday", "today", "tomorrow");
 
   private final List<@Nullable DataType> parameterTypes;
   private final @Nullable List<@Nullable Object> parameterValues;
   private final IdentityHashMap<Expression, Integer> parameterIndexByUntypedLiteral =
       new IdentityHashMap<>();
 
+  private final long startTimeMillis;
+  private boolean hasSkippedValue;
+
   TypeCoercion(
-      List<@Nullable DataType> parameterTypes, @Nullable List<@Nullable Object> parameterValues) {
+      List<@Nullable DataType> parameterTypes,
+      @Nullable List<@Nullable Object> parameterValues,
+      long startTimeMillis) {
+    this.startTimeMillis = startTimeMillis;
     this.parameterTypes = new ArrayList<>(parameterTypes);
     this.parameterValues = parameterValues;
   }
 
-  boolean isDescribing() {
+  /**
+   * Returns whether a value that is not known yet may be skipped, which is so while describing. The
+   * plan is then not executable.
+   */
+  boolean trySkipUnknownValue() {
+    hasSkippedValue |= parameterValues == null;
     return parameterValues == null;
+  }
+
+  boolean hasSkippedValue() {
+    return hasSkippedValue;
   }
 
   List<DataType> getParameterTypes() {
@@ -62,7 +79,7 @@ final class TypeCoercion {
     DataType type = parameterTypes.get(index);
     Literal literal =
         new Literal(
-            parameterValues == null ? null : parameterValues.get(index),
+            trySkipUnknownValue() ? null : Objects.requireNonNull(parameterValues).get(index),
             Objects.requireNonNullElse(type, DataType.VARCHAR));
     if (type == null) {
       parameterIndexByUntypedLiteral.put(literal, index);
@@ -101,7 +118,20 @@ final class TypeCoercion {
     if (isParameter && parameterTypes.get(parameterIndex) == null) {
       parameterTypes.set(parameterIndex, exactType);
     }
-    return new Literal(text == null ? null : ValueText.parse((String) text, exactType), exactType);
+    return new Literal(text == null ? null : parseText((String) text, exactType), exactType);
+  }
+
+  /** Parses a literal, which may name a time relative to the start of the statement. */
+  private Object parseText(String text, DataType type) {
+    int dayIndex = RELATIVE_DAYS.indexOf(text);
+    if (dayIndex < 0 && !text.equals("now")
+        || !type.equals(DataType.TIMESTAMP) && !type.equals(DataType.DATE)) {
+      return ValueText.parse(text, type);
+    }
+    long day = TimeUnit.MILLISECONDS.toDays(startTimeMillis) + (dayIndex < 0 ? 0 : dayIndex - 1);
+    return type.equals(DataType.DATE)
+        ? day
+        : dayIndex < 0 ? startTimeMillis : TimeUnit.DAYS.toMillis(day);
   }
 
   /** Resolves a scalar function or operator. */
@@ -151,7 +181,7 @@ final class TypeCoercion {
       return literal;
     }
     if (!ScalarExpressions.findColumns(List.of(typed)).isEmpty()) {
-      if (isDescribing()) {
+      if (trySkipUnknownValue()) {
         return new Literal(null, type);
       }
       throw new LogLakeException(

@@ -141,7 +141,7 @@ final class WindowBinder {
     if (value instanceof Long distance && distance >= 0) {
       return distance;
     }
-    if (value == null && expressions.getCoercion().isDescribing()) {
+    if (value == null && expressions.getCoercion().trySkipUnknownValue()) {
       return 0;
     }
     throw new LogLakeException(

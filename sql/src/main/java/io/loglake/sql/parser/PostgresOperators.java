@@ -6,6 +6,7 @@ import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlOperator;
+import org.apache.calcite.sql.SqlSpecialOperator;
 import org.apache.calcite.sql.parser.SqlParserPos;
 
 /**
@@ -21,7 +22,19 @@ public final class PostgresOperators {
 
   public static final String AT_TIME_ZONE = "at time zone";
 
+  /** Its operand is the call of a function in FROM. */
+  public static final SqlOperator WITH_ORDINALITY =
+      new SqlSpecialOperator("with ordinality", SqlKind.OTHER);
+
   private PostgresOperators() {}
+
+  public static SqlCall addOrdinality(SqlCall table) {
+    return table
+        .getOperator()
+        .createCall(
+            table.getParserPosition(),
+            WITH_ORDINALITY.createCall(table.getParserPosition(), table.getOperandList()));
+  }
 
   public static SqlCall createCast(SqlNode value, String typeName, SqlParserPos position) {
     return CAST.createCall(position, value, new SqlIdentifier(typeName, position));
@@ -36,6 +49,7 @@ public final class PostgresOperators {
         switch (name) {
           case AT_TIME_ZONE -> 72;
           case "^" -> 70;
+          case ":", "=>" -> 20;
           default -> 36;
         });
   }

@@ -12,7 +12,8 @@ import java.util.List;
 import java.util.Set;
 import org.apache.calcite.avatica.util.Casing;
 import org.apache.calcite.runtime.CalciteContextException;
-import org.apache.calcite.sql.validate.SqlConformanceEnum;
+import org.apache.calcite.sql.validate.SqlAbstractConformance;
+import org.apache.calcite.sql.validate.SqlConformance;
 
 /**
  * The entry point of parsing. It enforces the limits on a statement's size before it builds a tree.
@@ -43,6 +44,24 @@ public final class StatementParser {
           "isnull",
           "notnull",
           "exists");
+
+  private static final SqlConformance CONFORMANCE =
+      new SqlAbstractConformance() {
+        @Override
+        public boolean isPercentRemainderAllowed() {
+          return true;
+        }
+
+        @Override
+        public boolean isOffsetLimitAllowed() {
+          return true;
+        }
+
+        @Override
+        public boolean allowExplicitRowValueConstructor() {
+          return true;
+        }
+      };
 
   private StatementParser() {}
 
@@ -138,7 +157,7 @@ public final class StatementParser {
 
   static Command.Query parseQuery(LexemeCursor cursor) {
     PostgresParser parser = new PostgresParser(new TokenSource(cursor));
-    parser.setConformance(SqlConformanceEnum.LENIENT);
+    parser.setConformance(CONFORMANCE);
     parser.setQuotedCasing(Casing.UNCHANGED);
     parser.setUnquotedCasing(Casing.UNCHANGED);
     parser.setIdentifierMaxLength(MAX_STATEMENT_LENGTH);
@@ -146,6 +165,15 @@ public final class StatementParser {
       return new Command.Query(parser.SqlQueryEof());
     } catch (ParseException _) {
       Token token = parser.getToken(1);
+      if (token.kind == PostgresParser.USING
+          || token.kind == PostgresParser.NAMED_OPERATOR
+              && Set.of("~", "@", "|/", "||/", ":").contains(token.image)) {
+        throw new SqlException(
+            ErrorCode.FEATURE_NOT_SUPPORTED,
+            "this use of \"" + token.image + "\" is not supported",
+            token.beginColumn,
+            null);
+      }
       throw cursor.createSyntaxError(
           token.beginColumn - 1,
           token.kind == PostgresParser.EOF ? token.beginColumn - 1 : token.endColumn);
@@ -155,6 +183,13 @@ public final class StatementParser {
               exception.getCause() == null
                   ? exception.getMessage()
                   : exception.getCause().getMessage());
+      if (reason.startsWith("Join expression")) {
+        throw new SqlException(
+            ErrorCode.FEATURE_NOT_SUPPORTED,
+            "an alias for a parenthesized join is not supported",
+            exception.getPosColumn(),
+            null);
+      }
       throw new SqlException(
           ErrorCode.SYNTAX_ERROR, "syntax error: " + reason, exception.getPosColumn(), null);
     } catch (LogLakeException exception) {

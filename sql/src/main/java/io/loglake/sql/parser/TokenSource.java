@@ -29,7 +29,19 @@ final class TokenSource implements TokenManager, PostgresParserConstants {
   private static final Set<String> LITERAL_TYPES =
       splitWords(
           "bigint bool boolean bytea date decimal double float8 int int4 int8 integer interval json jsonb numeric text time timestamp timestamptz uuid varchar");
-  private static final Set<String> STANDARD_OPERATORS = splitWords("= <> < <= > >= + - * / %");
+  private static final Map<String, Integer> KIND_BY_OPERATOR =
+      Map.ofEntries(
+          Map.entry("=", EQ),
+          Map.entry("<>", NE),
+          Map.entry("<", LT),
+          Map.entry("<=", LE),
+          Map.entry(">", GT),
+          Map.entry(">=", GE),
+          Map.entry("+", PLUS),
+          Map.entry("-", MINUS),
+          Map.entry("*", STAR),
+          Map.entry("/", SLASH),
+          Map.entry("%", PERCENT_REMAINDER));
   private static final Set<String> COMPARISONS = splitWords("= <> < <= > >=");
   private static final Set<String> FRAME_STARTS = splitWords("between unbounded current interval");
   private static final Set<String> QUERY_STARTS = splitWords("select with values table (");
@@ -38,8 +50,26 @@ final class TokenSource implements TokenManager, PostgresParserConstants {
 
   static {
     for (int kind = 0; kind < tokenImage.length; kind++) {
-      KIND_BY_TEXT.put(tokenImage[kind].replace("\"", "").toLowerCase(Locale.ROOT), kind);
+      KIND_BY_TEXT.put(tokenImage[kind].replaceAll("[<>]", "").toLowerCase(Locale.ROOT), kind);
     }
+    KIND_BY_TEXT.putAll(
+        Map.of(
+            "(",
+            LPAREN,
+            ")",
+            RPAREN,
+            "[",
+            LBRACKET,
+            "]",
+            RBRACKET,
+            ",",
+            COMMA,
+            ".",
+            DOT,
+            ":",
+            NAMED_OPERATOR,
+            "exists",
+            EXISTS_CALL));
   }
 
   /** What a pair of parentheses encloses. */
@@ -118,8 +148,14 @@ final class TokenSource implements TokenManager, PostgresParserConstants {
       String value = cursor.expectKind(Kind.STRING);
       String unit = word.equals("interval") ? TypeNames.readIntervalUnit(cursor) : "";
       addString(unit.isEmpty() ? value : value + " " + unit);
-    } else if (word.equals("lateral") && !next.matches("(")) {
-      // A function in FROM is always lateral.
+    } else if (word.equals("from")
+        && previousKind == SELECT
+        && cursor.peekLexeme(-3).matches("exists")) {
+      // EXISTS ignores the select list, which PostgreSQL allows to be empty.
+      addToken(TRUE, "true");
+    } else if (word.equals("only") && previousKind == FROM
+        || word.equals("lateral") && !next.matches("(")) {
+      // No table inherits from another, and a function in FROM is always lateral.
       cursor.readLexeme();
     } else if (word.equals("at") && cursor.acceptSyntax("at", "time", "zone")) {
       addToken(NAMED_OPERATOR, PostgresOperators.AT_TIME_ZONE);
@@ -151,11 +187,15 @@ final class TokenSource implements TokenManager, PostgresParserConstants {
     String clause =
         switch (word) {
           case "into", "tablesample" -> word;
-          case "with" ->
-              next.matches("recursive") || next.matches("ties") || next.matches("ordinality")
-                  ? "with " + next.text()
-                  : null;
+          case "with" -> next.matches("recursive") ? "with " + next.text() : null;
           case "for" -> contexts.size() == 1 ? "a locking clause" : null;
+          case "rows", "row" -> next.matches("with") ? "with ties" : null;
+          case "u", "b", "x", "n" ->
+              next.start() == cursor.peekLexeme(0).end()
+                      && (next.kind() == Kind.STRING
+                          || next.matches("&") && cursor.peekLexeme(2).kind() == Kind.STRING)
+                  ? "a string with a prefix other than E"
+                  : null;
           case "groups" -> isFrameStart(next) ? word : null;
           case "exclude" ->
               contexts.peek() == Context.WINDOW
@@ -213,6 +253,7 @@ final class TokenSource implements TokenManager, PostgresParserConstants {
               previousKind == IS || previousKind == NOT && cursor.peekLexeme(-3).matches("is");
           case "grouping" -> next.matches("sets");
           case "sets" -> previousKind == GROUPING;
+          case "ordinality" -> previousKind == WITH && cursor.peekLexeme(-3).matches(")");
           default ->
               RESERVED_WORDS.contains(word)
                   || next.matches("(") && SPECIAL_FUNCTIONS.contains(word);
@@ -249,18 +290,14 @@ final class TokenSource implements TokenManager, PostgresParserConstants {
           contexts.pop();
         }
       }
-      case "[", "]", ",", "." -> {}
+      case "[", "]", ",", ".", ":" -> {}
       default -> throw cursor.createSyntaxError(lexeme.start(), lexeme.end());
     }
     addToken(KIND_BY_TEXT.getOrDefault(lexeme.text(), EOF), lexeme.text());
   }
 
   private void addOperator(String operator) {
-    addToken(
-        STANDARD_OPERATORS.contains(operator)
-            ? KIND_BY_TEXT.getOrDefault(operator, EOF)
-            : NAMED_OPERATOR,
-        operator);
+    addToken(KIND_BY_OPERATOR.getOrDefault(operator, NAMED_OPERATOR), operator);
   }
 
   private void addString(String value) {
