@@ -92,7 +92,7 @@ final class SpanIndex {
 
   void prefetchWord(int word, Prefetcher prefetcher) {
     for (long entries : entriesByLevel) {
-      prefetcher.addAddress(entries + (long) word * Long.SIZE + Long.SIZE - 1);
+      prefetcher.addAddress(entries + (long) word * Long.SIZE);
     }
   }
 

@@ -11,6 +11,8 @@ public final class Block {
   /** Lets word and vector loads read past the end of the last section. */
   private static final int PADDING_BYTES = 128;
 
+  private static final SlabAllocator ALLOCATOR = new SlabAllocator();
+
   private final long address;
   private final long[] sectionOffsets;
   private final long[] header;
@@ -19,14 +21,14 @@ public final class Block {
   Block(long[] header, long[] sectionOffsets) {
     this.header = header;
     this.sectionOffsets = sectionOffsets;
-    address = NativeMemory.allocate(getSizeBytes() + PADDING_BYTES);
+    address = ALLOCATOR.allocate(getSizeBytes() + PADDING_BYTES);
   }
 
   /** Copies {@code sections}, which wrap heap arrays, to native memory. */
   public static Block create(long[] header, MemorySegment... sections) {
     long[] offsets = new long[sections.length + 1];
     for (int index = 0; index < sections.length; index++) {
-      offsets[index + 1] = (offsets[index] + sections[index].byteSize() + 7) & ~7L;
+      offsets[index + 1] = (offsets[index] + sections[index].byteSize() + 63) & ~63L;
     }
     Block block = new Block(header, offsets);
     for (int index = 0; index < sections.length; index++) {
@@ -60,7 +62,7 @@ public final class Block {
 
   public void release() {
     if (referenceCount.decrementAndGet() == 0) {
-      NativeMemory.free(address);
+      ALLOCATOR.free(address, getSizeBytes() + PADDING_BYTES);
     }
   }
 

@@ -1,12 +1,7 @@
 package io.loglake.cache.block;
 
-import io.loglake.core.ErrorCode;
-import io.loglake.core.LogLakeException;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.lang.invoke.MethodHandle;
 
 /**
  * Reads native memory by address. Every access goes through one constant segment, so the compiler
@@ -15,11 +10,6 @@ import java.lang.invoke.MethodHandle;
  */
 public final class NativeMemory {
   static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
-
-  private static final MethodHandle MALLOC =
-      link("malloc", FunctionDescriptor.of(ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG));
-  private static final MethodHandle FREE =
-      link("free", FunctionDescriptor.ofVoid(ValueLayout.JAVA_LONG));
 
   private NativeMemory() {}
 
@@ -53,32 +43,5 @@ public final class NativeMemory {
 
   public static void copyBytes(long address, byte[] target, int targetOffset, int length) {
     MemorySegment.copy(ALL, ValueLayout.JAVA_BYTE, address, target, targetOffset, length);
-  }
-
-  static long allocate(long sizeBytes) {
-    long address;
-    try {
-      address = (long) MALLOC.invokeExact(sizeBytes);
-    } catch (Throwable failure) {
-      throw LogLakeException.from(failure);
-    }
-    if (address == 0) {
-      throw new LogLakeException(
-          ErrorCode.OUT_OF_MEMORY, "Cannot allocate cache memory: sizeBytes=" + sizeBytes);
-    }
-    return address;
-  }
-
-  static void free(long address) {
-    try {
-      FREE.invokeExact(address);
-    } catch (Throwable failure) {
-      throw LogLakeException.from(failure);
-    }
-  }
-
-  private static MethodHandle link(String name, FunctionDescriptor descriptor) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
   }
 }
