@@ -1,5 +1,6 @@
 package io.loglake.ingest;
 
+import com.google.common.collect.Lists;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.Checkpoint;
 import io.loglake.catalog.CommitResult;
@@ -28,6 +29,9 @@ public final class CheckpointWriter {
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointWriter.class);
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(100);
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(3);
+
+  /** Twice compaction's default target. Only rows that barely compress reach it. */
+  private static final int MAX_FILE_BYTES = 256 << 20;
 
   private final Catalog catalog;
   private final ObjectStore objectStore;
@@ -94,6 +98,11 @@ public final class CheckpointWriter {
     EncodedFile encoded =
         DataFileWriter.writeFile(
             schema, 0, path, batches.stream().filter(batch -> batch.rowCount() > 0).toList());
+    if (encoded.content().length > MAX_FILE_BYTES && batches.size() > 1) {
+      return Lists.partition(batches, Math.ceilDiv(batches.size(), 2)).stream()
+          .flatMap(half -> writeFile(tableId, schema, half).stream())
+          .toList();
+    }
     return retryWhileUnavailable(
         "file upload",
         () -> {

@@ -1,5 +1,6 @@
 package io.loglake.ingest;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.TableOptions;
 import io.loglake.core.ErrorCode;
@@ -42,6 +43,8 @@ public final class SourceTopics implements AutoCloseable {
 
   private static final String OWNED_TOPIC_PREFIX = "ingest/owned_topic/";
   private static final int MAX_REPLICA_COUNT = 3;
+  private static final int MAX_VISIBILITY_ATTEMPTS = 100;
+  private static final Duration VISIBILITY_DELAY = Duration.ofMillis(20);
   private static final int CALL_TIMEOUT_MILLIS = 15_000;
 
   private final Settings settings;
@@ -118,6 +121,12 @@ public final class SourceTopics implements AutoCloseable {
       if (!(exception.getCause() instanceof TopicExistsException)) {
         throw exception;
       }
+    }
+    // Brokers learn of a topic shortly after the controller has created it.
+    for (int attempt = 0;
+        attempt < MAX_VISIBILITY_ATTEMPTS && findTopic(name).isEmpty();
+        attempt++) {
+      Uninterruptibles.sleepUninterruptibly(VISIBILITY_DELAY);
     }
   }
 

@@ -6,6 +6,8 @@ import io.loglake.core.table.TableSnapshot;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The published reason why a source partition is not read. It applies only while {@code position}
@@ -15,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record StoppedPartition(
     int partition, SourcePosition position, long resumeOffset, String reason) {
+  private static final Logger LOG = LoggerFactory.getLogger(StoppedPartition.class);
+
   /** Returns the stopped partitions of a table by partition number. */
   public static Map<Integer, StoppedPartition> findAll(Catalog catalog, TableSnapshot table) {
     Map<Integer, SourcePosition> positions = table.getSourcePositions();
@@ -24,8 +28,36 @@ public record StoppedPartition(
         .collect(Collectors.toMap(StoppedPartition::partition, stopped -> stopped));
   }
 
-  public void publish(Catalog catalog, long tableId) {
-    setProperty(catalog, tableId, this);
+  public static StoppedPartition ofTruncation(
+      int partition, SourcePosition position, long divergentOffset) {
+    return new StoppedPartition(
+        partition,
+        position,
+        divergentOffset,
+        "Kafka truncated the log to offset %d; the committed offset is %d"
+            .formatted(divergentOffset, position.nextOffset()));
+  }
+
+  public static StoppedPartition ofExpiry(
+      int partition, SourcePosition position, long logStartOffset) {
+    return new StoppedPartition(
+        partition,
+        position,
+        logStartOffset,
+        "Offsets %d to %d were deleted from Kafka before they were saved"
+            .formatted(position.nextOffset(), logStartOffset - 1));
+  }
+
+  /** Stops the partition, unless it is already stopped at this position. */
+  public void publish(Catalog catalog, TableSnapshot table) {
+    if (!findAll(catalog, table).containsKey(partition)) {
+      LOG.error(
+          "Partition {} of table {} is stopped until ALTER TABLE ... RESUME INGEST: {}",
+          partition,
+          table.getDefinition().name(),
+          reason);
+      setProperty(catalog, table.getDefinition().tableId(), this);
+    }
   }
 
   void delete(Catalog catalog, long tableId) {

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -56,6 +57,34 @@ class TruncatedLogTest {
       cluster.assertIds("events", LongStream.range(0, 20));
       assertThat(cluster.admin.resumePartitions("events")).isEqualTo(2);
       cluster.assertIds("events", LongStream.range(0, 60));
+    }
+  }
+
+  @Test
+  void stopsWhenTheOnlyKafkaNodeIsRolledBackAndGrowsAgain(@TempDir Path directory)
+      throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, Map.of())) {
+      cluster.createTable("events", 1);
+      cluster.produceIds("events", 1, 0, 5);
+      cluster.stopKafka();
+      FileUtils.copyDirectory(
+          directory.resolve("kafka").toFile(), directory.resolve("copy").toFile());
+      cluster.startKafka();
+      cluster.produceIds("events", 1, 5, 10);
+      cluster.startWriter("a");
+      cluster.assertIds("events", LongStream.range(0, 10));
+      cluster.stopWriter("a");
+      cluster.stopKafka();
+      FileUtils.deleteDirectory(directory.resolve("kafka").toFile());
+      Files.move(directory.resolve("copy"), directory.resolve("kafka"));
+
+      cluster.startKafka();
+      cluster.produceIds("events", 1, 10, 30);
+      cluster.startWriter("a");
+
+      WriterTest.waitUntilStopped(cluster, "truncated the log to offset 5");
+      cluster.admin.resumePartitions("events");
+      cluster.assertIds("events", LongStream.range(0, 30));
     }
   }
 }

@@ -174,12 +174,17 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public KafkaProducer<String, String> createProducer() {
+    return createProducer(Map.of());
+  }
+
+  public KafkaProducer<String, String> createProducer(Map<String, Object> extraProperties) {
     try (ClusterConnection connection = connectAsTool()) {
       Map<String, Object> properties = new HashMap<>();
       new SourceTopics(connection.getSettings(), connection.getCatalog())
           .createClientProperties()
           .forEach((key, value) -> properties.put(key.toString(), value));
       properties.put(ProducerConfig.BATCH_SIZE_CONFIG, 256 * 1024);
+      properties.putAll(extraProperties);
       return new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer());
     }
   }

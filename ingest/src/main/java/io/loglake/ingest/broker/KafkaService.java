@@ -75,8 +75,10 @@ public final class KafkaService implements AutoCloseable {
       boolean isOnlyController = isController && registry.controllerCount() == 1;
       if (!isOnlyController && !context.settings().get(IngestSettings.ACCEPT_DATA_LOSS)) {
         recovery.waitUntilSafeToStart(isController);
-        logDirectory.requireLogRecovery();
+      } else if (registry.brokers().size() == 1) {
+        logDirectory.stopTruncatedPartitions(catalog);
       }
+      logDirectory.requireLogRecovery();
     }
     while (!CheckpointWriter.retryWhileUnavailable("disk generation update", generation::advance)) {
       Thread.sleep(POLL_INTERVAL);

@@ -1,8 +1,14 @@
 package io.loglake.ingest.broker;
 
+import com.google.common.io.MoreFiles;
+import io.loglake.catalog.Catalog;
+import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.Futures;
 import io.loglake.core.Json;
+import io.loglake.core.table.TableSnapshot;
 import io.loglake.ingest.KafkaRegistry;
+import io.loglake.ingest.SourceTopics;
+import io.loglake.ingest.StoppedPartition;
 import io.loglake.rpc.RpcClient;
 import io.loglake.rpc.RpcMethod;
 import io.loglake.rpc.RpcServer;
@@ -113,6 +119,29 @@ final class LogDirectory {
     Files.deleteIfExists(path.resolve("recovery-point-offset-checkpoint"));
   }
 
+  /**
+   * Stops the partitions whose committed records the only Kafka node has lost. Writers could miss
+   * that, because a rolled-back node reuses leader epochs and its logs grow again.
+   */
+  void stopTruncatedPartitions(Catalog catalog) {
+    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
+      for (TableSnapshot table : snapshot.getTables()) {
+        String topicName = SourceTopics.getTopicName(table.getDefinition());
+        table
+            .getSourcePositions()
+            .forEach(
+                (partition, position) -> {
+                  long endOffset = readLogEnd(new PartitionName(topicName, partition)).nextOffset();
+                  if (Files.exists(path.resolve(topicName + "-" + partition))
+                      && endOffset < position.nextOffset()) {
+                    StoppedPartition.ofTruncation(partition, position, endOffset)
+                        .publish(catalog, table);
+                  }
+                });
+      }
+    }
+  }
+
   /** Kafka rebuilds indexes, and truncates a batch that was copied in part. */
   private FileSet readMetadataLog() {
     Map<String, byte[]> contents = new TreeMap<>();
@@ -132,14 +161,20 @@ final class LogDirectory {
   private LogEnd readLogEnd(PartitionName name) {
     org.apache.kafka.common.internals.Topic.validate(name.topic());
     try {
-      for (Path segment :
-          listFiles(path.resolve(name.topic() + "-" + name.partition()), "\\d+\\.log").reversed()) {
+      List<Path> segments =
+          listFiles(path.resolve(name.topic() + "-" + name.partition()), "\\d+\\.log");
+      for (Path segment : segments.reversed()) {
         LogEnd end = readSegmentEnd(segment);
         if (end != null) {
           return end;
         }
       }
-      return new LogEnd(-1, 0);
+      // The name of an empty segment is the offset at which the log continues.
+      return new LogEnd(
+          -1,
+          segments.isEmpty()
+              ? 0
+              : Long.parseLong(MoreFiles.getNameWithoutExtension(segments.getLast())));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

@@ -10,16 +10,14 @@ import io.loglake.ingest.StoppedPartition;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Starts the sessions of a table's tasks, and decides what a missing offset means. */
 final class SessionStarter {
-  private static final Logger LOG = LoggerFactory.getLogger(SessionStarter.class);
   private static final Duration OFFSET_TIMEOUT = Duration.ofSeconds(2);
 
   private final WriterContext context;
@@ -96,23 +94,24 @@ final class SessionStarter {
     // With a divergence at or beyond the offset, the log has lost the whole epoch of its last
     // record.
     boolean isTruncated = divergence.isPresent() || divergentOffset < offset;
-    if (task.position.equals(task.sessionStart)
-        && (isExpired || isTruncated)
+    ReadSession session = Objects.requireNonNull(task.session);
+    TableSnapshot snapshot = context.findLatestTable(table.tableId()).orElse(null);
+    int partition = task.share.partition();
+    SourcePosition committed =
+        snapshot == null ? null : snapshot.getSourcePositions().get(partition);
+    // A position that another writer committed says nothing about the log that this session read.
+    if (snapshot != null
+        && committed != null
+        && committed.nextOffset() == session.getExpectedCommittedOffset()
         && findTopic().isPresent()) {
-      String reason =
-          isExpired
-              ? "Offsets %d to %d were deleted from Kafka before they were saved"
-                  .formatted(offset, logStart - 1)
-              : "Kafka truncated the log to offset %d; the committed offset is %d"
-                  .formatted(divergentOffset, offset);
-      LOG.error(
-          "Partition {} of table {} is stopped until ALTER TABLE ... RESUME INGEST: {}",
-          task.share.partition(),
-          table.name(),
-          reason);
-      new StoppedPartition(
-              task.share.partition(), task.position, isExpired ? logStart : divergentOffset, reason)
-          .publish(context.catalog(), table.tableId());
+      if (isExpired && committed.nextOffset() == offset) {
+        StoppedPartition.ofExpiry(partition, committed, logStart)
+            .publish(context.catalog(), snapshot);
+      } else if (isTruncated
+          && (committed.nextOffset() == offset || committed.nextOffset() > divergentOffset)) {
+        StoppedPartition.ofTruncation(partition, committed, divergentOffset)
+            .publish(context.catalog(), snapshot);
+      }
     }
     // Rows read before an expiry may be in no other place, so they are still committed.
     if (!isExpired) {

@@ -1,5 +1,6 @@
 package io.loglake.ingest.writer;
 
+import com.google.common.hash.Hashing;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
@@ -10,11 +11,14 @@ import io.loglake.ingest.SourceTopics;
 import io.loglake.ingest.StoppedPartition;
 import io.loglake.ingest.VersionedProperty;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,10 +43,13 @@ final class TableCoordinator {
 
   private static final Duration MIN_STALL_TIME = Duration.ofSeconds(20);
 
+  private static final int MIN_WRITER_COUNT = 2;
+
   private final WriterContext context;
   private final VersionedProperty<Assignment> property;
   private final Map<Integer, PartitionHistory> histories = new HashMap<>();
   private final Map<String, Long> excludedUntilNanos = new HashMap<>();
+  private int writerLimit = MIN_WRITER_COUNT;
   private Set<String> previousWriterIds = Set.of();
   private long nextRebalanceNanos = System.nanoTime();
   private Optional<String> topicError = Optional.empty();
@@ -93,10 +100,20 @@ final class TableCoordinator {
       return;
     }
     SourceTopics.Topic topic = foundTopic.get();
+    boolean areRatesKnown = !histories.isEmpty();
     double[] rates = measureRates(table, topic);
     VersionedProperty.Entry<Assignment> entry = property.read();
     Assignment previous = entry.value();
-    Map<String, Integer> writers = excludeStalledWriters(previous, coreCountsByWriter);
+    if (!areRatesKnown && previous != null && previous.topicId().equals(topic.topicId())) {
+      // A new coordinator needs a second sample of the offsets before it moves anything.
+      return;
+    }
+
+    Map<String, Integer> writers =
+        selectWriters(
+            definition,
+            excludeStalledWriters(previous, coreCountsByWriter),
+            Arrays.stream(rates).sum());
     PartitionAssigner assigner =
         new PartitionAssigner(
             topic,
@@ -124,6 +141,27 @@ final class TableCoordinator {
           writers.size(),
           assignment.stripesByPartition());
     }
+  }
+
+  /**
+   * Gives a table with little traffic few writers, because each one writes a file per interval.
+   * Rendezvous hashing spreads such tables over the writers.
+   */
+  private Map<String, Integer> selectWriters(
+      TableDefinition table, Map<String, Integer> writers, double totalRate) {
+    double neededCount = 2 * totalRate / context.node().settings().get(IngestSettings.SPLIT_RATE);
+    if (neededCount > writerLimit || neededCount < writerLimit / 8.0) {
+      writerLimit = Math.clamp((long) (2 * neededCount), MIN_WRITER_COUNT, Integer.MAX_VALUE);
+    }
+    return writers.entrySet().stream()
+        .sorted(
+            Comparator.comparingInt(
+                writer ->
+                    Hashing.murmur3_32_fixed()
+                        .hashUnencodedChars(table.tableId() + writer.getKey())
+                        .asInt()))
+        .limit(writerLimit)
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
   /**

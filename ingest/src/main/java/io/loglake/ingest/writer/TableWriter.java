@@ -8,6 +8,7 @@ import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.ingest.Assignment;
 import io.loglake.ingest.SourceTopics;
+import io.loglake.ingest.StoppedPartition;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -68,6 +69,11 @@ final class TableWriter implements AutoCloseable {
       applyAssignment(currentAssignment);
     }
     invalidateSupersededSessions(snapshot.getSourcePositions());
+    Set<Integer> stoppedPartitions = StoppedPartition.findAll(context.catalog(), snapshot).keySet();
+    getGroups().stream()
+        .flatMap(group -> group.getTasks().stream())
+        .filter(task -> stoppedPartitions.contains(task.share.partition()))
+        .forEach(PartitionTask::invalidateSession);
     double slowdownFactor = getSlowdownFactor();
     getGroups().forEach(group -> group.runMaintenance(slowdownFactor));
   }

@@ -1,0 +1,126 @@
+package io.loglake.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Writers that read a Kafka cluster which requires SASL and TLS and is not in their catalog. */
+class OutsideKafkaTest {
+  private static final String PASSWORD = "pass\"wo\\rd; =1";
+
+  private static TestCluster outside;
+  private static String certificateFile;
+
+  @BeforeAll
+  static void startKafka(@TempDir Path directory) throws IOException, InterruptedException {
+    certificateFile = directory.resolve("kafka.crt").toString();
+    String keyFile = directory.resolve("kafka.key").toString();
+    Process openssl =
+        new ProcessBuilder(
+                "openssl",
+                "req",
+                "-x509",
+                "-newkey",
+                "rsa:2048",
+                "-nodes",
+                "-subj",
+                "/CN=kafka",
+                "-addext",
+                "subjectAltName=IP:127.0.0.1",
+                "-keyout",
+                keyFile,
+                "-out",
+                certificateFile)
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    assertThat(openssl.waitFor()).isZero();
+    outside =
+        new TestCluster(
+            directory,
+            Map.of(
+                "kafka.username",
+                "reader",
+                "kafka.password",
+                PASSWORD,
+                "tls.certificate_file",
+                certificateFile,
+                "tls.key_file",
+                keyFile,
+                "tls.ca_file",
+                certificateFile));
+  }
+
+  @AfterAll
+  static void stopKafka() {
+    outside.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SCRAM-SHA-256", "PLAIN"})
+  void createsAndReadsATopic(String mechanism) {
+    try (TestCluster cluster = connect("kafka.sasl_mechanism", mechanism)) {
+      cluster.createTable(mechanism, 2);
+      cluster.startWriter("a");
+
+      outside.produceIds(mechanism, 2, 0, 100);
+
+      cluster.assertIds(mechanism, LongStream.range(0, 100));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "kafka.password,wrong-secret,Authentication failed",
+    "kafka.tls_ca_file,'',SSL handshake failed"
+  })
+  void reportsAWrongPasswordOrAnUntrustedCertificate(
+      String key, String value, String expectedMessage) {
+    try (TestCluster cluster = connect(key, value)) {
+      assertThatThrownBy(() -> cluster.createTable("events", 1))
+          .hasMessageContaining(expectedMessage)
+          .hasMessageNotContaining("wrong-secret");
+      assertThat(cluster.admin.listPartitions())
+          .singleElement()
+          .satisfies(status -> assertThat(status.error()).contains(expectedMessage));
+    }
+  }
+
+  @Test
+  void refusesToStartTheBundledBrokerOffLoopbackWithoutAPassword(@TempDir Path directory) {
+    assertThatThrownBy(
+            () ->
+                new TestCluster(
+                    directory, Map.of("node.bind_host", "0.0.0.0", "kafka.controller_count", "0")))
+        .hasMessageContaining("needs kafka.password");
+  }
+
+  private static TestCluster connect(String key, String value) {
+    Map<String, String> settings =
+        new HashMap<>(
+            Map.of(
+                "kafka.bootstrap_servers",
+                outside.topics.getBootstrapServers(),
+                "kafka.username",
+                "reader",
+                "kafka.password",
+                PASSWORD,
+                "kafka.tls",
+                "true",
+                "kafka.tls_ca_file",
+                certificateFile));
+    settings.put(key, value);
+    return new TestCluster(settings);
+  }
+}

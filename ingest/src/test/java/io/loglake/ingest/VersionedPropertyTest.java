@@ -1,0 +1,50 @@
+package io.loglake.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.loglake.core.table.SourcePosition;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Opens the version 1 form of each property that ingest stores in the catalog. */
+class VersionedPropertyTest {
+  @Test
+  void readsVersion1() {
+    assertThat(
+            decodeVersion1(
+                "{'topicName':'t','topicId':'id','partitionCount':2,'partitionsByWriter':{'a':[1]},'stripesByPartition':{'0':{'writerIds':['a','b'],'length':5}}}",
+                Assignment.class))
+        .isEqualTo(
+            new Assignment(
+                "t",
+                "id",
+                2,
+                Map.of("a", List.of(1)),
+                Map.of(0, new Assignment.Stripes(List.of("a", "b"), 5))));
+    assertThat(
+            decodeVersion1(
+                "{'partition':1,'position':{'topicId':'id','nextOffset':7,'leaderEpoch':2},'resumeOffset':9,'reason':'r'}",
+                StoppedPartition.class))
+        .isEqualTo(new StoppedPartition(1, new SourcePosition("id", 7, 2), 9, "r"));
+    assertThat(
+            decodeVersion1(
+                "{'clusterId':'c','controllerCount':1,'brokers':[{'nodeId':'n','clientAddress':'h:1','controllerAddress':'h:2','rpcAddress':'h:3'}]}",
+                KafkaRegistry.class))
+        .isEqualTo(
+            new KafkaRegistry("c", 1, List.of(new KafkaRegistry.Broker("n", "h:1", "h:2", "h:3"))));
+  }
+
+  @Test
+  void rejectsAnUnknownVersion() {
+    assertThatThrownBy(
+            () -> VersionedProperty.decode("{\"formatVersion\":2,\"value\":1}", Long.class))
+        .hasMessageContaining("formatVersion=2");
+  }
+
+  private static <T> T decodeVersion1(String value, Class<T> type) {
+    return VersionedProperty.decode(
+        ("{'formatVersion':1,'value':" + value + "}").replace('\'', '"'), type);
+  }
+}
