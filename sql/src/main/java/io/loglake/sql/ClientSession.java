@@ -162,13 +162,13 @@ final class ClientSession implements SqlSession {
         setParameter(set);
         yield set.tag();
       }
-      case Command.Transaction transaction -> {
-        if (transaction.isStart()) {
-          parameters.beginTransaction();
-        } else {
-          parameters.endTransaction(transaction.tag().equals("ROLLBACK"));
-        }
-        yield transaction.tag();
+      case Command.Begin begin -> {
+        parameters.beginTransaction(begin.isolationLevel());
+        yield begin.tag();
+      }
+      case Command.EndTransaction end -> {
+        parameters.endTransaction(end.tag().equals("ROLLBACK"));
+        yield end.tag();
       }
       case Command.DiscardAll _ -> {
         parameters.setValue("all", null, false);

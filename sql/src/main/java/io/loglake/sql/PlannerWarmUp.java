@@ -1,36 +1,33 @@
 package io.loglake.sql;
 
-import io.loglake.catalog.CatalogSnapshot;
-import io.loglake.core.type.DataType;
-import io.loglake.engine.plan.Expression.Literal;
-import io.loglake.sql.binder.BindEnvironment;
-import io.loglake.sql.binder.Binder;
-import io.loglake.sql.binder.BoundQuery;
-import io.loglake.sql.parser.Command;
-import io.loglake.sql.parser.StatementParser;
-import io.loglake.sql.plan.ColumnAllocator;
-import io.loglake.sql.plan.PlanBuilder;
-import io.loglake.sql.plan.QueryPlan;
+import io.loglake.catalog.LocalCatalog;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.config.Settings;
+import io.loglake.core.storage.MemoryObjectStore;
+import io.loglake.core.vector.Batch;
+import io.loglake.engine.PlanExecutor;
+import io.loglake.engine.QueryContext;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.Supplier;
-import org.apache.calcite.sql.SqlNode;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Plans sample queries over a VALUES list until the JVM has compiled the parser and the planner.
+ * Plans sample queries against a private catalog, so that the JVM loads and compiles the SQL layer
+ * before clients need it.
  */
-final class PlannerWarmUp implements BindEnvironment {
-  private static final int REPETITION_COUNT = 200;
-  private static final String TABLE =
+final class PlannerWarmUp implements PlanExecutor {
+  private static final int BACKGROUND_ROUND_COUNT = 500;
+  private static final String CREATE_TABLE =
       """
-      WITH samples (sample_key, sample_time, label, amount) AS (VALUES (4000000000, now(), 'a', 1.50))
-      """;
+      CREATE TABLE samples (sample_key BIGINT, sample_time TIMESTAMP(3), label VARCHAR, amount DECIMAL(12, 2), category INTEGER)
+      WITH (time_column = 'sample_time', bucket_by = 'sample_key')""";
   private static final List<String> QUERIES =
       List.of(
-          "SELECT * FROM samples WHERE sample_key = $1 ORDER BY sample_time DESC LIMIT 100",
+          "SELECT * FROM samples WHERE sample_key = 4000000000 ORDER BY sample_time DESC LIMIT 100",
           """
       SELECT date_trunc('minute', sample_time), count(*), count(DISTINCT sample_key), sum(amount) FILTER (WHERE label = 'a')
-      FROM samples WHERE sample_key IN (1, 2) AND sample_time BETWEEN TIMESTAMP '2026-01-01 00:00:00' AND '2026-01-02'::timestamp
+      FROM samples WHERE category IN (1, 2) AND sample_time BETWEEN TIMESTAMP '2026-01-01 00:00:00' AND '2026-01-02'::timestamp
       GROUP BY 1 ORDER BY 2 DESC LIMIT 20""",
           """
       SELECT level, count(*) FROM (
@@ -38,42 +35,55 @@ final class PlannerWarmUp implements BindEnvironment {
         WHERE sample_time >= now() - INTERVAL '1 hour' AND label IN ('a', 'b') GROUP BY sample_key) AS levels
       GROUP BY level ORDER BY level""");
 
-  private PlannerWarmUp() {}
+  private final SqlSession session =
+      new SqlService(new LocalCatalog(), this, new MemoryObjectStore(), Settings.DEFAULTS, _ -> {})
+          .openSession(UserDirectory.ADMIN_NAME, Map.of());
 
-  static void planSampleQueries() {
-    for (int repetition = 0; repetition < REPETITION_COUNT; repetition++) {
-      for (String sql : QUERIES) {
-        SqlNode tree = ((Command.Query) StatementParser.parseStatement(TABLE + sql)).tree();
-        BoundQuery query =
-            new Binder(new PlannerWarmUp(), List.of(DataType.BIGINT), List.of(1L))
-                .bindStatement(tree);
-        PlanBuilder.buildPlan(query.relation(), query.columns());
+  /**
+   * Plans each query once, which loads the classes, and repeats that on a background thread for the
+   * compiler.
+   */
+  void startWarmUp() {
+    runStatement(CREATE_TABLE);
+    QUERIES.forEach(this::runStatement);
+    Thread.ofPlatform()
+        .daemon()
+        .name("sql-warm-up")
+        .start(
+            () ->
+                IntStream.range(0, BACKGROUND_ROUND_COUNT)
+                    .forEach(_ -> QUERIES.forEach(this::runStatement)));
+  }
+
+  private void runStatement(String sql) {
+    session.prepareStatement(sql, List.of()).execute(List.of()).rows().readAll();
+  }
+
+  @Override
+  public Execution startQuery(Request request) {
+    return new Execution() {
+      @Override
+      public @Nullable Batch readBatch() {
+        return null;
       }
-    }
+
+      @Override
+      public void cancel(LogLakeException cause) {}
+
+      @Override
+      public long getCount(QueryContext.Counter counter) {
+        return 0;
+      }
+
+      @Override
+      public String describeSlowestTask() {
+        return "";
+      }
+    };
   }
 
   @Override
-  public CatalogSnapshot getSnapshot() {
-    throw new IllegalStateException("Sample queries read no table");
-  }
-
-  @Override
-  public Optional<BoundQuery> findSystemTable(String name, ColumnAllocator allocator) {
-    return Optional.empty();
-  }
-
-  @Override
-  public String getParameter(String name) {
-    throw new IllegalStateException("Sample queries read no parameter: name=" + name);
-  }
-
-  @Override
-  public long getStartTimeMillis() {
-    return 0;
-  }
-
-  @Override
-  public Optional<Literal> evaluateScalar(Supplier<QueryPlan> plan) {
-    return Optional.empty();
+  public List<String> explainQuery(Request request) {
+    return List.of();
   }
 }

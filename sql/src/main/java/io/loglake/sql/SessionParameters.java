@@ -32,6 +32,7 @@ final class SessionParameters {
           "session_authorization",
           "standard_conforming_strings",
           "TimeZone");
+  private static final String ISOLATION_LEVELS = "read (un)?committed|repeatable read|serializable";
   private static final int MAX_VALUE_LENGTH = 1024;
   private static final Map<String, Definition> DEFINITIONS = new TreeMap<>();
 
@@ -63,8 +64,8 @@ final class SessionParameters {
     defineFixed("bytea_output", "hex", "hex");
     defineFixed(
         "search_path", "public", "(\"?\\$user\"?, ?|pg_catalog, ?)*\"?public\"?(, ?pg_catalog)?");
-    defineFixed("transaction_isolation", "read committed", "read (un)?committed");
-    defineFixed("default_transaction_isolation", "read committed", "read (un)?committed");
+    defineVariable("transaction_isolation", "read committed", ISOLATION_LEVELS);
+    defineVariable("default_transaction_isolation", "read committed", ISOLATION_LEVELS);
     defineVariable("application_name", "", ".*");
     defineVariable("extra_float_digits", "1", "[0-3]");
     defineVariable("client_min_messages", "notice", "debug[1-5]?|log|notice|warning|error");
@@ -129,8 +130,10 @@ final class SessionParameters {
   }
 
   String getValue(String name) {
+    String effectiveName =
+        name.equals("transaction_isolation") && !isInTransaction() ? "default_" + name : name;
     return localValues.getOrDefault(
-        name, values.getOrDefault(name, getDefinition(name).defaultValue()));
+        effectiveName, values.getOrDefault(effectiveName, getDefinition(name).defaultValue()));
   }
 
   /**
@@ -190,9 +193,21 @@ final class SessionParameters {
     return valuesBeforeTransaction != null;
   }
 
-  void beginTransaction() {
+  void beginTransaction(@Nullable String isolationLevel) {
     if (!isInTransaction()) {
       valuesBeforeTransaction = Map.copyOf(values);
+      setValue(
+          "transaction_isolation",
+          isolationLevel == null ? getValue("default_transaction_isolation") : isolationLevel,
+          true);
+    }
+  }
+
+  /** Pins the rest of a transaction above READ COMMITTED to the first snapshot that it reads. */
+  void recordSnapshotRead(long snapshotId) {
+    if (isInTransaction()
+        && !getValue("transaction_isolation").toLowerCase(Locale.ROOT).endsWith("committed")) {
+      setValue("snapshot_id", String.valueOf(snapshotId), true);
     }
   }
 

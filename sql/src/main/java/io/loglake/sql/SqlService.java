@@ -74,7 +74,7 @@ public final class SqlService {
    * for about a second.
    */
   public void warmUp() {
-    PlannerWarmUp.planSampleQueries();
+    new PlannerWarmUp().startWarmUp();
   }
 
   /** Opens a session for an authenticated user, with the parameters of the start-up message. */

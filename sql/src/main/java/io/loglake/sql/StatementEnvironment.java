@@ -60,6 +60,7 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
               ? service.getCatalog().openSnapshot(pinnedId.getAsLong())
               : service.getCatalog().openLatestSnapshot();
       snapshot = current;
+      parameters.recordSnapshotRead(current.getSnapshotId());
     }
     return current;
   }

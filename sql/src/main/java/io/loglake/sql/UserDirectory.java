@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The users in the catalog, and the built-in administrator, whose password is a setting. */
 final class UserDirectory {
-  private static final String ADMIN_NAME = "admin";
+  static final String ADMIN_NAME = "admin";
   private static final UserAccount ADMIN =
       new UserAccount(UserAccount.FORMAT_VERSION, ADMIN_NAME, "", true, 0);
   private static final int MAX_NAME_LENGTH = 63;

@@ -75,7 +75,7 @@ final class CanonicalPlanTest {
   }
 
   @Test
-  void warmsUpWithoutATable() {
+  void warmsUpWithoutUsingTheExecutor() {
     fixture.service.warmUp();
     assertThat(fixture.executedPlans).isEmpty();
   }

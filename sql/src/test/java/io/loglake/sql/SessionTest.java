@@ -129,6 +129,19 @@ final class SessionTest {
   }
 
   @Test
+  void keepsOneSnapshotInARepeatableReadTransaction() {
+    fixture.queryRows("SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+    fixture.queryRows("BEGIN");
+    List<String> firstId = fixture.queryRows("SELECT current_snapshot_id('events')");
+    fixture.catalog.setTableOptions("events", Map.of("retention", "1d"));
+    assertThat(fixture.queryRows("SELECT current_snapshot_id('events')")).isEqualTo(firstId);
+    fixture.queryRows("COMMIT");
+    assertThat(fixture.queryRows("SELECT current_snapshot_id('events')")).isNotEqualTo(firstId);
+    assertThat(fixture.queryRows("SHOW TRANSACTION ISOLATION LEVEL"))
+        .containsExactly("repeatable read");
+  }
+
+  @Test
   void staysInUtc() {
     assertThat(
             fixture
@@ -261,7 +274,7 @@ final class SessionTest {
         "SELECT * FROM events TABLESAMPLE system (1)",
         "SELECT * FROM events FOR UPDATE",
         "SELECT INTERVAL '1 month'",
-        "BEGIN ISOLATION LEVEL SERIALIZABLE",
+        "SET ROLE admin",
         "SELECT event_type COLLATE \"de_DE\" FROM events",
         "SELECT (SELECT sum(e.amount)) FROM events e",
         "SELECT random() BETWEEN 0 AND 1",

@@ -24,8 +24,11 @@ public sealed interface Command {
   /** SHOW of one parameter or of {@code all}. */
   record ShowParameter(String name) implements Command {}
 
-  /** BEGIN, COMMIT or ROLLBACK. */
-  record Transaction(String tag, boolean isStart) implements Command {}
+  /** BEGIN or START TRANSACTION. */
+  record Begin(String tag, @Nullable String isolationLevel) implements Command {}
+
+  /** COMMIT or ROLLBACK. */
+  record EndTransaction(String tag) implements Command {}
 
   /** A statement that changes nothing in a read-only session, such as SAVEPOINT. */
   record Acknowledge(String tag) implements Command {}

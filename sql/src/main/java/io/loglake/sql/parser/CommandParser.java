@@ -84,8 +84,8 @@ final class CommandParser {
             cursor.acceptSyntax("table");
             yield new Command.Describe(parseQualifiedName());
           }
-          case "begin" -> parseTransactionModes(new Command.Transaction("BEGIN", true));
-          case "start" -> parseTransactionModes(new Command.Transaction("START TRANSACTION", true));
+          case "begin" -> new Command.Begin("BEGIN", parseIsolationLevel());
+          case "start" -> new Command.Begin("START TRANSACTION", parseIsolationLevel());
           case "commit", "end" -> parseTransactionEnd("COMMIT");
           case "rollback", "abort" -> parseTransactionEnd("ROLLBACK");
           case "savepoint", "release", "deallocate", "unlisten" ->
@@ -130,9 +130,16 @@ final class CommandParser {
   private Command parseSet() {
     boolean isLocal = cursor.acceptSyntax("local");
     cursor.acceptSyntax("session");
-    if (cursor.acceptSyntax("transaction")
-        || cursor.acceptSyntax("characteristics", "as", "transaction")) {
-      return parseTransactionModes(new Command.Acknowledge("SET"));
+    boolean setsDefault = cursor.acceptSyntax("characteristics", "as");
+    if (cursor.acceptSyntax("transaction")) {
+      String level = parseIsolationLevel();
+      return level == null
+          ? new Command.Acknowledge("SET")
+          : new Command.SetParameter(
+              setsDefault ? "default_transaction_isolation" : "transaction_isolation",
+              level,
+              !setsDefault,
+              "SET");
     }
     if (cursor.peekLexeme(0).matchesAny(Set.of("role", "authorization"))) {
       throw cursor.createUnsupportedError("changing the session's user");
@@ -219,7 +226,7 @@ final class CommandParser {
     if (!cursor.acceptSyntax("work")) {
       cursor.acceptSyntax("transaction");
     }
-    return cursor.acceptSyntax("to") ? skipRest(tag) : new Command.Transaction(tag, false);
+    return cursor.acceptSyntax("to") ? skipRest(tag) : new Command.EndTransaction(tag);
   }
 
   private Command parseCreateTable() {

@@ -76,7 +76,7 @@ final class LexemeCursor {
     String location =
         start == end
             ? "at end of input"
-            : text.contains("'") || text.startsWith("$$")
+            : text.contains("'") || text.matches("(?s)\\$\\D.*")
                 ? "at or near a string literal"
                 : "at or near \"" + text + "\"";
     return new SqlException(ErrorCode.SYNTAX_ERROR, "syntax error " + location, start + 1, null);

@@ -43,7 +43,8 @@ public final class StatementParser {
           "at",
           "isnull",
           "notnull",
-          "exists");
+          "exists",
+          "when");
 
   private static final SqlConformance CONFORMANCE =
       new SqlAbstractConformance() {
