@@ -36,7 +36,7 @@ alternating rounds in one JVM on a busy shared machine, over an 18-column table 
 The round before these, while the JVM still compiled, gave 2,478 against 221 µs for a lookup. Calcite's figure leaves out the
 translation to our plan nodes. Both are under a millisecond; the binder was chosen for the 11 to 18 times lower cost of a lookup and
 because PostgreSQL's typing of quoted literals, column names, error positions and result types would each have needed an
-override of Calcite's validator. The cost is about 5,000 lines of our own, including decorrelation, and no cost-based join
+override of Calcite's validator. The cost is about 6,000 lines of our own, including decorrelation, and no cost-based join
 ordering: inner joins start at the largest input and follow equalities.
 
 Choices inside the planner:

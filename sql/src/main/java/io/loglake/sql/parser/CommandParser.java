@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Parses DDL and session statements, and hands queries to {@link StatementParser#parseQuery}. */
 final class CommandParser {
@@ -187,39 +188,25 @@ final class CommandParser {
         : cursor.expectIdentifier();
   }
 
-  /**
-   * Each statement reads its own snapshot, which is READ COMMITTED; a stricter level is refused.
-   */
-  private Command parseTransactionModes(Command command) {
+  /** Reads a list of transaction modes and returns its isolation level, if it has one. */
+  private @Nullable String parseIsolationLevel() {
+    String level = null;
     while (!cursor.isAtEnd()) {
-      if (cursor.peekLexeme(0).matchesAny(Set.of("serializable", "repeatable"))) {
-        throw new SqlException(
-            ErrorCode.FEATURE_NOT_SUPPORTED,
-            "an isolation level above READ COMMITTED is not supported",
-            cursor.peekLexeme(0).start() + 1,
-            "Use SET snapshot_id to read one snapshot in several statements.");
-      }
-      if (!cursor
+      if (cursor.acceptSyntax("isolation", "level")) {
+        level =
+            cursor.acceptSyntax("serializable")
+                ? "serializable"
+                : cursor.expectKind(Kind.WORD) + " " + cursor.expectKind(Kind.WORD);
+      } else if (cursor
           .peekLexeme(0)
           .matchesAny(
-              Set.of(
-                  "work",
-                  "transaction",
-                  "isolation",
-                  "level",
-                  "read",
-                  "committed",
-                  "uncommitted",
-                  "only",
-                  "write",
-                  "not",
-                  "deferrable",
-                  ","))) {
+              Set.of("work", "transaction", "read", "only", "write", "not", "deferrable", ","))) {
+        cursor.readLexeme();
+      } else {
         throw cursor.createSyntaxError();
       }
-      cursor.readLexeme();
     }
-    return command;
+    return level;
   }
 
   private Command parseTransactionEnd(String tag) {
