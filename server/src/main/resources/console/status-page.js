@@ -2,7 +2,7 @@ import { callApi, runQuery } from "./api.js";
 import { createElement, createNote, createTable, getElement, showError } from "./elements.js";
 
 const RUNNING_QUERIES_SQL = `SELECT query_id, user_name, elapsed_ms, rows_scanned, sql_text FROM system.queries
-  WHERE lower(state) IN ('running', 'queued') AND sql_text NOT LIKE '%system.queries%' ORDER BY elapsed_ms DESC LIMIT 1000`;
+  WHERE lower(state) IN ('running', 'queued') AND coalesce(sql_text, '') NOT LIKE '%system.queries%' ORDER BY elapsed_ms DESC LIMIT 1000`;
 const CACHE_HITS_SQL = "SELECT sum(cache_hits)::float8 / nullif(sum(cache_hits + cache_misses), 0) FROM system.queries";
 const UNKNOWN = "–";
 

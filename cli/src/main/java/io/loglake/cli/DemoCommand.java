@@ -9,6 +9,7 @@ import io.loglake.server.config.ResourcePlan;
 import io.loglake.server.config.ServerSettings;
 import io.loglake.server.local.ClusterOptions;
 import io.loglake.server.local.ClusterStatus;
+import io.loglake.server.local.LaunchCustomizer;
 import io.loglake.server.local.LocalCluster;
 import io.loglake.server.local.PortRange;
 import io.loglake.server.local.SqlConnections;
@@ -89,7 +90,16 @@ final class DemoCommand implements Callable<Integer> {
           ErrorCode.INVALID_PARAMETER_VALUE, "Expected --rate >= 1, got " + recordsPerSecond);
     }
     PrintWriter output = command.commandLine().getOut();
-    LocalCluster cluster = new LocalCluster(Files.createTempDirectory("loglake-demo-"));
+    LocalCluster cluster =
+        new LocalCluster(
+            Files.createTempDirectory("loglake-demo-"),
+            new LaunchCustomizer() {
+              /** The nodes must not outlive a demo that is killed. */
+              @Override
+              public List<String> getCommandPrefix(String nodeId) {
+                return List.of("setpriv", "--pdeathsig", "KILL");
+              }
+            });
     AtomicBoolean keepsLogs = new AtomicBoolean();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> deleteCluster(cluster, keepsLogs.get())));
     try (PortRange ports = PortRange.reserve()) {

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -234,6 +235,22 @@ class ConsoleTest {
     assertThat(findElement("#query-error").getText()).contains("chanel", "channel", "42703");
     assertThat(findElement("#sql").getDomProperty("selectionStart")).isEqualTo("34");
     saveScreenshot("error");
+  }
+
+  @Test
+  void listsAndCancelsARunningQuery() {
+    findElement("#sql")
+        .sendKeys(
+            "SELECT count(*) FROM events a, events b WHERE md5(a.url || b.url) = a.page",
+            Keys.chord(Keys.CONTROL, Keys.ENTER));
+    findElement("#status-link").click();
+    waitForText("#status-queries", "events a, events b");
+
+    findElement("#query-link").click();
+    await().until(() -> findElement("#cancel").isDisplayed());
+    findElement("#cancel").click();
+
+    waitForText("#query-error", "57014");
   }
 
   @Test

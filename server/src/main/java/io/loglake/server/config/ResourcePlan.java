@@ -86,9 +86,9 @@ public record ResourcePlan(Set<Role> roles, int coreCount, long memoryBytes) {
     long heapBytes = Math.min(MAX_HEAP_BYTES, roles.stream().mapToLong(this::planHeapBytes).sum());
     long directBytes =
         roles.stream().mapToLong(this::getOffHeapBytes).sum() + Math.max(heapBytes, 512 * MIB);
-    // A writer's heap would shrink after each full collection and fault its pages in again.
+    // A busy heap would shrink after each full collection and fault its pages in again.
     long minHeapBytes =
-        roles.contains(Role.WRITER)
+        roles.contains(Role.WRITER) || roles.contains(Role.QUERY)
             ? Math.min(heapBytes, coreCount * 3 * GIB)
             : Math.min(heapBytes / 2, 512 * MIB);
     List<String> options =
