@@ -237,7 +237,7 @@ final class FunnelKernel {
         }
       }
     }
-    state.clear(0);
+    state.clear(0, 0);
     task.resources.returnFunnelState(state);
   }
 
@@ -256,13 +256,16 @@ final class FunnelKernel {
         selections.put(segment, selection);
       }
     }
+    KeyOrdinals ordinals = reader.view().getKeyOrdinals();
+    selections.keySet().forEach(ordinals::getRunOrdinals);
     state.clear(
+        ordinals.getLimit(),
         grouping.isEmpty()
             ? 0
             : selections.values().stream()
                 .mapToInt(selection -> Bitmaps.countBits(selection.getAnyRuns()))
                 .sum());
-    KeyOrdinals ordinals = reader.view().getKeyOrdinals();
+
     List<SegmentSteps> segments = new ArrayList<>();
     IntArrayList recordEnds = new IntArrayList();
     selections.forEach(
@@ -270,7 +273,7 @@ final class FunnelKernel {
           task.context.checkCanceled();
           grouping.bind(reader.view(), segment, selection);
           FunnelScan.Input input = createInput(segment, selection, ordinals);
-          scan.addSegment(input, grouping.isEmpty() ? ordinals.getLimit() : 0);
+          scan.addSegment(input);
           segments.add(input.steps());
           recordEnds.add(state.recordCount);
           memory.updateUsage(state.getSizeBytes());

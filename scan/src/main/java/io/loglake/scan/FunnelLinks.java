@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 final class FunnelLinks {
   private static final int LINK_WORDS = 4;
   private static final int BATCH_RUNS = 256;
+  private static final int HAS_EXACT_STEPS = 1 << 6;
   private static final long HAS_TIES = 1 << 14;
 
   private int[] entities = new int[1];
@@ -43,8 +44,7 @@ final class FunnelLinks {
     for (int record = 0; record < state.recordCount && entityCount > 0; record++) {
       int entity = state.recordEntities[record];
       records[linkCount] = record;
-      linkCount +=
-          (int) (isUnresolved[entity >>> 6] >>> entity) & -state.recordSteps[record] >>> 31;
+      linkCount += (int) (isUnresolved[entity >>> 6] >>> entity) & 1;
     }
     int[] nextLinks = state.nextLinks;
     for (int index = 0; index < entityCount; index++) {
@@ -79,15 +79,17 @@ final class FunnelLinks {
     for (int index = 0; index < count; index++) {
       int record = records[from + index];
       int run = batchRuns[index];
+      long runState = state.recordStates[record];
       int start = LINK_WORDS * state.nextLinks[state.recordEntities[record]]++;
       words[start] = runs.getMinTime(run);
-      words[start + 1] = (long) runs.getSpan(run) << 32 | state.recordSteps[record];
+      words[start + 1] = (long) runs.getSpan(run) << 32 | (int) runState;
       words[start + 2] = (long) run << 32 | runs.getStart(run);
       words[start + 3] =
           (long) segment << 32
               | runs.getLength(run) << 16
               | (runs.hasTies(run) ? HAS_TIES : 0)
-              | state.recordLevels[record];
+              | (runState >>> 63 & ~runState >>> 62) * HAS_EXACT_STEPS
+              | FunnelState.getLevel(runState);
     }
   }
 
@@ -133,12 +135,12 @@ final class FunnelLinks {
 
   /** Returns a level that the run reaches on its own. */
   int getLevel(int link) {
-    return (int) words[LINK_WORDS * link + 3] & (FunnelState.EXACT_STEPS - 1);
+    return (int) words[LINK_WORDS * link + 3] & (HAS_EXACT_STEPS - 1);
   }
 
   /** Returns whether the run has all of {@link #getSteps} among its selected rows. */
   boolean hasExactSteps(int link) {
-    return (words[LINK_WORDS * link + 3] & FunnelState.EXACT_STEPS) != 0;
+    return (words[LINK_WORDS * link + 3] & HAS_EXACT_STEPS) != 0;
   }
 
   long getSizeBytes() {

@@ -39,6 +39,9 @@ final class FunnelScan {
   private final int[] pending = new int[BATCH_RUNS + Long.SIZE];
   private int batchSize;
 
+  /** The number of batch indexes in {@link #pending} whose state is not final. */
+  private int undecidedCount;
+
   /**
    * One segment's part of a funnel.
    *
@@ -69,7 +72,7 @@ final class FunnelScan {
     levelBytes = new long[stepBytes.length];
   }
 
-  void addSegment(Input input, int ordinalLimit) {
+  void addSegment(Input input) {
     int wordCount = input.filter.getAnyRuns().length;
     for (int word = 0; word < wordCount; word++) {
       if (word % PREFETCH_WORDS == 0) {
@@ -79,7 +82,7 @@ final class FunnelScan {
         collectRuns(input, word);
       }
       if (batchSize >= BATCH_RUNS || word == wordCount - 1) {
-        state.ensureCapacity(batchSize, ordinalLimit);
+        state.ensureCapacity(batchSize);
         int firstRecord = state.recordCount;
         if (!grouping.isEmpty()) {
           assignGroups(input);
@@ -164,6 +167,8 @@ final class FunnelScan {
         || input.filter.getStart(run) > input.index.getChainStart(level, run)
         || input.filter.hasClippedEnd(run)) {
       batchStates[index] &= 0xffffffffL;
+    } else {
+      batchStates[index] |= FunnelState.CLIPPED;
     }
   }
 
@@ -194,51 +199,63 @@ final class FunnelScan {
       }
     }
     batchSize = size;
-    state.ensureCapacity(size, 0);
-    int checksum = 0;
-    for (int index = 0; index < size; index++) {
-      checksum +=
-          state.loadSlot(
-              NativeMemory.getInt(input.runOrdinals, batchRuns[index]), batchGroups[index]);
-    }
-    Prefetcher.keepLoads(checksum);
+    state.ensureCapacity(size);
   }
 
   private void addRecords(Input input, int firstRecord) {
     int[] entities = state.recordEntities;
-    for (int index = 0; index < batchSize; index++) {
-      entities[firstRecord + index] = NativeMemory.getInt(input.runOrdinals, batchRuns[index]);
-      state.recordSteps[firstRecord + index] = (int) batchStates[index];
-      long isExact =
-          batchStates[index] >>> 63
-              & ~input.filter.getClippedRuns(batchRuns[index] >>> 6) >>> batchRuns[index];
-      state.recordLevels[firstRecord + index] =
-          (byte)
-              (FunnelState.getLevel(batchStates[index]) | (int) isExact * FunnelState.EXACT_STEPS);
-    }
-    for (int index = 0; index < batchSize && !grouping.isEmpty(); index++) {
-      entities[firstRecord + index] =
-          state.findEntity(entities[firstRecord + index], batchGroups[index]);
-    }
-    System.arraycopy(batchRuns, 0, state.recordRuns, firstRecord, batchSize);
+    long[] states = state.states;
     int checksum = 0;
     for (int index = 0; index < batchSize; index++) {
-      checksum += (int) state.states[entities[firstRecord + index]];
+      int ordinal = NativeMemory.getInt(input.runOrdinals, batchRuns[index]);
+      entities[firstRecord + index] = ordinal;
+      checksum += (int) states[ordinal];
     }
     Prefetcher.keepLoads(checksum);
-    for (int index = 0; index < batchSize; index++) {
-      state.addState(entities[firstRecord + index], batchStates[index] & batchStates[index] >> 63);
+    if (!grouping.isEmpty()) {
+      assignEntities(firstRecord);
     }
+    System.arraycopy(batchRuns, 0, state.recordRuns, firstRecord, batchSize);
+    System.arraycopy(batchStates, 0, state.recordStates, firstRecord, batchSize);
+    int[] listed = state.entities;
+    int listedCount = state.entityCount;
+    undecidedCount = 0;
+    for (int index = 0; index < batchSize; index++) {
+      int entity = entities[firstRecord + index];
+      long previous = states[entity];
+      long runState = batchStates[index];
+      states[entity] = previous | FunnelState.LISTED | (runState & runState >> 63);
+      listed[listedCount] = entity;
+      listedCount += (int) (~previous >>> 62) & 1;
+      pending[undecidedCount] = index;
+      undecidedCount += (int) (~runState >>> 63);
+    }
+    state.entityCount = listedCount;
     state.recordCount += batchSize;
+  }
+
+  /** Replaces the key ordinals of the batch's records by entities. */
+  private void assignEntities(int firstRecord) {
+    int[] entities = state.recordEntities;
+    int count = 0;
+    for (int index = 0; index < batchSize; index++) {
+      pending[count] = index;
+      count += state.claimOrdinal(entities[firstRecord + index], batchGroups[index]);
+    }
+    int checksum = 0;
+    for (int position = 0; position < count; position++) {
+      checksum +=
+          state.loadSlot(entities[firstRecord + pending[position]], batchGroups[pending[position]]);
+    }
+    Prefetcher.keepLoads(checksum);
+    for (int position = 0; position < count; position++) {
+      int record = firstRecord + pending[position];
+      entities[record] = state.findEntity(entities[record], batchGroups[pending[position]]);
+    }
   }
 
   /** Reads the rows of the undecided runs, except those that cannot raise their entity's level. */
   private void evaluatePendingRuns(Input input, int firstRecord) {
-    int undecidedCount = 0;
-    for (int index = 0; index < batchSize; index++) {
-      pending[undecidedCount] = index;
-      undecidedCount += (int) (~batchStates[index] >>> 63);
-    }
     int pendingCount = 0;
     for (int position = 0; position < undecidedCount; position++) {
       int index = pending[position];
@@ -274,7 +291,7 @@ final class FunnelScan {
   private void evaluateRun(Input input, int record) {
     int run = state.recordRuns[record];
     int entity = state.recordEntities[record];
-    int steps = state.recordSteps[record];
+    int steps = (int) state.recordStates[record];
     int knownLevel = FunnelState.getLevel(state.states[entity]);
     int level = 0;
     if (steps != 0
@@ -284,9 +301,10 @@ final class FunnelScan {
           input.steps.computeLevel(knownLevel, FunnelState.countLeadingSteps(steps), windowMillis);
       int reachedSteps = (1 << level) - 1;
       steps = reachedSteps | input.steps.findSteps(steps & ~reachedSteps);
-      state.recordSteps[record] = steps;
-      state.recordLevels[record] =
-          (byte) ((level > knownLevel ? level : steps & 1) | FunnelState.EXACT_STEPS);
+      state.recordStates[record] =
+          FunnelState.EXISTS
+              | steps
+              | FunnelState.encodeLevel(level > knownLevel ? level : steps & 1);
     }
     if (steps != 0 || (input.existence != null && input.existence.hasRows(run))) {
       state.states[entity] |= FunnelState.EXISTS | steps | FunnelState.encodeLevel(level);
@@ -312,11 +330,14 @@ final class FunnelScan {
       }
       if (rows != 0) {
         grouping.readGroups(run, offset, Math.min(Long.SIZE, end - offset), groups, 0);
-        state.ensureCapacity(Long.SIZE, 0);
+        state.ensureCapacity(Long.SIZE);
       }
       for (; rows != 0; rows &= rows - 1) {
         int index = Long.numberOfTrailingZeros(rows);
-        int entity = state.findEntity(ordinal, groups[index]);
+        int entity =
+            state.claimOrdinal(ordinal, groups[index]) == 0
+                ? ordinal
+                : state.findEntity(ordinal, groups[index]);
         if (rowSteps[index] == 0) {
           state.addState(entity, FunnelState.EXISTS);
         } else {

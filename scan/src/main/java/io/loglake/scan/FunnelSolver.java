@@ -23,16 +23,16 @@ final class FunnelSolver {
   private final MemoryAccount memory;
   private final Prefetcher prefetcher = new Prefetcher();
 
-  /** The current entity, its links, and a time before which no new chain of it starts. */
+  /** The current entity, its links, and a time after which no new chain of it ends. */
   private int entity;
 
   private int firstLink;
   private int linkCount;
-  private long earliestChainTime;
+  private long latestChainTime;
 
   private interface StepTimes {
-    /** Returns the first time of {@code step} at or after {@code minTime}, or {@code NO_TIME}. */
-    long findEarliestTime(int step, long minTime);
+    /** Returns the last time of {@code step} up to {@code maxTime}, or {@code NO_TIME}. */
+    long findLatestTime(int step, long maxTime);
   }
 
   FunnelSolver(
@@ -105,9 +105,9 @@ final class FunnelSolver {
       long candidates = findCandidates();
       if (candidates == 0
           || !hasChain(
-              (step, time) -> findEarliestTime(candidates, step, time),
+              (step, time) -> findLatestTime(candidates, step, time),
               getLevel() + 1,
-              earliestChainTime)) {
+              latestChainTime)) {
         return;
       }
       raiseLevel();
@@ -122,7 +122,7 @@ final class FunnelSolver {
   private long findCandidates() {
     int level = getLevel();
     long candidates = 0;
-    earliestChainTime = Long.MAX_VALUE;
+    latestChainTime = Long.MIN_VALUE;
     for (int last = firstLink; last < firstLink + linkCount; last++) {
       if ((links.getSteps(last) >>> level & 1) == 0) {
         continue;
@@ -135,10 +135,13 @@ final class FunnelSolver {
       for (int index = 0; index < linkCount; index++) {
         long otherMinTime = links.getMinTime(firstLink + index);
         long otherMaxTime = links.getMaxTime(firstLink + index);
+        int otherSteps = links.getSteps(firstLink + index);
         long isNeighbor =
-            ~((maxTime - otherMinTime) | (otherMaxTime - minTime + windowMillis)) >> 63;
+            (~((maxTime - otherMinTime) | (otherMaxTime - minTime + windowMillis))
+                    & -(otherSteps & ((2L << level) - 1)))
+                >> 63;
         neighbors |= isNeighbor & 1L << index;
-        steps |= (int) isNeighbor & links.getSteps(firstLink + index);
+        steps |= (int) isNeighbor & otherSteps;
         hasPredecessor |=
             ~((minTime - otherMaxTime)
                 | (windowMillis - maxTime + otherMinTime)
@@ -151,40 +154,43 @@ final class FunnelSolver {
       if (FunnelState.countLeadingSteps(steps) > level
           && (Long.bitCount(neighbors) > 1 || links.hasTies(last))) {
         candidates |= neighbors;
-        earliestChainTime = Math.min(earliestChainTime, minTime - windowMillis);
+        latestChainTime = Math.max(latestChainTime, maxTime);
       }
     }
     return candidates;
   }
 
-  private long findEarliestTime(long candidates, int step, long minTime) {
-    long earliest = SegmentSteps.NO_TIME;
+  private long findLatestTime(long candidates, int step, long maxTime) {
+    long latest = SegmentSteps.NO_TIME;
     for (long bits = candidates; bits != 0; bits &= bits - 1) {
       int link = firstLink + Long.numberOfTrailingZeros(bits);
       if ((links.getSteps(link) >>> step & 1) != 0
-          & links.getMaxTime(link) >= minTime
-          & links.getMinTime(link) < earliest) {
-        earliest = Math.min(earliest, openLink(link).findEarliestTime(step, minTime));
+          && links.getMinTime(link) <= maxTime
+          && links.getMaxTime(link) > latest) {
+        latest = Math.max(latest, openLink(link).findLatestTime(step, maxTime));
       }
     }
-    return earliest;
+    return latest;
   }
 
   /**
-   * Follows the earliest chain from {@code minTime}. Every chain ends no earlier than that one, so
-   * if it is too long, the next attempt starts one window before its end.
+   * Follows the latest chain backwards from {@code maxTime}, rarest step first in a typical funnel.
+   * No chain has a later row for any step, so when this one gets too long, the next attempt ends
+   * one window after that row.
    */
-  private boolean hasChain(StepTimes times, int level, long minTime) {
+  private boolean hasChain(StepTimes times, int level, long maxTime) {
     while (true) {
-      long firstTime = times.findEarliestTime(0, minTime);
-      long lastTime = firstTime;
-      for (int step = 1; step < level && lastTime != SegmentSteps.NO_TIME; step++) {
-        lastTime = times.findEarliestTime(step, lastTime);
+      long lastTime = times.findLatestTime(level - 1, maxTime);
+      long time = lastTime;
+      for (int step = level - 2;
+          step >= 0 && time != SegmentSteps.NO_TIME && lastTime - time <= windowMillis;
+          step--) {
+        time = times.findLatestTime(step, time);
       }
-      if (lastTime == SegmentSteps.NO_TIME || lastTime - firstTime <= windowMillis) {
-        return lastTime != SegmentSteps.NO_TIME;
+      if (time == SegmentSteps.NO_TIME || lastTime - time <= windowMillis) {
+        return time != SegmentSteps.NO_TIME;
       }
-      minTime = lastTime - windowMillis;
+      maxTime = time + windowMillis;
     }
   }
 
@@ -210,14 +216,14 @@ final class FunnelSolver {
       timesByStep[step] = times;
     }
     StepTimes sortedTimes =
-        (step, minTime) -> {
+        (step, maxTime) -> {
           LongArrayList times = timesByStep[step];
-          int index = Arrays.binarySearch(times.elements(), 0, times.size(), minTime);
+          int index = Arrays.binarySearch(times.elements(), 0, times.size(), maxTime);
           return index >= 0
-              ? minTime
-              : ~index < times.size() ? times.getLong(~index) : SegmentSteps.NO_TIME;
+              ? maxTime
+              : ~index > 0 ? times.getLong(~index - 1) : SegmentSteps.NO_TIME;
         };
-    while (getLevel() < upperBound && hasChain(sortedTimes, getLevel() + 1, Long.MIN_VALUE)) {
+    while (getLevel() < upperBound && hasChain(sortedTimes, getLevel() + 1, Long.MAX_VALUE)) {
       raiseLevel();
     }
   }

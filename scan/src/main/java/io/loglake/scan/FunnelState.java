@@ -11,16 +11,19 @@ import java.util.Arrays;
 final class FunnelState {
   static final int MAX_STEP_COUNT = 30;
 
-  /** Set unless a record's steps may include some that only its unselected rows satisfy. */
-  static final int EXACT_STEPS = 1 << 6;
-
   static final long LISTED = 1L << 62;
+
+  /**
+   * Set on a record whose steps may include some of rows outside the time range. Entities ignore
+   * it.
+   */
+  static final long CLIPPED = LISTED;
 
   /** Set once the entity is known to have a row. */
   static final long EXISTS = 1L << 63;
 
   /**
-   * Indexed by entity: without groups the key's ordinal, otherwise a number in order of appearance.
+   * Indexed by entity: the key's ordinal for its first group, and a later number for each other.
    */
   long[] states = new long[0];
 
@@ -40,10 +43,12 @@ final class FunnelState {
 
   int[] recordEntities = new int[0];
   int[] recordRuns = new int[0];
-  int[] recordSteps = new int[0];
 
-  /** A level that the run reaches on its own, plus {@link #EXACT_STEPS}. */
-  byte[] recordLevels = new byte[0];
+  /**
+   * The state of the run alone. Its steps are exact if it has {@link #EXISTS} and not {@link
+   * #CLIPPED}.
+   */
+  long[] recordStates = new long[0];
 
   /** An event is a row of a run that belongs to several entities. They are numbered from 1. */
   int eventCount;
@@ -57,6 +62,7 @@ final class FunnelState {
 
   private int slotMask;
   private int groupedEntityCount;
+  private int firstGroupedEntity;
 
   /** Returns the number of leading steps in the bit mask {@code steps}. */
   static int countLeadingSteps(int steps) {
@@ -76,8 +82,11 @@ final class FunnelState {
     return (getLevel(state) - countLeadingSteps((int) state)) >>> 31;
   }
 
-  /** Prepares for a shard with about {@code groupedRunCount} runs that need {@link #findEntity}. */
-  void clear(int groupedRunCount) {
+  /**
+   * Prepares for a shard whose key ordinals are below {@code ordinalLimit}, with about {@code
+   * groupedRunCount} runs to group.
+   */
+  void clear(int ordinalLimit, int groupedRunCount) {
     for (int index = 0; index < entityCount; index++) {
       states[entities[index]] = 0;
     }
@@ -88,15 +97,13 @@ final class FunnelState {
     recordCount = 0;
     eventCount = 0;
     groupedEntityCount = 0;
-    resetSlots(Integer.highestOneBit(Math.clamp(3L * groupedRunCount, 16, 1 << 22)));
+    firstGroupedEntity = ordinalLimit;
+    resetSlots(Integer.highestOneBit(Math.clamp(groupedRunCount, 16, 1 << 22)));
   }
 
-  /**
-   * Makes room for {@code addedCount} more records and entities, and for entities below {@code
-   * entityLimit}.
-   */
-  void ensureCapacity(int addedCount, int entityLimit) {
-    int limit = Math.max(entityLimit, groupedEntityCount + addedCount + 1);
+  /** Makes room for {@code addedCount} more records and entities. */
+  void ensureCapacity(int addedCount) {
+    int limit = firstGroupedEntity + groupedEntityCount + addedCount + 1;
     if (states.length < limit) {
       states = Arrays.copyOf(states, limit + limit / 4);
       groups = Arrays.copyOf(groups, states.length);
@@ -107,8 +114,7 @@ final class FunnelState {
     if (recordRuns.length < recordCount + addedCount) {
       recordRuns = Arrays.copyOf(recordRuns, 2 * (recordCount + addedCount));
       recordEntities = Arrays.copyOf(recordEntities, recordRuns.length);
-      recordSteps = Arrays.copyOf(recordSteps, recordRuns.length);
-      recordLevels = Arrays.copyOf(recordLevels, recordRuns.length);
+      recordStates = Arrays.copyOf(recordStates, recordRuns.length);
     }
   }
 
@@ -124,15 +130,28 @@ final class FunnelState {
     return slots[3 * hash(ordinal, group) + 2];
   }
 
+  /**
+   * Returns 0 if the key's ordinal is the entity of {@code group}, as it is for its first group,
+   * else 1.
+   */
+  int claimOrdinal(int ordinal, int group) {
+    int isListed = (int) (states[ordinal] << 1 >> 63);
+    groups[ordinal] = groups[ordinal] & isListed | group & ~isListed;
+    addState(ordinal, 0);
+    return -(groups[ordinal] ^ group) >>> 31;
+  }
+
+  /** Returns the entity of a group for which {@link #claimOrdinal} returned 1. */
   int findEntity(int ordinal, int group) {
     int slot = findSlot(ordinal, group);
     if (slots[slot + 2] != 0) {
       return slots[slot + 2];
     }
+    int entity = firstGroupedEntity + ++groupedEntityCount;
     slots[slot] = ordinal;
     slots[slot + 1] = group;
-    slots[slot + 2] = ++groupedEntityCount;
-    groups[groupedEntityCount] = group;
+    slots[slot + 2] = entity;
+    groups[entity] = group;
     if (groupedEntityCount > slotMask - slotMask / 4) {
       int[] previous = Arrays.copyOf(slots, 3 * (slotMask + 1));
       resetSlots(2 * (slotMask + 1));
@@ -143,7 +162,7 @@ final class FunnelState {
         }
       }
     }
-    return groupedEntityCount;
+    return entity;
   }
 
   void addEvent(int entity, long timeMillis, int steps) {
@@ -163,7 +182,7 @@ final class FunnelState {
   long getSizeBytes() {
     return links.getSizeBytes()
         + 24L * states.length
-        + 13L * recordRuns.length
+        + 16L * recordRuns.length
         + 16L * eventTimes.length
         + 4L * slots.length;
   }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * open at a time, and offsets are relative to its first row.
  */
 final class SegmentSteps {
-  static final long NO_TIME = Long.MAX_VALUE;
+  static final long NO_TIME = Long.MIN_VALUE;
 
   final Runs runs;
   private final SegmentReader reader;
@@ -140,17 +140,16 @@ final class SegmentSteps {
   }
 
   /**
-   * Returns the first time at or after {@code minTime} of a step that the open run may have, or
-   * {@link #NO_TIME}.
+   * Returns the last time up to {@code maxTime} of a step that the open run may have, or {@link
+   * #NO_TIME}.
    */
-  long findEarliestTime(int step, long minTime) {
-    int row =
-        findNextRow(
-            step,
-            minTime <= runs.getMinTime(run)
-                ? start
-                : Math.max(start, getTimes().findOffset(run, minTime)));
-    return row < 0 ? NO_TIME : getTime(row);
+  long findLatestTime(int step, long maxTime) {
+    int endOffset =
+        maxTime >= runs.getMaxTime(run)
+            ? end
+            : Math.min(end, getTimes().findOffset(run, maxTime + 1));
+    int row = endOffset > start ? findPreviousRow(step, endOffset - 1) : -1;
+    return row < start ? NO_TIME : getTime(row);
   }
 
   long getTime(int offset) {
@@ -219,6 +218,7 @@ final class SegmentSteps {
     return -1;
   }
 
+  /** Returns an offset before the start if there is no such row. */
   private int findPreviousRow(int step, int lastOffset) {
     for (; ; lastOffset -= Long.SIZE) {
       int offset = Math.max(start, lastOffset - 63);

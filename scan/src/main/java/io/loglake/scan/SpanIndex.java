@@ -66,7 +66,9 @@ final class SpanIndex {
 
   private final long[] entriesByLevel;
 
-  /** Entries below these have a chain that certainly, or possibly, fits the window. */
+  /**
+   * Runs with a span index below these have a chain that certainly, or possibly, fits the window.
+   */
   private final int certainLimit;
 
   private final int possibleLimit;
@@ -86,8 +88,8 @@ final class SpanIndex {
               .getSection(0);
     }
     int position = Arrays.binarySearch(SPAN_LIMITS, windowMillis);
-    certainLimit = (position >= 0 ? position + 1 : ~position) << OFFSET_BITS;
-    possibleLimit = (position >= 0 ? position + 1 : ~position + 1) << OFFSET_BITS;
+    certainLimit = position >= 0 ? position + 1 : ~position;
+    possibleLimit = position >= 0 ? position + 1 : ~position + 1;
   }
 
   void prefetchWord(int word, Prefetcher prefetcher) {
@@ -99,14 +101,15 @@ final class SpanIndex {
   /** Returns which of 64 runs certainly reach level {@code step + 1} on their own. */
   long matchCertainRuns(int step, int word) {
     return CodeMatcher.matchBytesBelow(
-        entriesByLevel[step] + (long) word * Long.SIZE, certainLimit);
+        entriesByLevel[step] + (long) word * Long.SIZE, OFFSET_BITS, certainLimit);
   }
 
   /** Returns which of 64 runs may reach level {@code step + 1} although they do not certainly. */
   long matchUndecidedRuns(int step, int word) {
     return possibleLimit == certainLimit
         ? 0
-        : CodeMatcher.matchBytesBelow(entriesByLevel[step] + (long) word * Long.SIZE, possibleLimit)
+        : CodeMatcher.matchBytesBelow(
+                entriesByLevel[step] + (long) word * Long.SIZE, OFFSET_BITS, possibleLimit)
             & ~matchCertainRuns(step, word);
   }
 

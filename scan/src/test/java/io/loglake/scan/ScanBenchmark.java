@@ -24,6 +24,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Function;
@@ -40,6 +41,8 @@ public final class ScanBenchmark {
   private static final long HISTORY_MILLIS = 10_000_000;
   private static final int RECORDS_PER_SECOND = 2500;
   private static final int USER_COUNT = Integer.getInteger("scan.userCount", 62_500);
+  private static final int WARM_UP_PASSES = 3;
+  private static final int TIMED_PASSES = 4;
   private static final int SHARD_COUNT = 2;
   private static final List<String> STEPS =
       List.of(
@@ -99,33 +102,52 @@ public final class ScanBenchmark {
         "load: %.1f s, %.1f fetched bytes/row%n",
         (System.nanoTime() - startNanos) / 1e9,
         (double) table.getLoadedBytes() / table.getSnapshot().getRowCount());
-    for (boolean isWarmUp : new boolean[] {true, true, true, false}) {
-      if (isWarmUp) {
-        shapes.values().forEach(shape -> measureShape(table, null, shape, queryCount));
-      } else {
-        reportShapes(table, shapes, queryCount);
-      }
+    Map<String, long[]> nanosByShape = new HashMap<>();
+    for (int pass = 0; pass < WARM_UP_PASSES; pass++) {
+      shapes.values().forEach(shape -> measureShape(table, shape, new long[queryCount]));
+    }
+    measureShapes(table, shapes, queryCount, nanosByShape);
+    double rowCount =
+        IntStream.range(0, queryCount).mapToLong(ScanBenchmark::getRangeMillis).sum()
+            / 1000.0
+            * RECORDS_PER_SECOND;
+    for (String name : shapes.keySet()) {
+      LongSummaryStatistics nanos = Arrays.stream(nanosByShape.get(name)).summaryStatistics();
+      System.out.printf(
+          "%-20s %6.3f ns/row  mean %8.1f us  min %7.1f us%n",
+          name, nanos.getSum() / rowCount, nanos.getAverage() / 1e3, nanos.getMin() / 1e3);
     }
     System.out.printf(
         "cache: %.1f bytes/row%n",
         (double) table.service.getCache().getMemoryBytes() / table.getSnapshot().getRowCount());
   }
 
-  private void reportShapes(
-      TestTable table, Map<String, Function<List<Expression>, PlanNode>> shapes, int queryCount) {
-    shapes.forEach((name, shape) -> measureShape(table, name, shape, queryCount));
+  private static long getRangeMillis(int query) {
+    return (long) (HISTORY_MILLIS / Math.pow(200, query * 0.618034 % 1));
   }
 
-  private void measureShape(
-      TestTable table, String name, Function<List<Expression>, PlanNode> shape, int queryCount) {
-    random.setSeed(1);
-    long totalNanos = 0;
-    long totalRows = 0;
-    long shortestNanos = Long.MAX_VALUE;
+  private void measureShapes(
+      TestTable table,
+      Map<String, Function<List<Expression>, PlanNode>> shapes,
+      int queryCount,
+      Map<String, long[]> nanosByShape) {
+    for (int pass = 0; pass < TIMED_PASSES; pass++) {
+      shapes.forEach(
+          (name, shape) ->
+              measureShape(
+                  table, shape, nanosByShape.computeIfAbsent(name, _ -> new long[queryCount])));
+    }
+  }
 
-    long startBytes = THREADS.getCurrentThreadAllocatedBytes();
-    for (int query = 0; query < queryCount; query++) {
-      long durationMillis = (long) (HISTORY_MILLIS / Math.pow(200, query * 0.618034 % 1));
+  /**
+   * Keeps the best time of each query in {@code nanosByQuery}, which discards the noise of a shared
+   * machine.
+   */
+  private void measureShape(
+      TestTable table, Function<List<Expression>, PlanNode> shape, long[] nanosByQuery) {
+    random.setSeed(1);
+    for (int query = 0; query < nanosByQuery.length; query++) {
+      long durationMillis = getRangeMillis(query);
       List<Expression> conjuncts = new ArrayList<>();
       long endMillis =
           random.nextInt(5) > 0
@@ -142,19 +164,7 @@ public final class ScanBenchmark {
               plan, table.service.createSource(table.getSnapshot(), shards, context), context)
           .readAll();
       long nanos = THREADS.getCurrentThreadCpuTime() - startNanos;
-      totalNanos += nanos;
-      shortestNanos = Math.min(shortestNanos, nanos);
-      totalRows += durationMillis * RECORDS_PER_SECOND / 1000;
-    }
-    if (name != null) {
-      System.out.printf(
-          "%-20s %7.3f ns/row  mean %8.1f us  min %7.1f us  %6d KiB allocated  %5d queries%n",
-          name,
-          (double) totalNanos / totalRows,
-          totalNanos / 1e3 / queryCount,
-          shortestNanos / 1e3,
-          (THREADS.getCurrentThreadAllocatedBytes() - startBytes) / queryCount >> 10,
-          queryCount);
+      nanosByQuery[query] = nanosByQuery[query] == 0 ? nanos : Math.min(nanos, nanosByQuery[query]);
     }
   }
 

@@ -23,7 +23,7 @@ public final class Runs {
   private static final int RECORD_BYTES = 16;
 
   /** Ranks are below this. A time's rank is the number of the segment's time quantiles up to it. */
-  public static final int RANK_LIMIT = 128;
+  private static final int RANK_LIMIT = 128;
 
   private final int runCount;
   private final int rowCount;
@@ -71,7 +71,10 @@ public final class Runs {
     long[] quantiles = new long[RANK_LIMIT - 1];
     Arrays.setAll(
         quantiles,
-        index -> runCount == 0 ? 0 : times[(int) ((long) index * times.length / quantiles.length)]);
+        index ->
+            runCount == 0
+                ? 0
+                : times[runStarts[(int) ((long) index * runCount / quantiles.length)]]);
     Arrays.sort(quantiles);
     byte[] minRanks = new byte[runCount];
     byte[] maxRanks = new byte[runCount];
@@ -101,12 +104,12 @@ public final class Runs {
 
   /** Returns which of the 64 runs from {@code 64 * word} start at a rank below {@code limit}. */
   public long matchMinRanksBelow(int word, int limit) {
-    return CodeMatcher.matchBytesBelow(minRanks + (long) word * Long.SIZE, limit);
+    return CodeMatcher.matchBytesBelow(minRanks + (long) word * Long.SIZE, 0, limit);
   }
 
   /** Returns which of the 64 runs from {@code 64 * word} end at a rank below {@code limit}. */
   public long matchMaxRanksBelow(int word, int limit) {
-    return CodeMatcher.matchBytesBelow(maxRanks + (long) word * Long.SIZE, limit);
+    return CodeMatcher.matchBytesBelow(maxRanks + (long) word * Long.SIZE, 0, limit);
   }
 
   public int getRunCount() {

@@ -50,9 +50,9 @@ public final class TimeColumn implements CachedColumn {
     prefetcher.addRange(offsets + 4L * firstRow, 4 * rowCount);
   }
 
-  /** Loads {@code rows[0..count)} into the CPU cache. */
-  public void loadRows(int[] rows, int count, Prefetcher prefetcher) {
-    prefetcher.loadElements(offsets, Integer.BYTES, rows, 0, count);
+  /** Loads the rows that are {@code distance} after {@code rows[0..count)} into the CPU cache. */
+  public void loadRows(int[] rows, int count, int distance, Prefetcher prefetcher) {
+    prefetcher.loadElements(offsets + 4L * distance, Integer.BYTES, rows, 0, count);
   }
 
   @Override

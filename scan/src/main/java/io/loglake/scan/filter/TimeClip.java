@@ -27,23 +27,21 @@ final class TimeClip {
     Runs runs = reader.getRuns();
     clippedRuns = new long[anyRuns.length];
     firstClipByWord = new int[anyRuns.length];
-    int minRank =
-        runs.getTimes().minMillis() >= range.minMillis() ? -1 : runs.findRank(range.minMillis());
-    int maxRank =
-        runs.getTimes().maxMillis() <= range.maxMillis()
-            ? Runs.RANK_LIMIT
-            : runs.findRank(range.maxMillis());
-    hasEnd = maxRank < Runs.RANK_LIMIT;
+    boolean hasStart = runs.getTimes().minMillis() < range.minMillis();
+    hasEnd = runs.getTimes().maxMillis() > range.maxMillis();
+    int startRank = hasStart ? runs.findRank(range.minMillis()) : 0;
+    int endRank = hasEnd ? runs.findRank(range.maxMillis()) : 0;
     int count = 0;
     for (int word = 0; word < anyRuns.length; word++) {
-      if (anyRuns[word] != 0) {
-        anyRuns[word] &=
-            runs.matchMinRanksBelow(word, maxRank + 1) & ~runs.matchMaxRanksBelow(word, minRank);
-        clippedRuns[word] =
-            anyRuns[word]
-                & (runs.matchMinRanksBelow(word, minRank + 1)
-                    | ~runs.matchMaxRanksBelow(word, maxRank));
+      if (hasStart && anyRuns[word] != 0) {
+        anyRuns[word] &= startRank == 0 ? -1 : ~runs.matchMaxRanksBelow(word, startRank);
+        clippedRuns[word] = runs.matchMinRanksBelow(word, startRank + 1);
       }
+      if (hasEnd && anyRuns[word] != 0) {
+        anyRuns[word] &= runs.matchMinRanksBelow(word, endRank + 1);
+        clippedRuns[word] |= ~runs.matchMaxRanksBelow(word, endRank);
+      }
+      clippedRuns[word] &= anyRuns[word];
       firstClipByWord[word] = count;
       count += Long.bitCount(clippedRuns[word]);
     }
@@ -54,7 +52,7 @@ final class TimeClip {
     for (int from = 0; from < count; from += BATCH_RUNS) {
       int to = Math.min(count, from + BATCH_RUNS);
       runs.prefetchRuns(clipped, from, to, search.prefetcher);
-      if (minRank >= 0) {
+      if (hasStart) {
         search.countEarlierRows(clipped, from, to, range.minMillis(), starts);
       }
       if (hasEnd) {
@@ -124,7 +122,8 @@ final class TimeClip {
     }
 
     private int searchHeads(TimeColumn times, int count, int[] counts) {
-      times.loadRows(firstRows, count, prefetcher);
+      times.loadRows(firstRows, count, 1, prefetcher);
+      times.loadRows(firstRows, count, HEAD_ROWS - 1, prefetcher);
       int remainingCount = 0;
       for (int index = 0; index < count; index++) {
         int earlierCount = 1;
@@ -142,7 +141,7 @@ final class TimeClip {
     }
 
     private int halveRanges(TimeColumn times, int count, int[] counts) {
-      times.loadRows(probes, count, prefetcher);
+      times.loadRows(probes, count, 0, prefetcher);
       int remainingCount = 0;
       for (int index = 0; index < count; index++) {
         int half = lengths[index] >>> 1;
