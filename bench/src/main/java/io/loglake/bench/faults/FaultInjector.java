@@ -79,6 +79,11 @@ final class FaultInjector {
                   pick(allIds.stream().filter(other -> !other.equals(nodeId)).toList(), random));
           case KILL_MAJORITY ->
               roleNodeIds.stream().filter(other -> !other.equals(nodeId)).toList();
+          case OVERLAP -> {
+            List<String> shuffled = new ArrayList<>(roleNodeIds);
+            Collections.shuffle(shuffled, random);
+            yield shuffled.subList(0, 3);
+          }
           case RESTART_ALL -> allIds;
           default -> List.of(nodeId);
         };
@@ -115,6 +120,7 @@ final class FaultInjector {
       }
       case PAUSE -> pauseNode(nodeId, plan.duration());
       case ISOLATE, CUT_MINORITY, CUT_LINK, ONE_WAY_CUT -> cutNetwork(plan);
+      case OVERLAP -> overlapFaults(nodeId, targets.get(1), targets.get(2), plan.duration());
       case FLAP -> flapNode(nodeId);
       case WIPE_DISK -> {
         nodes.killNodes(targets);
@@ -180,6 +186,25 @@ final class FaultInjector {
     }
     sleep(plan.duration());
     cluster.getSandbox().healNetwork();
+  }
+
+  /**
+   * The isolated node misses writes and the rolled-back one forgets them, so for a while only the
+   * paused node has them, and the two others form a majority.
+   */
+  private void overlapFaults(
+      String isolatedId, String pausedId, String rolledBackId, Duration duration)
+      throws IOException {
+    List<String> otherIds =
+        cluster.getAllNodeIds().stream().filter(nodeId -> !nodeId.equals(isolatedId)).toList();
+    cluster.getSandbox().blockCalls(List.of(isolatedId), otherIds);
+    cluster.getSandbox().blockCalls(otherIds, List.of(isolatedId));
+    rollBackDisk(rolledBackId, duration.plusSeconds(12));
+    cluster.sendSignal(pausedId, "STOP");
+    cluster.getSandbox().healNetwork();
+    nodes.launchNodes(List.of(rolledBackId));
+    sleep(duration.plusSeconds(12));
+    cluster.sendSignal(pausedId, "CONT");
   }
 
   private void flapNode(String nodeId) {

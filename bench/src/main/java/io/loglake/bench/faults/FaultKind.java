@@ -34,17 +34,21 @@ enum FaultKind {
   FILL_DISK,
   /** The wall clock of one process jumps forward or backward, and later returns. */
   JUMP_CLOCK,
+  /**
+   * While one node of a role is isolated, a second is paused and a third restarts on an old disk.
+   */
+  OVERLAP,
   /** SIGKILL of all nodes, which restart as after a reboot. */
   RESTART_ALL;
 
   boolean needsNamespaces() {
-    return Set.of(ISOLATE, CUT_LINK, ONE_WAY_CUT, CUT_MINORITY, FILL_DISK).contains(this);
+    return Set.of(ISOLATE, CUT_LINK, ONE_WAY_CUT, CUT_MINORITY, FILL_DISK, OVERLAP).contains(this);
   }
 
   /**
    * Returns whether the fault destroys a replica, so that all replicas must be complete before it.
    */
   boolean destroysData() {
-    return Set.of(WIPE_DISK, ROLL_BACK_DISK, FLIP_BITS).contains(this);
+    return Set.of(WIPE_DISK, ROLL_BACK_DISK, FLIP_BITS, OVERLAP).contains(this);
   }
 }
