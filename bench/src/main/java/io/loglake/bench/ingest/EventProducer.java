@@ -49,12 +49,14 @@ final class EventProducer {
     return recordCount.sum();
   }
 
-  long getJsonBytes() {
-    return jsonBytes.sum();
-  }
-
-  long getSentBytes() {
-    return sentBytes.sum();
+  void addFigures(Figures figures) {
+    if (getRecordCount() > 0) {
+      figures.addValue(
+          "Network bytes a record: producers to Kafka, and to each further replica",
+          sentBytes.doubleValue() / getRecordCount());
+      figures.addValue("JSON bytes a record", jsonBytes.doubleValue() / getRecordCount());
+      figures.addValue("Records", getRecordCount());
+    }
   }
 
   /**

@@ -7,6 +7,7 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableSnapshot;
@@ -108,6 +109,10 @@ final class IngestCluster implements AutoCloseable {
 
   Catalog getCatalog() {
     return connection.getCatalog();
+  }
+
+  ObjectStore getObjectStore() {
+    return connection.getObjectStore();
   }
 
   LocalCluster getLocalCluster() {

@@ -37,7 +37,8 @@ public final class IngestCommand implements Callable<Integer> {
 
   private enum Scenario {
     BACKLOG,
-    STEADY
+    STEADY,
+    LAYOUT
   }
 
   private enum PeerName {
@@ -47,7 +48,10 @@ public final class IngestCommand implements Callable<Integer> {
 
   @Spec private CommandSpec command;
 
-  @Option(names = "--scenario", description = "backlog or steady.")
+  @Option(
+      names = "--scenario",
+      description =
+          "backlog, steady, or layout (one packed file against a file per partition and bucket).")
   private Scenario scenario = Scenario.BACKLOG;
 
   @Option(names = "--rate", description = "Records a second of the generated traffic.")
@@ -55,7 +59,8 @@ public final class IngestCommand implements Callable<Integer> {
 
   @Option(
       names = "--duration",
-      description = "Length of the traffic: the backlog, or the measured part of a steady load.")
+      description =
+          "Length of the traffic: the backlog, the measured part of a steady load, or the checkpoint of a layout.")
   private Duration duration = Duration.ofSeconds(80);
 
   @Option(names = "--warm-up", description = "Steady load before the measurement.")
@@ -176,19 +181,19 @@ public final class IngestCommand implements Callable<Integer> {
                 partitionCount,
                 true);
         EventProducer producer = new EventProducer(cluster, dataset, hotShare, compression);
-        if (scenario == Scenario.BACKLOG) {
-          runBacklog(cluster, producer, figures, Files.createDirectory(directory.resolve("input")));
-        } else {
-          new SteadyBenchmark(cluster, figures, partitionCount)
-              .measureLoad(producer, warmUp, duration, restartsWriter);
-          addMemory(cluster, figures);
+        switch (scenario) {
+          case BACKLOG ->
+              runBacklog(
+                  cluster, producer, figures, Files.createDirectory(directory.resolve("input")));
+          case STEADY -> {
+            new SteadyBenchmark(cluster, figures, partitionCount)
+                .measureLoad(producer, warmUp, duration, restartsWriter);
+            addMemory(cluster, figures);
+          }
+          case LAYOUT ->
+              new LayoutBenchmark(cluster, figures, dataset, duration).measureLayouts(roundCount);
         }
-        figures.addValue(
-            "Network bytes a record: producers to Kafka, and to each further replica",
-            (double) producer.getSentBytes() / producer.getRecordCount());
-        figures.addValue(
-            "JSON bytes a record", (double) producer.getJsonBytes() / producer.getRecordCount());
-        figures.addValue("Records", producer.getRecordCount());
+        producer.addFigures(figures);
       }
     } finally {
       Runtime.getRuntime().removeShutdownHook(cleanUp);

@@ -36,7 +36,8 @@ import org.jspecify.annotations.Nullable;
 final class CsvReader {
   private static final String SEPARATORS = ",;\t|";
   private static final int MAX_TITLE_LINES = 50;
-  private static final Pattern SPREADSHEET_EXPONENT = Pattern.compile("-?\\d[.,]\\d+E\\+\\d\\d");
+  private static final Pattern SPREADSHEET_EXPONENT =
+      Pattern.compile("-?\\d[.,]\\d+E\\+(1[1-9]|[2-9]\\d)");
   private static final Pattern COMMA_DECIMAL =
       Pattern.compile("[+-]?(\\d{1,3}(\\.\\d{3})+|\\d+)(,\\d+)?([eE][+-]?\\d+)?");
   private static final Pattern POINT_THOUSANDS = Pattern.compile("[+-]?[1-9]\\d{0,2}\\.\\d{3}");
