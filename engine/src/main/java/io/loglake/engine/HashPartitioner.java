@@ -3,8 +3,7 @@ package io.loglake.engine;
 import io.loglake.core.vector.Batch;
 import io.loglake.engine.hash.GroupIndex;
 import io.loglake.engine.hash.Hashes;
-import java.util.ArrayList;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
 
 /**
@@ -12,6 +11,8 @@ import java.util.List;
  * encoding.
  */
 public final class HashPartitioner {
+  private static final int SAMPLE_BITS = 6;
+
   private HashPartitioner() {}
 
   /** Returns {@code partitionCount} batches, of which some may be empty. */
@@ -19,20 +20,24 @@ public final class HashPartitioner {
     if (partitionCount == 1) {
       return List.of(batch);
     }
-    long[] hashes = new long[batch.rowCount()];
-    keyColumns.forEach(column -> Hashes.combineHashes(batch.getColumn(column), hashes));
+    long[] hashes = Hashes.hashRows(batch, keyColumns);
     int[] partitions = new int[batch.rowCount()];
     for (int position = 0; position < partitions.length; position++) {
       partitions[position] = (int) (((hashes[position] >>> 32) * partitionCount) >>> 32);
     }
-    GroupIndex index = GroupIndex.create(partitions, partitions.length, partitionCount);
-    List<Batch> batches = new ArrayList<>(partitionCount);
-    for (int partition = 0; partition < partitionCount; partition++) {
-      int[] positions =
-          Arrays.copyOfRange(
-              index.positions(), index.offsets()[partition], index.offsets()[partition + 1]);
-      batches.add(batch.gather(positions, positions.length));
+    return GroupIndex.create(partitions, partitions.length, partitionCount).splitBatch(batch);
+  }
+
+  /** Estimates the number of distinct keys from those that fall into one of 64 partitions. */
+  public static long estimateKeyCount(List<Batch> batches, List<Integer> keyColumns) {
+    LongOpenHashSet sample = new LongOpenHashSet();
+    for (Batch batch : batches) {
+      for (long hash : Hashes.hashRows(batch, keyColumns)) {
+        if (hash >>> (Long.SIZE - SAMPLE_BITS) == 0) {
+          sample.add(hash);
+        }
+      }
     }
-    return batches;
+    return (long) sample.size() << SAMPLE_BITS;
   }
 }

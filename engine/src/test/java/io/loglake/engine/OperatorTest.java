@@ -17,6 +17,7 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
+import io.loglake.core.vector.LongVector;
 import io.loglake.engine.memory.Batches;
 import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expression;
@@ -40,6 +41,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,8 +104,11 @@ class OperatorTest {
     Random random = new Random(seed * 7919L);
     List<List<Object>> rows =
         Plans.generateRows(
-            TYPES, seed == 0 ? 60_000 : random.nextInt(6000), seed % 2 == 0 ? 100_000 : 9, random);
-    List<Integer> keys = seed == 0 ? List.of(1, 2) : chooseColumns(random);
+            TYPES,
+            seed < 2 ? 150_000 : random.nextInt(6000),
+            seed < 2 || seed % 2 == 0 ? 100_000 : 9,
+            random);
+    List<Integer> keys = seed < 2 ? List.of(1, 2).subList(0, seed + 1) : chooseColumns(random);
     PlanNode plan =
         new PlanNode.Aggregate(
             plans.addInput(TYPES, rows, random),
@@ -142,7 +147,7 @@ class OperatorTest {
                                     .count()))
                         .toList())
             .toList();
-    assertThat(plans.readRows(plan)).isEqualTo(expected);
+    assertThat(Plans.sortRows(plans.readRows(plan))).isEqualTo(Plans.sortRows(expected));
   }
 
   @ParameterizedTest
@@ -360,6 +365,40 @@ class OperatorTest {
             .mapToLong(next -> searchChain(events, next, step + 1, deadline))
             .max()
             .orElse(0);
+  }
+
+  @Test
+  void aggregatesMillionsOfRowsInPartitions() {
+    int groupCount = 500_003;
+    List<Batch> batches =
+        IntStream.range(0, 1000)
+            .mapToObj(
+                index ->
+                    new Batch(
+                        List.of(
+                            new LongVector(
+                                LongStream.range(4000L * index, 4000L * (index + 1))
+                                    .map(row -> row % groupCount * 7919)
+                                    .toArray(),
+                                null,
+                                4000)),
+                        4000))
+            .toList();
+    PlanNode counts =
+        new PlanNode.Aggregate(
+            plans.addBatches(List.of(BIGINT), batches),
+            List.of(0),
+            List.of(Plans.createCall("count", TYPES)));
+    assertThat(
+            plans.readRows(
+                new PlanNode.Aggregate(
+                    counts, List.of(1), List.of(Plans.createCall("count", TYPES)))))
+        .containsExactlyInAnyOrder(List.of(7L, 24L), List.of(8L, groupCount - 24L));
+    SimpleQueryContext context = new SimpleQueryContext(8 << 20);
+    assertThatThrownBy(() -> Engine.execute(counts, plans.getSource(), context).readAll())
+        .extracting("errorCode")
+        .isEqualTo(ErrorCode.OUT_OF_MEMORY);
+    assertThat(context.getReservedBytes()).isZero();
   }
 
   @Test

@@ -16,7 +16,7 @@ public record DictionaryVector(int[] codes, BytesVector dictionary, int size)
     int[] result = new int[count];
     for (int index = 0; index < count; index++) {
       int position = positions[index];
-      result[index] = position < 0 ? -1 : codes[position];
+      result[index] = size == 0 ? -1 : codes[position & ~(position >> 31)] | (position >> 31);
     }
     return new DictionaryVector(result, dictionary, count);
   }

@@ -13,9 +13,9 @@ public record LongVector(long[] values, boolean @Nullable [] nulls, int size)
   @Override
   public LongVector gather(int[] positions, int count) {
     long[] result = new long[count];
-    for (int index = 0; index < count; index++) {
+    for (int index = 0; index < count && size > 0; index++) {
       int position = positions[index];
-      result[index] = position < 0 ? 0 : values[position];
+      result[index] = values[position & ~(position >> 31)] & ~(position >> 31);
     }
     return new LongVector(result, NullFlags.gather(nulls, positions, count), count);
   }

@@ -17,9 +17,16 @@ final class NullFlags {
       }
     }
     boolean[] result = new boolean[count];
+    // The loops have no branch that depends on the data.
+    if (nulls == null || nulls.length == 0) {
+      for (int index = 0; index < count; index++) {
+        result[index] = positions[index] >>> 31 != 0;
+      }
+      return result;
+    }
     for (int index = 0; index < count; index++) {
       int position = positions[index];
-      result[index] = position < 0 || (nulls != null && nulls[position]);
+      result[index] = nulls[position & ~(position >> 31)] | position >>> 31 != 0;
     }
     return result;
   }

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
-import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.Vectors;
 import io.loglake.engine.memory.Batches;
 import io.loglake.engine.memory.MemoryAccount;
@@ -30,9 +30,8 @@ final class CollectionStates {
     }
 
     @Override
-    public void addRow(Batch arguments, int row) {
-      String value =
-          (String) requireNonNull(Vectors.getValue(arguments.getColumn(0), DataType.VARCHAR, row));
+    public void addRow(ColumnVector[] arguments, int row) {
+      String value = (String) requireNonNull(Vectors.getValue(arguments[0], DataType.VARCHAR, row));
       memory.reserve(3L * (value.length() + delimiter.length()));
       text = (text == null ? new StringBuilder() : text.append(delimiter)).append(value);
       if (text.length() > MAX_LENGTH) {
@@ -62,8 +61,8 @@ final class CollectionStates {
     }
 
     @Override
-    public void addRow(Batch arguments, int row) {
-      Object value = Vectors.getValue(arguments.getColumn(0), inputType, row);
+    public void addRow(ColumnVector[] arguments, int row) {
+      Object value = Vectors.getValue(arguments[0], inputType, row);
       memory.reserve(2 * Long.BYTES + Batches.estimateBytes(value));
       if (flattensArrays) {
         elements.addAll((List<?>) requireNonNull(value));
@@ -91,14 +90,14 @@ final class CollectionStates {
     }
 
     @Override
-    public void addRow(Batch arguments, int row) {
+    public void addRow(ColumnVector[] arguments, int row) {
       if (hasRow) {
         throw new LogLakeException(
             ErrorCode.CARDINALITY_VIOLATION,
             "More than one row returned by a subquery used as an expression");
       }
       hasRow = true;
-      value = Vectors.getValue(arguments.getColumn(0), type, row);
+      value = Vectors.getValue(arguments[0], type, row);
       memory.reserve(Batches.estimateBytes(value));
     }
 

@@ -53,7 +53,7 @@ final class ExactSumAccumulator implements Accumulator {
         }
       } else {
         for (int row = 0; row < rowCount; row++) {
-          addLong(groups[row], values[row] & ((nulls[row] ? 1L : 0L) - 1));
+          addLong(groups[row], values[row] & ((nulls[row] ? 1 : 0) - 1));
           hasSums[groups[row]] |= !nulls[row];
         }
       }

@@ -1,6 +1,6 @@
 package io.loglake.engine.aggregate;
 
-import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.ColumnVector;
 import io.loglake.engine.value.ByteReader;
 import io.loglake.engine.value.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 interface GroupState {
   /** Adds one row. Unless the function keeps NULLs, no argument is NULL. */
-  void addRow(Batch arguments, int row);
+  void addRow(ColumnVector[] arguments, int row);
 
   /** Returns the boxed result without ending the accumulation. */
   @Nullable Object computeResult();

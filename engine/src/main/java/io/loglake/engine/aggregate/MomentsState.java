@@ -1,6 +1,6 @@
 package io.loglake.engine.aggregate;
 
-import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DoubleVector;
 import io.loglake.engine.value.ByteReader;
 import io.loglake.engine.value.ByteWriter;
@@ -40,9 +40,9 @@ final class MomentsState implements GroupState.Mergeable {
   }
 
   @Override
-  public void addRow(Batch arguments, int row) {
-    double x = ((DoubleVector) arguments.columns().getLast()).values()[row];
-    double y = ((DoubleVector) arguments.getColumn(0)).values()[row];
+  public void addRow(ColumnVector[] arguments, int row) {
+    double x = ((DoubleVector) arguments[arguments.length - 1]).values()[row];
+    double y = ((DoubleVector) arguments[0]).values()[row];
     mergeMoments(1, x, y);
   }
 

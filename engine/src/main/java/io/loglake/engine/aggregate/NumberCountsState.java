@@ -1,6 +1,6 @@
 package io.loglake.engine.aggregate;
 
-import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DoubleVector;
 import io.loglake.core.vector.LongVector;
 import io.loglake.engine.memory.MemoryAccount;
@@ -33,18 +33,18 @@ final class NumberCountsState implements GroupState.Mergeable {
   }
 
   @Override
-  public void addRow(Batch arguments, int row) {
+  public void addRow(ColumnVector[] arguments, int row) {
     if (bufferedCount == buffer.length) {
-      if (bufferedCount >= Math.max(MIN_BUFFER_LIMIT, 2L * valueCount)) {
+      if (bufferedCount >= Math.max(MIN_BUFFER_LIMIT, 4L * valueCount)) {
         flushBuffer();
       } else {
         buffer = memory.grow(buffer, bufferedCount + 4L);
       }
     }
     buffer[bufferedCount++] =
-        arguments.getColumn(0) instanceof LongVector longs
+        arguments[0] instanceof LongVector longs
             ? longs.values()[row]
-            : ValueOrder.toSortableLong(((DoubleVector) arguments.getColumn(0)).values()[row]);
+            : ValueOrder.toSortableLong(((DoubleVector) arguments[0]).values()[row]);
   }
 
   private void flushBuffer() {

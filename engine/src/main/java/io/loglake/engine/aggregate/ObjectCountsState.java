@@ -33,8 +33,8 @@ final class ObjectCountsState implements GroupState.Mergeable {
   }
 
   @Override
-  public void addRow(Batch arguments, int row) {
-    addValue(arguments.getColumn(0), row, 1);
+  public void addRow(ColumnVector[] arguments, int row) {
+    addValue(arguments[0], row, 1);
   }
 
   private void addValue(ColumnVector vector, int row, long count) {

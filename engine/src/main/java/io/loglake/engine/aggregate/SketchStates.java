@@ -1,6 +1,6 @@
 package io.loglake.engine.aggregate;
 
-import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DoubleVector;
 import io.loglake.engine.hash.Hashes;
 import io.loglake.engine.memory.MemoryAccount;
@@ -32,9 +32,9 @@ final class SketchStates {
     }
 
     @Override
-    public void addRow(Batch arguments, int row) {
+    public void addRow(ColumnVector[] arguments, int row) {
       reserveGrowth(BYTES_PER_VALUE);
-      sketch.update(Hashes.hashValue(arguments.getColumn(0), row));
+      sketch.update(Hashes.hashValue(arguments[0], row));
     }
 
     @Override
@@ -78,8 +78,8 @@ final class SketchStates {
     }
 
     @Override
-    public void addRow(Batch arguments, int row) {
-      sketch.update(((DoubleVector) arguments.getColumn(0)).values()[row]);
+    public void addRow(ColumnVector[] arguments, int row) {
+      sketch.update(((DoubleVector) arguments[0]).values()[row]);
     }
 
     @Override

@@ -46,6 +46,7 @@ final class StateAccumulator implements Accumulator {
   public void addRows(int[] groups, Batch arguments) {
     boolean[] nulls =
         keepsNulls ? null : Batches.combineNulls(arguments.columns(), arguments.rowCount());
+    ColumnVector[] columns = arguments.columns().toArray(ColumnVector[]::new);
     BytesVector encodedStates = step.readsStates() ? Vectors.flatten(arguments.getColumn(0)) : null;
     for (int row = 0; row < arguments.rowCount(); row++) {
       if (nulls != null && nulls[row]) {
@@ -58,7 +59,7 @@ final class StateAccumulator implements Accumulator {
         states[groups[row]] = state;
       }
       if (encodedStates == null) {
-        state.addRow(arguments, row);
+        state.addRow(columns, row);
       } else {
         ((GroupState.Mergeable) state)
             .mergeState(

@@ -32,7 +32,8 @@ final class ByteSearch {
               .toLong();
       for (; candidates != 0; candidates &= candidates - 1) {
         int candidate = offset + Long.numberOfTrailingZeros(candidates);
-        if (matchesAt(bytes, candidate, needle)) {
+        if (bytes[candidate + Math.max(0, lastIndex - 1)] == needle[Math.max(0, lastIndex - 1)]
+            && matchesAt(bytes, candidate, needle)) {
           return candidate;
         }
       }

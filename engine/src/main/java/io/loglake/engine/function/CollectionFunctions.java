@@ -29,10 +29,16 @@ final class CollectionFunctions {
   private CollectionFunctions() {}
 
   static void register(ScalarRegistry registry) {
+    registerMapFunctions(registry);
+    registerArrayFunctions(registry);
+    registerElementFunctions(registry);
+  }
+
+  private static void registerMapFunctions(ScalarRegistry registry) {
     registry.add(
         "element_at ->>(map, text) text",
-        _ -> {
-          EntryFinder finder = new EntryFinder();
+        call -> {
+          EntryFinder finder = new EntryFinder(call);
           return (arguments, count) ->
               ((MapVector) arguments.getFirst())
                   .values()
@@ -40,8 +46,8 @@ final class CollectionFunctions {
         });
     registry.add(
         "map_contains_key ?(map, text) boolean",
-        _ -> {
-          EntryFinder finder = new EntryFinder();
+        call -> {
+          EntryFinder finder = new EntryFinder(call);
           return (arguments, count) ->
               new LongVector(
                   Arrays.stream(finder.findEntries(arguments, count))
@@ -64,7 +70,9 @@ final class CollectionFunctions {
             });
     registry.addRows("map_keys(map) text[]", row -> new ArrayList<>(row.getMap(0).keySet()));
     registry.addRows("map_values(map) text[]", row -> new ArrayList<>(row.getMap(0).values()));
+  }
 
+  private static void registerArrayFunctions(ScalarRegistry registry) {
     registry.addGeneric(
         "array",
         ScalarRegistry.requireCommonType(
@@ -120,6 +128,9 @@ final class CollectionFunctions {
                               .toList(),
                           row.getText(1))));
     }
+  }
+
+  private static void registerElementFunctions(ScalarRegistry registry) {
     addElementFunction(
         registry,
         "array_position",

@@ -1,19 +1,24 @@
 package io.loglake.engine.function;
 
-import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DictionaryVector;
 import io.loglake.core.vector.MapVector;
 import io.loglake.engine.hash.DictionaryCache;
 import io.loglake.engine.memory.Batches;
+import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.value.ValueOrder;
+import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Finds the entry of each row's map that has the row's key. */
 final class EntryFinder {
   private final DictionaryCache cache = new DictionaryCache();
-  private @Nullable BytesVector constantKey;
+  private final boolean isKeyConstant;
+  private int[] lastMatches = new int[0];
+
+  EntryFinder(Call call) {
+    isKeyConstant = Kernels.findConstant(call, 1) != null;
+  }
 
   /**
    * Takes a map and a key vector and returns positions in the map's entries, or -1 where the key is
@@ -24,45 +29,51 @@ final class EntryFinder {
     ColumnVector keys = arguments.get(1);
     int[] offsets = maps.offsets();
     boolean[] nulls = Batches.combineNulls(arguments, count);
-    int[] matchesByCode = findCachedMatches(maps, keys);
     int[] entries = new int[count];
+    int[] matchesByCode =
+        isKeyConstant && count > 0 && maps.keys() instanceof DictionaryVector encoded
+            ? cache.findSlots(encoded.dictionary(), encoded.size())
+            : null;
+    if (matchesByCode != null) {
+      findLastMatches((DictionaryVector) maps.keys(), offsets[count], keys, matchesByCode);
+      for (int row = 0; row < count; row++) {
+        int entry = lastMatches[offsets[row + 1]];
+        entries[row] = entry | ((entry - offsets[row]) >> 31);
+      }
+      for (int row = 0; nulls != null && row < count; row++) {
+        entries[row] |= -(nulls[row] ? 1 : 0);
+      }
+      return entries;
+    }
+    Arrays.fill(entries, -1);
     for (int row = 0; row < count; row++) {
-      int found = -1;
       for (int entry = offsets[row];
           entry < offsets[row + 1] && (nulls == null || !nulls[row]);
           entry++) {
-        int slot =
-            matchesByCode == null
-                ? 0
-                : DictionaryCache.toSlot(((DictionaryVector) maps.keys()).codes()[entry]);
-        int match = matchesByCode == null ? DictionaryCache.EMPTY : matchesByCode[slot];
-        if (match == DictionaryCache.EMPTY) {
-          match = ValueOrder.compare(maps.keys(), entry, keys, row) == 0 ? -1 : 0;
-          if (matchesByCode != null) {
-            matchesByCode[slot] = match;
-          }
+        if (ValueOrder.compare(maps.keys(), entry, keys, row) == 0) {
+          entries[row] = entry;
         }
-        found ^= (found ^ entry) & match;
       }
-      entries[row] = found;
     }
     return entries;
   }
 
   /**
-   * Returns a cache of comparisons if the map keys are dictionary-encoded and the search key is
-   * constant.
+   * Sets {@code lastMatches[e]} to the last entry before {@code e} that has the key. No branch
+   * depends on a map's size.
    */
-  @SuppressWarnings("ReferenceEquality")
-  private int @Nullable [] findCachedMatches(MapVector maps, ColumnVector keys) {
-    if (!(maps.keys() instanceof DictionaryVector encoded
-        && keys instanceof DictionaryVector constant
-        && constant.dictionary().size() == 1)) {
-      return null;
+  private void findLastMatches(
+      DictionaryVector entryKeys, int entryCount, ColumnVector key, int[] matchesByCode) {
+    lastMatches = lastMatches.length > entryCount ? lastMatches : new int[entryCount + 1];
+    lastMatches[0] = -1;
+    int[] codes = entryKeys.codes();
+    for (int entry = 0, last = -1; entry < entryCount; entry++) {
+      int slot = codes[entry] + 1;
+      if (matchesByCode[slot] == DictionaryCache.EMPTY) {
+        matchesByCode[slot] = ValueOrder.compare(entryKeys, entry, key, 0) == 0 ? -1 : 0;
+      }
+      last ^= (last ^ entry) & matchesByCode[slot];
+      lastMatches[entry + 1] = last;
     }
-    constantKey = constantKey == null ? constant.dictionary() : constantKey;
-    return constantKey == constant.dictionary()
-        ? cache.findSlots(encoded.dictionary(), encoded.size())
-        : null;
   }
 }

@@ -66,7 +66,7 @@ final class RegularExpressions {
       throw Kernels.createError(
           ErrorCode.INVALID_REGULAR_EXPRESSION,
           "Invalid regular expression (backreferences and lookaround are not supported): %s",
-          exception.getMessage());
+          exception.getDescription());
     }
   }
 

@@ -86,6 +86,10 @@ final class TextFunctions {
         "ltrim(text, text?) text", row -> trimStart(row.getText(0), row.getText(1, " ")));
     registry.addRows(
         "rtrim(text, text?) text", row -> trimEnd(row.getText(0), row.getText(1, " ")));
+    registerConstructors(registry);
+  }
+
+  private static void registerConstructors(ScalarRegistry registry) {
     registry.addRows(
         "lpad(text, integer, text?) text",
         row ->

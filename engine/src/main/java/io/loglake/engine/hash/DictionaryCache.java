@@ -15,7 +15,7 @@ public final class DictionaryCache {
 
   /** Returns the index of a dictionary code in the array of {@link #findSlots}. */
   public static int toSlot(int code) {
-    return Math.max(code + 1, 0);
+    return (code + 1) & ~(code >> 31);
   }
 
   /**

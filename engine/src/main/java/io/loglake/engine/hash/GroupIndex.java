@@ -1,5 +1,10 @@
 package io.loglake.engine.hash;
 
+import io.loglake.core.vector.Batch;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
 /** The ascending positions of group {@code g} are {@code positions[offsets[g]..offsets[g + 1])}. */
 public record GroupIndex(int[] offsets, int[] positions) {
   /**
@@ -22,5 +27,16 @@ public record GroupIndex(int[] offsets, int[] positions) {
       }
     }
     return new GroupIndex(offsets, positions);
+  }
+
+  /** Returns the rows of each group. */
+  public List<Batch> splitBatch(Batch batch) {
+    return IntStream.range(1, offsets.length)
+        .mapToObj(
+            end ->
+                batch.gather(
+                    Arrays.copyOfRange(positions, offsets[end - 1], offsets[end]),
+                    offsets[end] - offsets[end - 1]))
+        .toList();
   }
 }

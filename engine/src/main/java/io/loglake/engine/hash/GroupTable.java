@@ -56,6 +56,22 @@ public final class GroupTable {
     return groups;
   }
 
+  /**
+   * Returns whether the last insertion had neither small key ranges nor runs of equal keys to
+   * exploit.
+   */
+  public boolean hashesEveryRow() {
+    return inserter.hashesEveryRow;
+  }
+
+  /**
+   * Avoids rehashing on the way to {@code groupCount} groups, as far as the slots fit the CPU
+   * cache.
+   */
+  public void reserveSlots(int groupCount) {
+    tuples.reserveSlots(usesCodesAsIds ? 0 : groupCount);
+  }
+
   public Finder createFinder() {
     return new Finder(false);
   }
@@ -78,10 +94,12 @@ public final class GroupTable {
     private final boolean insertsAbsent;
     private final List<KeyCodec.Encoder> encoders;
     private final RangeCache rangeCache = new RangeCache(codecs.size());
+    private final RunCompactor runCompactor = new RunCompactor(codecs.size());
     private final long[][] codes = new long[codecs.size()][];
     private long[][] buffers = new long[0][];
     private long[] hashes = new long[0];
     private int[] groups = new int[0];
+    private boolean hashesEveryRow;
 
     private Finder(boolean insertsAbsent) {
       this.insertsAbsent = insertsAbsent;
@@ -104,13 +122,16 @@ public final class GroupTable {
       for (int column = 0; column < codes.length; column++) {
         codes[column] = encoders.get(column).encode(keys.getColumn(column), count, buffers[column]);
       }
+      hashesEveryRow = false;
       if (usesCodesAsIds) {
         long[] ids = codes[0];
         for (int row = 0; row < count; row++) {
           groups[row] = (int) ids[row];
         }
-      } else if (!rangeCache.tryFindIds(tuples, codes, count, insertsAbsent, groups)) {
+      } else if (!rangeCache.tryFindIds(tuples, codes, count, insertsAbsent, groups)
+          && !runCompactor.tryFindIds(tuples, codes, count, insertsAbsent, hashes, groups)) {
         tuples.findIds(codes, count, insertsAbsent, hashes, groups);
+        hashesEveryRow = count >= RunCompactor.SAMPLE_ROW_COUNT;
       }
       return groups;
     }

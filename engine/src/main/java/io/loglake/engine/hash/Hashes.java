@@ -1,6 +1,7 @@
 package io.loglake.engine.hash;
 
 import io.loglake.core.type.DataType;
+import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DictionaryVector;
@@ -13,6 +14,7 @@ import io.loglake.engine.value.ValueOrder;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.List;
 import java.util.Objects;
 
 /** Fixed 64-bit hash functions, equal on every node. */
@@ -65,8 +67,14 @@ public final class Hashes {
     };
   }
 
-  /** Folds the hash of each value of {@code vector} into {@code hashes}. */
-  public static void combineHashes(ColumnVector vector, long[] hashes) {
+  /** Returns one hash per row over {@code columns}. */
+  public static long[] hashRows(Batch batch, List<Integer> columns) {
+    long[] hashes = new long[batch.rowCount()];
+    columns.forEach(column -> combineHashes(batch.getColumn(column), hashes));
+    return hashes;
+  }
+
+  private static void combineHashes(ColumnVector vector, long[] hashes) {
     if (vector instanceof LongVector(long[] values, boolean[] nulls, _)) {
       for (int position = 0; position < hashes.length; position++) {
         hashes[position] =

@@ -64,7 +64,7 @@ final class NumberKeyCodec implements KeyCodec {
       return values;
     }
     for (int row = 0; row < count; row++) {
-      buffer[row] = values[row] ^ ((values[row] ^ NULL_CODE) & -(nulls[row] ? 1L : 0L));
+      buffer[row] = values[row] ^ ((values[row] ^ NULL_CODE) & -(nulls[row] ? 1 : 0));
     }
     return buffer;
   }

@@ -9,7 +9,7 @@ import io.loglake.engine.memory.MemoryAccount;
 abstract class SlotArray {
   static final long HASH_MASK = 0xFFFF_FFFF_0000_0000L;
   private static final int INITIAL_BITS = 6;
-  private static final int MAX_CACHED_SLOT_COUNT = 1 << 15;
+  private static final int MAX_CACHED_SLOT_COUNT = 1 << 16;
   final MemoryAccount memory;
   long[] slots = new long[1 << INITIAL_BITS];
   int shift = Long.SIZE - INITIAL_BITS;
@@ -40,16 +40,26 @@ abstract class SlotArray {
   /** Stores the next id in the empty slot at {@code slotIndex} and returns it. */
   final int occupySlot(int slotIndex, long hash) {
     slots[slotIndex] = (hash & HASH_MASK) | ++size;
-    if (size > slots.length / 8 * (isLarge() ? 5 : 2)) {
-      growSlots();
+    if (size > slots.length / 8 * (isLarge() ? 5 : slots.length == MAX_CACHED_SLOT_COUNT ? 4 : 2)) {
+      growSlots(slots.length < MAX_CACHED_SLOT_COUNT ? 2 : 1);
     }
     return size - 1;
   }
 
-  private void growSlots() {
+  final void reserveSlots(int idCount) {
+    int addedBits =
+        Integer.numberOfLeadingZeros(slots.length)
+            - Integer.numberOfLeadingZeros(
+                Math.min(4 * Math.min(idCount, MAX_CACHED_SLOT_COUNT), MAX_CACHED_SLOT_COUNT));
+    if (addedBits > 0) {
+      growSlots(addedBits);
+    }
+  }
+
+  private void growSlots(int addedBits) {
     long[] oldSlots = slots;
-    slots = memory.grow(new long[0], 2L * oldSlots.length);
-    shift--;
+    slots = memory.grow(new long[0], (long) oldSlots.length << addedBits);
+    shift -= addedBits;
     int mask = slots.length - 1;
     for (long slot : oldSlots) {
       if (slot != 0) {

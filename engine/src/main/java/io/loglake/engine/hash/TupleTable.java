@@ -4,7 +4,9 @@ import io.loglake.engine.memory.MemoryAccount;
 
 /** Assigns dense ids, in order of first appearance, to tuples of longs. */
 final class TupleTable extends SlotArray {
-  private static final int PREFETCH_ROW_COUNT = 256;
+  private static final int BLOCK_ROW_COUNT = 256;
+  private static final int ABSENT = -1;
+  private static final int COLLISION = -2;
   private final int width;
   private long[] tuples = new long[0];
 
@@ -29,13 +31,21 @@ final class TupleTable extends SlotArray {
         hashes[row] = Hashes.mix(hashes[row] + values[row]);
       }
     }
-    for (int start = 0; start < count; start += PREFETCH_ROW_COUNT) {
-      int end = Math.min(count, start + PREFETCH_ROW_COUNT);
-      if (isLarge()) {
-        prefetchSlots(hashes, start, end);
-        prefetchTuples(hashes, start, end);
+    int[] unresolvedRows = new int[Math.min(count, BLOCK_ROW_COUNT)];
+    for (int start = 0; start < count; start += BLOCK_ROW_COUNT) {
+      int end = Math.min(count, start + BLOCK_ROW_COUNT);
+      probeFirstSlots(hashes, start, end, ids);
+      for (int column = 0; column < width && size > 0; column++) {
+        verifyColumn(columns[column], column, start, end, ids);
       }
+      int unresolvedCount = 0;
+      int resolvedMinimum = insertsAbsent ? 0 : ABSENT;
       for (int row = start; row < end; row++) {
+        unresolvedRows[unresolvedCount] = row;
+        unresolvedCount += (ids[row] - resolvedMinimum) >>> 31;
+      }
+      for (int index = 0; index < unresolvedCount; index++) {
+        int row = unresolvedRows[index];
         ids[row] = findId(columns, row, hashes[row], insertsAbsent);
       }
     }
@@ -49,16 +59,29 @@ final class TupleTable extends SlotArray {
     return findId(columns, row, hash, insertsAbsent);
   }
 
-  private void prefetchTuples(long[] hashes, int start, int end) {
-    long checksum = 0;
+  /**
+   * Writes a candidate id, ABSENT or COLLISION per row. Without branches, cache misses overlap and
+   * none is mispredicted.
+   */
+  private void probeFirstSlots(long[] hashes, int start, int end, int[] ids) {
+    long[] table = slots;
+    int hashShift = shift;
     for (int row = start; row < end; row++) {
-      long slot = slots[(int) (hashes[row] >>> shift)];
-      // All ones if the hash bits match, else 0: a mismatch loads the cached first tuple.
+      long slot = table[(int) (hashes[row] >>> hashShift)];
       int matchMask = (int) ((((slot ^ hashes[row]) >>> 32) - 1) >> 63);
-      checksum += tuples[Math.max(0, ((int) slot & matchMask) - 1) * width];
+      int occupiedMask = -(int) slot >> 31;
+      ids[row] = (((int) slot & matchMask) | (occupiedMask & ~matchMask)) - 1;
     }
-    if (checksum == 1) {
-      prefetchChecksum++;
+  }
+
+  private void verifyColumn(long[] values, int column, int start, int end, int[] ids) {
+    long[] stored = tuples;
+    for (int row = start; row < end; row++) {
+      int candidateMask = ~ids[row] >> 31;
+      if (((stored[(ids[row] & candidateMask) * width + column] ^ values[row]) & candidateMask)
+          != 0) {
+        ids[row] = COLLISION;
+      }
     }
   }
 

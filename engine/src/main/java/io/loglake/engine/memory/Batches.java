@@ -117,9 +117,14 @@ public final class Batches {
     long[] values = condition.values();
     boolean[] nulls = condition.nulls();
     int selectedCount = 0;
-    for (int position = 0; position < count; position++) {
+    // Two loops, because the JIT compiler turns only a plain flag test into branch-free code.
+    for (int position = 0; nulls == null && position < count; position++) {
       positions[selectedCount] = position;
-      selectedCount += (int) values[position] & (nulls != null && nulls[position] ? 0 : 1);
+      selectedCount += (int) values[position] & 1;
+    }
+    for (int position = 0; nulls != null && position < count; position++) {
+      positions[selectedCount] = position;
+      selectedCount += (int) values[position] & ((nulls[position] ? 1 : 0) ^ 1);
     }
     return selectedCount;
   }

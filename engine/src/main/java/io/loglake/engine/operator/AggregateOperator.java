@@ -1,79 +1,119 @@
 package io.loglake.engine.operator;
 
+import static java.util.Objects.requireNonNull;
+
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
-import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.BytesVector;
+import io.loglake.core.vector.MapVector;
 import io.loglake.engine.QueryContext;
-import io.loglake.engine.aggregate.Accumulator;
 import io.loglake.engine.aggregate.AggregateRegistry;
-import io.loglake.engine.aggregate.CallInput;
 import io.loglake.engine.hash.GroupTable;
 import io.loglake.engine.memory.Batches;
+import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.PlanNode;
-import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Hash aggregation. Groups are output in the order of their first rows. */
+/**
+ * Hash aggregation. Once the first table outgrows the CPU cache it takes no more groups: it goes on
+ * serving its own, which tend to be the frequent ones, and other rows go to a {@link
+ * PartitionedAggregation}.
+ */
 final class AggregateOperator extends Operator {
+  private static final int MAX_CACHED_GROUP_COUNT = 1 << 14;
+  private final List<Integer> inputColumns;
+  private final List<DataType> inputTypes;
 
+  /** The aggregation in terms of {@code inputColumns}. */
   private final PlanNode.Aggregate node;
-  private final List<Accumulator> accumulators = new ArrayList<>();
-  private @Nullable GroupTable table;
-  private int nextGroup;
-  private int outputRowLimit = Batches.MAX_ROW_COUNT;
 
-  AggregateOperator(BatchStream input, PlanNode.Aggregate node, QueryContext context) {
+  private @Nullable HashAggregation firstGroups;
+  private @Nullable PartitionedAggregation otherGroups;
+
+  AggregateOperator(BatchStream input, PlanNode.Aggregate original, QueryContext context) {
     super(input, context);
-    this.node = node;
+    List<Integer> columns = findInputColumns(original).stream().boxed().toList();
+    inputColumns = columns;
+    inputTypes = columns.stream().map(original.input().getOutputTypes()::get).toList();
+    node =
+        new PlanNode.Aggregate(
+            original.input(),
+            original.groupColumns().stream().map(columns::indexOf).toList(),
+            original.calls().stream().map(call -> call.selectInputColumns(columns)).toList());
+  }
+
+  static BitSet findInputColumns(PlanNode.Aggregate aggregate) {
+    BitSet columns = new BitSet();
+    aggregate.groupColumns().forEach(columns::set);
+    for (AggregateCall call : aggregate.calls()) {
+      AggregateRegistry.listInputColumns(call).forEach(columns::set);
+      if (call.filterColumn() >= 0) {
+        columns.set(call.filterColumn());
+      }
+    }
+    return columns;
   }
 
   @Override
   @Nullable Batch computeBatch() {
-    if (table == null) {
-      table = aggregateInput();
+    if (firstGroups == null) {
+      firstGroups = aggregateInput();
     }
-    int count = Math.min(outputRowLimit, table.getGroupCount() - nextGroup);
-    if (count == 0) {
-      return null;
-    }
-    List<ColumnVector> columns = new ArrayList<>(table.getKeys(nextGroup, count));
-    for (Accumulator accumulator : accumulators) {
-      columns.add(accumulator.getResults(nextGroup, count));
-    }
-    nextGroup += count;
-    return new Batch(columns, count);
+    Batch results = firstGroups.readResults();
+    return results != null || otherGroups == null ? results : otherGroups.readResults();
   }
 
-  private GroupTable aggregateInput() {
-    List<DataType> types = node.input().getOutputTypes();
-    GroupTable groups =
-        new GroupTable(node.groupColumns().stream().map(types::get).toList(), memory);
-    List<CallInput> callInputs = node.calls().stream().map(CallInput::new).toList();
-    node.calls()
-        .forEach(
-            call ->
-                accumulators.add(
-                    AggregateRegistry.createAccumulator(
-                        call, types, !node.groupColumns().isEmpty(), memory)));
-    accumulators.forEach(accumulator -> accumulator.ensureGroups(groups.getGroupCount()));
-    for (Batch batch = readInput(); batch != null; batch = readInput()) {
-      int[] groupIds = groups.insertRows(Batches.selectColumns(batch, node.groupColumns()));
-      for (int index = 0; index < accumulators.size(); index++) {
-        accumulators.get(index).ensureGroups(groups.getGroupCount());
-        callInputs.get(index).addRows(accumulators.get(index), groupIds, batch);
+  private HashAggregation aggregateInput() {
+    HashAggregation aggregation = new HashAggregation(node, inputTypes, memory);
+    GroupTable.Finder finder = null;
+    for (Batch inputBatch = readInput(); inputBatch != null; inputBatch = readInput()) {
+      Batch batch = Batches.selectColumns(inputBatch, inputColumns);
+      if (finder != null) {
+        routeRows(batch, finder, aggregation);
+        continue;
+      }
+      aggregation.addBatch(batch);
+      // Partitioning pays only if it copies little: no text or objects.
+      if (aggregation.getTable().getGroupCount() > MAX_CACHED_GROUP_COUNT
+          && aggregation.getTable().hashesEveryRow()
+          && batch.columns().stream()
+              .noneMatch(column -> column instanceof BytesVector || column instanceof MapVector)) {
+        finder = aggregation.getTable().createFinder();
+        otherGroups = new PartitionedAggregation(node, inputTypes, memory.getContext());
       }
     }
     input.close();
-    outputRowLimit =
-        Batches.computeRowLimit(memory.getUsedBytes() / Math.max(1, groups.getGroupCount()));
-    return groups;
+    return aggregation;
+  }
+
+  private void routeRows(Batch batch, GroupTable.Finder finder, HashAggregation aggregation) {
+    int rowCount = batch.rowCount();
+    int[] groups = finder.findGroups(Batches.selectColumns(batch, node.groupColumns()));
+    int[] hits = new int[rowCount];
+    int[] misses = new int[rowCount];
+    int hitCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      int group = groups[row];
+      hits[hitCount] = row;
+      groups[hitCount] = group;
+      misses[row - hitCount] = row;
+      hitCount += ~group >>> 31;
+    }
+    if (hitCount > 0 && !node.calls().isEmpty()) {
+      aggregation.addRows(groups, batch.gather(hits, hitCount));
+    }
+    requireNonNull(otherGroups).addBatch(batch.gather(misses, rowCount - hitCount));
   }
 
   @Override
   void clearState() {
-    table = null;
-    accumulators.clear();
+    if (otherGroups != null) {
+      otherGroups.close();
+    }
+    firstGroups = null;
+    otherGroups = null;
   }
 }

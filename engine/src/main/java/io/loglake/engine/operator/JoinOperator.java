@@ -142,7 +142,25 @@ final class JoinOperator extends Operator {
       }
     }
 
+    /** Collects at most one pair per row, without a branch. */
+    private int collectUniquePairs(int leftRowCount) {
+      int end = Math.min(leftRowCount, leftRow + pairLimit);
+      int[] rowByGroup = table.uniqueRows;
+      int count = 0;
+      for (int row = leftRow; row < end; row++) {
+        int match = rowByGroup[groups[row] + 1];
+        leftPositions[count] = row;
+        rightPositions[count] = match;
+        count += ~match >>> 31;
+      }
+      leftRow = end;
+      return count;
+    }
+
     private int collectPairs(int leftRowCount) {
+      if (table.hasUniqueKeys) {
+        return collectUniquePairs(leftRowCount);
+      }
       int[] offsets = table.index.offsets();
       int[] candidates = table.index.positions();
       int count = 0;

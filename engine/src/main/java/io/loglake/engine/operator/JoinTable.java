@@ -28,6 +28,9 @@ public final class JoinTable {
   final int outputRowLimit;
   final boolean hasUniqueKeys;
 
+  /** If keys are unique, the row of group {@code g} at index {@code g + 1}, or -1. */
+  final int[] uniqueRows;
+
   /** Reads and closes {@code input}. */
   public JoinTable(BatchStream input, PlanNode.Join join, MemoryAccount memory) {
     List<DataType> types = join.right().getOutputTypes();
@@ -45,6 +48,13 @@ public final class JoinTable {
     hasUniqueKeys =
         IntStream.range(1, offsets.length)
             .allMatch(group -> offsets[group] - offsets[group - 1] <= 1);
+    uniqueRows = memory.grow(new int[0], hasUniqueKeys ? offsets.length : 0);
+    Arrays.setAll(
+        uniqueRows,
+        end ->
+            end == 0 || offsets[end - 1] == offsets[end]
+                ? -1
+                : index.positions()[offsets[end - 1]]);
     rows =
         new Batch(
             IntStream.range(0, types.size())

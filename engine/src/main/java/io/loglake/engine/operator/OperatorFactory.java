@@ -1,11 +1,10 @@
 package io.loglake.engine.operator;
 
+import io.loglake.core.type.DataType;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.PlanSource;
 import io.loglake.engine.QueryContext;
-import io.loglake.engine.aggregate.AggregateRegistry;
 import io.loglake.engine.memory.MemoryAccount;
-import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expressions;
 import io.loglake.engine.plan.PlanNode;
@@ -24,6 +23,8 @@ public final class OperatorFactory {
     JoinTable getTable(PlanNode.Join join, Supplier<BatchStream> rightInput, MemoryAccount memory);
   }
 
+  private static final Expression UNUSED_COLUMN = new Expression.Literal(0L, DataType.BIGINT);
+
   private final PlanSource source;
   private final QueryContext context;
   private final JoinTableProvider joinTables;
@@ -40,6 +41,22 @@ public final class OperatorFactory {
 
   /** The consumer reads only {@code usedColumns}, or all columns if that is null. */
   private BatchStream open(PlanNode node, @Nullable BitSet usedColumns) {
+    if (node instanceof PlanNode.Filter
+        && usedColumns != null
+        && usedColumns.cardinality() < node.getOutputTypes().size()) {
+      // The projection tells the source that it need not decode the columns that only the filter
+      // reads.
+      return open(
+          new PlanNode.Project(
+              node,
+              Expressions.createReferences(node.getOutputTypes()).stream()
+                  .map(
+                      column ->
+                          usedColumns.get(((Expression.ColumnReference) column).index())
+                              ? column
+                              : UNUSED_COLUMN)
+                  .toList()));
+    }
     return new LazyStream(
         List.of(
             () -> {
@@ -66,7 +83,9 @@ public final class OperatorFactory {
       case PlanNode.Project project -> createProject(project.input(), null, project.expressions());
       case PlanNode.Aggregate aggregate ->
           new AggregateOperator(
-              open(aggregate.input(), findColumns(aggregate)), aggregate, context);
+              open(aggregate.input(), AggregateOperator.findInputColumns(aggregate)),
+              aggregate,
+              context);
       case PlanNode.Sort sort ->
           sort.keys().isEmpty()
               ? new LimitOperator(open(sort.input()), sort.offset(), sort.limit(), context)
@@ -102,18 +121,6 @@ public final class OperatorFactory {
       input.close();
       throw exception;
     }
-  }
-
-  private static BitSet findColumns(PlanNode.Aggregate aggregate) {
-    BitSet columns = new BitSet();
-    aggregate.groupColumns().forEach(columns::set);
-    for (AggregateCall call : aggregate.calls()) {
-      AggregateRegistry.listInputColumns(call).forEach(columns::set);
-      if (call.filterColumn() >= 0) {
-        columns.set(call.filterColumn());
-      }
-    }
-    return columns;
   }
 
   private static BitSet selectAllColumns(PlanNode node) {

@@ -19,4 +19,23 @@ public record AggregateCall(
     boolean distinct,
     int filterColumn,
     List<SortKey> ordering,
-    DataType type) {}
+    DataType type) {
+  /**
+   * Returns this call over an input that has only {@code columns}; an absent sort column becomes
+   * -1.
+   */
+  public AggregateCall selectInputColumns(List<Integer> columns) {
+    return new AggregateCall(
+        function,
+        arguments.stream().map(columns::indexOf).toList(),
+        constants,
+        distinct,
+        columns.indexOf(filterColumn),
+        ordering.stream()
+            .map(
+                key ->
+                    new SortKey(columns.indexOf(key.column()), key.descending(), key.nullsFirst()))
+            .toList(),
+        type);
+  }
+}

@@ -3,6 +3,7 @@ package io.loglake.query.worker;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.Engine;
+import io.loglake.engine.HashPartitioner;
 import io.loglake.engine.QueryContext;
 import io.loglake.engine.plan.PlanNode;
 import java.util.ArrayList;
@@ -42,7 +43,17 @@ final class PartialResults {
     rowCount += other.rowCount;
   }
 
+  /**
+   * Skips a large aggregation that would not halve its rows, because the next stage combines them
+   * anyway.
+   */
   void combine(QueryContext context) {
+    if (rowCount >= MIN_COMBINE_ROW_COUNT && combinePlan instanceof PlanNode.Aggregate aggregate) {
+      combinedRowCount = HashPartitioner.estimateKeyCount(batches, aggregate.groupColumns());
+      if (2 * combinedRowCount > rowCount) {
+        return;
+      }
+    }
     List<Batch> inputs = takeBatches(context);
     Engine.execute(
             combinePlan,

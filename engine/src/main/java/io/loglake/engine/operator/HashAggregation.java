@@ -1,0 +1,77 @@
+package io.loglake.engine.operator;
+
+import io.loglake.core.type.DataType;
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.ColumnVector;
+import io.loglake.engine.aggregate.Accumulator;
+import io.loglake.engine.aggregate.AggregateRegistry;
+import io.loglake.engine.aggregate.CallInput;
+import io.loglake.engine.hash.GroupTable;
+import io.loglake.engine.memory.Batches;
+import io.loglake.engine.memory.MemoryAccount;
+import io.loglake.engine.plan.PlanNode;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A group table with the accumulators of all calls. */
+final class HashAggregation {
+  private final PlanNode.Aggregate node;
+  private final MemoryAccount memory;
+  private final GroupTable table;
+  private final List<CallInput> callInputs;
+  private final List<Accumulator> accumulators;
+  private int nextGroup;
+
+  HashAggregation(PlanNode.Aggregate node, List<DataType> inputTypes, MemoryAccount memory) {
+    this.node = node;
+    this.memory = memory;
+    table = new GroupTable(node.groupColumns().stream().map(inputTypes::get).toList(), memory);
+    callInputs = node.calls().stream().map(CallInput::new).toList();
+    accumulators =
+        node.calls().stream()
+            .map(
+                call ->
+                    AggregateRegistry.createAccumulator(
+                        call, inputTypes, !node.groupColumns().isEmpty(), memory))
+            .toList();
+    accumulators.forEach(accumulator -> accumulator.ensureGroups(table.getGroupCount()));
+  }
+
+  GroupTable getTable() {
+    return table;
+  }
+
+  MemoryAccount getMemory() {
+    return memory;
+  }
+
+  void addBatch(Batch batch) {
+    addRows(table.insertRows(Batches.selectColumns(batch, node.groupColumns())), batch);
+  }
+
+  /** Adds row {@code i} of {@code batch} to the existing group {@code groups[i]}. */
+  void addRows(int[] groups, Batch batch) {
+    for (int index = 0; index < accumulators.size(); index++) {
+      accumulators.get(index).ensureGroups(table.getGroupCount());
+      callInputs.get(index).addRows(accumulators.get(index), groups, batch);
+    }
+  }
+
+  /** Returns the next groups with their results, or null after the last. */
+  @Nullable Batch readResults() {
+    if (nextGroup == table.getGroupCount()) {
+      return null;
+    }
+    int count =
+        Math.min(
+            Batches.computeRowLimit(memory.getUsedBytes() / table.getGroupCount()),
+            table.getGroupCount() - nextGroup);
+    List<ColumnVector> columns = new ArrayList<>(table.getKeys(nextGroup, count));
+    for (Accumulator accumulator : accumulators) {
+      columns.add(accumulator.getResults(nextGroup, count));
+    }
+    nextGroup += count;
+    return new Batch(columns, count);
+  }
+}
