@@ -1,5 +1,6 @@
 package io.loglake.server.http;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
@@ -15,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
 
 /**
@@ -23,6 +25,7 @@ import javax.net.ssl.SSLContext;
 public final class HttpListener implements AutoCloseable {
   private final HttpServer server;
   private final Duration shutdownTimeout;
+  private final AtomicInteger runningRequestCount = new AtomicInteger();
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
 
   /** Binds the port that {@code portSetting} names and serves. */
@@ -63,6 +66,7 @@ public final class HttpListener implements AutoCloseable {
     server.createContext(
         pathPrefix,
         exchange -> {
+          runningRequestCount.incrementAndGet();
           try (exchange) {
             try {
               exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
@@ -70,6 +74,8 @@ public final class HttpListener implements AutoCloseable {
             } catch (RuntimeException failure) {
               HttpResponses.sendError(exchange, LogLakeException.from(failure));
             }
+          } finally {
+            runningRequestCount.decrementAndGet();
           }
         });
   }
@@ -77,7 +83,13 @@ public final class HttpListener implements AutoCloseable {
   /** Refuses new connections and lets running requests finish. */
   @Override
   public void close() {
-    server.stop((int) shutdownTimeout.toSeconds());
+    // The JDK's stop can wait out its whole delay with no request running, so the count here ends
+    // it.
+    Thread stopper = Thread.ofVirtual().start(() -> server.stop((int) shutdownTimeout.toSeconds()));
+    do {
+      Uninterruptibles.joinUninterruptibly(stopper, Duration.ofMillis(200));
+    } while (stopper.isAlive() && runningRequestCount.get() > 0);
+    server.stop(0);
     executor.shutdown();
   }
 }

@@ -20,6 +20,7 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Clock;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.Map;
 import java.util.Optional;
@@ -165,6 +166,19 @@ class QueryEndpointTest {
                 .join()
                 .statusCode())
         .isEqualTo(403);
+  }
+
+  @Test
+  void finishesARunningRequestAtShutdown() {
+    var running = post("/v1/query", "{\"sql\": \"sleep\"}", "Authorization", ADMIN);
+    await().until(() -> probe.sleeperCount().get() == 1);
+
+    var shutdown = CompletableFuture.runAsync(listener::close);
+    await().during(Duration.ofSeconds(1)).until(() -> !shutdown.isDone());
+    probe.release().complete(null);
+
+    assertThat(running.join().body()).contains("\"rows\":[[0]]");
+    shutdown.join();
   }
 
   @Test
