@@ -153,6 +153,18 @@ public final class SegmentCache implements AutoCloseable {
     return CompletableFuture.allOf(rounds.toArray(CompletableFuture[]::new));
   }
 
+  /** Returns whether the columns in use of all owned shards have been prefetched. */
+  public boolean isWarm() {
+    return tables.values().stream()
+        .allMatch(
+            table ->
+                table.ownedShards.stream()
+                    .allMatch(
+                        shard ->
+                            table.getShard(shard).isWarm
+                                || table.columnUsage.getColumnsInUse(clock.millis()).isEmpty()));
+  }
+
   public long getMemoryBytes() {
     return blocks.getMemoryBytes();
   }

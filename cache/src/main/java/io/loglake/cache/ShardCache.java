@@ -27,6 +27,10 @@ final class ShardCache {
   final Shard shard;
   final AtomicBoolean isUnderMaintenance = new AtomicBoolean();
   volatile long lastQueryMillis;
+
+  /** Whether the last round of maintenance found nothing large left to prefetch. */
+  volatile boolean isWarm;
+
   volatile long lastAdoptionMillis;
   private final Map<List<String>, FileSet> setsByPaths = new HashMap<>();
   private final Map<String, Integer> publishedCountByPath = new HashMap<>();

@@ -59,7 +59,7 @@ final class ShardMaintenance implements ReadContext {
       mergeSets(inputs, OWNED_SCORE);
     }
     if (isOwned) {
-      warmOneSet(shard.getView(snapshot, true).fileSets, OWNED_SCORE);
+      shard.isWarm = !warmOneSet(shard.getView(snapshot, true).fileSets, OWNED_SCORE);
     }
   }
 
@@ -80,15 +80,19 @@ final class ShardMaintenance implements ReadContext {
     return table.clock.millis() - shard.lastAdoptionMillis >= ADOPTION_INTERVAL_MILLIS;
   }
 
-  /** Warms sets, newest first, up to one large one, so that other shards get their turn. */
-  private void warmOneSet(List<FileSet> sets, float score) {
+  /**
+   * Warms sets, newest first, up to one large one, so that other shards get their turn. Returns
+   * whether it loaded that much.
+   */
+  private boolean warmOneSet(List<FileSet> sets, float score) {
     long rowCount = 0;
     for (FileSet set : sets) {
       if (columns.isEmpty() || rowCount >= table.segmentRows / 2 || !table.blocks.hasFreeSpace()) {
-        return;
+        break;
       }
       rowCount += warmSet(set, score) ? set.estimatedRowCount : 0;
     }
+    return rowCount >= table.segmentRows / 2;
   }
 
   /**

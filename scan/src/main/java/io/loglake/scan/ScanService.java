@@ -60,6 +60,11 @@ public final class ScanService implements AutoCloseable {
     cache.setOwnedShards(latest, owned, standby);
   }
 
+  /** Returns whether the columns in use of all owned shards have been prefetched. */
+  public boolean isWarm() {
+    return cache.isWarm();
+  }
+
   SegmentCache getCache() {
     return cache;
   }

@@ -1,5 +1,6 @@
 package io.loglake.query.coordinator;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.ErrorCode;
@@ -11,19 +12,23 @@ import io.loglake.query.plan.StageEvaluator;
 import io.loglake.query.plan.StagePrinter;
 import io.loglake.query.worker.MemoryPool;
 import io.loglake.rpc.RpcClient;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** Admits and runs the queries of this node's clients. */
 public final class Coordinator implements PlanExecutor {
   private static final int MAX_CONCURRENT_HEDGE_COUNT = 2;
 
+  /** Absorbs bursts, and keeps clients that retry at once from spending the node on refusals. */
+  private static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(1);
+
   private final Services services;
   private final int maxQueryCount;
-  private final AtomicInteger runningQueryCount = new AtomicInteger();
+  private final Semaphore scanPermits;
+  private final Semaphore lookupPermits;
 
   /** What all queries of a coordinator share. */
   record Services(
@@ -52,22 +57,27 @@ public final class Coordinator implements PlanExecutor {
             Executors.newVirtualThreadPerTaskExecutor(),
             new Semaphore(MAX_CONCURRENT_HEDGE_COUNT));
     this.maxQueryCount = maxQueryCount;
+    scanPermits = new Semaphore(maxQueryCount, true);
+    lookupPermits = new Semaphore(maxQueryCount, true);
   }
 
   public int getRunningQueryCount() {
-    return runningQueryCount.get();
+    return 2 * maxQueryCount - scanPermits.availablePermits() - lookupPermits.availablePermits();
   }
 
   @Override
   public Execution startQuery(Request request) {
-    if (runningQueryCount.incrementAndGet() > maxQueryCount) {
-      runningQueryCount.decrementAndGet();
+    Semaphore permits;
+    try (CatalogSnapshot snapshot = services.catalog().openSnapshot(request.snapshotId())) {
+      permits = Fragmenter.isLookup(request.plan(), snapshot) ? lookupPermits : scanPermits;
+    }
+    if (!Uninterruptibles.tryAcquireUninterruptibly(permits, ADMISSION_TIMEOUT)) {
       throw new LogLakeException(
           ErrorCode.OVERLOADED,
           "Too many queries are running on this node; retry later: query.max_concurrency="
               + maxQueryCount);
     }
-    return new QueryExecution(request, services, runningQueryCount::decrementAndGet);
+    return new QueryExecution(request, services, permits::release);
   }
 
   @Override

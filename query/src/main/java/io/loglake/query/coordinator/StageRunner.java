@@ -11,6 +11,7 @@ import io.loglake.engine.Engine;
 import io.loglake.engine.QueryContext;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.query.layout.ShardLayout;
+import io.loglake.query.plan.Fragmenter;
 import io.loglake.query.plan.Placement;
 import io.loglake.query.plan.Stage;
 import io.loglake.query.plan.StageEvaluator;
@@ -37,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the stages of one attempt of a query, independent stages concurrently. */
 final class StageRunner implements StageEvaluator, AutoCloseable {
-  private static final int MAX_LOOKUP_BUCKET_COUNT = 16;
+
   private static final long MAX_BROADCAST_BYTES = 64 << 20;
   private static final long MAX_BROADCAST_TOTAL_BYTES = 512 << 20;
   private static final long MIN_PARTITION_BYTES = 4 << 20;
@@ -180,13 +181,7 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
       return List.of();
     }
     TaskSender.Template template =
-        createTemplates(
-                stage,
-                tableId,
-                1,
-                buckets != null && buckets.size() <= MAX_LOOKUP_BUCKET_COUNT,
-                isStreamed)
-            .getFirst();
+        createTemplates(stage, tableId, 1, Fragmenter.isLookup(buckets), isStreamed).getFirst();
     return new TaskGroup<>(
             new TaskGroup.Transport<ShardLayout.Entry>() {
               @Override
@@ -206,7 +201,8 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
               }
             },
             account,
-            services.hedgePermits())
+            services.hedgePermits(),
+            services.router()::isStalled)
         .runUnits(entries);
   }
 
@@ -259,7 +255,8 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
               }
             },
             account,
-            services.hedgePermits())
+            services.hedgePermits(),
+            services.router()::isStalled)
         .runUnits(IntStream.range(0, partitionCount).boxed().toList());
   }
 

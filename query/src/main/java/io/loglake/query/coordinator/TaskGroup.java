@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,13 +52,19 @@ final class TaskGroup<U> {
   private final Transport<U> transport;
   private final QueryAccount account;
   private final Semaphore hedgePermits;
+  private final Predicate<NodeInfo> isStalled;
   private final long startNanos = System.nanoTime();
 
   /**
    * {@code hedgePermits} bounds the concurrent hedges of all queries, so that hedging cannot cause
    * overload.
    */
-  TaskGroup(Transport<U> transport, QueryAccount account, Semaphore hedgePermits) {
+  TaskGroup(
+      Transport<U> transport,
+      QueryAccount account,
+      Semaphore hedgePermits,
+      Predicate<NodeInfo> isStalled) {
+    this.isStalled = isStalled;
     this.transport = transport;
     this.account = account;
     this.hedgePermits = hedgePermits;
@@ -143,11 +150,13 @@ final class TaskGroup<U> {
     private final CompletableFuture<List<TaskResult>> result = new CompletableFuture<>();
     private final AtomicBoolean hasBackup = new AtomicBoolean();
     private final CompletableFuture<LogLakeException> backupFailure = new CompletableFuture<>();
+    private final NodeInfo node;
     private final List<U> units;
     private final Set<String> excludedNodeIds;
     private volatile long durationNanos = Long.MAX_VALUE;
 
     Assignment(NodeInfo node, List<U> units, Set<String> previouslyExcludedNodeIds, int taskCount) {
+      this.node = node;
       this.units = units;
       excludedNodeIds = new HashSet<>(previouslyExcludedNodeIds);
       excludedNodeIds.add(node.nodeId());
@@ -170,7 +179,10 @@ final class TaskGroup<U> {
     }
 
     void tryHedge() {
-      if (!result.isDone() && !hasBackup.get() && hedgePermits.tryAcquire()) {
+      if (!result.isDone()
+          && !hasBackup.get()
+          && isStalled.test(node)
+          && hedgePermits.tryAcquire()) {
         var _ = result.whenComplete((_, _) -> hedgePermits.release());
         startBackup();
       }

@@ -80,6 +80,9 @@ final class TaskSender {
                 }
                 throw cause;
               }
+              if (!template.isLookup) {
+                services.router().recordProgress(node);
+              }
               query.recordTask(node, System.nanoTime() - startNanos);
               return readReply(ByteBuffer.wrap(reply));
             });

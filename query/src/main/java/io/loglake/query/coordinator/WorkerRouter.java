@@ -22,11 +22,14 @@ public final class WorkerRouter {
   /** How long a node is avoided after a call to it failed; the catalog marks it down meanwhile. */
   private static final long SUSPICION_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final NodeInfo self;
   private final Membership membership;
   private final Worker localWorker;
   private final RpcClient rpc;
   private final Map<String, Long> failureNanosByNode = new ConcurrentHashMap<>();
+  private final Map<String, Long> progressNanosByNode = new ConcurrentHashMap<>();
   private volatile View view = new View(List.of(), Map.of());
 
   public WorkerRouter(NodeInfo self, Membership membership, Worker localWorker, RpcClient rpc) {
@@ -69,6 +72,18 @@ public final class WorkerRouter {
     return worker.nodeId().equals(self.nodeId())
         ? localWorker.runTask(message)
         : rpc.call(worker.rpcAddress(), Protocol.RUN_TASK, message, timeout);
+  }
+
+  void recordProgress(NodeInfo worker) {
+    progressNanosByNode.put(worker.nodeId(), System.nanoTime());
+  }
+
+  /**
+   * Returns whether {@code worker} has finished no scan lately, as opposed to having a long queue.
+   */
+  boolean isStalled(NodeInfo worker) {
+    Long progressNanos = progressNanosByNode.get(worker.nodeId());
+    return progressNanos != null && System.nanoTime() - progressNanos > STALL_NANOS;
   }
 
   void recordFailure(NodeInfo worker) {

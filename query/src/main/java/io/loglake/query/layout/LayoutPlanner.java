@@ -28,18 +28,27 @@ final class LayoutPlanner {
 
   private static final long MAX_SPLIT_ROW_COUNT_PER_NODE = 16_000_000;
   private static final long MAX_REBUILD_ROW_COUNT_PER_NODE = 8_000_000;
+  private static final double MAX_WARMING_SHARE = 0.25;
   private static final int MAX_FRAGMENTATION = 4;
 
   private final TableSize size;
   private final Map<String, NodeInfo> workers = new LinkedHashMap<>();
   private final Set<String> retainedNodeIds;
+  private final Set<String> warmingNodeIds;
   private final int coreCount;
 
   /**
    * @param liveWorkers the query nodes that take work; not empty
    * @param retainedNodeIds nodes that keep their shards, including those expected back shortly
+   * @param warmingNodeIds nodes that were loading their caches, which makes their load
+   *     unrepresentative
    */
-  LayoutPlanner(TableSize size, List<NodeInfo> liveWorkers, Set<String> retainedNodeIds) {
+  LayoutPlanner(
+      TableSize size,
+      List<NodeInfo> liveWorkers,
+      Set<String> retainedNodeIds,
+      Set<String> warmingNodeIds) {
+    this.warmingNodeIds = warmingNodeIds;
     this.size = size;
     this.retainedNodeIds = retainedNodeIds;
     liveWorkers.forEach(worker -> workers.put(worker.nodeId(), worker));
@@ -64,7 +73,9 @@ final class LayoutPlanner {
       return new ShardLayout(
           assignStandbys(assignContiguously(splitFully(Shard.of(BucketRange.ALL)))), isInUse);
     }
-    if (entries.equals(previous.entries())) {
+    if (entries.equals(previous.entries())
+        && entries.stream().allMatch(entry -> entry.nextOwner().isEmpty())
+        && warmingNodeIds.size() <= MAX_WARMING_SHARE * workers.size()) {
       moveShards(entries, busyNanosByNode);
     }
     return new ShardLayout(assignStandbys(entries), true);
@@ -128,7 +139,9 @@ final class LayoutPlanner {
   /** Completes a move, and replaces an owner that has left. */
   private Entry settleOwner(Entry entry) {
     if (workers.containsKey(entry.nextOwner())) {
-      return new Entry(entry.shard(), entry.nextOwner(), entry.owner(), "");
+      return warmingNodeIds.contains(entry.nextOwner()) && workers.containsKey(entry.owner())
+          ? entry
+          : new Entry(entry.shard(), entry.nextOwner(), entry.owner(), "");
     }
     if (retainedNodeIds.contains(entry.owner())) {
       return new Entry(entry.shard(), entry.owner(), entry.standby(), "");
@@ -175,8 +188,19 @@ final class LayoutPlanner {
                   || target.loadPerCore * MAX_LOAD_RATIO * MAX_LOAD_RATIO < meanLoad
               : target.loadPerCore < meanLoad * 0.6;
       double gap = source.loadPerCore - target.loadPerCore;
-      int remainingMoveCount = isImbalanced ? target.node.coreCount() : 0;
-      for (int index : indexesByOwner.getOrDefault(source.node.nodeId(), List.of())) {
+      int remainingMoveCount =
+          isImbalanced
+                  && !warmingNodeIds.contains(source.node.nodeId())
+                  && !warmingNodeIds.contains(target.node.nodeId())
+              ? target.node.coreCount()
+              : 0;
+      // Shards that the target keeps warm as their standby move first.
+      for (int index :
+          indexesByOwner.getOrDefault(source.node.nodeId(), List.of()).stream()
+              .sorted(
+                  Comparator.comparing(
+                      candidate -> !entries.get(candidate).standby().equals(target.node.nodeId())))
+              .toList()) {
         Entry entry = entries.get(index);
         double gapReduction =
             source.loadPerCore

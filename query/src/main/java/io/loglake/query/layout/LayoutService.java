@@ -14,8 +14,10 @@ import io.loglake.query.worker.Protocol;
 import io.loglake.rpc.RpcClient;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -36,8 +38,8 @@ public final class LayoutService {
   /** How long a node that is down keeps its shards, so that a restart moves nothing. */
   private static final long RETENTION_NANOS = TimeUnit.MINUTES.toNanos(2);
 
-  /** The time over which load is summed, and for which a next owner warms its cache. */
-  private static final long MEASUREMENT_NANOS = TimeUnit.SECONDS.toNanos(15);
+  /** The time over which load is summed before shards move. */
+  private static final long MEASUREMENT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** Below this share of the cluster's core time, measured load is too noisy to act on. */
   private static final double MIN_MEASURED_UTILIZATION = 0.1;
@@ -48,6 +50,7 @@ public final class LayoutService {
   private final Map<Long, VersionedLayout> layoutByTable = new ConcurrentHashMap<>();
   private final Map<String, Long> lastUpNanosByNode = new HashMap<>();
   private final Map<Long, Map<String, Long>> loadByTable = new HashMap<>();
+  private final Set<String> warmingNodeIds = new HashSet<>();
   private long measurementStartNanos = System.nanoTime();
 
   public LayoutService(NodeContext node, Catalog catalog, RpcClient rpc) {
@@ -106,7 +109,8 @@ public final class LayoutService {
                           node.clock().millis(),
                           Math.max(1, node.settings().get(MIN_SHARD_ROWS))),
                       workers,
-                      lastUpNanosByNode.keySet())
+                      lastUpNanosByNode.keySet(),
+                      warmingNodeIds)
                   .planLayout(
                       current.layout,
                       current.layout.isInUse() || !load.isEmpty(),
@@ -132,6 +136,7 @@ public final class LayoutService {
     }
     if (isMeasurementComplete) {
       loadByTable.clear();
+      warmingNodeIds.clear();
       measurementStartNanos = nowNanos;
     }
   }
@@ -146,10 +151,13 @@ public final class LayoutService {
                             (reply, failure) ->
                                 failure == null
                                     ? Json.decode(reply, Protocol.LoadReport.class)
-                                    : new Protocol.LoadReport(Map.of())))
+                                    : new Protocol.LoadReport(Map.of(), true)))
             .toList();
     for (int index = 0; index < workers.size(); index++) {
       String nodeId = workers.get(index).nodeId();
+      if (!Futures.await(reports.get(index)).isWarm()) {
+        warmingNodeIds.add(nodeId);
+      }
       Futures.await(reports.get(index))
           .busyNanosByTable()
           .forEach(

@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * else is repartitioned by hash or gathered.
  */
 public final class Fragmenter {
+  private static final int MAX_LOOKUP_BUCKET_COUNT = 16;
+
   private final CatalogSnapshot snapshot;
   private final List<List<Batch>> constantInputs;
   private final StageBuilder builder;
@@ -58,6 +60,28 @@ public final class Fragmenter {
     Fragmenter fragmenter = new Fragmenter(snapshot, request.inputs(), evaluator, hasStripes);
     Relation root = fragmenter.builder.gather(fragmenter.distribute(request.plan()));
     return fragmenter.builder.createStages(root).getFirst();
+  }
+
+  /**
+   * Returns whether a scan of {@code buckets}, null for all, is small enough to run ahead of other
+   * scans.
+   */
+  public static boolean isLookup(@Nullable Set<Integer> buckets) {
+    return buckets != null && buckets.size() <= MAX_LOOKUP_BUCKET_COUNT;
+  }
+
+  /** Returns whether every table scan under {@code node} is a lookup. */
+  public static boolean isLookup(PlanNode node, CatalogSnapshot snapshot) {
+    if (node instanceof PlanNode.Filter(PlanNode.TableScan scan, Expression predicate)) {
+      return isLookup(
+          ScanPredicates.extract(
+                  snapshot.findTable(scan.tableId()).orElseThrow().getDefinition().schema(),
+                  scan.columns(),
+                  predicate)
+              .getBuckets());
+    }
+    return !(node instanceof PlanNode.TableScan)
+        && node.getChildren().stream().allMatch(child -> isLookup(child, snapshot));
   }
 
   private Relation distribute(PlanNode node) {

@@ -158,7 +158,7 @@ public final class Worker implements AutoCloseable {
                 .computeIfPresent(
                     tableId,
                     (_, nanos) -> nanos.equals(reportedNanos) ? null : nanos - reportedNanos));
-    return new Protocol.LoadReport(report);
+    return new Protocol.LoadReport(report, resources.scans().isWarm());
   }
 
   private byte[] createResponse(Task task, boolean isComplete) {

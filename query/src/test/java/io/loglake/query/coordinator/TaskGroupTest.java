@@ -97,7 +97,8 @@ class TaskGroupTest {
                     units.stream().map(unit -> new Batch(List.of(), unit)).toList(), null));
           }
         };
-    return new TaskGroup<>(transport, new QueryAccount(new MemoryPool(1, 1)), new Semaphore(1))
+    return new TaskGroup<>(
+            transport, new QueryAccount(new MemoryPool(1, 1)), new Semaphore(1), _ -> true)
         .runUnits(UNITS).stream()
             .flatMap(result -> result.rows().stream())
             .map(Batch::rowCount)

@@ -122,7 +122,7 @@ class LayoutPlannerTest {
                         Map.of()))
             .toList();
     return new LayoutPlanner(
-            size, nodes, nodes.stream().map(NodeInfo::nodeId).collect(Collectors.toSet()))
+            size, nodes, nodes.stream().map(NodeInfo::nodeId).collect(Collectors.toSet()), Set.of())
         .planLayout(previous, true, load);
   }
 }
