@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The fetched pages of one leaf column, and their decoding. */
 record FetchedChunk(
     int maxDefinitionLevel, List<Page> pages, @Nullable Supplier<BytesVector> dictionary) {
+
   /** A compressed page, of which {@code rows} are selected. */
   record Page(byte[] bytes, int offset, int length, int tag, int rowCount, List<RowRange> rows) {
     PageCodec.Page decompress(PageCodec codec) {
@@ -46,7 +47,7 @@ record FetchedChunk(
       PageCodec.Page content = page.decompress(codec);
       Encoding encoding = content.header().getData_page_header().getEncoding();
       int valueCount = page.rowCount;
-      if (maxDefinitionLevel > 0) {
+      if (!skipLevelsWithoutNull(content.body(), page.rowCount)) {
         readLevels(content.body(), 1, levels, page.rowCount);
         valueCount = sumLevels(levels, 0, page.rowCount);
       }
@@ -81,12 +82,37 @@ record FetchedChunk(
     }
   }
 
+  private static int countLevelsBelow(int[] levels, int limit) {
+    int count = 0;
+    for (int level : levels) {
+      count += (level - limit) >>> 31;
+    }
+    return count;
+  }
+
   private static int sumLevels(int[] levels, int start, int end) {
     int sum = 0;
     for (int index = start; index < end; index++) {
       sum += levels[index];
     }
     return sum;
+  }
+
+  /**
+   * Returns whether a page of a flat column has no NULL, as one run of levels shows, and then skips
+   * its levels.
+   */
+  private boolean skipLevelsWithoutNull(ByteSource source, int rowCount) {
+    if (maxDefinitionLevel == 0) {
+      return true;
+    }
+    int start = source.getPosition();
+    source.readInt();
+    if (source.readVarLong() == (long) rowCount << 1 && source.readByte() == 1) {
+      return true;
+    }
+    source.advance(start - source.getPosition());
+    return false;
   }
 
   private static void readLevels(ByteSource source, int maxLevel, int[] levels, int count) {
@@ -134,18 +160,17 @@ record FetchedChunk(
     int levelCount =
         isRepeated ? content.header().getData_page_header().getNum_values() : page.rowCount;
     int[] repetitionLevels = new int[isRepeated ? levelCount : 0];
-    int[] levels = new int[maxDefinitionLevel == 0 ? 0 : levelCount];
+    boolean hasLevels = isRepeated || !skipLevelsWithoutNull(body, levelCount);
+    int[] levels = new int[hasLevels ? levelCount : 0];
     if (isRepeated) {
       readLevels(body, 1, repetitionLevels, levelCount);
     }
     int valueCount = levelCount;
     int size = levelCount;
-    if (maxDefinitionLevel > 0) {
+    if (hasLevels) {
       readLevels(body, maxDefinitionLevel, levels, levelCount);
-      for (int level : levels) {
-        valueCount -= (level - maxDefinitionLevel) >>> 31;
-        size -= (level - entryLevel) >>> 31;
-      }
+      valueCount -= countLevelsBelow(levels, maxDefinitionLevel);
+      size -= countLevelsBelow(levels, entryLevel);
     }
     Encoding encoding = content.header().getData_page_header().getEncoding();
     ColumnVector values;

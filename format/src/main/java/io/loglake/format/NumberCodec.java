@@ -110,16 +110,24 @@ final class NumberCodec {
 
   private static void joinStreams(
       byte[] bytes, int start, int valueBytes, long[] values, int offset, int count) {
-    int signStream = start + (valueBytes - 1) * count;
-    for (int index = 0; index < count; index++) {
-      values[offset + index] = bytes[signStream + index];
-    }
-    for (int stream = valueBytes - 2; stream >= 0; stream--) {
-      int streamStart = start + stream * count;
+    if (valueBytes == Integer.BYTES) {
       for (int index = 0; index < count; index++) {
-        values[offset + index] =
-            values[offset + index] << Byte.SIZE | (bytes[streamStart + index] & 0xFF);
+        values[offset + index] = joinInt(bytes, start + index, count);
       }
+      return;
     }
+    int upperStart = start + Integer.BYTES * count;
+    for (int index = 0; index < count; index++) {
+      values[offset + index] =
+          (long) joinInt(bytes, upperStart + index, count) << Integer.SIZE
+              | (joinInt(bytes, start + index, count) & 0xFFFFFFFFL);
+    }
+  }
+
+  private static int joinInt(byte[] bytes, int position, int stride) {
+    return (bytes[position] & 0xFF)
+        | (bytes[position + stride] & 0xFF) << 8
+        | (bytes[position + 2 * stride] & 0xFF) << 16
+        | bytes[position + 3 * stride] << 24;
   }
 }

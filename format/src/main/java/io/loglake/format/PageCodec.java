@@ -15,6 +15,9 @@ import java.util.zip.CRC32;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.Util;
+import shaded.parquet.org.apache.thrift.TException;
+import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
+import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
 
 /** Compresses and checksums pages. Instances are pooled, because they hold native zstd contexts. */
 final class PageCodec implements AutoCloseable {
@@ -100,11 +103,16 @@ final class PageCodec implements AutoCloseable {
 
   /** Verifies and decompresses the page at {@code bytes[offset..offset + length)}. */
   Page readPage(byte[] bytes, int offset, int length) {
-    PageHeader header;
+    PageHeader header = new PageHeader();
     try {
-      header = Util.readPageHeader(new ByteArrayInputStream(bytes, offset, length));
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
+      // Util.readPageHeader formats an error message for every header, valid or not.
+      header.read(
+          new TCompactProtocol(
+              new TIOStreamTransport(new ByteArrayInputStream(bytes, offset, length)),
+              length,
+              length));
+    } catch (TException exception) {
+      throw new IllegalStateException("Page header is malformed", exception);
     }
     int compressedBytes = header.getCompressed_page_size();
     int start = offset + length - compressedBytes;

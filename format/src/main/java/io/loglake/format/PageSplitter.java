@@ -19,6 +19,9 @@ final class PageSplitter {
    */
   private static final long MAX_PAGE_BYTES = 1 << 20;
 
+  /** Shorter dictionary entries count as fixed-width values. A power of two. */
+  private static final int SHORT_ENTRY_BYTES = 32;
+
   private PageSplitter() {}
 
   /** Returns ranges of {@code positions}, which count through all {@code batches}. */
@@ -44,6 +47,22 @@ final class PageSplitter {
     return pages;
   }
 
+  /**
+   * Returns false without checking if that would take longer than adding {@code valueCount}
+   * lengths.
+   */
+  private static boolean hasOnlyShortEntries(BytesVector dictionary, int valueCount) {
+    if (dictionary.size() > 8L * valueCount) {
+      return false;
+    }
+    int[] offsets = dictionary.offsets();
+    int lengthBits = 0;
+    for (int entry = 0; entry < dictionary.size(); entry++) {
+      lengthBits |= offsets[entry + 1] - offsets[entry];
+    }
+    return lengthBits < SHORT_ENTRY_BYTES;
+  }
+
   private static void addLengths(ColumnVector vector, int count, int[] target, int offset) {
     switch (vector) {
       case BytesVector text -> {
@@ -54,6 +73,9 @@ final class PageSplitter {
       }
       case DictionaryVector encoded -> {
         int[] codes = encoded.codes();
+        if (hasOnlyShortEntries(encoded.dictionary(), count)) {
+          return;
+        }
         for (int row = 0; row < count; row++) {
           target[offset + row] += codes[row] < 0 ? 0 : encoded.dictionary().getLength(codes[row]);
         }

@@ -108,7 +108,14 @@ final class RleHybrid {
       return;
     }
     int mask = (1 << bitWidth) - 1;
-    for (int index = 0, bit = 0; index < count; index++, bit += bitWidth) {
+    int index = 0;
+    for (; bitWidth == 1 && index + GROUP_SIZE <= count; index += GROUP_SIZE) {
+      int group = bytes[offset + (index >>> 3)];
+      for (int bit = 0; bit < GROUP_SIZE; bit++) {
+        values[start + index + bit] = (group >>> bit) & 1;
+      }
+    }
+    for (int bit = index * bitWidth; index < count; index++, bit += bitWidth) {
       values[start + index] =
           ((int) ByteSink.INTS.get(bytes, offset + (bit >>> 3)) >>> (bit & 7)) & mask;
     }

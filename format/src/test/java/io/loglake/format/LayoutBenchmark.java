@@ -30,7 +30,7 @@ final class LayoutBenchmark {
   private static final TableSchema SCHEMA = EventSchema.TABLE_SCHEMA;
   private static final int TYPE_COLUMN = 2;
   private static final int USER_COLUMN = 3;
-  private static final int NODE_COUNT = 200;
+  private static final int READER_COUNT = 200;
   private static final int LOOKUP_COUNT = 20;
   private static final Set<String> FUNNEL_TYPES = Set.of("item_view", "add_to_cart", "purchase");
   private final CountingStore store = new CountingStore();
@@ -101,7 +101,7 @@ final class LayoutBenchmark {
         typeByFile.keySet().stream().mapToLong(DataFile::sizeBytes).sum()
             / (double) rows.rowCount(),
         (FormatBenchmark.getCpuNanos() - startNanos) / rows.rowCount());
-    int nodeCount = level == 0 ? NODE_COUNT : 1;
+    int nodeCount = level == 0 ? READER_COUNT : 1;
     // A partitioned layout knows the event type without reading it.
     List<Column> funnelColumns =
         isPartitioned

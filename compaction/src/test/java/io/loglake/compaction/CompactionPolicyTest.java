@@ -1,0 +1,182 @@
+package io.loglake.compaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Maps;
+import io.loglake.compaction.CompactionPolicy.Candidate;
+import io.loglake.core.config.Settings;
+import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.Buckets;
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.TimeRange;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs the default policy on file metadata alone, for hours of skewed traffic with late rows. */
+class CompactionPolicyTest {
+  private static final CompactionSettings SETTINGS = CompactionSettings.parse(Settings.DEFAULTS);
+  private static final int ROW_BYTES = 35;
+  private static final long CHECKPOINT_MILLIS = 10_000;
+  private static final long MAX_CHECKPOINT_ROWS = 1_500_000;
+  private static final long LATENESS_MILLIS = Duration.ofDays(3).toMillis();
+  private static final Map<Integer, Double> HOT_SHARES =
+      Map.of(0, 0.02, 8008, 0.05, 20_000, 0.02, 41_111, 0.015, 60_001, 0.01);
+  private final CompactionPolicy policy = new CompactionPolicy(SETTINGS);
+  private final Map<DataFile, Long> creationMillisByFile = new LinkedHashMap<>();
+  private long nowMillis;
+  private long createdFileCount;
+  private long rewrittenRowCount;
+
+  @ParameterizedTest
+  @ValueSource(longs = {20_000, 125_000, 2_000_000})
+  void convergesToTargetSizeWithTwoRewrites(long rowsPerSecond) {
+    Duration duration = Duration.ofHours(4);
+    long checkpointRows = rowsPerSecond * CHECKPOINT_MILLIS / 1000;
+    long writerCount = Math.ceilDiv(checkpointRows, MAX_CHECKPOINT_ROWS);
+    for (; nowMillis < duration.toMillis(); nowMillis += CHECKPOINT_MILLIS) {
+      for (int writer = 0; writer < writerCount; writer++) {
+        addFile(
+            0,
+            checkpointRows / writerCount,
+            List.of(BucketRange.ALL),
+            new TimeRange(nowMillis - LATENESS_MILLIS, nowMillis));
+      }
+      runJobs(0);
+      assertThat(creationMillisByFile.keySet().stream().filter(file -> file.level() == 0).count())
+          .isLessThanOrEqualTo(7 * writerCount);
+    }
+    nowMillis += Duration.ofMinutes(10).toMillis();
+    runJobs(Duration.ofMinutes(10).toMillis());
+    Set<DataFile> files = creationMillisByFile.keySet();
+    long filesPerDay = createdFileCount * Duration.ofDays(1).dividedBy(duration);
+    double rewriteCount = (double) rewrittenRowCount / (rowsPerSecond * duration.toSeconds());
+    double meanBytes = files.stream().mapToLong(DataFile::sizeBytes).average().orElseThrow();
+    System.out.printf(
+        "%d rows/s: %d files a day, %.3f rewrites, %d live files of %.0f MiB%n",
+        rowsPerSecond, filesPerDay, rewriteCount, files.size(), meanBytes / (1 << 20));
+    assertThat(filesPerDay).isLessThan(300_000);
+    assertThat(rewriteCount).isLessThan(2.01);
+    assertThat(meanBytes).isGreaterThan(SETTINGS.targetFileBytes() / 2.0);
+    assertThat(files).filteredOn(SETTINGS::isSmall).hasSizeLessThan(2);
+  }
+
+  private void runJobs(long idleMillis) {
+    while (true) {
+      List<Candidate> candidates =
+          creationMillisByFile.entrySet().stream()
+              .filter(entry -> policy.isCandidate(entry.getKey()))
+              .map(entry -> new Candidate(entry.getKey(), nowMillis - entry.getValue()))
+              .toList();
+      Optional<JobPlan> plan =
+          policy
+              .planLevel0Merge(candidates)
+              .or(() -> policy.planFinalMerge(candidates, idleMillis));
+      if (plan.isEmpty()) {
+        return;
+      }
+      applyJob(plan.get());
+    }
+  }
+
+  /** Replaces the inputs as a real job would: one file for each part, and one for late rows. */
+  private void applyJob(JobPlan plan) {
+    List<DataFile> inputs = plan.inputs();
+    inputs.forEach(creationMillisByFile::remove);
+    long rowCount = inputs.stream().mapToLong(DataFile::rowCount).sum();
+    rewrittenRowCount += rowCount;
+    TimeRange times =
+        new TimeRange(
+            inputs.stream().mapToLong(file -> file.times().minMillis()).min().orElseThrow(),
+            inputs.stream().mapToLong(file -> file.times().maxMillis()).max().orElseThrow());
+    double mainShare = 1;
+    if (plan.outputLevel() == 1 && rowCount * ROW_BYTES > SETTINGS.targetFileBytes() / 3) {
+      addFile(1, rowCount / 1000, List.of(BucketRange.ALL), times);
+      times =
+          new TimeRange(times.maxMillis() - Duration.ofMinutes(12).toMillis(), times.maxMillis());
+      mainShare = 0.999;
+    }
+    for (List<BucketRange> part :
+        BucketPartitioner.partitionBuckets(inputs, SETTINGS.targetFileBytes())) {
+      double partRows =
+          mainShare
+              * inputs.stream()
+                  .mapToDouble(
+                      file -> part.stream().mapToDouble(buckets -> countRows(file, buckets)).sum())
+                  .sum();
+      long fileCount =
+          partRows < 1
+              ? 0
+              : Math.max(1, Math.round(partRows * ROW_BYTES / SETTINGS.targetFileBytes()));
+      List<BucketRange> usedBuckets =
+          part.stream().flatMap(buckets -> clipToInputs(buckets, inputs).stream()).toList();
+      for (int index = 0; index < fileCount; index++) {
+        addFile(plan.outputLevel(), (long) (partRows / fileCount), usedBuckets, times);
+      }
+    }
+  }
+
+  private static Optional<BucketRange> clipToInputs(BucketRange buckets, List<DataFile> inputs) {
+    return inputs.stream()
+        .map(DataFile::buckets)
+        .filter(buckets::overlaps)
+        .reduce(
+            (left, right) ->
+                new BucketRange(
+                    Math.min(left.start(), right.start()), Math.max(left.end(), right.end())))
+        .map(
+            used ->
+                new BucketRange(
+                    Math.max(used.start(), buckets.start()), Math.min(used.end(), buckets.end())));
+  }
+
+  private static double countRows(DataFile file, BucketRange buckets) {
+    double otherRows =
+        file.rowCount()
+            - file.hotBucketRowCounts().values().stream().mapToDouble(Long::doubleValue).sum();
+    int overlap =
+        Math.max(
+            0,
+            Math.min(buckets.end(), file.buckets().end())
+                - Math.max(buckets.start(), file.buckets().start()));
+    return otherRows * overlap / file.buckets().getBucketCount()
+        + file.hotBucketRowCounts().entrySet().stream()
+            .filter(hot -> buckets.contains(hot.getKey()))
+            .mapToDouble(Map.Entry::getValue)
+            .sum();
+  }
+
+  private void addFile(int level, long rowCount, List<BucketRange> part, TimeRange times) {
+    Map<Integer, Double> hotShares =
+        Maps.filterKeys(
+            HOT_SHARES, bucket -> part.stream().anyMatch(buckets -> buckets.contains(bucket)));
+    double totalShare =
+        hotShares.values().stream().mapToDouble(Double::doubleValue).sum()
+            + 0.885
+                * part.stream().mapToInt(BucketRange::getBucketCount).sum()
+                / Buckets.BUCKET_COUNT;
+    Map<Integer, Long> hotRowCounts =
+        hotShares.entrySet().stream()
+            .collect(
+                Collectors.toMap(
+                    Map.Entry::getKey, hot -> (long) (rowCount * hot.getValue() / totalShare)));
+    creationMillisByFile.put(
+        new DataFile(
+            "file-" + createdFileCount++,
+            level,
+            rowCount,
+            rowCount * ROW_BYTES,
+            0,
+            new BucketRange(part.getFirst().start(), part.getLast().end()),
+            times,
+            0,
+            hotRowCounts),
+        nowMillis);
+  }
+}

@@ -1,0 +1,56 @@
+# File format: our own Parquet encoder and index
+
+**Problem.** parquet-java's writer converts 0.25 to 0.43 million reference rows per core-second, below the ingest
+floor of 0.5 million before any parsing. Its footer and page index are also sized for one reader per file, while
+hundreds of query nodes each read a thin slice of every level-0 file. Storage must stay within 35 bytes a row.
+
+**Method.** `FormatBenchmark 125000 12` (one level-0 file, 1.49 million rows) and `CompactionBenchmark 125000 8 8`
+(8 minutes of an eighth of the buckets), both in the test sources. Thread CPU time, best of 8, on a shared 32-core
+EPYC VM whose load moved repeated runs by up to 2x. Sizes are exact; time differences under 15% are noise.
+
+## Index
+
+One row group, pages aligned across columns, and a two-level index outside the Thrift footer. The tail that opens
+a file is 3.5 KB, and a slice adds one segment of 32 pages. A flat list of page sizes alone would be about 34 KB
+per reader. With 200 readers, a cold funnel reads 10.2 MB of a file whose three columns are 6.6 MB.
+
+## Size
+
+| Change | Level 0, B/row |
+|---|---|
+| Best of plain, delta and byte stream split by trial; byte-aligned dictionary codes; one zstd frame a page | 40.80 |
+| A separate frame for the lengths of text values (`url` 11.80 to 11.01) | 40.02 |
+| Separate frames for levels and for each dense byte stream | 39.09 |
+| Minimum match 6, hash table of 2^11 (kept) | 38.86 |
+| Instead: minimum match 7 (loses matches in `event_id`) | 39.75 |
+| Instead: minimum match 7, hash table of 2^8 | 41.14 |
+| Instead: zstd level 3 | 39.19 |
+| Instead: zstd level -1 (no entropy coding of literals, no faster) | 50.09 |
+
+Level 1 is 33.9 and level 2 is 32.8 B/row, because a session's rows come together. Of that, `url` is 10.7 and the
+hidden columns are 4.6. A first measurement said 36.8: the sampled eighth held whole bots, so they were 30% of it.
+
+## Time
+
+The first profile was flat: zstd 30%, gathering rows into sort order 30%, row checksum 9%, sort 9%.
+
+| Change | Effect |
+|---|---|
+| A linear, vectorized term per value in the checksum, mixed once per row | Checksum from 9% to 4% of the profile |
+| Sorting blocks of 8,192 rows in a second generic gather, before the global one | 915 to 897 ns/row: nothing, the extra pass costs what it saves |
+| The same fused into the copy that joined the batches, with reused buffers, and text copied once (kept) | 961 and 1,140 to 979 and 860 ns/row in paired runs; gathering from 34% to 25% of the profile |
+| Reader: skip levels that are one run, join byte streams in one pass, unpack bits by byte | Nine scan columns from 40 to 33 ns/row |
+| Reader: NULL flags from a lookup table | Worse (3.9 to 4.2 ns/row on `campaign_id`); reverted |
+| Reader: Thrift's protocol in place of `Util.readPageHeader`, which formats a message for every header | That formatting was 1.2% of a merge |
+
+Result: sort about 90, encode about 860 and decode of all 21 columns about 230 ns/row. zstd alone is a third of
+encoding, so the roofline at this size is near 350 ns/row and we are at 2.5 times that. What remains is spread over
+some thirty loops of 1 to 5% each. Not tried: packing all narrow columns of a row into one cache line before the
+gather, and larger level-0 pages (Huffman tables are 5% of encoding, but thin slices would read more).
+
+## Faults that tests found
+
+- A bit flip in a page header changed the encoding or the value count without a CRC error, because Parquet's
+  CRC covers only the body. The index now repeats those fields.
+- Page size came from the mean row size, counting each input's dictionary once per page. Merges of many inputs made
+  tiny pages, and a key with wide rows could make a huge one. Pages are now cut by exact row sizes.
