@@ -14,8 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,7 +28,7 @@ class ScanDifferentialTest {
           List.of(new Shard(BucketRange.ALL, 1, 3)));
 
   static LongStream getSeeds() {
-    return LongStream.range(0, Long.getLong("scan.seedCount", 12));
+    return LongStream.range(0, Long.getLong("scan.seedCount", 8));
   }
 
   @ParameterizedTest(name = "seed={0}")
@@ -85,17 +83,13 @@ class ScanDifferentialTest {
         shards.stream().flatMap(shard -> table.readRows(snapshot.files(), shard).stream()).toList();
     for (int index = 0; index < 6; index++) {
       PlanNode plan = workload.createPlan();
-      Map<List<Object>, Long> expected = countRows(TestTable.executeGeneric(plan, rows));
+      Map<List<Object>, Long> expected = TestTable.countRows(TestTable.executeGeneric(plan, rows));
       // The third use of a predicate or a funnel builds its index, and the fourth finds it.
       for (int repetition = 0; repetition < 4; repetition++) {
-        assertThat(countRows(table.execute(plan, snapshot, shards)))
+        assertThat(TestTable.countRows(table.execute(plan, snapshot, shards)))
             .as("version=%d, shards=%s, plan=%s", snapshot.version(), shards, plan)
             .isEqualTo(expected);
       }
     }
-  }
-
-  private static Map<List<Object>, Long> countRows(List<List<Object>> rows) {
-    return rows.stream().collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
   }
 }

@@ -38,6 +38,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -191,7 +193,11 @@ final class TestTable implements AutoCloseable {
   }
 
   List<List<Object>> execute(PlanNode plan, TableSnapshot snapshot, List<Shard> shards) {
-    QueryContext context = new SimpleQueryContext();
+    return execute(plan, snapshot, shards, new SimpleQueryContext());
+  }
+
+  List<List<Object>> execute(
+      PlanNode plan, TableSnapshot snapshot, List<Shard> shards, QueryContext context) {
     return collectRows(
         plan, Engine.execute(plan, service.createSource(snapshot, shards, context), context));
   }
@@ -215,5 +221,10 @@ final class TestTable implements AutoCloseable {
   @Override
   public void close() {
     service.close();
+  }
+
+  /** Returns {@code rows} as a multiset. */
+  static Map<List<Object>, Long> countRows(List<List<Object>> rows) {
+    return rows.stream().collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
   }
 }

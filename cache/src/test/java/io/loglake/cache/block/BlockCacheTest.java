@@ -1,0 +1,129 @@
+package io.loglake.cache.block;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BlockCacheTest {
+  private static final int BLOCK_BYTES = 64 << 10;
+
+  private final BlockGroup group = new BlockGroup();
+  @TempDir Path directory;
+
+  @Test
+  void keepsReusedBlocksDuringOneOffScan() {
+    try (BlockCache cache = createCache(10, 0)) {
+      for (int name = 0; name < 5; name++) {
+        insertBlock(cache, name);
+        readFirstValue(cache, name);
+      }
+
+      for (int name = 5; name < 100; name++) {
+        insertBlock(cache, name);
+      }
+
+      assertThat(IntStream.range(0, 5).mapToObj(name -> readFirstValue(cache, name)))
+          .containsExactly(0L, 1L, 2L, 3L, 4L);
+      assertThat(cache.getMemoryBytes()).isLessThanOrEqualTo(10L * BLOCK_BYTES);
+    }
+  }
+
+  @Test
+  void keepsReferencedBlockReadableAfterItsGroupIsDropped() {
+    try (BlockCache cache = createCache(10, 0)) {
+      insertBlock(cache, 7);
+      Block block = cache.tryAcquire(group, 7);
+
+      cache.dropGroup(group);
+      Block.create(new long[0], MemorySegment.ofArray(new byte[BLOCK_BYTES])).release();
+
+      assertThat(NativeMemory.getLong(block.getSection(0), 0)).isEqualTo(7);
+      assertThat(readFirstValue(cache, 7)).isNull();
+      assertThat(cache.getMemoryBytes()).isZero();
+      block.release();
+    }
+  }
+
+  @Test
+  void readsEvictedBlocksFromDiskWithinItsCapacity() throws IOException {
+    try (BlockCache cache = createCache(2, 20)) {
+      IntStream.range(0, 10).forEach(name -> insertBlock(cache, name));
+      assertThat(IntStream.range(0, 10).mapToObj(name -> readFirstValue(cache, name)))
+          .containsExactlyElementsOf(LongStream.range(0, 10).boxed().toList());
+
+      IntStream.range(10, 100).forEach(name -> insertBlock(cache, name));
+
+      assertThat(listFiles()).hasSizeBetween(10, 20);
+    }
+  }
+
+  @Test
+  void missesOnCorruptTruncatedAndDeletedFiles() throws IOException {
+    try (BlockCache cache = createCache(0, 20)) {
+      IntStream.range(0, 3).forEach(name -> insertBlock(cache, name));
+      List<Path> files = listFiles();
+      byte[] content = Files.readAllBytes(files.get(0));
+      content[1000] ^= 1;
+      Files.write(files.get(0), content);
+      Files.write(files.get(1), new byte[10]);
+      Files.delete(files.get(2));
+
+      assertThat(IntStream.range(0, 3).mapToObj(name -> readFirstValue(cache, name)))
+          .containsOnlyNulls();
+      assertThat(listFiles()).isEmpty();
+    }
+  }
+
+  @Test
+  void deletesFilesOfEarlierProcess() throws IOException {
+    Files.write(directory.resolve("0.block"), new byte[BLOCK_BYTES]);
+
+    try (BlockCache cache = createCache(2, 20)) {
+      assertThat(readFirstValue(cache, 0)).isNull();
+      assertThat(listFiles()).isEmpty();
+    }
+  }
+
+  private BlockCache createCache(int memoryBlockCount, int diskBlockCount) {
+    return new BlockCache(
+        (long) memoryBlockCount * BLOCK_BYTES,
+        (long) diskBlockCount * BLOCK_BYTES,
+        directory,
+        new SimpleMeterRegistry());
+  }
+
+  private void insertBlock(BlockCache cache, int name) {
+    long[] values = new long[BLOCK_BYTES / Long.BYTES];
+    Arrays.fill(values, name);
+    Block block = Block.create(new long[0], MemorySegment.ofArray(values));
+    cache.insertBlock(group, name, block, 1);
+    block.release();
+  }
+
+  private Long readFirstValue(BlockCache cache, int name) {
+    Block block = cache.tryAcquire(group, name);
+    if (block == null) {
+      return null;
+    }
+    long value = NativeMemory.getLong(block.getSection(0), 0);
+    block.release();
+    return value;
+  }
+
+  private List<Path> listFiles() throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.toList();
+    }
+  }
+}

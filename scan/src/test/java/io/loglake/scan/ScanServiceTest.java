@@ -1,0 +1,235 @@
+package io.loglake.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.loglake.cache.ShardView;
+import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.Shard;
+import io.loglake.core.table.TableChange;
+import io.loglake.core.type.DataType;
+import io.loglake.engine.QueryContext.Counter;
+import io.loglake.engine.SimpleQueryContext;
+import io.loglake.engine.plan.AggregateCall;
+import io.loglake.engine.plan.Expression;
+import io.loglake.engine.plan.PlanNode;
+import io.loglake.scan.Plans.Measure;
+import io.loglake.workload.EventBatchBuilder;
+import io.loglake.workload.EventGenerator;
+import io.loglake.workload.EventSchema;
+import io.loglake.workload.Session;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Checks what scans fetch, and the cases that small random tables do not reach. */
+class ScanServiceTest {
+  private static final long START_MILLIS = 1_800_000_000_000L;
+  private static final Shard SHARD = Shard.of(BucketRange.ALL);
+
+  private final EventGenerator generator = new EventGenerator(1, 500, 300, true, 0);
+  private final Plans plans = new Plans(EventSchema.TABLE_SCHEMA);
+  private final PlanNode report =
+      Plans.aggregate(
+          plans.scan(List.of(plans.compare("channel", "=", "email"))),
+          List.of(plans.column("page")),
+          List.of(
+              new Measure("count", true, List.of(plans.column("user_id")), null),
+              Measure.of("sum", plans.column("amount"))));
+  private TestTable table;
+  private long nowMillis = START_MILLIS;
+
+  @BeforeEach
+  void createTable(@TempDir Path directory) {
+    table = new TestTable(EventSchema.TABLE_SCHEMA, directory, Map.of());
+  }
+
+  @AfterEach
+  void closeTable() {
+    table.close();
+  }
+
+  @Test
+  void fetchesColumnsOnceForConcurrentQueries(@TempDir Path directory) {
+    appendSeconds(60);
+    try (TestTable reference = new TestTable(EventSchema.TABLE_SCHEMA, directory, Map.of())) {
+      DataFile file = table.getSnapshot().files().getFirst();
+      reference.store.writeObject(file.path(), table.store.readObject(file.path()).join()).join();
+      reference.commitChange(TableChange.Operation.APPEND, List.of(file), List.of());
+      reference.execute(report, reference.getSnapshot(), List.of(SHARD));
+
+      try (ExecutorService threads = Executors.newFixedThreadPool(16)) {
+        IntStream.range(0, 16)
+            .forEach(
+                _ ->
+                    threads.execute(
+                        () -> table.execute(report, table.getSnapshot(), List.of(SHARD))));
+      }
+
+      assertThat(table.getLoadedBytes()).isPositive().isEqualTo(reference.getLoadedBytes());
+    }
+  }
+
+  @Test
+  void fetchesNothingForQueriesAfterCommitsAndCompaction() {
+    appendSeconds(30);
+    table.service.setOwnedShards(table.getSnapshot(), List.of(SHARD), List.of());
+    IntStream.range(0, 3).forEach(_ -> checkResult(report));
+
+    for (int round = 0; round < 6; round++) {
+      appendSeconds(2);
+      if (round % 3 == 2) {
+        table.compactFiles(table.getSnapshot().files());
+      }
+      assertThat(checkResult(report).getCount(Counter.REMOTE_BYTES)).isZero();
+      table.advanceClock(Duration.ofSeconds(11));
+      table.runMaintenance();
+      assertThat(checkResult(report).getCount(Counter.REMOTE_BYTES)).isZero();
+    }
+
+    assertThat(getView().hasReplacedFiles()).isFalse();
+  }
+
+  @Test
+  void mergesSmallSegmentsWithoutFetching() {
+    for (int round = 0; round < 8; round++) {
+      appendSeconds(1);
+      checkResult(report);
+    }
+    long loadedBytes = table.getLoadedBytes();
+
+    table.runMaintenance();
+    checkResult(report);
+
+    assertThat(getView().openReaders(List.of(), null)).hasSize(1);
+    assertThat(table.getLoadedBytes()).isEqualTo(loadedBytes);
+  }
+
+  @Test
+  void readsCompactedFilesWhenTheirCachedInputsAreDeleted() {
+    appendSeconds(30);
+    checkResult(report);
+    List<DataFile> inputs = table.getSnapshot().files();
+    table.compactFiles(inputs);
+    inputs.forEach(file -> table.store.deleteObject(file.path()).join());
+    assertThat(getView().hasReplacedFiles()).isTrue();
+
+    checkResult(plans.scan(List.of(plans.compare("region", "=", "region_7"))));
+    checkResult(
+        Plans.aggregate(
+            plans.scan(List.of()),
+            List.of(plans.column("platform")),
+            List.of(Measure.of("count"))));
+  }
+
+  @Test
+  void readsOnlyPagesOfWideColumnsForLookup() {
+    appendSeconds(400);
+    Session session = generator.openSession(generator.findSessionIndex(START_MILLIS + 100_000));
+    PlanNode lookup =
+        plans.latestRows(
+            List.of(plans.compare("user_id", "=", session.getUserId())), true, true, 10);
+    checkResult(lookup);
+
+    long pageBytes = checkResult(lookup).getCount(Counter.REMOTE_BYTES);
+
+    assertThat(pageBytes)
+        .isPositive()
+        .isLessThan(table.getSnapshot().files().getFirst().sizeBytes() / 8);
+    assertThat(table.service.getCache().getMemoryBytes())
+        .isLessThan(20 * table.getSnapshot().getRowCount());
+  }
+
+  @Test
+  void answersAfterColumnOutgrowsItsDictionary() {
+    PlanNode byEvent =
+        Plans.aggregate(
+            plans.scan(List.of(plans.compare("event_id", ">", 0L))),
+            List.of(plans.column("event_id")),
+            List.of(Measure.of("count")));
+    PlanNode byUrl =
+        Plans.aggregate(
+            plans.scan(List.of(plans.compare("url", "like", "%77"))),
+            List.of(plans.column("url")),
+            List.of(Measure.of("count")));
+
+    for (int round = 0; round < 2; round++) {
+      appendSeconds(80);
+      checkResult(byEvent);
+      checkResult(byUrl);
+    }
+    table.runMaintenance();
+
+    checkResult(byEvent);
+    checkResult(byUrl);
+  }
+
+  @Test
+  void computesStepMasksAndIndexedFunnelsOfSessions() {
+    appendSeconds(300);
+    List<Expression> steps =
+        Stream.of("search", "add_to_cart", "checkout", "purchase")
+            .map(type -> plans.compare("event_type", "=", type))
+            .toList();
+    List<Expression> range = List.of(plans.compare("event_time", ">=", START_MILLIS - 100_000));
+
+    for (long windowMillis : new long[] {10_000, 17_000, 60_000, 100_000, 1_800_000}) {
+      PlanNode.Aggregate funnel =
+          (PlanNode.Aggregate)
+              plans.funnel(range, List.of(plans.column("region")), windowMillis, steps);
+      AggregateCall level = funnel.calls().getFirst();
+      AggregateCall mask =
+          new AggregateCall(
+              "window_funnel_steps",
+              level.arguments(),
+              List.of(),
+              false,
+              -1,
+              List.of(),
+              DataType.BIGINT);
+      checkResult(Plans.countLevels(funnel));
+      checkResult(
+          new PlanNode.Aggregate(funnel.input(), funnel.groupColumns(), List.of(level, mask)));
+    }
+  }
+
+  private ShardView getView() {
+    return table
+        .service
+        .getCache()
+        .getTable(table.getSnapshot())
+        .getView(table.getSnapshot(), SHARD);
+  }
+
+  private SimpleQueryContext checkResult(PlanNode plan) {
+    SimpleQueryContext context = new SimpleQueryContext();
+    List<List<Object>> expected =
+        TestTable.executeGeneric(plan, table.readRows(table.getSnapshot().files(), SHARD));
+    assertThat(
+            TestTable.countRows(table.execute(plan, table.getSnapshot(), List.of(SHARD), context)))
+        .isEqualTo(TestTable.countRows(expected));
+    assertThat(expected).isNotEmpty();
+    return context;
+  }
+
+  private void appendSeconds(int seconds) {
+    EventBatchBuilder rows = new EventBatchBuilder(1000 * seconds);
+    long firstOffset = table.getSnapshot().getRowCount();
+    generator.generateEvents(
+        nowMillis,
+        nowMillis + 1000L * seconds,
+        _ -> true,
+        event -> rows.appendEvent(event, 0, firstOffset + rows.getRowCount()));
+    nowMillis += 1000L * seconds;
+    table.appendRows(rows.build());
+  }
+}
