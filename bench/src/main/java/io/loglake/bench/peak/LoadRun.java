@@ -38,6 +38,12 @@ final class LoadRun {
               startMillis > 0 ? startMillis : System.currentTimeMillis(),
               ingest.getStartArrivalMillis(),
               options);
+      if (startMillis > 0 && System.currentTimeMillis() > schedule.measureStartMillis()) {
+        errors.recordError(
+            "late start",
+            "Part %d was ready only after the warm-up; choose a later --start-time"
+                .formatted(part.index));
+      }
       PeakCommand.printProgress(
           "Opened %d connections to %d query nodes; the measurement runs from %s to %s"
               .formatted(
