@@ -5,6 +5,8 @@ import static io.loglake.core.storage.ObjectStore.ReadPriority.SCAN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.Filter;
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.Checkpoint;
@@ -72,14 +74,22 @@ class EndpointTest {
             List.of(new Checkpoint.SourceRange(0, 0, new SourcePosition("topic", 5, 0))),
             List.of(file),
             List.of()));
+    Filter closer =
+        Filter.afterHandler("Closes the exchange, as a node's listener does", HttpExchange::close);
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    server.createContext(
-        RestCatalogHandler.PATH_PREFIX,
-        new RestCatalogHandler(
-            catalog, createCredentials(clockOffset), _ -> "reader", Clock.systemUTC()));
-    server.createContext(
-        S3ReadHandler.PATH_PREFIX,
-        new S3ReadHandler(catalog, store, createCredentials(clockOffset)));
+    server
+        .createContext(
+            RestCatalogHandler.PATH_PREFIX,
+            new RestCatalogHandler(
+                catalog, createCredentials(clockOffset), _ -> "reader", Clock.systemUTC()))
+        .getFilters()
+        .add(closer);
+    server
+        .createContext(
+            S3ReadHandler.PATH_PREFIX,
+            new S3ReadHandler(catalog, store, createCredentials(clockOffset)))
+        .getFilters()
+        .add(closer);
     server.start();
     return "http://127.0.0.1:" + server.getAddress().getPort();
   }
