@@ -23,6 +23,7 @@ record RowOrder(int[] positions, int[] runStarts, long[] times) {
   /** A longer pause starts a new run, which keeps very late rows out of their session's range. */
   private static final long MAX_GAP_MILLIS = 1 << 20;
 
+  private static final long MAX_NARROW_SPAN_MILLIS = (1 << 24) - 1;
   private static final long MAX_SPAN_MILLIS = 1 << 30;
 
   /** Pauses are ignored where they would cut runs shorter than this on average. */
@@ -149,12 +150,13 @@ record RowOrder(int[] positions, int[] runStarts, long[] times) {
     }
     long maxGapMillis =
         gapCount > times.length / MIN_MEAN_RUN_LENGTH ? MAX_SPAN_MILLIS : MAX_GAP_MILLIS;
+    long maxSpanMillis = maxGapMillis == MAX_GAP_MILLIS ? MAX_NARROW_SPAN_MILLIS : MAX_SPAN_MILLIS;
     IntArrayList runStarts = new IntArrayList();
     for (int row = 0, runStart = 0; row < times.length; row++) {
       if (clusterStartRows.get(row)
           || row - runStart == Runs.MAX_RUN_LENGTH
           || exceeds(times[row - 1], times[row], maxGapMillis)
-          || exceeds(times[runStart], times[row], MAX_SPAN_MILLIS)) {
+          || exceeds(times[runStart], times[row], maxSpanMillis)) {
         runStarts.add(row);
         runStart = row;
       }

@@ -64,6 +64,9 @@ final class FunnelKernel {
   /** Names the span index block of each prefix of the steps; empty if the funnel is not indexed. */
   private final List<BlockName> prefixNames = new ArrayList<>();
 
+  /** A query indexes one segment per shard, which bounds what building adds to its latency. */
+  private boolean mayBuildIndex;
+
   /** Throws {@link KernelDeclinedException} if {@code aggregate} has another shape. */
   FunnelKernel(ScanTask task, PlanNode.Aggregate aggregate) {
     this.task = task;
@@ -256,6 +259,7 @@ final class FunnelKernel {
         selections.put(segment, selection);
       }
     }
+    mayBuildIndex = true;
     KeyOrdinals ordinals = reader.view().getKeyOrdinals();
     selections.keySet().forEach(ordinals::getRunOrdinals);
     state.clear(
@@ -296,6 +300,10 @@ final class FunnelKernel {
         !prefixNames.isEmpty()
             && runs.getRowCount() >= Math.min(MIN_INDEXED_ROWS, task.table.getSegmentRows() / 4)
             && Bitmaps.countBits(stepFilter.getAllRuns()) > runs.getRunCount() / Long.SIZE;
+    if (usesIndex && !prefixNames.stream().allMatch(name -> segment.findBlock(name) != null)) {
+      usesIndex = mayBuildIndex;
+      mayBuildIndex = false;
+    }
     SpanIndex index =
         usesIndex
             ? new SpanIndex(

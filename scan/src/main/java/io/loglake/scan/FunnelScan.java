@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FunnelScan {
   private static final int BATCH_RUNS = 256;
+  private static final int MAX_SPARSE_RUNS = 6;
   private static final int PREFETCH_WORDS = 16;
   private static final long LOW_BIT_OF_EACH_BYTE = 0x0101010101010101L;
 
@@ -68,7 +69,7 @@ final class FunnelScan {
     this.grouping = grouping;
     stepWords = new long[stepCount];
     levelWords = new long[stepCount];
-    stepBytes = new long[(stepCount + 7) & ~7];
+    stepBytes = new long[Long.BYTES];
     levelBytes = new long[stepBytes.length];
   }
 
@@ -134,21 +135,29 @@ final class FunnelScan {
       runs = input.existence.getAnyRuns()[word];
       undecided |= ~anyStep & input.existence.getUncertainRuns()[word];
     }
-    transposeWords(stepWords, stepBytes);
-    transposeWords(levelWords, levelBytes);
+    boolean isDense = Long.bitCount(runs) > MAX_SPARSE_RUNS;
+    if (isDense) {
+      transposeWords(stepWords, stepBytes);
+      transposeWords(levelWords, levelBytes);
+    }
     int firstIndex = batchSize;
     int size = batchSize;
     for (long bits = runs; bits != 0; bits &= bits - 1, size++) {
       int bit = Long.numberOfTrailingZeros(bits);
-      long runState = FunnelState.EXISTS;
-      for (int plane = 0; plane < stepCount; plane += Byte.SIZE) {
-        runState |=
-            ((stepBytes[plane + (bit >>> 3)] >>> (bit << 3) & 0xff)
-                    | (levelBytes[plane + (bit >>> 3)] >>> (bit << 3) & 0xff) << Integer.SIZE)
-                << plane;
+      long runState =
+          stepBytes[bit >>> 3] >>> (bit << 3) & 0xff
+              | (levelBytes[bit >>> 3] >>> (bit << 3) & 0xff) << Integer.SIZE;
+      if (!isDense || stepCount > Byte.SIZE) {
+        runState = 0;
+        for (int step = 0; step < stepCount; step++) {
+          runState |=
+              (stepWords[step] >>> bit & 1 | (levelWords[step] >>> bit & 1) << Integer.SIZE)
+                  << step;
+        }
       }
       batchRuns[size] = word << 6 | bit;
-      batchStates[size] = runState & (0xffffffffL | (undecided >>> bit & 1) - 1);
+      batchStates[size] =
+          (runState | FunnelState.EXISTS) & (0xffffffffL | (undecided >>> bit & 1) - 1);
     }
     batchSize = size;
     for (long bits = runs & ~undecided & input.filter.getClippedRuns(word);
@@ -172,16 +181,16 @@ final class FunnelScan {
     }
   }
 
+  /** Gives each of 64 runs a byte with its bits of the first eight {@code words}. */
   private void transposeWords(long[] words, long[] bytes) {
-    for (int plane = 0; plane < stepCount; plane += Byte.SIZE) {
+    for (int part = 0; part < Long.BYTES; part++) {
+      bytes[part] = Long.expand(words[0] >>> (Byte.SIZE * part), LOW_BIT_OF_EACH_BYTE);
+    }
+    for (int step = 1; step < Math.min(stepCount, Byte.SIZE); step++) {
+      long word = words[step];
+      long mask = LOW_BIT_OF_EACH_BYTE << step;
       for (int part = 0; part < Long.BYTES; part++) {
-        long result = 0;
-        for (int step = plane, end = Math.min(stepCount, plane + Byte.SIZE); step < end; step++) {
-          result |=
-              Long.expand(words[step] >>> (Byte.SIZE * part), LOW_BIT_OF_EACH_BYTE)
-                  << (step - plane);
-        }
-        bytes[plane + part] = result;
+        bytes[part] |= Long.expand(word >>> (Byte.SIZE * part), mask);
       }
     }
   }

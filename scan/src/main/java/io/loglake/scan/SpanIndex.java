@@ -14,9 +14,9 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /**
- * For each run of a segment and each prefix of a funnel's steps, one byte that bounds the duration
- * of the run's shortest chain. It serves any window, time range and run-level filter, and funnels
- * with a common prefix share its blocks.
+ * For each prefix of a funnel's steps, a bitmap of the runs that have a chain, and for each one a
+ * byte that bounds the duration of the run's shortest chain. It serves any window, time range and
+ * run-level filter, and funnels with a common prefix share its blocks.
  *
  * <p>The high five bits are the index of the least {@link #SPAN_LIMITS} entry that the chain fits.
  * The low three bits are the offset of the chain's first row, at most 7, which tells whether the
@@ -62,9 +62,13 @@ final class SpanIndex {
           .map(seconds -> seconds * 1000)
           .toArray();
 
-  private static final byte NO_CHAIN = (byte) 0xff;
+  private static final int NO_CHAIN = -1;
 
-  private final long[] entriesByLevel;
+  private final long[] chainRunsByStep;
+  private final long[] entriesByStep;
+
+  /** Per step, the index of the first entry of each word of runs. */
+  private final int[][] firstEntriesByStep;
 
   /**
    * Runs with a span index below these have a chain that certainly, or possibly, fits the window.
@@ -79,13 +83,21 @@ final class SpanIndex {
       List<BlockName> prefixNames,
       long windowMillis,
       Supplier<SegmentSteps> allSteps) {
-    entriesByLevel = new long[prefixNames.size()];
-    for (int index = 0; index < entriesByLevel.length; index++) {
-      int level = index + 1;
-      entriesByLevel[index] =
-          reader
-              .getDerivedBlock(prefixNames.get(index), () -> buildBlock(allSteps.get(), level))
-              .getSection(0);
+    chainRunsByStep = new long[prefixNames.size()];
+    entriesByStep = new long[prefixNames.size()];
+    firstEntriesByStep =
+        new int[prefixNames.size()][Math.ceilDiv(reader.getRuns().getRunCount(), Long.SIZE) + 1];
+    for (int step = 0; step < prefixNames.size(); step++) {
+      int level = step + 1;
+      Block block =
+          reader.getDerivedBlock(prefixNames.get(step), () -> buildBlock(allSteps.get(), level));
+      chainRunsByStep[step] = block.getSection(0);
+      entriesByStep[step] = block.getSection(1);
+      int[] firstEntries = firstEntriesByStep[step];
+      for (int word = 0, entry = 0; word < firstEntries.length - 1; word++) {
+        entry += Long.bitCount(NativeMemory.getLong(block.getSection(0), word));
+        firstEntries[word + 1] = entry;
+      }
     }
     int position = Arrays.binarySearch(SPAN_LIMITS, windowMillis);
     certainLimit = position >= 0 ? position + 1 : ~position;
@@ -93,24 +105,22 @@ final class SpanIndex {
   }
 
   void prefetchWord(int word, Prefetcher prefetcher) {
-    for (long entries : entriesByLevel) {
-      prefetcher.addAddress(entries + (long) word * Long.SIZE);
+    for (int step = 0; step < entriesByStep.length; step++) {
+      prefetcher.addAddress(entriesByStep[step] + firstEntriesByStep[step][word]);
+      prefetcher.addAddress(entriesByStep[step] + firstEntriesByStep[step][word + 1]);
     }
   }
 
   /** Returns which of 64 runs certainly reach level {@code step + 1} on their own. */
   long matchCertainRuns(int step, int word) {
-    return CodeMatcher.matchBytesBelow(
-        entriesByLevel[step] + (long) word * Long.SIZE, OFFSET_BITS, certainLimit);
+    return matchRuns(step, word, certainLimit);
   }
 
   /** Returns which of 64 runs may reach level {@code step + 1} although they do not certainly. */
   long matchUndecidedRuns(int step, int word) {
     return possibleLimit == certainLimit
         ? 0
-        : CodeMatcher.matchBytesBelow(
-                entriesByLevel[step] + (long) word * Long.SIZE, OFFSET_BITS, possibleLimit)
-            & ~matchCertainRuns(step, word);
+        : matchRuns(step, word, possibleLimit) & ~matchCertainRuns(step, word);
   }
 
   /**
@@ -118,33 +128,57 @@ final class SpanIndex {
    * starts.
    */
   int getChainStart(int level, int run) {
-    return NativeMemory.getUnsignedByte(entriesByLevel[level - 1], run) & MAX_OFFSET;
+    int entry =
+        firstEntriesByStep[level - 1][run >>> 6]
+            + Long.bitCount(
+                NativeMemory.getLong(chainRunsByStep[level - 1], run >>> 6) & ~(-1L << run));
+    return NativeMemory.getUnsignedByte(entriesByStep[level - 1], entry) & MAX_OFFSET;
+  }
+
+  private long matchRuns(int step, int word, int spanLimit) {
+    long runs = NativeMemory.getLong(chainRunsByStep[step], word);
+    return Long.expand(
+        CodeMatcher.matchBytesBelow(
+            entriesByStep[step] + firstEntriesByStep[step][word],
+            Long.bitCount(runs),
+            OFFSET_BITS,
+            spanLimit),
+        runs);
   }
 
   private static Block buildBlock(SegmentSteps steps, int level) {
-    byte[] entries = new byte[steps.runs.getRunCount()];
-    Arrays.fill(entries, NO_CHAIN);
     long[] candidates = steps.getStep(0).getAnyRuns().clone();
     for (int step = 1; step < level; step++) {
       Bitmaps.intersect(candidates, steps.getStep(step).getAnyRuns());
     }
     int[] runs = Bitmaps.listBits(candidates, Bitmaps.countBits(candidates));
+    byte[] entries = new byte[runs.length];
+    int entryCount = 0;
     Prefetcher prefetcher = new Prefetcher();
     for (int from = 0; from < runs.length; from += Long.SIZE) {
       int to = Math.min(runs.length, from + Long.SIZE);
+      steps.runs.prefetchRuns(runs, from, to, prefetcher);
       for (int index = from; index < to; index++) {
         steps.prefetchRun(runs[index], (1 << level) - 1, level > 1, prefetcher);
       }
       prefetcher.loadLines();
       for (int index = from; index < to; index++) {
         steps.openRun(runs[index]);
-        entries[runs[index]] = computeEntry(steps, level);
+        int entry = computeEntry(steps, level);
+        if (entry == NO_CHAIN) {
+          candidates[runs[index] >>> 6] &= ~(1L << runs[index]);
+        } else {
+          entries[entryCount++] = (byte) entry;
+        }
       }
     }
-    return Block.create(new long[0], MemorySegment.ofArray(entries));
+    return Block.create(
+        new long[0],
+        MemorySegment.ofArray(candidates),
+        MemorySegment.ofArray(entries).asSlice(0, entryCount));
   }
 
-  private static byte computeEntry(SegmentSteps steps, int level) {
+  private static int computeEntry(SegmentSteps steps, int level) {
     int bestSpan = SPAN_LIMITS.length;
     int bestOffset = 0;
     for (int lastRow = steps.findChainEnd(level, 0);
@@ -159,8 +193,6 @@ final class SpanIndex {
       }
       lastRow = steps.findChainEnd(level, firstRow + 1);
     }
-    return bestSpan == SPAN_LIMITS.length
-        ? NO_CHAIN
-        : (byte) (bestSpan << OFFSET_BITS | bestOffset);
+    return bestSpan == SPAN_LIMITS.length ? NO_CHAIN : bestSpan << OFFSET_BITS | bestOffset;
   }
 }

@@ -33,15 +33,15 @@ public final class CodeMatcher {
   }
 
   /**
-   * Returns a bit for each of the 64 bytes at {@code address} that is below {@code limit} after a
-   * right shift by {@code shift}. Shifted bytes are below 128, and {@code limit} is 0 to 128. Plain
-   * words are faster here than an unsigned vector comparison.
+   * Returns a bit for each of {@code count} (up to 64) bytes at {@code address} that is below
+   * {@code limit} after a right shift by {@code shift}. Shifted bytes are below 128, and {@code
+   * limit} is 0 to 128. Plain words are faster here than an unsigned vector comparison.
    */
-  public static long matchBytesBelow(long address, int shift, int limit) {
+  public static long matchBytesBelow(long address, int count, int shift, int limit) {
     long valueMask = LOW_BITS * (0x7f & 0xff >>> shift);
     long complement = LOW_BITS * (128 - limit);
     long bits = 0;
-    for (int index = 0; index < Long.BYTES; index++) {
+    for (int index = 0; Byte.SIZE * index < count; index++) {
       bits |=
           Long.compress(
                   (NativeMemory.getLong(address, index) >>> shift & valueMask) + complement,

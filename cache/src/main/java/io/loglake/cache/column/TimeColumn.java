@@ -6,31 +6,44 @@ import io.loglake.cache.block.Prefetcher;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.LongVector;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
-/** The time column, as 32-bit offsets from the first time of each run. */
+/** The time column, as 24-bit or 32-bit offsets from the first time of each run. */
 public final class TimeColumn implements CachedColumn {
   private final Runs runs;
   private final long offsets;
+  private final int width;
+  private final int mask;
 
   public TimeColumn(Block block, Runs runs) {
     this.runs = runs;
     offsets = block.getSection(0);
+    width = (int) block.getHeader(0);
+    mask = -1 >>> (Integer.SIZE - Byte.SIZE * width);
   }
 
   public static Block encode(int[] runStarts, long[] times) {
-    int[] offsets = new int[runStarts[runStarts.length - 1]];
+    long maxSpan = 0;
+    for (int run = 0; run < runStarts.length - 1; run++) {
+      maxSpan = Math.max(maxSpan, times[runStarts[run + 1] - 1] - times[runStarts[run]]);
+    }
+    int width = maxSpan < 1 << 24 ? 3 : 4;
+    ByteBuffer offsets =
+        ByteBuffer.allocate(Math.multiplyExact(width, times.length) + 1)
+            .order(ByteOrder.LITTLE_ENDIAN);
     for (int run = 0; run < runStarts.length - 1; run++) {
       for (int row = runStarts[run]; row < runStarts[run + 1]; row++) {
-        offsets[row] = (int) (times[row] - times[runStarts[run]]);
+        offsets.putInt(width * row, (int) (times[row] - times[runStarts[run]]));
       }
     }
-    return Block.create(new long[0], MemorySegment.ofArray(offsets));
+    return Block.create(new long[] {width}, MemorySegment.ofBuffer(offsets));
   }
 
   /** Returns the milliseconds between the first row of the run and {@code row}. */
   public int getOffset(int row) {
-    return NativeMemory.getInt(offsets, row);
+    return NativeMemory.getInt(offsets + (long) width * row, 0) & mask;
   }
 
   /**
@@ -47,12 +60,12 @@ public final class TimeColumn implements CachedColumn {
   }
 
   public void prefetchRows(int firstRow, int rowCount, Prefetcher prefetcher) {
-    prefetcher.addRange(offsets + 4L * firstRow, 4 * rowCount);
+    prefetcher.addRange(offsets + (long) width * firstRow, width * rowCount);
   }
 
   /** Loads the rows that are {@code distance} after {@code rows[0..count)} into the CPU cache. */
   public void loadRows(int[] rows, int count, int distance, Prefetcher prefetcher) {
-    prefetcher.loadElements(offsets + 4L * distance, Integer.BYTES, rows, 0, count);
+    prefetcher.loadElements(offsets + (long) width * distance + width - 1, width, rows, 0, count);
   }
 
   @Override

@@ -122,7 +122,7 @@ final class TimeClip {
     }
 
     private int searchHeads(TimeColumn times, int count, int[] counts) {
-      times.loadRows(firstRows, count, 1, prefetcher);
+      times.loadRows(firstRows, count, 0, prefetcher);
       times.loadRows(firstRows, count, HEAD_ROWS - 1, prefetcher);
       int remainingCount = 0;
       for (int index = 0; index < count; index++) {
