@@ -65,6 +65,7 @@ final class CompactionPlanner implements AutoCloseable {
    */
   private final LongSupplier monotonicMillis;
 
+  private final LongSupplier retentionMillis;
   private volatile double maxDebt;
 
   private record RunningJob(
@@ -76,7 +77,9 @@ final class CompactionPlanner implements AutoCloseable {
       Catalog catalog,
       ObjectStore store,
       RpcClient client,
-      LongSupplier monotonicMillis) {
+      LongSupplier monotonicMillis,
+      LongSupplier retentionMillis) {
+    this.retentionMillis = retentionMillis;
     this.context = context;
     this.settings = settings;
     this.catalog = catalog;
@@ -203,7 +206,7 @@ final class CompactionPlanner implements AutoCloseable {
       return Optional.empty();
     }
     nextRetentionCheckMillis.put(key, nowMillis + RETENTION_INTERVAL.toMillis());
-    long expiryMillis = RetentionPolicy.computeExpiryMillis(retention, context.clock().millis());
+    long expiryMillis = RetentionPolicy.computeExpiryMillis(retention, retentionMillis.getAsLong());
     List<DataFile> inputs =
         RetentionPolicy.selectFiles(
                 key.findFiles(table, new TimeRange(Long.MIN_VALUE, expiryMillis - 1)),
@@ -218,7 +221,7 @@ final class CompactionPlanner implements AutoCloseable {
     // Waiting for running merges lets one commit remove a whole partition.
     return inputs.isEmpty() || inputs.stream().anyMatch(files::isBusy)
         ? Optional.empty()
-        : Optional.of(JobPlan.createRetention(inputs, expiryMillis));
+        : Optional.of(JobPlan.createRetention(inputs, retention, expiryMillis));
   }
 
   private void startJob(FileSet.Key key, TableSchema schema, FileSet files, JobPlan plan) {

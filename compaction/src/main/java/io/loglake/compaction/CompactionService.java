@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,7 +31,11 @@ public final class CompactionService implements AutoCloseable {
   private static final Duration LEASE_DURATION = Duration.ofSeconds(20);
   private static final Duration LEASE_INTERVAL = Duration.ofSeconds(6);
   private static final Duration PLANNING_INTERVAL = Duration.ofMillis(500);
+  private static final LongSupplier MONOTONIC_MILLIS =
+      () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+
   private final Catalog catalog;
+  private final RetentionClock retentionClock;
   private final MergeWorker worker;
   private final Supplier<CompactionPlanner> plannerFactory;
 
@@ -48,6 +53,7 @@ public final class CompactionService implements AutoCloseable {
         CompactionSettings.parse(context.settings()).fitToHeap(context.heapBytes());
     this.catalog = catalog;
     worker = new MergeWorker(context, settings, catalog, store);
+    retentionClock = new RetentionClock(context.clock()::millis, MONOTONIC_MILLIS);
     plannerFactory =
         () ->
             new CompactionPlanner(
@@ -56,7 +62,8 @@ public final class CompactionService implements AutoCloseable {
                 catalog,
                 store,
                 client,
-                () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+                MONOTONIC_MILLIS,
+                retentionClock::readMillis);
   }
 
   public static CompactionService start(
@@ -102,6 +109,7 @@ public final class CompactionService implements AutoCloseable {
   }
 
   private void planJobs() {
+    retentionClock.readMillis();
     if (!holdsLease) {
       stopPlanner();
       return;

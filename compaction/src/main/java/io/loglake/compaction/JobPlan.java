@@ -2,21 +2,29 @@ package io.loglake.compaction;
 
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableChange.Operation;
+import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One commit: the files that it replaces and how.
  *
  * @param outputLevel the level of merged files; retention keeps each file's level
+ * @param retention for RETENTION, the table option that it was planned with
  * @param expiryMillis for RETENTION, the start of the oldest time partition that is kept
  */
-record JobPlan(Operation operation, List<DataFile> inputs, int outputLevel, long expiryMillis) {
+record JobPlan(
+    Operation operation,
+    List<DataFile> inputs,
+    int outputLevel,
+    @Nullable Duration retention,
+    long expiryMillis) {
   static JobPlan createMerge(List<DataFile> inputs, int outputLevel) {
-    return new JobPlan(Operation.COMPACT, inputs, outputLevel, Long.MIN_VALUE);
+    return new JobPlan(Operation.COMPACT, inputs, outputLevel, null, Long.MIN_VALUE);
   }
 
-  static JobPlan createRetention(List<DataFile> inputs, long expiryMillis) {
-    return new JobPlan(Operation.RETENTION, inputs, 0, expiryMillis);
+  static JobPlan createRetention(List<DataFile> inputs, Duration retention, long expiryMillis) {
+    return new JobPlan(Operation.RETENTION, inputs, 0, retention, expiryMillis);
   }
 
   /**

@@ -116,7 +116,8 @@ final class CompactionHarness implements AutoCloseable {
           return network.apply(address, () -> worker.handleRequest(request));
         };
     CompactionPlanner planner =
-        new CompactionPlanner(context, settings, client, store, rpc, () -> elapsedMillis);
+        new CompactionPlanner(
+            context, settings, client, store, rpc, () -> elapsedMillis, () -> NOW_MILLIS);
     catalog.addChangeListener(planner::enqueueChange);
     planners.add(planner);
   }

@@ -11,6 +11,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +61,38 @@ class RetentionTest {
       assertThat(harness.listFiles()).containsExactly(kept);
       assertThat(harness.callCounts).isEmpty();
     }
+  }
+
+  @Test
+  void keepsRowsWhenRetentionIsExtendedDuringJob() {
+    try (CompactionHarness harness = new CompactionHarness(Map.of("retention", "3d"))) {
+      harness.appendRows(100, EXPIRY_MILLIS - 500);
+      CompletableFuture<Void> gate = new CompletableFuture<>();
+      harness.network = (_, call) -> gate.thenCompose(_ -> call.get());
+      harness.startJobs(Duration.ZERO);
+      CompactionHarness.waitUntil(() -> !harness.callCounts.isEmpty());
+      harness.catalog.setTableOptions("events", Map.of("retention", "30d"));
+      gate.complete(null);
+      harness.runUntilIdle();
+      assertThat(harness.readRows()).hasSize(100);
+    }
+  }
+
+  @Test
+  void followsForwardClockJumpAtTwiceRealSpeed() {
+    AtomicLong offsetMillis = new AtomicLong(NOW_MILLIS);
+    AtomicLong elapsedMillis = new AtomicLong();
+    RetentionClock clock =
+        new RetentionClock(() -> offsetMillis.get() + elapsedMillis.get(), elapsedMillis::get);
+    elapsedMillis.set(1000);
+    assertThat(clock.readMillis()).isEqualTo(NOW_MILLIS + 1000);
+    offsetMillis.addAndGet(365 * DAY_MILLIS);
+    elapsedMillis.set(2000);
+    assertThat(clock.readMillis()).isEqualTo(NOW_MILLIS + 3000);
+    offsetMillis.set(0);
+    assertThat(clock.readMillis()).isEqualTo(2000);
+    offsetMillis.set(NOW_MILLIS);
+    assertThat(clock.readMillis()).isEqualTo(NOW_MILLIS + 2000);
   }
 
   @Test

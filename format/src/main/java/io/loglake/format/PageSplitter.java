@@ -14,8 +14,8 @@ import java.util.List;
  */
 final class PageSplitter {
   /**
-   * The limit of the variable-length bytes of a page's rows, over all columns. One row may exceed
-   * it.
+   * The limit of the fixed-width bytes, and of the variable-length bytes, of a page's rows, over
+   * all columns. One row may exceed it.
    */
   private static final long MAX_PAGE_BYTES = 1 << 20;
 
@@ -27,7 +27,10 @@ final class PageSplitter {
   /** Returns ranges of {@code positions}, which count through all {@code batches}. */
   static List<RowRange> splitRows(
       List<Batch> batches, int inputRowCount, int[] positions, int maxPageRows) {
-    int pageRows = Math.ceilDiv(positions.length, Math.ceilDiv(positions.length, maxPageRows));
+    int rowLimit =
+        Math.clamp(
+            MAX_PAGE_BYTES / Long.BYTES / batches.getFirst().columns().size(), 1, maxPageRows);
+    int pageRows = Math.ceilDiv(positions.length, Math.ceilDiv(positions.length, rowLimit));
     int[] rowBytes = new int[inputRowCount];
     int firstRow = 0;
     for (Batch batch : batches) {
