@@ -14,6 +14,14 @@ public interface QueryContext {
 
   void releaseMemory(long bytes);
 
+  /**
+   * Returns the bytes past which an operator over a table scan should work in several passes, to
+   * leave room for those on other cores.
+   */
+  default long getOperatorMemoryShare() {
+    return Long.MAX_VALUE;
+  }
+
   void addCount(Counter counter, long amount);
 
   /** Waits for I/O and lets another task use this task's core in the meantime. */

@@ -37,6 +37,11 @@ public final class SimpleQueryContext implements QueryContext {
   }
 
   @Override
+  public long getOperatorMemoryShare() {
+    return memoryLimitBytes / 2;
+  }
+
+  @Override
   public void checkCanceled() {
     LogLakeException cause = cancellationCause;
     if (cause != null) {

@@ -14,10 +14,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.core.vector.LongVector;
+import io.loglake.core.vector.Vectors;
 import io.loglake.engine.memory.Batches;
 import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expression;
@@ -39,6 +41,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -399,6 +402,67 @@ class OperatorTest {
         .extracting("errorCode")
         .isEqualTo(ErrorCode.OUT_OF_MEMORY);
     assertThat(context.getReservedBytes()).isZero();
+  }
+
+  @Test
+  void findsDistinctKeysInsideAndOutsideADenseRange() {
+    Random random = new Random(1);
+    List<List<Object>> rows =
+        IntStream.range(0, 200_000)
+            .mapToObj(
+                row ->
+                    Collections.<Object>singletonList(
+                        row % 50 == 0 ? null : random.nextLong(-5L * row - 1, 200_000 + 5L * row)))
+            .toList();
+    List<Batch> batches =
+        com.google.common.collect.Lists.partition(rows, 4000).stream()
+            .map(part -> Vectors.createBatch(List.of(BIGINT), part))
+            .toList();
+    assertThat(
+            Plans.sortRows(
+                plans.readRows(
+                    new PlanNode.Aggregate(
+                        plans.addBatches(List.of(BIGINT), batches), List.of(0), List.of()))))
+        .isEqualTo(Plans.sortRows(rows.stream().distinct().toList()));
+  }
+
+  @Test
+  void rereadsATableInPassesInsteadOfExceedingTheMemoryLimit() {
+    Random random = new Random(1);
+    List<DataType> types = TYPES.subList(0, 3);
+    List<Batch> batches =
+        Stream.generate(
+                () -> Vectors.createBatch(types, Plans.generateRows(types, 500, 100_000, random)))
+            .limit(100)
+            .toList();
+    PlanNode scan =
+        new PlanNode.TableScan(
+            1,
+            IntStream.range(0, 3)
+                .mapToObj(index -> new Column(index, "c" + index, types.get(index), true))
+                .toList());
+    PlanSource source = node -> node.equals(scan) ? BatchStream.of(batches) : null;
+    for (PlanNode plan :
+        List.of(
+            new PlanNode.Aggregate(scan, List.of(2, 0), List.of(Plans.createCall("max", types, 2))),
+            new PlanNode.Join(JoinType.FULL, scan, scan, List.of(0), List.of(0), null),
+            new PlanNode.Window(
+                scan,
+                List.of(0),
+                List.of(new SortKey(2, false, false)),
+                new PlanNode.Frame(true, null, 0L),
+                List.of(Plans.createCall("count", types))))) {
+      Function<QueryContext, List<List<Object>>> readRows =
+          context ->
+              Plans.sortRows(
+                  Engine.execute(plan, source, context).readAll().stream()
+                      .flatMap(batch -> Vectors.toRows(plan.getOutputTypes(), batch).stream())
+                      .toList());
+      SimpleQueryContext limitedContext = new SimpleQueryContext(2_000_000);
+      assertThat(readRows.apply(limitedContext))
+          .isEqualTo(readRows.apply(new SimpleQueryContext()));
+      assertThat(limitedContext.getReservedBytes()).isZero();
+    }
   }
 
   @Test

@@ -115,11 +115,7 @@ final class ArithmeticFunctions {
         call ->
             switch (call.type().kind()) {
               case DOUBLE -> Kernels.combineDoubles(doubleOperator);
-              case NUMERIC ->
-                  Kernels.mapRows(
-                      call,
-                      false,
-                      row -> numericOperator.apply(row.getNumeric(0), row.getNumeric(1)));
+              case NUMERIC -> Kernels.combineNumerics(numericOperator);
               case INTEGER ->
                   Kernels.combineLongs(
                       (left, right) -> Math.toIntExact(longOperator.applyAsLong(left, right)));

@@ -11,6 +11,7 @@ import static java.util.Objects.requireNonNull;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.DoubleVector;
 import io.loglake.core.vector.LongVector;
+import io.loglake.core.vector.ObjectVector;
 import io.loglake.engine.ValueText;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.value.Numbers;
@@ -64,6 +65,17 @@ public final class Casts {
                   : Numbers.toDouble(input.values()[row], source.scale());
         }
         return new DoubleVector(results, input.nulls(), count);
+      };
+    }
+    if (source.isLongBacked() && target.equals(NUMERIC)) {
+      return (arguments, count) -> {
+        LongVector input = (LongVector) arguments.getFirst();
+        @Nullable Object[] results = new Object[count];
+        for (int row = 0; row < count; row++) {
+          results[row] =
+              input.isNull(row) ? null : BigDecimal.valueOf(input.values()[row], source.scale());
+        }
+        return new ObjectVector(results, count);
       };
     }
     return Kernels.mapRows(

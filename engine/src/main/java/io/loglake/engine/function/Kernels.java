@@ -5,6 +5,7 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.DoubleVector;
 import io.loglake.core.vector.LongVector;
+import io.loglake.core.vector.ObjectVector;
 import io.loglake.core.vector.VectorBuilder;
 import io.loglake.core.vector.Vectors;
 import io.loglake.engine.memory.Batches;
@@ -15,6 +16,7 @@ import io.loglake.engine.value.Numbers;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BinaryOperator;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.LongBinaryOperator;
 import java.util.function.LongUnaryOperator;
@@ -162,6 +164,20 @@ final class Kernels {
         }
       }
       return results.build();
+    };
+  }
+
+  static Kernel combineNumerics(BinaryOperator<BigDecimal> function) {
+    return (arguments, count) -> {
+      @Nullable Object[] left = ((ObjectVector) arguments.get(0)).values();
+      @Nullable Object[] right = ((ObjectVector) arguments.get(1)).values();
+      @Nullable Object[] results = new Object[count];
+      for (int row = 0; row < count; row++) {
+        if (left[row] instanceof BigDecimal first && right[row] instanceof BigDecimal second) {
+          results[row] = Numbers.checkNumeric(function.apply(first, second));
+        }
+      }
+      return new ObjectVector(results, count);
     };
   }
 }

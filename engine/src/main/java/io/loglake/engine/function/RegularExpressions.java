@@ -1,7 +1,5 @@
 package io.loglake.engine.function;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
@@ -9,9 +7,10 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
-import org.jspecify.annotations.Nullable;
 
 /** Compiles PostgreSQL regular expressions with RE2/J, which matches in linear time. */
 final class RegularExpressions {
@@ -20,28 +19,21 @@ final class RegularExpressions {
   private static final Pattern REPETITION_PATTERN =
       Pattern.compile("^\\{(?:\\d{1,4},)?(\\d{1,4}),?\\}");
   private static final Pattern NON_GREEDY_PATTERN = Pattern.compile("[*+?}]\\?");
-  private static final Cache<List<String>, Pattern> CACHE =
-      CacheBuilder.newBuilder().maximumSize(128).build();
+  private static final int MAX_CACHED_PATTERN_COUNT = 64;
 
   private RegularExpressions() {}
 
-  /** Returns a compiler for one kernel, which remembers the last pattern. */
+  /**
+   * Returns a caching compiler for one kernel. Threads that share a pattern would contend for its
+   * pool of matching state.
+   */
   static BiFunction<String, String, Pattern> createCompiler() {
-    return new BiFunction<>() {
-      private String lastText = "";
-      private String lastFlags = "";
-      private @Nullable Pattern lastPattern;
-
-      @Override
-      public Pattern apply(String text, String flags) {
-        if (lastPattern == null || !text.equals(lastText) || !flags.equals(lastFlags)) {
-          lastPattern =
-              CACHE.asMap().computeIfAbsent(List.of(text, flags), _ -> compile(text, flags));
-          lastText = text;
-          lastFlags = flags;
-        }
-        return lastPattern;
+    Map<List<String>, Pattern> patterns = new HashMap<>();
+    return (text, flags) -> {
+      if (patterns.size() > MAX_CACHED_PATTERN_COUNT) {
+        patterns.clear();
       }
+      return patterns.computeIfAbsent(List.of(text, flags), _ -> compile(text, flags));
     };
   }
 

@@ -6,6 +6,7 @@ import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.core.vector.BytesVector;
+import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.MapVector;
 import io.loglake.engine.QueryContext;
 import io.loglake.engine.aggregate.AggregateRegistry;
@@ -32,6 +33,9 @@ final class AggregateOperator extends Operator {
 
   private @Nullable HashAggregation firstGroups;
   private @Nullable PartitionedAggregation otherGroups;
+
+  /** For SELECT DISTINCT of one integer column, the keys that need no hashing. */
+  private @Nullable DenseKeySet denseKeys;
 
   AggregateOperator(BatchStream input, PlanNode.Aggregate original, QueryContext context) {
     super(input, context);
@@ -63,6 +67,7 @@ final class AggregateOperator extends Operator {
       firstGroups = aggregateInput();
     }
     Batch results = firstGroups.readResults();
+    results = results != null || denseKeys == null ? results : denseKeys.readKeys();
     return results != null || otherGroups == null ? results : otherGroups.readResults();
   }
 
@@ -72,7 +77,12 @@ final class AggregateOperator extends Operator {
     for (Batch inputBatch = readInput(); inputBatch != null; inputBatch = readInput()) {
       Batch batch = Batches.selectColumns(inputBatch, inputColumns);
       if (finder != null) {
-        routeRows(batch, finder, aggregation);
+        routeRows(
+            denseKeys == null
+                ? batch
+                : denseKeys.addKeys((LongVector) batch.getColumn(0), batch.rowCount()),
+            finder,
+            aggregation);
         continue;
       }
       aggregation.addBatch(batch);
@@ -83,10 +93,23 @@ final class AggregateOperator extends Operator {
               .noneMatch(column -> column instanceof BytesVector || column instanceof MapVector)) {
         finder = aggregation.getTable().createFinder();
         otherGroups = new PartitionedAggregation(node, inputTypes, memory.getContext());
+        if (node.calls().isEmpty()
+            && node.groupColumns().size() == 1
+            && inputTypes.getFirst().isLongBacked()) {
+          denseKeys = DenseKeySet.tryCreate(getKeys(aggregation), memory);
+        }
       }
+    }
+    if (denseKeys != null) {
+      denseKeys.removeKeys(getKeys(aggregation));
     }
     input.close();
     return aggregation;
+  }
+
+  private static LongVector getKeys(HashAggregation aggregation) {
+    return (LongVector)
+        aggregation.getTable().getKeys(0, aggregation.getTable().getGroupCount()).getFirst();
   }
 
   private void routeRows(Batch batch, GroupTable.Finder finder, HashAggregation aggregation) {
@@ -115,5 +138,6 @@ final class AggregateOperator extends Operator {
     }
     firstGroups = null;
     otherGroups = null;
+    denseKeys = null;
   }
 }

@@ -10,6 +10,7 @@ import io.loglake.engine.plan.Expressions;
 import io.loglake.engine.plan.PlanNode;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -82,28 +83,60 @@ public final class OperatorFactory {
       }
       case PlanNode.Project project -> createProject(project.input(), null, project.expressions());
       case PlanNode.Aggregate aggregate ->
-          new AggregateOperator(
-              open(aggregate.input(), AggregateOperator.findInputColumns(aggregate)),
+          openInPasses(
               aggregate,
-              context);
+              aggregate.groupColumns(),
+              pass ->
+                  new AggregateOperator(
+                      pass.selectRows(
+                          open(aggregate.input(), AggregateOperator.findInputColumns(aggregate)),
+                          aggregate.groupColumns()),
+                      aggregate,
+                      pass));
       case PlanNode.Sort sort ->
           sort.keys().isEmpty()
               ? new LimitOperator(open(sort.input()), sort.offset(), sort.limit(), context)
               : new SortOperator(open(sort.input()), sort, context);
       case PlanNode.Join join ->
-          new JoinOperator(
-              open(join.left()),
-              memory -> joinTables.getTable(join, () -> open(join.right()), memory),
+          openInPasses(
               join,
-              usedColumns == null ? selectAllColumns(join) : usedColumns,
-              context);
-      case PlanNode.Window window -> new WindowOperator(open(window.input()), window, context);
+              join.leftKeys(),
+              pass ->
+                  new JoinOperator(
+                      pass.selectRows(open(join.left()), join.leftKeys()),
+                      memory ->
+                          joinTables.getTable(
+                              join,
+                              () -> pass.selectRows(open(join.right()), join.rightKeys()),
+                              memory),
+                      join,
+                      usedColumns == null ? selectAllColumns(join) : usedColumns,
+                      pass));
+      case PlanNode.Window window ->
+          openInPasses(
+              window,
+              window.partitionColumns(),
+              pass ->
+                  new WindowOperator(
+                      pass.selectRows(open(window.input()), window.partitionColumns()),
+                      window,
+                      pass));
       case PlanNode.UnionAll union ->
           new LazyStream(
               union.inputs().stream()
                   .<Supplier<BatchStream>>map(input -> () -> open(input))
                   .toList());
     };
+  }
+
+  private BatchStream openInPasses(
+      PlanNode node,
+      List<Integer> keyColumns,
+      Function<MultiPassStream.Pass, BatchStream> operatorFactory) {
+    return !keyColumns.isEmpty()
+            && node.getChildren().stream().allMatch(MultiPassStream::isRepeatable)
+        ? new MultiPassStream(operatorFactory, context)
+        : operatorFactory.apply(MultiPassStream.Pass.createSingle(context));
   }
 
   private BatchStream createProject(

@@ -130,6 +130,14 @@ public final class Numbers {
   }
 
   private static int computeLeadingDigit(BigDecimal value) {
-    return Math.abs(value.scaleByPowerOfTen(-4 * computeWeight(value)).intValue());
+    int droppedDigitCount = value.scale() + 4 * computeWeight(value);
+    if (!isCompact(value) || value.signum() == 0) {
+      return Math.abs(value.scaleByPowerOfTen(-4 * computeWeight(value)).intValue());
+    }
+    long digits = Math.abs(getUnscaledLong(value));
+    return (int)
+        (droppedDigitCount < 0
+            ? digits * POWERS_OF_TEN[-droppedDigitCount]
+            : digits / POWERS_OF_TEN[droppedDigitCount]);
   }
 }

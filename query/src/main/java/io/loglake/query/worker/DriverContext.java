@@ -13,13 +13,16 @@ final class DriverContext implements QueryContext {
   private final QueryAccount account;
   private final SchedulingPolicy.TaskSchedule schedule;
   private final CpuScheduler scheduler;
+  private final long operatorShareBytes;
 
   private final Thread thread = Thread.currentThread();
   private long sliceStartNanos = System.nanoTime();
   private long sliceStartCpuNanos = THREADS.getCurrentThreadCpuTime();
   private long busyNanos;
 
-  DriverContext(QueryAccount account, SchedulingPolicy.TaskSchedule schedule) {
+  DriverContext(
+      QueryAccount account, SchedulingPolicy.TaskSchedule schedule, long operatorShareBytes) {
+    this.operatorShareBytes = operatorShareBytes;
     this.account = account;
     this.schedule = schedule;
     scheduler = schedule.getScheduler();
@@ -45,6 +48,11 @@ final class DriverContext implements QueryContext {
   @Override
   public void releaseMemory(long bytes) {
     account.releaseMemory(bytes);
+  }
+
+  @Override
+  public long getOperatorMemoryShare() {
+    return operatorShareBytes;
   }
 
   @Override

@@ -15,6 +15,10 @@ public final class MemoryPool {
     this.queryLimitBytes = queryLimitBytes;
   }
 
+  long getQueryLimitBytes() {
+    return queryLimitBytes;
+  }
+
   public long getReservedBytes() {
     return reservedBytes.get();
   }

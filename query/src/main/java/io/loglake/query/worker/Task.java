@@ -113,11 +113,15 @@ final class Task implements AutoCloseable {
             resources.policy().openSchedule(arrivalNanos, request.isLookup()));
     int driverCount = Math.min(work.shardGroups().size(), resources.policy().getCoreCount());
     runningDriverCount.set(driverCount);
+    long operatorShareBytes = resources.memory().getQueryLimitBytes() / (driverCount + 1);
 
     for (int index = 0; index < driverCount; index++) {
       work.schedule()
           .getScheduler()
-          .submit(arrivalNanos, () -> runDriver(work, new DriverContext(account, work.schedule())));
+          .submit(
+              arrivalNanos,
+              () ->
+                  runDriver(work, new DriverContext(account, work.schedule(), operatorShareBytes)));
     }
   }
 
