@@ -28,7 +28,7 @@ final class QueryGenerator {
   }
 
   Query generateQuery() {
-    return switch (random.nextInt(20)) {
+    return switch (random.nextInt(25)) {
       case 0, 1 -> generateLookup();
       case 2, 3, 4, 5, 6 -> generateReport(expressions::generateCommonAggregate);
       case 7, 8 ->
@@ -42,7 +42,8 @@ final class QueryGenerator {
       case 15, 16 -> generateJoin();
       case 17 -> generateWindow();
       case 18 -> generateSubquery();
-      default -> generateComposition();
+      case 19 -> generateComposition();
+default -> createQuery(new RelationGenerator(table, random).generateRelation(1 + random.nextInt(4)), false);
     };
   }
 

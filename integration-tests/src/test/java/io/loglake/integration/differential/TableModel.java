@@ -81,7 +81,7 @@ final class TableModel {
   private void generateRows(int rowCount, long nowMillis, Random random) {
     long spanMillis = choose(random, List.of(600_000L, 7_200_000L, 3 * 86_400_000L));
     long resolutionMillis = choose(random, List.of(1L, 1000L, 5000L));
-    double hotFraction = choose(random, List.of(0.0, 0.1, 0.4));
+    double hotFraction = choose(random, List.of(0.0, 0.1, 0.6));
     while (rows.size() < rowCount) {
       Map<String, Object> session = new HashMap<>();
       listAllColumns().forEach(column -> session.put(column.name(), column.generateValue(random)));
