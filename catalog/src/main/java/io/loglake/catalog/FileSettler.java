@@ -55,10 +55,11 @@ final class FileSettler {
                                   state.getHeader(), tableId, "manifest", random),
                               group))
               .toList();
-      submitter.apply(
-          new Command.SettleFiles(
-              new Delta.Settlement(
-                  tableId, files.stream().map(DataFile::path).toList(), manifests)));
+      var _ =
+          submitter.apply(
+              new Command.SettleFiles(
+                  new Delta.Settlement(
+                      tableId, files.stream().map(DataFile::path).toList(), manifests)));
     }
   }
 }

@@ -56,8 +56,9 @@ final class GarbageCollector {
             .max()
             .orElse(0);
     if (firstRetainedId > history.header().firstRetainedSnapshotId()) {
-      submitter.apply(
-          new Command.AdvanceHeader(history.header().catalogId(), firstRetainedId, 0, 0, 0));
+      var _ =
+          submitter.apply(
+              new Command.AdvanceHeader(history.header().catalogId(), firstRetainedId, 0, 0, 0));
     }
   }
 

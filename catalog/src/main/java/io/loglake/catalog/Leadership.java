@@ -96,18 +96,20 @@ final class Leadership {
   /** Commits what depends only on time and heartbeats. It never waits for the object store. */
   void updateNodesAndEpoch() {
     if (!state.getHeader().isInitialized()) {
-      submitter.apply(new Command.Initialize(ObjectPaths.createRandomId(new SecureRandom())));
+      var _ =
+          submitter.apply(new Command.Initialize(ObjectPaths.createRandomId(new SecureRandom())));
     }
     long nowMillis = getCatalogTimeMillis();
     List<NodeInfo> changedNodes = nodeTracker.findChangedNodes(state, nowMillis);
     if (!changedNodes.isEmpty()
         || nowMillis - stateMachine.getCatalogTimeMillis() > MAX_IDLE_MILLIS) {
-      submitter.apply(new Command.UpdateNodes(changedNodes));
+      var _ = submitter.apply(new Command.UpdateNodes(changedNodes));
     }
     if (nowMillis / epochMillis > epochCheckMillis / epochMillis) {
       CatalogState.Header header = state.getHeader();
-      submitter.apply(
-          new Command.AdvanceHeader(header.catalogId(), 0, 0, header.uploadEpoch() + 1, 0));
+      var _ =
+          submitter.apply(
+              new Command.AdvanceHeader(header.catalogId(), 0, 0, header.uploadEpoch() + 1, 0));
     }
     epochCheckMillis = nowMillis;
   }
@@ -128,9 +130,10 @@ final class Leadership {
       isStoreFull = exception.getErrorCode() == ErrorCode.DISK_FULL;
       throw exception;
     }
-    submitter.apply(
-        new Command.AdvanceHeader(
-            image.header().catalogId(), 0, 0, 0, image.baseSnapshot().snapshotId()));
+    var _ =
+        submitter.apply(
+            new Command.AdvanceHeader(
+                image.header().catalogId(), 0, 0, 0, image.baseSnapshot().snapshotId()));
     backupContent = content;
     nextBackupMillis = getCatalogTimeMillis() + backupIntervalMillis;
   }

@@ -36,6 +36,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 final class Workload implements AutoCloseable {
   private static final int READERS_PER_NODE = 2;
   private static final Duration READ_INTERVAL = Duration.ofMillis(300);
+  private static final Duration PROBE_INTERVAL = Duration.ofSeconds(2);
   private static final int DUMP_PAGE_OFFSETS = 200_000;
 
   private final String table;
@@ -50,6 +51,7 @@ final class Workload implements AutoCloseable {
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("workload-", 0).factory());
   private final List<Future<?>> readers = new ArrayList<>();
   private final Future<?> production;
+  private volatile long lastSuccessMicros;
   private volatile boolean isProducing = true;
   private volatile boolean isReading = true;
 
@@ -81,6 +83,7 @@ final class Workload implements AutoCloseable {
     this.producer =
         new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
     this.production = executor.submit(this::produceRecords);
+    readers.add(executor.submit(this::probeWhileReadersWait));
     for (int index = 0; index < sqlUrls.size() * READERS_PER_NODE; index++) {
       int readerIndex = index;
       readers.add(
@@ -193,6 +196,32 @@ final class Workload implements AutoCloseable {
     }
   }
 
+  /**
+   * A machine that loses power closes no connection, so its readers wait for their socket timeout.
+   * While no read succeeds, new connections find out when records are queryable again.
+   */
+  private void probeWhileReadersWait() {
+    while (isReading) {
+      Uninterruptibles.sleepUninterruptibly(PROBE_INTERVAL);
+      if (getElapsedMicros() - lastSuccessMicros
+          > TimeUnit.MICROSECONDS.convert(PROBE_INTERVAL) / 2) {
+        for (String url : sqlUrls) {
+          var _ =
+              executor.submit(
+                  () -> {
+                    try (var client = new SqlClient(url)) {
+                      return recordRead(
+                          "node%d/probe".formatted(sqlUrls.indexOf(url) + 1),
+                          client,
+                          Query.COVERAGE,
+                          0);
+                    }
+                  });
+        }
+      }
+    }
+  }
+
   /** Ranges are log-uniform in length, and most end now. */
   private Query drawQuery(SplittableRandom random) {
     Query.Kind kind =
@@ -244,6 +273,9 @@ final class Workload implements AutoCloseable {
               pinnedId,
               List.of(String.valueOf(exception.getMessage())),
               String.valueOf(exception.getSQLState()));
+    }
+    if (read.sqlState() == null) {
+      lastSuccessMicros = read.endMicros();
     }
     reads.add(read);
     return read;
