@@ -27,6 +27,7 @@ import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.engine.plan.Expressions;
+import io.loglake.engine.plan.PlanNode;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -176,6 +177,27 @@ class ExpressionTest {
     assertThatThrownBy(() -> ValueText.parse("1e99999999", NUMERIC))
         .extracting("errorCode")
         .isEqualTo(ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE);
+  }
+
+  @Test
+  void splitsBatchesWhoseValuesAreLarge() {
+    Plans plans = new Plans();
+    BytesVector text =
+        createText(IntStream.range(0, 1000).mapToObj(Integer::toString).toArray(String[]::new));
+    PlanNode input =
+        plans.addBatches(
+            List.of(VARCHAR),
+            List.of(
+                new Batch(List.of(text), 1000), new Batch(List.of(Plans.encodeText(text)), 1000)));
+    Expression length = createCall("length", createCall("||", TEXT, "x".repeat(200_000)));
+    List<List<Object>> expected =
+        IntStream.range(0, 2000)
+            .mapToObj(row -> List.<Object>of(200_000L + Integer.toString(row % 1000).length()))
+            .toList();
+    assertThat(plans.readRows(new PlanNode.Project(input, List.of(length)))).isEqualTo(expected);
+    assertThatThrownBy(() -> evaluate(length, text))
+        .extracting("errorCode")
+        .isEqualTo(ErrorCode.PROGRAM_LIMIT_EXCEEDED);
   }
 
   @Test

@@ -1,7 +1,9 @@
 package io.loglake.engine.expression;
 
 import io.loglake.core.type.DataType;
+import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.ColumnVector;
+import io.loglake.engine.function.BatchTooLargeException;
 import io.loglake.engine.memory.Batches;
 import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.engine.memory.VectorConcatenation;
@@ -58,6 +60,10 @@ final class ConditionalNode implements ExpressionNode {
       branches.add(branch);
       branchOffset += branch.size();
       remainingCount = removeNegative(remaining, remainingCount);
+    }
+    if (type.kind() == TypeKind.VARCHAR) {
+      BatchTooLargeException.checkSize(
+          branches.stream().mapToLong(VectorConcatenation::countBytes).sum());
     }
     return VectorConcatenation.concatenate(type, branches, MemoryAccount.createUnlimited())
         .gather(sourcePositions, rows.count());

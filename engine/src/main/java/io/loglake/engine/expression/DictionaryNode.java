@@ -6,9 +6,14 @@ import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DictionaryVector;
+import io.loglake.core.vector.ObjectVector;
 import io.loglake.core.vector.VectorBuilder;
+import io.loglake.engine.function.BatchTooLargeException;
 import io.loglake.engine.hash.DictionaryCache;
+import io.loglake.engine.memory.Batches;
+import io.loglake.engine.memory.VectorConcatenation;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * selected row first uses it, so unused entries cost nothing and cannot raise errors.
  */
 final class DictionaryNode implements ExpressionNode {
+  /** The cached results are discarded past this size. */
+  private static final long MAX_RESULT_BYTES = 16 << 20;
+
   private final ExpressionNode source;
 
   /** The function, which reads column 0. */
@@ -30,6 +38,7 @@ final class DictionaryNode implements ExpressionNode {
 
   private VectorBuilder resultBuilder;
   private ColumnVector results;
+  private long resultBytes;
 
   DictionaryNode(ExpressionNode source, ExpressionNode function, DataType type) {
     this.source = source;
@@ -50,7 +59,9 @@ final class DictionaryNode implements ExpressionNode {
     if (slots == null) {
       return function.evaluate(new Batch(List.of(input), count));
     }
-    if (slots != resultPositions) {
+    if (slots != resultPositions || resultBytes > MAX_RESULT_BYTES) {
+      Arrays.fill(slots, 0, slots == resultPositions ? slots.length : 0, DictionaryCache.EMPTY);
+      resultBytes = 0;
       resultPositions = slots;
       resultBuilder = new VectorBuilder(type);
       results = resultBuilder.build();
@@ -85,11 +96,23 @@ final class DictionaryNode implements ExpressionNode {
         codes.add(slot - 1);
       }
     }
+    // If the function fails, the entries marked above have no result, so the cache must be
+    // discarded.
+    long previousBytes = resultBytes;
+    resultBytes = Long.MAX_VALUE;
     ColumnVector values =
         function.evaluate(
             new Batch(
                 List.of(encoded.dictionary().gather(codes.elements(), codes.size())),
                 codes.size()));
+    long addedBytes =
+        type.kind() == TypeKind.VARCHAR
+            ? VectorConcatenation.countBytes(values)
+            : values instanceof ObjectVector objects
+                ? Batches.estimateBytes(Arrays.asList(objects.values()))
+                : values.getSizeBytes();
+    BatchTooLargeException.checkSize(addedBytes);
+    resultBytes = previousBytes + addedBytes;
     for (int index = 0; index < codes.size(); index++) {
       if (!values.isNull(index)) {
         slots[DictionaryCache.toSlot(codes.getInt(index))] = resultBuilder.size();

@@ -5,7 +5,9 @@ import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DictionaryVector;
 import io.loglake.core.vector.DoubleVector;
 import io.loglake.core.vector.LongVector;
+import io.loglake.core.vector.MapVector;
 import io.loglake.core.vector.Vectors;
+import io.loglake.engine.function.BatchTooLargeException;
 import io.loglake.engine.memory.Batches;
 import io.loglake.engine.plan.Expression.Literal;
 import java.util.Collections;
@@ -29,6 +31,9 @@ final class LiteralNode implements ExpressionNode {
   public ColumnVector evaluateRows(Selection rows) {
     int count = rows.count();
     if (repeated.size() < count) {
+      if (value instanceof BytesVector || value instanceof MapVector) {
+        BatchTooLargeException.checkSize(value.getSizeBytes() * count);
+      }
       repeated = value.gather(new int[count], count);
     }
     return switch (repeated) {

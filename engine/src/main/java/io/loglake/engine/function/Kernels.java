@@ -3,12 +3,16 @@ package io.loglake.engine.function;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
+import io.loglake.core.vector.BytesVector;
+import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.DictionaryVector;
 import io.loglake.core.vector.DoubleVector;
 import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.ObjectVector;
 import io.loglake.core.vector.VectorBuilder;
 import io.loglake.core.vector.Vectors;
 import io.loglake.engine.memory.Batches;
+import io.loglake.engine.memory.VectorConcatenation;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.Literal;
@@ -25,7 +29,6 @@ import org.jspecify.annotations.Nullable;
 /** Builds kernels from functions of one row. Unless stated, a NULL argument gives NULL. */
 final class Kernels {
   private static final long MAX_VALUE_LENGTH = 16 << 20;
-  private static final long MAX_RESULT_BYTES = 512 << 20;
 
   private Kernels() {}
 
@@ -53,13 +56,12 @@ final class Kernels {
     }
   }
 
-  static void checkResultBytes(long bytes) {
-    if (bytes > MAX_RESULT_BYTES) {
-      throw new LogLakeException(
-          ErrorCode.PROGRAM_LIMIT_EXCEEDED,
-          "Function results of one batch are too large: bytes=%d, maxBytes=%d"
-              .formatted(bytes, MAX_RESULT_BYTES));
+  /** Removes any dictionary encoding, unless the repeated entries would be too large. */
+  static BytesVector flattenText(ColumnVector vector) {
+    if (vector instanceof DictionaryVector) {
+      BatchTooLargeException.checkSize(VectorConcatenation.countBytes(vector));
     }
+    return Vectors.flatten(vector);
   }
 
   /** Returns the argument's value if it is a non-NULL literal. */
@@ -158,7 +160,7 @@ final class Kernels {
               checkValueLength(text.length());
             }
             resultBytes += Batches.estimateBytes(result);
-            checkResultBytes(resultBytes);
+            BatchTooLargeException.checkSize(resultBytes);
             results.appendValue(result);
           }
         }

@@ -2,7 +2,6 @@ package io.loglake.engine.function;
 
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
-import io.loglake.core.vector.Vectors;
 import io.loglake.engine.plan.Expression.Call;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -120,7 +119,7 @@ final class PatternFunctions {
           pattern.matchRows(
               ignoresCase
                   ? TextFunctions.convertCase(arguments.getFirst(), false)
-                  : Vectors.flatten(arguments.getFirst()),
+                  : Kernels.flattenText(arguments.getFirst()),
               count);
     }
     return Kernels.mapRows(

@@ -8,7 +8,6 @@ import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.VectorBuilder;
-import io.loglake.core.vector.Vectors;
 import io.loglake.engine.ValueText;
 import io.loglake.engine.function.ScalarRegistry.Typing;
 import io.loglake.engine.memory.Batches;
@@ -156,7 +155,7 @@ final class TextFunctions {
 
   private static Kernel createLengthKernel(boolean countsCodePoints) {
     return (arguments, count) -> {
-      BytesVector input = Vectors.flatten(arguments.getFirst());
+      BytesVector input = Kernels.flattenText(arguments.getFirst());
       byte[] bytes = input.bytes();
       int[] offsets = input.offsets();
       boolean hasMultibyte = countsCodePoints && !isAscii(input);
@@ -181,7 +180,7 @@ final class TextFunctions {
 
   /** Maps each code point by itself, so the result does not depend on a locale. */
   static BytesVector convertCase(ColumnVector vector, boolean isUpper) {
-    BytesVector input = Vectors.flatten(vector);
+    BytesVector input = Kernels.flattenText(vector);
     if (isAscii(input)) {
       byte[] bytes = Arrays.copyOf(input.bytes(), input.offsets()[input.size()]);
       ByteSearch.flipCase(bytes, isUpper ? (byte) 'a' : (byte) 'A');
@@ -211,13 +210,13 @@ final class TextFunctions {
   }
 
   private static ColumnVector concatenatePair(List<ColumnVector> arguments, int count) {
-    BytesVector left = Vectors.flatten(arguments.get(0));
-    BytesVector right = Vectors.flatten(arguments.get(1));
+    BytesVector left = Kernels.flattenText(arguments.get(0));
+    BytesVector right = Kernels.flattenText(arguments.get(1));
     int[] offsets = new int[count + 1];
     for (int row = 0; row < count; row++) {
       Kernels.checkValueLength((long) left.getLength(row) + right.getLength(row));
       offsets[row + 1] = offsets[row] + left.getLength(row) + right.getLength(row);
-      Kernels.checkResultBytes(offsets[row + 1]);
+      BatchTooLargeException.checkSize(offsets[row + 1]);
     }
     byte[] bytes = new byte[offsets[count]];
     for (int row = 0; row < count; row++) {

@@ -137,7 +137,8 @@ public final class VectorConcatenation {
     return new BytesVector(bytes, offsets, concatenateNulls(vectors, size, memory), size);
   }
 
-  private static long countBytes(ColumnVector vector) {
+  /** Returns the total length of the values of a VARCHAR or BYTEA vector. */
+  public static long countBytes(ColumnVector vector) {
     if (vector instanceof DictionaryVector(int[] codes, BytesVector dictionary, int size)) {
       long byteCount = 0;
       for (int position = 0; position < size; position++) {

@@ -6,12 +6,15 @@ import io.loglake.core.vector.ColumnVector;
 import io.loglake.engine.Evaluator;
 import io.loglake.engine.ExpressionCompiler;
 import io.loglake.engine.QueryContext;
+import io.loglake.engine.function.BatchTooLargeException;
 import io.loglake.engine.memory.Batches;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expressions;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +24,11 @@ final class ProjectOperator extends Operator {
   private final List<Evaluator> evaluators;
   private final BitSet usedColumns = new BitSet();
   private final List<Expression> expressions;
+  private final BitSet readColumns;
+
+  /** The halves of batches whose values were too large to compute at once. */
+  private final Deque<Batch> pendingBatches = new ArrayDeque<>();
+
   private int[] positions = new int[0];
   private long outputBytes;
 
@@ -34,14 +42,37 @@ final class ProjectOperator extends Operator {
     this.expressions = expressions;
     evaluators = expressions.stream().map(ExpressionCompiler::compile).toList();
     expressions.forEach(expression -> usedColumns.or(Expressions.findColumns(expression)));
+    readColumns = predicate == null ? new BitSet() : Expressions.findColumns(predicate);
+    readColumns.or(usedColumns);
   }
 
   @Override
   @Nullable Batch computeBatch() {
-    Batch batch = input.readBatch();
+    Batch batch = pendingBatches.isEmpty() ? input.readBatch() : pendingBatches.pop();
     if (batch == null) {
       return null;
     }
+    try {
+      return projectBatch(batch);
+    } catch (BatchTooLargeException exception) {
+      int half = batch.rowCount() / 2;
+      if (half == 0) {
+        throw exception;
+      }
+      pendingBatches.push(
+          Batches.gatherColumns(
+              batch,
+              readColumns,
+              Batches.createRange(half, batch.rowCount() - half),
+              batch.rowCount() - half));
+      pendingBatches.push(
+          Batches.gatherColumns(batch, readColumns, Batches.createRange(0, half), half));
+      return new Batch(List.of(), 0);
+    }
+  }
+
+  private Batch projectBatch(Batch inputBatch) {
+    Batch batch = inputBatch;
     if (predicate != null && batch.rowCount() > 0) {
       positions = memory.grow(positions, batch.rowCount());
       int count = predicate.selectRows(batch, positions);
