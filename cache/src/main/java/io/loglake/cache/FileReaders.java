@@ -2,14 +2,19 @@ package io.loglake.cache;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.loglake.cache.block.BlockCache;
-import io.loglake.cache.block.BlockGroup;
+import com.github.benmanes.caffeine.cache.Policy;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
+import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
+import io.loglake.core.table.TimeRange;
 import io.loglake.format.DataFileReader;
+import io.loglake.format.RowRange;
 import java.time.Duration;
-import java.util.Objects;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Keeps data files open, so that footers, indexes and dictionaries are read once. Thread-safe. */
@@ -17,66 +22,101 @@ final class FileReaders {
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
 
   private final ObjectStore store;
-  private final BlockCache blocks;
   private final AsyncCache<String, OpenFile> openFiles;
 
-  private record OpenFile(DataFileReader reader, BlockGroup pages) {}
+  /** {@code sliceByColumn} has the reads of {@link #prefetchSlice}. */
+  private record OpenFile(
+      DataFileReader reader, PageCache pages, Map<Column, CompletableFuture<Void>> sliceByColumn) {
+    int getWeight() {
+      return (int) Math.min(Integer.MAX_VALUE, reader.getSizeBytes() + pages.getSizeBytes());
+    }
+  }
 
-  FileReaders(ObjectStore store, BlockCache blocks, long heapBytes) {
+  FileReaders(ObjectStore store, long heapBytes) {
     this.store = store;
-    this.blocks = blocks;
     openFiles =
         Caffeine.newBuilder()
             .maximumWeight(heapBytes)
             .expireAfterAccess(IDLE_TIMEOUT)
-            .<String, OpenFile>weigher(
-                (_, file) -> (int) Math.min(Integer.MAX_VALUE, file.reader.getSizeBytes()))
-            .<String, OpenFile>evictionListener(
-                (_, file, _) -> blocks.dropGroup(Objects.requireNonNull(file).pages))
+            .<String, OpenFile>weigher((_, file) -> file.getWeight())
             .buildAsync();
   }
 
   CompletableFuture<DataFileReader> openReader(DataFile file, ReadPriority priority) {
-    return openFiles
-        .get(
-            file.path(),
-            (_, _) -> {
-              BlockGroup pages = new BlockGroup();
-              return DataFileReader.open(
-                      new PageCache(store, blocks, pages, file.level() == 0), file, priority)
-                  .thenApply(reader -> new OpenFile(reader, pages));
-            })
-        .thenApply(OpenFile::reader);
+    return openFile(file, priority).thenApply(OpenFile::reader);
   }
 
-  /** Weighs the readers again; they grow as they read indexes and dictionaries. */
+  /**
+   * Reads {@code columns} of a level-0 file for the ascending, disjoint {@code slice} into its
+   * {@link PageCache}, once and in one request. Completes normally even if the read fails.
+   */
+  CompletableFuture<Void> prefetchSlice(
+      DataFile file, List<BucketRange> slice, List<Column> columns, ReadPriority priority) {
+    return openFile(file, priority)
+        .thenCompose(
+            open -> {
+              synchronized (open.sliceByColumn) {
+                List<Column> missing =
+                    columns.stream()
+                        .filter(column -> !open.sliceByColumn.containsKey(column))
+                        .toList();
+                if (!missing.isEmpty()) {
+                  CompletableFuture<Void> read = fetchSlice(open.reader, slice, missing, priority);
+                  missing.forEach(column -> open.sliceByColumn.put(column, read));
+                }
+                return CompletableFuture.allOf(
+                    columns.stream()
+                        .map(open.sliceByColumn::get)
+                        .toArray(CompletableFuture[]::new));
+              }
+            })
+        .exceptionally(_ -> null);
+  }
+
+  /** Weighs the readers again; they grow as they read indexes, dictionaries and pages. */
   void updateWeights() {
-    openFiles
-        .synchronous()
-        .policy()
-        .eviction()
-        .orElseThrow()
+    Policy.Eviction<String, OpenFile> eviction =
+        openFiles.synchronous().policy().eviction().orElseThrow();
+    eviction
         .coldest(Integer.MAX_VALUE)
         .forEach(
             (path, file) -> {
-              int weight =
-                  openFiles
-                      .synchronous()
-                      .policy()
-                      .eviction()
-                      .orElseThrow()
-                      .weightOf(path)
-                      .orElse(Integer.MAX_VALUE);
-              if (file.reader.getSizeBytes() > 1.25 * weight) {
+              if (file.getWeight() > 1.25 * eviction.weightOf(path).orElse(Integer.MAX_VALUE)) {
                 openFiles.synchronous().asMap().replace(path, file, file);
               }
             });
   }
 
   void closeReader(DataFile file) {
-    CompletableFuture<OpenFile> openFile = openFiles.asMap().remove(file.path());
-    if (openFile != null) {
-      var _ = openFile.thenAccept(removed -> blocks.dropGroup(removed.pages));
-    }
+    openFiles.synchronous().invalidate(file.path());
+  }
+
+  private CompletableFuture<OpenFile> openFile(DataFile file, ReadPriority priority) {
+    return openFiles.get(
+        file.path(),
+        (_, _) -> {
+          PageCache pages = new PageCache(store);
+          return DataFileReader.open(file.level() == 0 ? pages : store, file, priority)
+              .thenApply(reader -> new OpenFile(reader, pages, new HashMap<>()));
+        });
+  }
+
+  private static CompletableFuture<Void> fetchSlice(
+      DataFileReader reader, List<BucketRange> slice, List<Column> columns, ReadPriority priority) {
+    DataFile file = reader.getFile();
+    return SourceRows.uniteRows(
+            slice.stream()
+                .map(buckets -> reader.findRows(buckets, TimeRange.ALL, priority))
+                .toList())
+        .thenCompose(
+            rows ->
+                reader.fetchRows(
+                    columns,
+                    RowRange.countRows(rows) * (file.sizeBytes() / Math.max(1, file.rowCount()))
+                            > PageCache.MAX_BYTES
+                        ? List.of()
+                        : rows,
+                    priority))
+        .thenAccept(_ -> {});
   }
 }

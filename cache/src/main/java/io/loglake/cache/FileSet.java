@@ -37,7 +37,13 @@ final class FileSet {
             .mapToObj(
                 part ->
                     new Segment(
-                        table, shard, this.files, part, partCount, estimatedRowCount / partCount))
+                        table,
+                        shard,
+                        this.files,
+                        part,
+                        partCount,
+                        estimatedRowCount / partCount,
+                        null))
             .toList();
   }
 

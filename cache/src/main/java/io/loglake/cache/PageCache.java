@@ -1,71 +1,95 @@
 package io.loglake.cache;
 
-import io.loglake.cache.block.Block;
-import io.loglake.cache.block.BlockCache;
-import io.loglake.cache.block.BlockGroup;
-import io.loglake.cache.block.NativeMemory;
 import io.loglake.core.storage.ByteRange;
 import io.loglake.core.storage.ObjectStore;
-import java.lang.foreign.MemorySegment;
+import io.loglake.core.storage.ObjectStore.ReadPriority;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Caches the byte ranges of one file that are likely to be read again: those of lookups, and those
- * of a level-0 file, which is read again when compaction takes only a part of a merged segment.
+ * Keeps the byte ranges that were read from one level-0 file, and answers reads within them. A node
+ * reads its whole slice of such a file at once; its shards share the pages, and read them again if
+ * compaction takes only a part of a merged segment. Thread-safe.
  */
-record PageCache(ObjectStore store, BlockCache blocks, BlockGroup pages, boolean cachesAllReads)
-    implements ObjectStore {
-  /** Below the score of any segment block, so pages are evicted first until they are reused. */
-  private static final float INITIAL_SCORE = 0.5f;
+final class PageCache implements ObjectStore {
+  /** Nothing more is kept beyond this size, where reads are large enough to share few pages. */
+  static final int MAX_BYTES = 8 << 20;
 
-  private static final int MAX_RANGE_BYTES = 1 << 20;
+  private final ObjectStore store;
+  private final NavigableMap<Long, Entry> entryByOffset = new TreeMap<>();
+  private long sizeBytes;
+
+  private record Entry(ByteRange range, CompletableFuture<byte[]> content) {
+    boolean contains(ByteRange part) {
+      return !content.isCompletedExceptionally()
+          && part.offset() + part.length() <= range.offset() + range.length();
+    }
+
+    CompletableFuture<byte[]> readPart(ByteRange part) {
+      int start = (int) (part.offset() - range.offset());
+      return part.equals(range)
+          ? content
+          : content.thenApply(bytes -> Arrays.copyOfRange(bytes, start, start + part.length()));
+    }
+  }
+
+  PageCache(ObjectStore store) {
+    this.store = store;
+  }
+
+  synchronized long getSizeBytes() {
+    return sizeBytes;
+  }
 
   @Override
   public CompletableFuture<List<byte[]>> readRanges(
       String path, List<ByteRange> ranges, ReadPriority priority) {
-    if (!cachesAllReads && priority != ReadPriority.LOOKUP) {
-      return store.readRanges(path, ranges, priority);
-    }
-    Map<ByteRange, byte[]> contentByRange = new HashMap<>();
+    List<CompletableFuture<byte[]>> parts = new ArrayList<>();
     List<ByteRange> missing = new ArrayList<>();
-    for (ByteRange range : ranges) {
-      Block block = blocks.tryAcquire(pages, range);
-      if (block == null) {
+    CompletableFuture<List<byte[]>> fetch = new CompletableFuture<>();
+    synchronized (this) {
+      for (ByteRange range : ranges) {
+        Map.Entry<Long, Entry> floor = entryByOffset.floorEntry(range.offset());
+        if (floor != null && floor.getValue().contains(range)) {
+          parts.add(floor.getValue().readPart(range));
+          continue;
+        }
+        int index = missing.size();
         missing.add(range);
-      } else {
-        byte[] content = new byte[range.length()];
-        NativeMemory.copyBytes(block.getSection(0), content, 0, content.length);
-        block.release();
-        contentByRange.put(range, content);
+        parts.add(fetch.thenApply(contents -> contents.get(index)));
+        if (sizeBytes + range.length() <= MAX_BYTES) {
+          addEntry(new Entry(range, parts.getLast()));
+        }
       }
     }
-    CompletableFuture<List<byte[]>> fetch =
-        missing.isEmpty()
-            ? CompletableFuture.completedFuture(List.of())
-            : store.readRanges(path, missing, priority);
-    return fetch.thenApply(
-        contents -> {
-          for (int index = 0; index < missing.size(); index++) {
-            contentByRange.put(missing.get(index), contents.get(index));
-            insertRange(missing.get(index), contents.get(index));
-          }
-          return ranges.stream()
-              .map(range -> Objects.requireNonNull(contentByRange.get(range)))
-              .toList();
-        });
+    if (!missing.isEmpty()) {
+      var _ =
+          CompletableFuture.completedFuture(missing)
+              .thenCompose(_ -> store.readRanges(path, missing, priority))
+              .handle(
+                  (contents, failure) ->
+                      failure == null
+                          ? fetch.complete(contents)
+                          : fetch.completeExceptionally(failure));
+    }
+    return CompletableFuture.allOf(parts.toArray(CompletableFuture[]::new))
+        .thenApply(_ -> parts.stream().map(CompletableFuture::join).toList());
   }
 
-  private void insertRange(ByteRange range, byte[] content) {
-    if (content.length <= MAX_RANGE_BYTES) {
-      Block block = Block.create(new long[0], MemorySegment.ofArray(content));
-      blocks.insertBlock(pages, range, block, INITIAL_SCORE);
-      block.release();
-    }
+  /** Replaces the entries that start within {@code entry}, which would hide it from later reads. */
+  private void addEntry(Entry entry) {
+    Map<Long, Entry> replaced =
+        entryByOffset.subMap(entry.range.offset(), entry.range.offset() + entry.range.length());
+    sizeBytes +=
+        entry.range.length()
+            - replaced.values().stream().mapToLong(old -> old.range.length()).sum();
+    replaced.clear();
+    entryByOffset.put(entry.range.offset(), entry);
   }
 
   @Override

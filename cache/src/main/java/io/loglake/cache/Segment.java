@@ -6,12 +6,14 @@ import io.loglake.core.table.DataFile;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TimeRange;
+import io.loglake.core.vector.ColumnVector;
 import io.loglake.format.RowRange;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +44,13 @@ final class Segment {
   final BlockGroup blocks = new BlockGroup();
   volatile @Nullable Origin origin;
 
-  /** The running load, which other requests wait for. */
-  final AtomicReference<@Nullable CompletableFuture<Void>> runningLoad = new AtomicReference<>();
+  /** The running build, which other requests wait for. */
+  final AtomicReference<@Nullable CompletableFuture<Void>> runningBuild = new AtomicReference<>();
+
+  final AtomicBoolean hasReadAhead = new AtomicBoolean();
+
+  /** If not null, the segment has only the rows of the pages that may hold these bucket keys. */
+  final @Nullable ColumnVector keys;
 
   /** The columns that the background has loaded once. It does not load them again if evicted. */
   final Set<Integer> prefetchedFieldIds = ConcurrentHashMap.newKeySet();
@@ -56,7 +63,9 @@ final class Segment {
       List<DataFile> files,
       int partIndex,
       int partCount,
-      long estimatedRowCount) {
+      long estimatedRowCount,
+      @Nullable ColumnVector keys) {
+    this.keys = keys;
     this.table = table;
     this.shard = shard;
     this.files = files;
@@ -73,6 +82,16 @@ final class Segment {
   TimeRange getTimes() {
     Origin loaded = origin;
     return loaded == null ? fileTimes : loaded.times;
+  }
+
+  /** Returns a new segment for {@code selectedKeys} in all parts of this segment's files. */
+  Segment selectKeys(ColumnVector selectedKeys) {
+    return new Segment(table, shard, files, 0, 1, 0, selectedKeys);
+  }
+
+  boolean isInMemory(List<Column> columns) {
+    return Arrays.stream(Structure.values()).allMatch(blocks::isInMemory)
+        && columns.stream().map(this::getBlockName).allMatch(blocks::isInMemory);
   }
 
   boolean hasStructure() {

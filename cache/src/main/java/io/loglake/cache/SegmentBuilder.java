@@ -1,5 +1,6 @@
 package io.loglake.cache;
 
+import com.google.common.collect.Lists;
 import io.loglake.cache.Segment.Structure;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.column.RowRanges;
@@ -8,11 +9,13 @@ import io.loglake.cache.column.TimeColumn;
 import io.loglake.cache.column.VectorParts;
 import io.loglake.core.Futures;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
+import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.ColumnVector;
+import io.loglake.format.DataFileReader;
 import io.loglake.format.FetchedRows;
 import io.loglake.format.RowRange;
 import java.util.ArrayList;
@@ -70,21 +73,18 @@ final class SegmentBuilder {
         && (hasRequired || requiredName instanceof Integer)
         && tryAcquire(Structure.RUNS)
         && tryAcquire(Structure.SOURCE_ROWS)) {
+      Function<Column, List<ColumnVector>> input =
+          fetchColumns(missing, origin.fileRows(), priority);
       Runs runs = new Runs(Objects.requireNonNull(blocks.get(Structure.RUNS)));
       int[] positions =
-          SourceRows.decode(
-              Objects.requireNonNull(blocks.get(Structure.SOURCE_ROWS)), runs, runs.getAllRows());
-      encodeColumns(
-          missing,
-          fetchColumns(missing, origin.fileRows(), priority),
-          positions,
-          runs.copyStarts());
+          SourceRows.decodeAll(Objects.requireNonNull(blocks.get(Structure.SOURCE_ROWS)), runs);
+      encodeColumns(missing, input, countRows(origin.fileRows()), positions, runs.copyStarts());
       return;
     }
     Column clusterColumn =
         origin != null
             ? origin.clusterColumn()
-            : table.clusterColumns.findColumn(schema, segment.files);
+            : segment.keys != null ? null : table.clusterColumns.findColumn(schema, segment.files);
     List<List<RowRange>> fileRows = origin != null ? origin.fileRows() : findFileRows(priority);
     if (clusterColumn != null && !missing.contains(clusterColumn)) {
       missing.add(clusterColumn);
@@ -93,20 +93,28 @@ final class SegmentBuilder {
     fetched.addAll(
         List.of(schema.getColumn(schema.bucketFieldId()), schema.getColumn(schema.timeFieldId())));
     Function<Column, List<ColumnVector>> input = fetchColumns(fetched, fileRows, priority);
-    int[] sourceRows =
-        IntStream.range(0, fileRows.stream().mapToInt(RowRange::countRows).sum()).toArray();
+    int[] sourceRows = new int[countRows(fileRows)];
+    Arrays.setAll(sourceRows, row -> row);
     RowOrder order = encodeStructure(input, sourceRows, fileRows, clusterColumn);
-    encodeColumns(missing, input, order.positions(), order.runStarts());
+    encodeColumns(missing, input, sourceRows.length, order.positions(), order.runStarts());
+  }
+
+  private static int countRows(List<List<RowRange>> fileRows) {
+    return fileRows.stream().mapToInt(RowRange::countRows).sum();
   }
 
   /** Builds a new segment from {@code inputs}, whose files are this segment's files in order. */
-  void mergeSegments(List<SegmentReader> inputs, List<Column> columns) {
+  void mergeSegments(
+      List<SegmentReader> inputs, List<Column> columns, @Nullable Column clusterColumn) {
+    if (segment.origin != null) {
+      return;
+    }
     List<RowRanges> inputRows =
         inputs.stream().map(reader -> reader.getRuns().getAllRows()).toList();
     int[] sourceRows = new int[inputRows.stream().mapToInt(RowRanges::getRowCount).sum()];
     List<List<RowRange>> fileRows = new ArrayList<>();
     for (int index = 0, position = 0; index < inputs.size(); index++) {
-      int firstSourceRow = fileRows.stream().mapToInt(RowRange::countRows).sum();
+      int firstSourceRow = countRows(fileRows);
       for (int sourceRow : inputs.get(index).readSourceRows(inputRows.get(index))) {
         sourceRows[position++] = firstSourceRow + sourceRow;
       }
@@ -118,7 +126,7 @@ final class SegmentBuilder {
                 .mapToObj(
                     index -> inputs.get(index).getColumn(column).readValues(inputRows.get(index)))
                 .toList();
-    Column clusterColumn = table.clusterColumns.findColumn(schema, List.of());
+
     RowOrder order = encodeStructure(input, sourceRows, fileRows, clusterColumn);
     encodeColumns(
         Stream.concat(columns.stream(), Stream.ofNullable(clusterColumn))
@@ -126,6 +134,7 @@ final class SegmentBuilder {
             .filter(column -> segment.getBlockName(column) instanceof Integer)
             .toList(),
         input,
+        sourceRows.length,
         order.positions(),
         order.runStarts());
   }
@@ -136,8 +145,10 @@ final class SegmentBuilder {
       List<List<RowRange>> fileRows,
       @Nullable Column clusterColumn) {
     Column keyColumn = schema.getColumn(schema.bucketFieldId());
+    List<ColumnVector> keyParts = input.apply(keyColumn);
     ColumnVector keys =
-        KeyOrder.flattenKeys(VectorParts.concatenate(keyColumn.type(), input.apply(keyColumn)));
+        KeyOrder.flattenKeys(
+            VectorParts.concatenate(keyColumn.type(), keyParts, sourceRows.length));
     long[] times =
         hashParts(input.apply(schema.getColumn(schema.timeFieldId())), sourceRows.length);
     long[] clusterValues =
@@ -161,7 +172,7 @@ final class SegmentBuilder {
     long[] result = new long[rowCount];
     int start = 0;
     for (ColumnVector part : parts) {
-      System.arraycopy(ClusterColumns.hashValues(part), 0, result, start, part.size());
+      ClusterColumns.hashValues(part, result, start);
       start += part.size();
     }
     return result;
@@ -170,17 +181,19 @@ final class SegmentBuilder {
   private void encodeColumns(
       List<Column> columns,
       Function<Column, List<ColumnVector>> input,
+      int inputRowCount,
       int[] positions,
       int[] runStarts) {
     for (Column column : columns) {
       insertBlock(
           column.fieldId(),
-          table.getCodec(column).encodeColumn(input.apply(column), positions, runStarts));
+          table
+              .getCodec(column)
+              .encodeColumn(input.apply(column), inputRowCount, positions, runStarts));
     }
   }
 
   private List<List<RowRange>> findFileRows(ReadPriority priority) {
-    Shard shard = segment.shard;
     List<CompletableFuture<List<RowRange>>> requests =
         segment.files.stream()
             .map(
@@ -188,14 +201,20 @@ final class SegmentBuilder {
                     table
                         .readers
                         .openReader(file, priority)
-                        .thenCompose(
-                            reader ->
-                                reader.findRowsByPageTimes(
-                                    shard.buckets(),
-                                    times -> overlapsStripe(shard, times),
-                                    priority)))
+                        .thenCompose(reader -> findRows(reader, priority)))
             .toList();
     return requests.stream().map(request -> selectPart(Futures.await(request))).toList();
+  }
+
+  private CompletableFuture<List<RowRange>> findRows(DataFileReader reader, ReadPriority priority) {
+    ColumnVector keys = segment.keys;
+    return keys == null
+        ? reader.findRowsByPageTimes(
+            segment.shard.buckets(), times -> overlapsStripe(segment.shard, times), priority)
+        : SourceRows.uniteRows(
+            IntStream.range(0, keys.size())
+                .mapToObj(position -> reader.findKeyRows(keys, position, TimeRange.ALL, priority))
+                .toList());
   }
 
   private static boolean overlapsStripe(Shard shard, TimeRange times) {
@@ -221,14 +240,30 @@ final class SegmentBuilder {
     return part;
   }
 
-  /** Fetches compressed pages and returns a function that decodes one column of every file. */
+  /**
+   * Fetches compressed pages and returns a function to lists that decode a column page by page, so
+   * that each page is consumed from the CPU cache.
+   */
   private Function<Column, List<ColumnVector>> fetchColumns(
       List<Column> columns, List<List<RowRange>> fileRows, ReadPriority priority) {
+    if (segment.keys == null
+        && segment.files.getFirst().level() == 0
+        && table.ownedShards.contains(segment.shard)) {
+      List<BucketRange> slice = table.listOwnedBuckets();
+      segment.files.stream()
+          .map(file -> table.readers.prefetchSlice(file, slice, columns, priority))
+          .toList()
+          .forEach(Futures::await);
+    }
     List<FetchedRows> parts =
         Futures.await(SourceRows.fetchRows(segment, columns, fileRows, priority));
     fetchedBytes += parts.stream().mapToLong(FetchedRows::getFetchedBytes).sum();
-    return column ->
-        parts.stream().map(part -> part.decodeColumn(columns.indexOf(column))).toList();
+    List<FetchedRows> pages =
+        parts.stream()
+            .flatMap(
+                part -> part.getFetchedBytes() == 0 ? Stream.of(part) : part.splitByPage().stream())
+            .toList();
+    return column -> Lists.transform(pages, page -> page.decodeColumn(columns.indexOf(column)));
   }
 
   private boolean tryAcquire(Object name) {

@@ -47,6 +47,7 @@ public final class SegmentCache implements AutoCloseable {
   final BlockCache blocks;
   final FileReaders readers;
   final SegmentLoader loader;
+  final KeySegments keySegments;
   final Clock clock;
   final int segmentRows;
   final Cache<ShardCache, KeyOrdinals> keyOrdinals;
@@ -67,7 +68,8 @@ public final class SegmentCache implements AutoCloseable {
             node.meterRegistry());
     clock = node.clock();
     segmentRows = Math.max(1, settings.get(CacheSettings.SEGMENT_ROWS));
-    readers = new FileReaders(store, blocks, node.heapBytes() / 10);
+    readers = new FileReaders(store, node.heapBytes() / 10);
+    keySegments = new KeySegments(blocks);
     loader = new SegmentLoader(node, segmentRows);
     keyOrdinals =
         Caffeine.newBuilder()
@@ -77,7 +79,7 @@ public final class SegmentCache implements AutoCloseable {
             .build();
     maintenanceThreads =
         Executors.newFixedThreadPool(
-            1 + node.coreCount() / 2,
+            2 * node.coreCount() + 1,
             Thread.ofPlatform().daemon().name("cache-maintenance-", 0).factory());
     scheduler =
         Executors.newSingleThreadScheduledExecutor(
@@ -148,6 +150,7 @@ public final class SegmentCache implements AutoCloseable {
                       && table.columnUsage.getColumnsInUse(clock.millis()).isEmpty());
       blocks.decayScores(MAINTENANCE_INTERVAL.multipliedBy(ROUNDS_PER_HOUSEKEEPING));
       readers.updateWeights();
+      keySegments.dropExpiredSegments();
       keyOrdinals.asMap().replaceAll((_, ordinals) -> ordinals);
     }
     return CompletableFuture.allOf(rounds.toArray(CompletableFuture[]::new));

@@ -9,20 +9,24 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /**
- * Loads segment blocks from files, most urgent first. A segment has one load at a time, which
- * merges concurrent misses. The thread counts bound remote reads and decoding memory; small
- * segments have their own threads, so fresh rows never wait behind a cold scan. Thread-safe.
+ * Builds segment blocks, most urgent first. A segment has one build at a time, and each skips what
+ * is cached by then, which merges concurrent misses. The thread counts bound remote reads and
+ * decoding memory; there are more threads than cores, so that fetching overlaps decoding. Small
+ * segments and lookups have their own threads, so they never wait behind a cold scan. Thread-safe.
  */
 final class SegmentLoader implements AutoCloseable {
-  private static final int SMALL_SEGMENT_ROWS = 100_000;
-  private static final int HEAP_BYTES_PER_LOADED_ROW = 200;
+  static final int SMALL_SEGMENT_ROWS = 100_000;
+  private static final int HEAP_BYTES_PER_LOADED_ROW = 170;
 
+  private final ThreadPoolExecutor lookupLoads;
   private final ThreadPoolExecutor smallLoads;
   private final ThreadPoolExecutor largeLoads;
   private final AtomicLong nextSequence = new AtomicLong();
@@ -51,6 +55,7 @@ final class SegmentLoader implements AutoCloseable {
   }
 
   SegmentLoader(NodeContext node, int segmentRows) {
+    lookupLoads = createExecutor("cache-lookup-load-", 4 * node.coreCount() + 12);
     smallLoads = createExecutor("cache-small-load-", 2 * node.coreCount() + 4);
     largeLoads =
         createExecutor(
@@ -58,52 +63,78 @@ final class SegmentLoader implements AutoCloseable {
             Math.clamp(
                 node.heapBytes() / ((long) HEAP_BYTES_PER_LOADED_ROW * segmentRows),
                 1,
-                node.coreCount() + 1));
+                2 * node.coreCount() + 1));
     remoteBytes = node.meterRegistry().counter("loglake.cache.loaded.bytes");
+    node.meterRegistry()
+        .gauge("loglake.cache.queued.loads", largeLoads, executor -> executor.getQueue().size());
   }
 
-  /**
-   * Loads the block {@code name} and the missing {@code columns}. If another load of the segment is
-   * running, completes after it without any block, and the caller looks in the cache again.
-   */
+  /** Acquires the block {@code name}, and loads it and the missing {@code columns} if necessary. */
   CompletableFuture<Result> requestLoad(
       Segment segment, Object name, List<Column> columns, ReadPriority priority, float score) {
-    CompletableFuture<Void> load = new CompletableFuture<>();
-    CompletableFuture<Void> runningLoad = segment.runningLoad.compareAndExchange(null, load);
-    if (runningLoad != null) {
-      return runningLoad.thenApply(_ -> new Result(Map.of(), 0));
+    return requestBuild(
+        segment, priority, score, builder -> builder.loadFromFiles(name, columns, priority));
+  }
+
+  /** Starts a load that no reader waits for yet, unless the segment already has one. */
+  void readAhead(Segment segment, Object name, List<Column> columns, ReadPriority priority) {
+    if (segment.hasReadAhead.compareAndSet(false, true)) {
+      var _ =
+          requestLoad(segment, name, columns, priority, 1)
+              .thenAccept(Result::releaseBlocks)
+              .whenComplete((_, _) -> segment.hasReadAhead.set(false));
     }
+  }
+
+  CompletableFuture<Result> requestBuild(
+      Segment segment, ReadPriority priority, float score, Consumer<SegmentBuilder> action) {
     CompletableFuture<Result> result = new CompletableFuture<>();
-    Task task =
-        new Task(
-            priority,
-            nextSequence.getAndIncrement(),
-            () -> {
-              Map<Object, Block> blocks = new HashMap<>();
-              Runnable completion;
-              try {
-                SegmentBuilder builder = new SegmentBuilder(segment, blocks, score);
-                builder.loadFromFiles(name, columns, priority);
-                remoteBytes.increment((double) builder.getFetchedBytes());
-                completion = () -> result.complete(new Result(blocks, builder.getFetchedBytes()));
-              } catch (RuntimeException | Error failure) {
-                blocks.values().forEach(Block::release);
-                completion = () -> result.completeExceptionally(failure);
-              }
-              segment.runningLoad.set(null);
-              completion.run();
-              load.complete(null);
-            });
-    (segment.estimatedRowCount < SMALL_SEGMENT_ROWS ? smallLoads : largeLoads).execute(task);
+    submitBuild(
+        segment,
+        priority,
+        nextSequence.getAndIncrement(),
+        () -> {
+          Map<Object, Block> blocks = new HashMap<>();
+          try {
+            SegmentBuilder builder = new SegmentBuilder(segment, blocks, score);
+            action.accept(builder);
+            remoteBytes.increment((double) builder.getFetchedBytes());
+            result.complete(new Result(blocks, builder.getFetchedBytes()));
+          } catch (RuntimeException | Error failure) {
+            blocks.values().forEach(Block::release);
+            result.completeExceptionally(failure);
+          }
+        });
     return result;
   }
 
   @Override
   public void close() {
-    // Queued loads still run, and fail at their first wait, so that no request is left pending.
-    for (ThreadPoolExecutor executor : List.of(smallLoads, largeLoads)) {
-      executor.shutdown();
-    }
+    // Queued loads still run, so that no request is left pending.
+    List.of(lookupLoads, smallLoads, largeLoads).forEach(ThreadPoolExecutor::shutdown);
+  }
+
+  private void submitBuild(Segment segment, ReadPriority priority, long sequence, Runnable build) {
+    Executor executor =
+        segment.keys != null
+            ? lookupLoads
+            : segment.estimatedRowCount < SMALL_SEGMENT_ROWS ? smallLoads : largeLoads;
+    executor.execute(
+        new Task(
+            priority,
+            sequence,
+            () -> {
+              CompletableFuture<Void> completion = new CompletableFuture<>();
+              CompletableFuture<Void> runningBuild =
+                  segment.runningBuild.compareAndExchange(null, completion);
+              if (runningBuild != null) {
+                var _ = runningBuild.thenRun(() -> submitBuild(segment, priority, sequence, build));
+                return;
+              }
+              build.run();
+              segment.runningBuild.set(null);
+              completion.complete(null);
+            }));
   }
 
   private static ThreadPoolExecutor createExecutor(String namePrefix, int threadCount) {

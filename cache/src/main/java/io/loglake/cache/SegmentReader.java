@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,12 +35,21 @@ public final class SegmentReader implements AutoCloseable {
   private final Segment segment;
   private final TableCache table;
   private final ReadContext context;
+  private final Consumer<Object> missListener;
   private final List<Column> expectedColumns;
   private final Map<Object, Block> blocks = new HashMap<>();
   private @Nullable Runs runs;
 
-  /** A miss also loads the {@code expectedColumns}, in the same requests. */
-  SegmentReader(Segment segment, List<Column> expectedColumns, ReadContext context) {
+  /**
+   * A miss also loads the {@code expectedColumns}, in the same requests, and passes the block name
+   * to {@code missListener}.
+   */
+  SegmentReader(
+      Segment segment,
+      List<Column> expectedColumns,
+      ReadContext context,
+      Consumer<Object> missListener) {
+    this.missListener = missListener;
     this.segment = segment;
     this.expectedColumns = expectedColumns;
     this.context = context;
@@ -147,6 +157,14 @@ public final class SegmentReader implements AutoCloseable {
     runs = null;
   }
 
+  /** Acquires the structure and {@code columns}, so that reading them never waits. */
+  void acquireBlocks(List<Column> columns) {
+    for (Structure name : Structure.values()) {
+      getBlock(name, null);
+    }
+    columns.forEach(this::getColumn);
+  }
+
   int[] readSourceRows(RowRanges ranges) {
     return SourceRows.decode(getBlock(Structure.SOURCE_ROWS, null), getRuns(), ranges);
   }
@@ -158,7 +176,7 @@ public final class SegmentReader implements AutoCloseable {
 
   private Block getBlock(Object name, @Nullable Column column) {
     Block block = findBlock(name);
-    while (block == null) {
+    if (block == null) {
       List<Column> columns =
           Stream.concat(
                   Stream.ofNullable(column),
@@ -167,6 +185,7 @@ public final class SegmentReader implements AutoCloseable {
               .toList();
       CompletableFuture<SegmentLoader.Result> request =
           table.loader.requestLoad(segment, name, columns, context.getPriority(), 1);
+      missListener.accept(name);
       SegmentLoader.Result result;
       try {
         result = context.await(request.copy());
@@ -183,7 +202,7 @@ public final class SegmentReader implements AutoCloseable {
                 }
               });
       context.recordMiss(result.fetchedBytes());
-      block = findBlock(name);
+      block = Objects.requireNonNull(blocks.get(name));
     }
     return block;
   }

@@ -1,7 +1,6 @@
 package io.loglake.cache;
 
 import io.loglake.cache.Segment.Structure;
-import io.loglake.cache.block.Block;
 import io.loglake.core.Futures;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.Column;
@@ -10,10 +9,9 @@ import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TimeRange;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * One round of background work on a shard: it warms the columns in use, switches to the output of
@@ -155,32 +153,38 @@ final class ShardMaintenance implements ReadContext {
   private void mergeSets(List<FileSet> inputs, float score) {
     FileSet merged = shard.getFileSet(inputs.stream().flatMap(set -> set.files.stream()).toList());
     Segment segment = merged.segments.getFirst();
-    CompletableFuture<Void> load = new CompletableFuture<>();
-    if (!segment.runningLoad.compareAndSet(null, load)) {
-      return;
-    }
     List<SegmentReader> readers =
         inputs.stream()
-            .map(set -> new SegmentReader(set.segments.getFirst(), columns, this))
+            .map(set -> new SegmentReader(set.segments.getFirst(), columns, this, _ -> {}))
             .toList();
-    Map<Object, Block> blocks = new HashMap<>();
     try {
-      if (segment.origin == null) {
-        List<Column> mergedColumns =
-            table.getSchema().columns().stream()
-                .filter(
-                    column ->
-                        columns.contains(column)
-                            || readers.stream().allMatch(reader -> reader.isCached(column)))
-                .toList();
-        new SegmentBuilder(segment, blocks, score).mergeSegments(readers, mergedColumns);
-        mergedColumns.forEach(column -> segment.prefetchedFieldIds.add(column.fieldId()));
-      }
+      List<Column> mergedColumns =
+          table.getSchema().columns().stream()
+              .filter(
+                  column ->
+                      columns.contains(column)
+                          || readers.stream().allMatch(reader -> reader.isCached(column)))
+              .toList();
+      // A loader thread must not wait for another load, so the inputs are acquired first.
+      Column clusterColumn = table.clusterColumns.findColumn(table.getSchema(), List.of());
+      readers.forEach(
+          reader ->
+              reader.acquireBlocks(
+                  Stream.concat(mergedColumns.stream(), Stream.ofNullable(clusterColumn))
+                      .toList()));
+      // The wait ignores interrupts, because the build reads the blocks of the readers.
+      table
+          .loader
+          .requestBuild(
+              segment,
+              ReadPriority.BACKGROUND,
+              score,
+              builder -> builder.mergeSegments(readers, mergedColumns, clusterColumn))
+          .join()
+          .releaseBlocks();
+      mergedColumns.forEach(column -> segment.prefetchedFieldIds.add(column.fieldId()));
     } finally {
-      blocks.values().forEach(Block::release);
       readers.forEach(SegmentReader::close);
-      segment.runningLoad.set(null);
-      load.complete(null);
     }
     shard.publishSets(List.of(merged));
   }

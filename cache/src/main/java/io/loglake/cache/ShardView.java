@@ -1,6 +1,8 @@
 package io.loglake.cache;
 
 import io.loglake.core.table.Column;
+import io.loglake.core.table.TimeRange;
+import io.loglake.core.vector.ColumnVector;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -11,6 +13,11 @@ import java.util.List;
  * @see ShardCache
  */
 public final class ShardView {
+  /** The rows to read ahead, in segments of the target size. */
+  private static final int READ_AHEAD_SEGMENTS = 3;
+
+  private static final int MAX_READ_AHEAD_COUNT = 16;
+
   final List<FileSet> fileSets;
   private final List<Segment> segments;
   private final ShardCache shard;
@@ -38,11 +45,81 @@ public final class ShardView {
     shard.stopUsingReplacedFiles();
   }
 
-  /** Returns a reader per segment, newest first. A reader holds nothing until it is used. */
-  public List<SegmentReader> openReaders(List<Column> expectedColumns, ReadContext context) {
-    List<SegmentReader> readers = new ArrayList<>(segments.size());
-    segments.forEach(segment -> readers.add(new SegmentReader(segment, expectedColumns, context)));
+  /**
+   * Returns a reader per segment, newest first. A reader holds nothing until it is used; a miss
+   * reads ahead in later segments that overlap {@code times}.
+   */
+  public List<SegmentReader> openReaders(
+      List<Column> expectedColumns, TimeRange times, ReadContext context) {
+    return openReaders(segments, expectedColumns, times, context);
+  }
+
+  /**
+   * Returns readers that have at least the rows of the bucket keys {@code keys}. Where {@code
+   * columns} are not in memory, they read only the pages of those keys.
+   */
+  public List<SegmentReader> openKeyReaders(
+      ColumnVector keys, List<Column> columns, TimeRange times, ReadContext context) {
+    List<Segment> selected = new ArrayList<>();
+    for (FileSet set : fileSets) {
+      selected.addAll(
+          set.segments.stream().anyMatch(segment -> segment.getTimes().overlaps(times))
+              ? shard.table.keySegments.findSegments(set, keys, columns)
+              : set.segments);
+    }
+    return openReaders(selected, columns, times, context);
+  }
+
+  private static List<SegmentReader> openReaders(
+      List<Segment> selected, List<Column> expectedColumns, TimeRange times, ReadContext context) {
+    List<SegmentReader> readers = new ArrayList<>(selected.size());
+    for (Segment segment : selected) {
+      int next = readers.size() + 1;
+      readers.add(
+          new SegmentReader(
+              segment,
+              expectedColumns,
+              context,
+              name ->
+                  readAhead(
+                      selected.subList(next, selected.size()),
+                      name,
+                      expectedColumns,
+                      times,
+                      context)));
+    }
     return readers;
+  }
+
+  /**
+   * Starts to load the next segments that also lack the block {@code name}. Without {@code
+   * columns}, a scan is likely to stop early.
+   */
+  private static void readAhead(
+      List<Segment> later,
+      Object name,
+      List<Column> columns,
+      TimeRange times,
+      ReadContext context) {
+    long rowCount = 0;
+    int segmentCount = 0;
+    for (Segment segment : later) {
+      if (rowCount >= READ_AHEAD_SEGMENTS * (long) segment.table.segmentRows
+          || segmentCount == MAX_READ_AHEAD_COUNT) {
+        return;
+      }
+      if (segment.getTimes().overlaps(times)
+          && !segment.blocks.contains(name)
+          && (segment.keys != null || !columns.isEmpty())) {
+        segment.table.loader.readAhead(
+            segment,
+            name instanceof Integer ? Segment.Structure.RUNS : name,
+            columns,
+            context.getPriority());
+        rowCount += segment.estimatedRowCount;
+        segmentCount++;
+      }
+    }
   }
 
   public KeyOrdinals getKeyOrdinals() {

@@ -2,6 +2,7 @@ package io.loglake.cache;
 
 import io.loglake.cache.block.Block;
 import io.loglake.cache.column.ColumnCodec;
+import io.loglake.cache.column.FixedColumn;
 import io.loglake.cache.column.RowRanges;
 import io.loglake.cache.column.Runs;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
@@ -12,6 +13,7 @@ import io.loglake.format.FetchedRows;
 import io.loglake.format.RowRange;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -24,13 +26,59 @@ final class SourceRows {
 
   /** Stores the distance to the row number, which is constant in a run that a file has in order. */
   static Block encode(int[] sourceRows, RowOrder order) {
-    long[] distances = new long[sourceRows.length];
     int[] positions = order.positions();
+    long[] distances = new long[positions.length];
     for (int row = 0; row < positions.length; row++) {
-      distances[positions[row]] = sourceRows[positions[row]] - row;
+      distances[row] = sourceRows[positions[row]] - row;
     }
-    return CODEC.encodeColumn(
-        List.of(new LongVector(distances, null, distances.length)), positions, order.runStarts());
+    return ColumnCodec.encodeNumbers(
+        new LongVector(distances, null, distances.length), order.runStarts());
+  }
+
+  static int[] decodeAll(Block block, Runs runs) {
+    FixedColumn column = (FixedColumn) CODEC.openColumn(block, runs::getStart);
+    int[] rows = new int[runs.getRowCount()];
+    for (int run = 0; run < runs.getRunCount(); run++) {
+      int start = runs.getStart(run);
+      int end = runs.getStart(run + 1);
+      if (column.isConstant(run)) {
+        int distance = (int) (column.getRunValue(run) + column.getBase());
+        for (int row = start; row < end; row++) {
+          rows[row] = row + distance;
+        }
+      } else {
+        for (int row = start, entry = column.getFirstEntry(run); row < end; row++) {
+          rows[row] = row + (int) (column.getEntry(entry++) + column.getBase());
+        }
+      }
+    }
+    return rows;
+  }
+
+  /**
+   * Returns the rows that are in any of the results of {@code requests}, as ascending, disjoint
+   * ranges.
+   */
+  static CompletableFuture<List<RowRange>> uniteRows(
+      List<CompletableFuture<List<RowRange>>> requests) {
+    return CompletableFuture.allOf(requests.toArray(CompletableFuture[]::new))
+        .thenApply(
+            _ -> {
+              List<RowRange> union = new ArrayList<>();
+              for (RowRange range :
+                  requests.stream()
+                      .flatMap(request -> request.join().stream())
+                      .sorted(Comparator.comparingInt(RowRange::start))
+                      .toList()) {
+                if (!union.isEmpty() && range.start() <= union.getLast().end()) {
+                  RowRange last = union.removeLast();
+                  union.add(new RowRange(last.start(), Math.max(last.end(), range.end())));
+                } else {
+                  union.add(range);
+                }
+              }
+              return union;
+            });
   }
 
   static int[] decode(Block block, Runs runs, RowRanges ranges) {

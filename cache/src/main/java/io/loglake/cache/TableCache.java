@@ -3,6 +3,7 @@ package io.loglake.cache;
 import com.github.benmanes.caffeine.cache.Cache;
 import io.loglake.cache.block.BlockCache;
 import io.loglake.cache.column.ColumnCodec;
+import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.Shard;
@@ -26,6 +27,7 @@ public final class TableCache {
   final BlockCache blocks;
   final FileReaders readers;
   final SegmentLoader loader;
+  final KeySegments keySegments;
   final Clock clock;
   final int segmentRows;
   final ClusterColumns clusterColumns;
@@ -45,6 +47,7 @@ public final class TableCache {
     blocks = cache.blocks;
     readers = cache.readers;
     loader = cache.loader;
+    keySegments = cache.keySegments;
     clock = cache.clock;
     segmentRows = cache.segmentRows;
     keyOrdinals = cache.keyOrdinals;
@@ -76,6 +79,14 @@ public final class TableCache {
 
   public TableSchema getSchema() {
     return latest.getDefinition().schema();
+  }
+
+  /** Returns the buckets of the owned shards, except those of time stripes. */
+  List<BucketRange> listOwnedBuckets() {
+    return ownedShards.stream()
+        .filter(shard -> shard.stripeCount() == 1)
+        .map(Shard::buckets)
+        .toList();
   }
 
   ShardCache getShard(Shard shard) {

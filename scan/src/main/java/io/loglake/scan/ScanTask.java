@@ -26,6 +26,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows that one pipeline reads from some shards of a snapshot. Not thread-safe. */
@@ -121,7 +122,7 @@ final class ScanTask implements ReadContext {
     List<SegmentReader> segments = new ArrayList<>();
     int scannedCount = 0;
     int prunedCount = 0;
-    for (SegmentReader reader : view.openReaders(expectedColumns, this)) {
+    for (SegmentReader reader : openReaders(view, shard, expectedColumns)) {
       if (reader.getTimeBounds().overlaps(predicates.times())) {
         segments.add(reader);
         scannedCount += reader.getFileCount();
@@ -130,6 +131,23 @@ final class ScanTask implements ReadContext {
       }
     }
     return new ShardReader(view, segments, scannedCount, prunedCount);
+  }
+
+  private List<SegmentReader> openReaders(
+      ShardView view, Shard shard, List<Column> expectedColumns) {
+    ScanFilter filter = createFilter(shard);
+    if (filter.keys() == null) {
+      return view.openReaders(expectedColumns, predicates.times(), this);
+    }
+    Stream<Column> filterColumns =
+        conditions.stream()
+            .filter(Condition::isOnCodes)
+            .flatMap(condition -> condition.getColumns().stream());
+    return view.openKeyReaders(
+        filter.keys(),
+        Stream.concat(expectedColumns.stream(), filterColumns).distinct().toList(),
+        predicates.times(),
+        this);
   }
 
   /** Adds the files of {@code shard} and the cache hits so far to the query's counters. */

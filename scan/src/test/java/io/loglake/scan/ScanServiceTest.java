@@ -7,6 +7,7 @@ import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableChange;
+import io.loglake.core.table.TimeRange;
 import io.loglake.core.type.DataType;
 import io.loglake.engine.QueryContext.Counter;
 import io.loglake.engine.SimpleQueryContext;
@@ -110,7 +111,7 @@ class ScanServiceTest {
     table.runMaintenance();
     checkResult(report);
 
-    assertThat(getView().openReaders(List.of(), null)).hasSize(1);
+    assertThat(getView().openReaders(List.of(), TimeRange.ALL, null)).hasSize(1);
     assertThat(table.getLoadedBytes()).isEqualTo(loadedBytes);
   }
 

@@ -2,7 +2,6 @@ package io.loglake.scan;
 
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.config.Settings;
-import io.loglake.core.storage.MemoryObjectStore;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Buckets;
@@ -48,9 +47,11 @@ final class TestTable implements AutoCloseable {
   static final long TABLE_ID = 7;
 
   final TableSchema schema;
-  final MemoryObjectStore store = new MemoryObjectStore();
-  final MeterRegistry meters = new SimpleMeterRegistry();
-  final ScanService service;
+  final CountingStore store = new CountingStore();
+  MeterRegistry meters;
+  ScanService service;
+  private final Path directory;
+  private final Map<String, String> settings;
   private final AtomicLong nowMillis = new AtomicLong(1_800_000_000_000L);
   private final AtomicInteger fileCount = new AtomicInteger();
   private volatile Snapshot latest;
@@ -92,6 +93,19 @@ final class TestTable implements AutoCloseable {
   TestTable(TableSchema schema, Path directory, Map<String, String> settings) {
     this.schema = schema;
     latest = new Snapshot(schema, 1, List.of());
+    this.directory = directory;
+    this.settings = settings;
+    startService();
+  }
+
+  /** Replaces the service with a new one on the same directory. */
+  void restartService() {
+    service.close();
+    startService();
+  }
+
+  private void startService() {
+    meters = new SimpleMeterRegistry();
     InstantSource time = () -> Instant.ofEpochMilli(nowMillis.get());
     service =
         new ScanService(

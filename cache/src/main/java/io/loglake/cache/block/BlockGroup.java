@@ -12,4 +12,9 @@ public final class BlockGroup {
     CacheEntry entry = entries.get(name);
     return entry != null && (entry.block != null || entry.diskCopy != null);
   }
+
+  public boolean isInMemory(Object name) {
+    CacheEntry entry = entries.get(name);
+    return entry != null && entry.block != null;
+  }
 }

@@ -44,22 +44,21 @@ public final class ColumnCodec {
   /**
    * Encodes the values at {@code positions} of the concatenation of {@code parts}.
    *
+   * @param rowCount the total size of {@code parts}, which may decode each part on access
    * @param runStarts the index in {@code positions} of each run, followed by their count
    */
-  public Block encodeColumn(List<ColumnVector> parts, int[] positions, int[] runStarts) {
+  public Block encodeColumn(
+      List<ColumnVector> parts, int rowCount, int[] positions, int[] runStarts) {
     if (type.kind() == TypeKind.MAP) {
       MapVector maps = (MapVector) VectorParts.gather(type, parts, positions);
       return VariableColumn.encodeMaps(maps, mapKeyDictionary, dictionary);
     }
-    long[] codes = DictionaryEncoder.encodeParts(parts, dictionary);
+    char[] codes = DictionaryEncoder.encodeParts(parts, rowCount, dictionary);
     if (codes != null) {
-      long[] stored = new long[positions.length];
-      for (int row = 0; row < stored.length; row++) {
-        stored[row] = codes[positions[row]];
-      }
-      return FixedColumn.encode(stored, true, 0, runStarts);
+      return FixedColumn.encodeCodes(codes, positions, runStarts);
     }
-    return switch (VectorParts.gather(type, parts, positions)) {
+    return switch (VectorParts.concatenate(type, parts, rowCount)
+        .gather(positions, positions.length)) {
       case LongVector longs -> encodeNumbers(longs, runStarts);
       case DoubleVector doubles -> {
         long[] bits = new long[doubles.size()];
@@ -88,8 +87,12 @@ public final class ColumnCodec {
 
   /** Encodes one value per run: the values at {@code positions} of {@code values}. */
   public Block encodeRunValues(ColumnVector values, int[] positions) {
+    int[] rows = IntStream.rangeClosed(0, positions.length).toArray();
     return encodeColumn(
-        List.of(values), positions, IntStream.rangeClosed(0, positions.length).toArray());
+        List.of(values.gather(positions, positions.length)),
+        positions.length,
+        Arrays.copyOf(rows, positions.length),
+        rows);
   }
 
   /** Returns a view of a block of {@link #encodeRunValues}. */
@@ -127,8 +130,8 @@ public final class ColumnCodec {
     return rows;
   }
 
-  /** Overwrites the values of {@code numbers}. */
-  private static Block encodeNumbers(LongVector numbers, int[] runStarts) {
+  /** Encodes integers without codes. Overwrites the values of {@code numbers}. */
+  public static Block encodeNumbers(LongVector numbers, int[] runStarts) {
     long[] values = numbers.values();
     long min = Long.MAX_VALUE;
     for (int row = 0; row < values.length; row++) {
@@ -149,6 +152,6 @@ public final class ColumnCodec {
     for (int row = 0; row < values.length; row++) {
       values[row] = numbers.isNull(row) ? 0 : values[row] - base;
     }
-    return FixedColumn.encode(values, false, base, runStarts);
+    return FixedColumn.encode(values, base, runStarts);
   }
 }

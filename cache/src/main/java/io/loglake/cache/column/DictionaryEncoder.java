@@ -9,96 +9,155 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Translates vectors to the codes of a {@link ValueDictionary}, locking it once per vector. */
+/**
+ * Translates vectors to the codes of a {@link ValueDictionary}. Each position first gets one more
+ * than the index of its value among the pending distinct values, which then go to the dictionary
+ * together, so that it is rarely locked.
+ */
 final class DictionaryEncoder {
-  private DictionaryEncoder() {}
+  private final ValueDictionary dictionary;
+  private final char[] codes;
+  private final Long2IntOpenHashMap numberByLong = new Long2IntOpenHashMap(16, 0.25f);
+  private final LongArrayList pendingLongs = new LongArrayList();
+  private final IntArrayList pendingEntries = new IntArrayList();
 
-  /** Returns the codes of the concatenation of {@code parts}, or null if the dictionary is full. */
-  static long @Nullable [] encodeParts(List<ColumnVector> parts, ValueDictionary dictionary) {
+  /** The vector that {@code pendingEntries} index, or null while longs are pending. */
+  private @Nullable BytesVector entries;
+
+  /** Indexed by one more than the entry, so that NULL is at 0. */
+  private int[] numberByEntry = new int[0];
+
+  private int pendingStart;
+  private int end;
+
+  private DictionaryEncoder(ValueDictionary dictionary, int rowCount) {
+    this.dictionary = dictionary;
+    codes = new char[rowCount];
+  }
+
+  /**
+   * Returns the codes of the {@code rowCount} values of {@code parts}, or null if the dictionary is
+   * full.
+   */
+  static char @Nullable [] encodeParts(
+      List<ColumnVector> parts, int rowCount, ValueDictionary dictionary) {
     if (dictionary.isFull()) {
       return null;
     }
-    long[] codes = new long[parts.stream().mapToInt(ColumnVector::size).sum()];
-    int start = 0;
+    DictionaryEncoder encoder = new DictionaryEncoder(dictionary, rowCount);
     for (ColumnVector part : parts) {
-      // Each position first gets one more than the index of its value among the distinct values.
-      ColumnVector distinctValues =
+      boolean fits =
           switch (part) {
-            case LongVector longs -> numberLongs(longs, codes, start);
-            case DictionaryVector encoded -> numberEntries(encoded, codes, start);
-            default -> numberText((BytesVector) part, codes, start);
+            case LongVector longs -> encoder.numberLongs(longs);
+            case DictionaryVector encoded -> encoder.numberEntries(encoded);
+            default -> encoder.numberEntries(deduplicateText((BytesVector) part));
           };
-      int[] mapping = distinctValues == null ? null : dictionary.addValues(distinctValues);
-      if (mapping == null) {
+      if (!fits) {
         dictionary.markFull();
         return null;
       }
-      for (int end = start + part.size(); start < end; start++) {
-        codes[start] =
-            codes[start] == 0 ? ValueDictionary.NULL_CODE : mapping[(int) codes[start] - 1];
-      }
+      encoder.end += part.size();
     }
-    return codes;
+    return encoder.flushPending() ? encoder.codes : null;
   }
 
-  private static @Nullable ColumnVector numberLongs(LongVector part, long[] numbers, int start) {
-    Long2IntOpenHashMap numberByValue = new Long2IntOpenHashMap(16, 0.25f);
-    LongArrayList values = new LongArrayList();
+  private boolean numberLongs(LongVector part) {
+    long[] values = part.values();
+    boolean[] nulls = part.nulls();
+    long lastValue = 0;
+    int number = 0;
     for (int position = 0; position < part.size(); position++) {
-      if (!part.isNull(position)) {
-        int number = numberByValue.get(part.values()[position]);
+      if (nulls != null && nulls[position]) {
+        continue;
+      }
+      if (values[position] != lastValue || number == 0) {
+        lastValue = values[position];
+        number = numberByLong.get(lastValue);
         if (number == 0) {
-          values.add(part.values()[position]);
-          number = values.size();
-          numberByValue.put(part.values()[position], number);
-          if (number > ValueDictionary.MAX_CODE) {
-            return null;
-          }
+          pendingLongs.add(lastValue);
+          number = pendingLongs.size();
+          numberByLong.put(lastValue, number);
         }
-        numbers[start + position] = number;
       }
+      codes[end + position] = (char) number;
     }
-    return new LongVector(values.elements(), null, values.size());
+    return pendingLongs.size() <= ValueDictionary.MAX_CODE;
   }
 
-  private static ColumnVector numberEntries(DictionaryVector part, long[] numbers, int start) {
-    int[] numberByEntry = new int[part.dictionary().size()];
-    IntArrayList entries = new IntArrayList();
+  @SuppressWarnings("ReferenceEquality")
+  private boolean numberEntries(DictionaryVector part) {
+    if (part.dictionary() != entries) {
+      if (!flushPending()) {
+        return false;
+      }
+      entries = part.dictionary();
+      numberByEntry = new int[entries.size() + 1];
+      Arrays.fill(numberByEntry, 1, numberByEntry.length, -1);
+    }
+    int[] partCodes = part.codes();
     for (int position = 0; position < part.size(); position++) {
-      int entry = part.codes()[position];
-      if (entry >= 0) {
-        if (numberByEntry[entry] == 0) {
-          entries.add(entry);
-          numberByEntry[entry] = entries.size();
-        }
-        numbers[start + position] = numberByEntry[entry];
+      int number = numberByEntry[partCodes[position] + 1];
+      if (number < 0) {
+        pendingEntries.add(partCodes[position]);
+        number = pendingEntries.size();
+        numberByEntry[partCodes[position] + 1] = number;
       }
+      codes[end + position] = (char) number;
     }
-    return part.dictionary().gather(entries.elements(), entries.size());
+    return pendingEntries.size() <= ValueDictionary.MAX_CODE;
   }
 
-  private static @Nullable ColumnVector numberText(BytesVector part, long[] numbers, int start) {
-    Object2IntOpenHashMap<ByteBuffer> numberByValue = new Object2IntOpenHashMap<>();
+  /** Replaces the numbers of the pending values with codes, and returns whether they fit. */
+  private boolean flushPending() {
+    if (pendingStart == end) {
+      return true;
+    }
+    int[] mapping =
+        dictionary.addValues(
+            entries == null
+                ? new LongVector(pendingLongs.elements(), null, pendingLongs.size())
+                : entries.gather(pendingEntries.elements(), pendingEntries.size()));
+    if (mapping == null) {
+      return false;
+    }
+    int[] codeByNumber = new int[mapping.length + 1];
+    System.arraycopy(mapping, 0, codeByNumber, 1, mapping.length);
+    for (int position = pendingStart; position < end; position++) {
+      codes[position] = (char) codeByNumber[codes[position]];
+    }
+    pendingStart = end;
+    pendingEntries.clear();
+    return true;
+  }
+
+  private static DictionaryVector deduplicateText(BytesVector part) {
+    Object2IntOpenHashMap<ByteBuffer> entryByValue = new Object2IntOpenHashMap<>();
+    entryByValue.defaultReturnValue(-1);
     IntArrayList firstPositions = new IntArrayList();
-    for (int position = 0; position < part.size(); position++) {
+    int[] partCodes = new int[part.size()];
+    Arrays.fill(partCodes, -1);
+    for (int position = 0;
+        position < part.size() && firstPositions.size() <= ValueDictionary.MAX_CODE;
+        position++) {
       if (!part.isNull(position)) {
-        ByteBuffer value =
-            ByteBuffer.wrap(part.bytes(), part.offsets()[position], part.getLength(position));
-        int number = numberByValue.getInt(value);
-        if (number == 0) {
+        partCodes[position] =
+            entryByValue.putIfAbsent(
+                ByteBuffer.wrap(part.bytes(), part.offsets()[position], part.getLength(position)),
+                firstPositions.size());
+        if (partCodes[position] < 0) {
+          partCodes[position] = firstPositions.size();
           firstPositions.add(position);
-          number = firstPositions.size();
-          numberByValue.put(value, number);
-          if (number > ValueDictionary.MAX_CODE) {
-            return null;
-          }
         }
-        numbers[start + position] = number;
       }
     }
-    return part.gather(firstPositions.elements(), firstPositions.size());
+    // After an overflow the rest stays NULL, and the caller refuses the number of entries.
+    return new DictionaryVector(
+        partCodes,
+        (BytesVector) part.gather(firstPositions.elements(), firstPositions.size()),
+        partCodes.length);
   }
 }

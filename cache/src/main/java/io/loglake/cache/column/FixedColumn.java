@@ -47,7 +47,7 @@ public final class FixedColumn implements CachedColumn {
   }
 
   /** Encodes {@code stored}, the unsigned integers of all rows. Overwrites {@code stored}. */
-  static Block encode(long[] stored, boolean isCoded, long base, int[] runStarts) {
+  static Block encode(long[] stored, long base, int[] runStarts) {
     int runCount = runStarts.length - 1;
     long allBits = 0;
     int nonNullCount = 0;
@@ -55,7 +55,7 @@ public final class FixedColumn implements CachedColumn {
       allBits |= value;
       nonNullCount += value == 0 ? 0 : 1;
     }
-    boolean isSparse = !isCoded && nonNullCount < stored.length / SPARSE_DENSITY_DIVISOR;
+    boolean isSparse = nonNullCount < stored.length / SPARSE_DENSITY_DIVISOR;
     long[] runValues = new long[runCount];
     int[] firstEntries = new int[runCount + 1];
     char[] entryOffsets = new char[isSparse ? nonNullCount : 0];
@@ -84,11 +84,49 @@ public final class FixedColumn implements CachedColumn {
     }
     int width = allBits >>> 8 == 0 ? 1 : allBits >>> 16 == 0 ? 2 : allBits >>> 32 == 0 ? 4 : 8;
     return Block.create(
-        new long[] {ColumnCodec.FIXED, isCoded ? 1 : 0, isSparse ? 1 : 0, width, base, entryCount},
+        new long[] {ColumnCodec.FIXED, 0, isSparse ? 1 : 0, width, base, entryCount},
         narrowValues(runValues, runCount, width),
         MemorySegment.ofArray(entryCount == 0 ? new int[0] : firstEntries),
         narrowValues(stored, entryCount, width),
         MemorySegment.ofArray(entryOffsets));
+  }
+
+  /** Encodes the dictionary codes at {@code positions} of {@code codes}. */
+  static Block encodeCodes(char[] codes, int[] positions, int[] runStarts) {
+    int runCount = runStarts.length - 1;
+    long[] runValues = new long[runCount];
+    int[] firstEntries = new int[runCount + 1];
+    char[] entries = new char[positions.length];
+    int entryCount = 0;
+    int allBits = 0;
+    for (int run = 0; run < runCount; run++) {
+      int start = runStarts[run];
+      int length = runStarts[run + 1] - start;
+      int first = codes[positions[start]];
+      int differences = 0;
+      for (int offset = 0; offset < length; offset++) {
+        char code = codes[positions[start + offset]];
+        entries[entryCount + offset] = code;
+        differences |= code ^ first;
+      }
+      allBits |= first | differences;
+      runValues[run] = differences == 0 ? first : 0;
+      entryCount += differences == 0 ? 0 : length;
+      firstEntries[run + 1] = entryCount;
+    }
+    int width = allBits >>> 8 == 0 ? 1 : 2;
+    byte[] bytes = new byte[width == 1 ? entryCount : 0];
+    for (int index = 0; index < bytes.length; index++) {
+      bytes[index] = (byte) entries[index];
+    }
+    return Block.create(
+        new long[] {ColumnCodec.FIXED, 1, 0, width, 0, entryCount},
+        narrowValues(runValues, runCount, width),
+        MemorySegment.ofArray(entryCount == 0 ? new int[0] : firstEntries),
+        width == 1
+            ? MemorySegment.ofArray(bytes)
+            : MemorySegment.ofArray(entries).asSlice(0, 2L * entryCount),
+        MemorySegment.ofArray(new char[0]));
   }
 
   /**

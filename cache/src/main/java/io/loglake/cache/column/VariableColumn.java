@@ -63,16 +63,12 @@ final class VariableColumn {
   /** Returns 1 if the sequence is stored as codes, else 0. */
   private static long addSequence(
       ColumnVector text, ValueDictionary dictionary, List<MemorySegment> sections) {
-    long[] codes = DictionaryEncoder.encodeParts(List.of(text), dictionary);
+    char[] codes = DictionaryEncoder.encodeParts(List.of(text), text.size(), dictionary);
     if (codes == null) {
       sections.addAll(createSections(Vectors.flatten(text)));
       return 0;
     }
-    char[] narrowCodes = new char[codes.length];
-    for (int index = 0; index < codes.length; index++) {
-      narrowCodes[index] = (char) codes[index];
-    }
-    sections.addAll(List.of(EMPTY, EMPTY, MemorySegment.ofArray(narrowCodes)));
+    sections.addAll(List.of(EMPTY, EMPTY, MemorySegment.ofArray(codes)));
     return 1;
   }
 
