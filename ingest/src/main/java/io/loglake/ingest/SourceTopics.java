@@ -78,6 +78,10 @@ public final class SourceTopics implements AutoCloseable {
     if (!configured.isEmpty()) {
       return configured;
     }
+    if (!hasCluster()) {
+      // The local replica may be behind the registration.
+      catalog.openLatestSnapshot().close();
+    }
     KafkaRegistry bundled = registry.read().value();
     if (bundled == null) {
       throw new LogLakeException(

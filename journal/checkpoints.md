@@ -1,0 +1,72 @@
+# Checkpoints: one packed file, every 10 seconds, without a barrier
+
+## Packed level-0 files against one file per partition and bucket
+
+The usual layout writes a file per (partition, bucket) and checkpoint. To price it, `bench ingest --scenario layout
+--duration 10s` stores the same 1.25 million reference rows (one writer's 10 s) both ways on three blob nodes, then reads
+them without a cache. Two rounds on a shared, loaded host; byte counts are exact, times are rough.
+
+| | Packed | 500 types x 16 buckets |
+|---|---|---|
+| Files | 1 | 7,992 |
+| Files a day, 16 writers | 138,000 | 1.1 billion (69 million after a shuffle) |
+| Bytes a row; three times this crosses the network | 39.7 | 81.9 |
+| Encode + upload, which adds to freshness | 1.5-1.8 s + 0.2-0.4 s | 11.2-11.6 s + 8.4-11.3 s |
+| Funnel columns, three event types | 55-98 ms, 4.7 B/row | 17-32 ms, 1.05 B/row |
+| Campaign columns, all types | 64-65 ms, 4.6 B/row | 523-1,494 ms, 24.9 B/row |
+
+A file per cell cannot keep up: one checkpoint takes twice its interval. It wins only the cold funnel read, by pruning
+event types, and the cache reads each byte once for all queries anyway. Packed files were chosen.
+
+`SmallFilesTest` runs 4,000 Kafka partitions over 500 partition values with late rows, and 500 over 60. Two writers
+created 71 files in 37 intervals and 14 in 7: two an interval in both cases. The first version of the test sent to every
+partition every second, and Kafka's fsync per partition and batch, not the writers, made it five times slower.
+
+## The interval
+
+`bench ingest --scenario steady --duration 120s`, 125,000 records/s into one two-core writer with compaction on, quiet host,
+one run each:
+
+| `writer.checkpoint_interval` | 2 s | 10 s | 20 s |
+|---|---|---|---|
+| Freshness p50 / worst partition's p99 | 1.6 / 2.9 s | 5.5 / 10.0 s | 5.6 / 10.0 s |
+| Level-0 files a day and writer | 43,200 | 10,800 | 10,800 |
+| Level-0 bytes a row | 48.4 | 41.6 | 41.6 |
+| Records a writer core-second | 167,000 | 179,000 | 176,000 |
+
+At 10 s and 20 s the size limit sealed first, after 8 s: with 2 GiB a core it is about a million rows. With 16 writers, 2 s
+would make 690,000 files a day and send 16% more level-0 bytes. 10 s meets the 15 s freshness goal, so it is the default.
+
+A fixed timer made the tail of a backlog and every import wait 10 s for nothing. A checkpoint is now also sealed 0.7 s after
+the last append. A credit of four such checkpoints keeps the mean at one per interval, so a trickle cannot make a file per
+record. Tables with little traffic use only two writers for the same reason.
+
+## Hot partitions
+
+Considered: planned rounds, in which a coordinator cuts all new offsets evenly among writers. Balance is perfect, but
+fetching starts only when a round ends, and each file then depends on its neighbours' commits, so one dead writer stalls
+all. Not built.
+
+Built: sticky assignment by measured rate, and stripes only where whole partitions cannot be balanced. Stripes are fixed
+multiples of a length, so writers need no messages to agree on them. A stripe has its own checkpoint: packed together with
+other partitions, two stripes waiting for each other's predecessor could deadlock. It drops its rows once the file is
+stored, so waiting holds no memory.
+
+| Three one-core writers | Lag, first / second half | Busiest CPU over mean | Worst p99 freshness |
+|---|---|---|---|
+| 87,000 records/s, 60% on one partition, loaded host | 832,000 / 767,000 | 1.16 | 11.2 s |
+| 377,000 records/s, 90% on one partition, no compaction | 1.13 / 1.11 million | 1.00 | 10.6 s |
+| 89,000 records/s, one writer killed and restarted | 971,000 / 917,000 | | 19.0 s (median partition 10.7 s) |
+
+In the second row the hot partition equals one writer's capacity (337,000 records a core-second). The run asked for
+500,000 records/s, which the producers did not reach.
+
+When a partition moves, both writers briefly read it and one commit conflicts. Dropping the whole checkpoint would have
+delayed the other partitions, so rows stay in memory until the commit, and a conflict rewrites the file without the lost
+partition.
+
+## Added columns
+
+A record produced after `ADD COLUMN` returns must keep the field, but writers learn of DDL late. A linearizable read after
+every fetch would do. Cheaper: the checkpoint carries a fingerprint of the definition, the catalog refuses an old one, and
+the writer reads at most one interval again.
