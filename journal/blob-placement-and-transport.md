@@ -22,3 +22,8 @@ those figures, not by comparing implementations, except where a measurement is g
 - **Server-driven keep-alives.** A ping queues behind a large upload on a slow link and causes false timeouts. Instead each end
   sends a keep-alive while it has work and has written nothing for a second. Timeouts count timer ticks, so a pause of the local
   process does not fail its healthy peers.
+
+Measured on loopback, client and three nodes in one process, CPU of both ends: a write costs 2.6 ns per replica byte, a bulk read 2.4 ns a byte, and an
+8 KiB read 0.13 to 0.27 ms. The target machines' network costs about 9 ns a byte, so zero-copy transfers would save at most a fifth. A first measurement
+gave 12 ns a byte; that run held a 512 MiB object in an 800 MiB heap, and the cost went away with room for the collector. It did show that transfers
+need no memory beyond the object. On 13 machines in zones of 5, 4 and 4, 450 files gave 5.7 to 11 GB a node: zones should be of equal size.

@@ -31,9 +31,8 @@ final class CampaignOracle {
         if (event.getUserId() != Session.NULL && userGroups.add(group)) {
           counts[Measure.USER_COUNT.ordinal()]++;
         }
-        if (event.getAmountCents() != Session.NULL) {
-          counts[Measure.REVENUE.ordinal()] += event.getAmountCents();
-        }
+        long cents = event.getAmountCents();
+        counts[Measure.REVENUE.ordinal()] += cents == Session.NULL ? 0 : cents;
       }
     }
   }

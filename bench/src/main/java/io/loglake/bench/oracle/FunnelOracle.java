@@ -2,6 +2,7 @@ package io.loglake.bench.oracle;
 
 import io.loglake.bench.query.Attribute;
 import io.loglake.bench.query.WorkloadQuery.Funnel;
+import io.loglake.workload.EventSchema;
 import io.loglake.workload.Session;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -9,8 +10,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -19,58 +19,75 @@ import java.util.stream.Stream;
  */
 final class FunnelOracle {
 
-  private FunnelOracle() {}
+  private final Funnel query;
+  private final SnapshotRows rows;
+  private final PartialAnswer answer;
 
-  static void addUser(
-      Funnel query, SnapshotRows rows, IntArrayList sessions, PartialAnswer answer) {
-    Attribute group = query.group();
-    Map<Integer, IntArrayList> sessionsByGroup = new TreeMap<>();
-    sessions.forEach(
-        number ->
-            sessionsByGroup
-                .computeIfAbsent(
-                    group == null ? 0 : group.getValue(rows.openSession(number)),
-                    _ -> new IntArrayList())
-                .add(number));
-    sessionsByGroup.forEach(
-        (value, groupSessions) -> {
-          List<int[]> timesByStep = collectTimes(query, rows, groupSessions);
-          if (timesByStep.stream().anyMatch(times -> times.length > 0)) {
-            answer
-                .getCounts(value, query.steps().size() + 1)[
-                computeLevel(timesByStep, query.windowMinutes() * 60_000L)]++;
-          }
-        });
+  /** By event type, the step or -1. */
+  private final int[] stepsByType;
+
+  /** The current user's times, relative to the start of the range. */
+  private final List<TimeSet> timesByStep;
+
+  FunnelOracle(Funnel query, SnapshotRows rows, PartialAnswer answer) {
+    this.query = query;
+    this.rows = rows;
+    this.answer = answer;
+    stepsByType =
+        IntStream.range(0, EventSchema.EVENT_TYPES.size())
+            .map(type -> query.steps().indexOf(type))
+            .toArray();
+    timesByStep = Stream.generate(TimeSet::new).limit(query.steps().size()).toList();
   }
 
-  /** Returns the sorted times of each step, relative to the start of the range. */
-  private static List<int[]> collectTimes(Funnel query, SnapshotRows rows, IntArrayList sessions) {
-    int[] steps = query.steps().stream().mapToInt(Integer::intValue).toArray();
-    List<TimeSet> timesByStep = Stream.generate(TimeSet::new).limit(steps.length).toList();
+  void addUser(IntArrayList sessions) {
+    Attribute group = query.group();
+    if (group == null) {
+      addGroup(0, sessions);
+    } else {
+      rows.splitSessions(
+          sessions,
+          group::getValue,
+          (value, groupSessions) -> addGroup(value.intValue(), groupSessions));
+    }
+  }
+
+  private void addGroup(int group, IntArrayList sessions) {
+    boolean hasRow = false;
     for (int index = 0; index < sessions.size(); index++) {
       Session event = rows.openSession(sessions.getInt(index));
-      while (rows.advanceToRow(event)) {
-        for (int step = 0; step < steps.length; step++) {
-          if (event.getEventTypeIndex() == steps[step]) {
-            timesByStep
-                .get(step)
-                .addTime(Math.toIntExact(event.getEventTimeMillis() - query.range().startMillis()));
-          }
+      while (event.advance()) {
+        int step = stepsByType[event.getEventTypeIndex()];
+        if (step >= 0 && rows.isRow(event)) {
+          hasRow = true;
+          timesByStep
+              .get(step)
+              .addTime(Math.toIntExact(event.getEventTimeMillis() - query.range().startMillis()));
         }
       }
     }
-    return timesByStep.stream().map(TimeSet::toSortedArray).toList();
+    if (hasRow) {
+      List<int[]> sortedTimes = new ArrayList<>(timesByStep.size());
+      timesByStep.forEach(times -> sortedTimes.add(times.removeSortedTimes()));
+      answer
+          .getCounts(group, timesByStep.size() + 1)[
+          computeLevel(sortedTimes, query.windowMinutes() * 60_000L)]++;
+    }
   }
 
   /** From each first step, takes the earliest possible time of every later step. */
   static int computeLevel(List<int[]> timesByStep, long windowMillis) {
     int bestLevel = 0;
+    int[] positions = new int[timesByStep.size()];
     for (int startTime : timesByStep.getFirst()) {
       int level = 1;
       for (int time = startTime; level < timesByStep.size(); level++) {
         int[] times = timesByStep.get(level);
-        int position = Arrays.binarySearch(times, time);
-        int next = position >= 0 ? position : -position - 1;
+        // Start times ascend, so the earliest possible times do too.
+        while (positions[level] < times.length && times[positions[level]] < time) {
+          positions[level]++;
+        }
+        int next = positions[level];
         if (next == times.length || times[next] - startTime > windowMillis) {
           break;
         }
@@ -102,14 +119,18 @@ final class FunnelOracle {
       }
     }
 
-    int[] toSortedArray() {
+    int[] removeSortedTimes() {
+      int[] times;
       if (bits.isEmpty()) {
-        int[] times = list.toIntArray();
+        times = list.toIntArray();
         Arrays.sort(times);
-        return times;
+      } else {
+        list.forEach(bits::set);
+        times = bits.stream().toArray();
       }
-      list.forEach(bits::set);
-      return bits.stream().toArray();
+      list.clear();
+      bits.clear();
+      return times;
     }
   }
 

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 public final class Oracle {
   private static final Range ALL_TIME = new Range(0, Range.OPEN, 0);
 
+  private record Task(double cost, Runnable action) {}
+
   private Oracle() {}
 
   /**
@@ -37,7 +39,7 @@ public final class Oracle {
     List<long[]> lastOrders = new SnapshotCuts(dataset, endMillis).findLastOrders(samples);
     List<PartialAnswer> answers =
         Stream.generate(PartialAnswer::createEmpty).limit(samples.size()).toList();
-    List<Runnable> tasks = new ArrayList<>();
+    List<Task> tasks = new ArrayList<>();
     for (int index = 0; index < samples.size(); index++) {
       WorkloadQuery query = samples.get(index).query();
       PartialAnswer total = answers.get(index);
@@ -56,30 +58,61 @@ public final class Oracle {
                 new SnapshotRows(
                     dataset, lastOrders.get(index), endMillis, funnel.range(), funnel.condition());
           };
-      IntStream.range(0, query instanceof Lookup ? 1 : rows.getSubsetCount())
-          .forEach(subset -> tasks.add(() -> total.addAnswer(computeSubset(query, rows, subset))));
+      double[] costs =
+          query instanceof Lookup
+              ? new double[] {rows.getSessionCount()}
+              : rows.estimateSubsetCosts();
+      IntStream.range(0, costs.length)
+          .forEach(
+              subset ->
+                  tasks.add(
+                      new Task(
+                          costs[subset],
+                          () ->
+                              total.addAnswer(computeSubset(query, rows, subset, costs.length)))));
     }
     try (ExecutorService executor =
         Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
-      IntStream.range(0, tasks.size())
-          .filter(index -> index % partCount == part)
-          .mapToObj(index -> executor.submit(tasks.get(index)))
+      selectTasks(tasks, part, partCount).stream()
+          .map(task -> executor.submit(task.action()))
           .toList()
           .forEach(Futures::await);
     }
     return answers;
   }
 
-  private static PartialAnswer computeSubset(WorkloadQuery query, SnapshotRows rows, int subset) {
+  /**
+   * Deals each task, the most costly first, to the part with the least work, and returns those of
+   * {@code part}.
+   */
+  private static List<Task> selectTasks(List<Task> tasks, int part, int partCount) {
+    double[] partCosts = new double[partCount];
+    List<Task> selected = new ArrayList<>();
+    for (Task task :
+        tasks.stream().sorted(Comparator.comparingDouble(Task::cost).reversed()).toList()) {
+      int owner =
+          com.google.common.primitives.Doubles.indexOf(
+              partCosts, com.google.common.primitives.Doubles.min(partCosts));
+      partCosts[owner] += task.cost();
+      if (owner == part) {
+        selected.add(task);
+      }
+    }
+    return selected;
+  }
+
+  private static PartialAnswer computeSubset(
+      WorkloadQuery query, SnapshotRows rows, int subset, int subsetCount) {
     PartialAnswer answer = PartialAnswer.createEmpty();
     switch (query) {
       case Lookup lookup -> LookupOracle.addUser(lookup, rows, answer);
       case Campaign campaign ->
           rows.forEachUser(
-              subset, sessions -> CampaignOracle.addUser(campaign, rows, sessions, answer));
+              subset,
+              subsetCount,
+              sessions -> CampaignOracle.addUser(campaign, rows, sessions, answer));
       case Funnel funnel ->
-          rows.forEachUser(
-              subset, sessions -> FunnelOracle.addUser(funnel, rows, sessions, answer));
+          rows.forEachUser(subset, subsetCount, new FunnelOracle(funnel, rows, answer)::addUser);
     }
     return answer;
   }

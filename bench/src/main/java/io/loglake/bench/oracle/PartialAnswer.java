@@ -1,9 +1,10 @@
 package io.loglake.bench.oracle;
 
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 
 /**
  * The contribution of a subset of users to one answer. No user is in two subsets, so all counts add
@@ -12,14 +13,21 @@ import java.util.Map;
  * @param countsByGroup the counters of each group, by its value number
  * @param records the rows of a lookup of records
  */
-public record PartialAnswer(Map<Integer, long[]> countsByGroup, List<List<String>> records) {
+public record PartialAnswer(
+    @JsonDeserialize(keyAs = Integer.class, contentAs = long[].class)
+        Int2ObjectOpenHashMap<long[]> countsByGroup,
+    List<List<String>> records) {
   static PartialAnswer createEmpty() {
-    return new PartialAnswer(
-        new it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap<>(), new ArrayList<>());
+    return new PartialAnswer(new Int2ObjectOpenHashMap<>(), new ArrayList<>());
   }
 
   long[] getCounts(int group, int counterCount) {
-    return countsByGroup.computeIfAbsent(group, _ -> new long[counterCount]);
+    long[] counts = countsByGroup.get(group);
+    if (counts == null) {
+      counts = new long[counterCount];
+      countsByGroup.put(group, counts);
+    }
+    return counts;
   }
 
   synchronized void addAnswer(PartialAnswer other) {

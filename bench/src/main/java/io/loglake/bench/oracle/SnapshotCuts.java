@@ -3,7 +3,6 @@ package io.loglake.bench.oracle;
 import io.loglake.bench.query.Dataset;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
-import io.loglake.workload.EventGenerator;
 import io.loglake.workload.Session;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -12,7 +11,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /**
  * Translates source offsets into bounds on {@link Dataset#getProduceOrder}, by regenerating the
@@ -25,6 +23,10 @@ final class SnapshotCuts {
   private final Dataset dataset;
   private final int slotCount;
   private final long endMillis;
+  private final long firstSessionIndex;
+
+  /** The sessions that the first pass found to end before the live records start. */
+  private final boolean[] isSessionSkipped;
 
   /** The record at {@code rank} among those of one partition and slot. */
   private record Position(int cell, int rank) {}
@@ -38,6 +40,14 @@ final class SnapshotCuts {
     this.dataset = dataset;
     slotCount = (int) ((endMillis - dataset.liveStartMillis()) / SLOT_MILLIS + 1);
     this.endMillis = dataset.liveStartMillis() + (long) slotCount * SLOT_MILLIS;
+    firstSessionIndex =
+        dataset
+            .generator()
+            .findSessionIndex(dataset.liveStartMillis() - Session.MAX_DURATION_MILLIS);
+    isSessionSkipped =
+        new boolean
+            [Math.toIntExact(
+                dataset.generator().findSessionIndex(this.endMillis) - firstSessionIndex)];
   }
 
   /**
@@ -110,18 +120,16 @@ final class SnapshotCuts {
   }
 
   private void generateLiveEvents(EventConsumer consumer) {
-    EventGenerator generator = dataset.generator();
-    long firstIndex =
-        generator.findSessionIndex(dataset.liveStartMillis() - Session.MAX_DURATION_MILLIS);
-    long endIndex = generator.findSessionIndex(endMillis);
-    LongStream.range(firstIndex, endIndex)
+    IntStream.range(0, isSessionSkipped.length)
         .parallel()
+        .filter(number -> !isSessionSkipped[number])
         .forEach(
-            index -> {
-              Session event = generator.openSession(index);
-              int firstCell = dataset.getPartition(event) * slotCount;
+            number -> {
+              Session event = dataset.generator().openSession(firstSessionIndex + number);
+              int firstCell = -1;
               while (event.advance() && event.getArrivalMillis() < endMillis) {
                 if (event.getArrivalMillis() >= dataset.liveStartMillis()) {
+                  firstCell = firstCell < 0 ? dataset.getPartition(event) * slotCount : firstCell;
                   consumer.accept(
                       event,
                       firstCell
@@ -130,6 +138,7 @@ final class SnapshotCuts {
                                   / SLOT_MILLIS));
                 }
               }
+              isSessionSkipped[number] = firstCell < 0;
             });
   }
 }

@@ -8,9 +8,11 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +21,13 @@ import org.jspecify.annotations.Nullable;
  * at a time.
  */
 final class SnapshotRows {
-  /** Bounds the memory of a task, which lists its sessions. */
-  private static final long SESSIONS_PER_SUBSET = 8_000_000;
+  /** Bounds the memory of a task, which lists the sessions that satisfy the condition. */
+  private static final long SESSIONS_PER_SUBSET = 4_000_000;
+
+  private static final int SAMPLED_SESSION_COUNT = 2000;
+
+  /** The time to generate the rows of a session, over the time to open it. */
+  private static final double SESSION_COST = 50;
 
   private final Dataset dataset;
   private final long[] lastOrders;
@@ -58,44 +65,93 @@ final class SnapshotRows {
     endSessionIndex = dataset.generator().findSessionIndex(endMillis + 1);
   }
 
-  /** Returns the number of disjoint subsets into which {@link #forEachUser} divides the users. */
-  int getSubsetCount() {
-    return (int)
-        Math.max(1, Math.ceilDiv(endSessionIndex - firstSessionIndex, SESSIONS_PER_SUBSET));
+  int getSessionCount() {
+    return Math.toIntExact(endSessionIndex - firstSessionIndex);
+  }
+
+  /**
+   * Divides the users into disjoint subsets and returns the relative cost of each, from a sample of
+   * sessions.
+   */
+  double[] estimateSubsetCosts() {
+    double weight = (double) getSessionCount() / SAMPLED_SESSION_COUNT;
+    int[] userHashes =
+        IntStream.range(0, SAMPLED_SESSION_COUNT)
+            .mapToObj(index -> openSession((int) (index * weight)))
+            .filter(session -> satisfiesCondition(session, true))
+            .mapToInt(SnapshotRows::hashUser)
+            .toArray();
+    double[] costs = new double[1 + (int) (userHashes.length * weight / SESSIONS_PER_SUBSET)];
+    Arrays.fill(costs, getSessionCount());
+    for (int userHash : userHashes) {
+      costs[getSubset(userHash, costs.length)] += weight * SESSION_COST;
+    }
+    return costs;
+  }
+
+  private static int hashUser(Session session) {
+    return (int) (HashCommon.mix(session.getUserId()) >>> 33);
+  }
+
+  private static int getSubset(int userHash, int subsetCount) {
+    return (int) ((long) userHash * subsetCount >>> 31);
   }
 
   /**
    * Passes the session numbers of each user of a subset to {@code consumer}. NULL counts as one
    * user.
    */
-  void forEachUser(int subset, Consumer<IntArrayList> consumer) {
-    int subsetCount = getSubsetCount();
+  void forEachUser(int subset, int subsetCount, Consumer<IntArrayList> consumer) {
     LongArrayList hashedSessions = new LongArrayList();
     for (int number = 0; number < endSessionIndex - firstSessionIndex; number++) {
       Session session = openSession(number);
-      int userHash = (int) (HashCommon.mix(session.getUserId()) >>> 33);
-      if (userHash % subsetCount == subset && satisfiesCondition(session, true)) {
+      int userHash = hashUser(session);
+      if (getSubset(userHash, subsetCount) == subset && satisfiesCondition(session, true)) {
         hashedSessions.add((long) userHash << 32 | number);
       }
     }
     Arrays.sort(hashedSessions.elements(), 0, hashedSessions.size());
+    IntArrayList sessions = new IntArrayList();
     for (int position = 0; position < hashedSessions.size(); ) {
-      Map<Long, IntArrayList> sessionsByUser = new TreeMap<>();
+      sessions.clear();
       for (long userHash = hashedSessions.getLong(position) >>> 32;
           position < hashedSessions.size() && hashedSessions.getLong(position) >>> 32 == userHash;
           position++) {
-        int number = (int) hashedSessions.getLong(position);
-        sessionsByUser
-            .computeIfAbsent(openSession(number).getUserId(), _ -> new IntArrayList())
-            .add(number);
+        sessions.add((int) hashedSessions.getLong(position));
       }
-      sessionsByUser.values().forEach(consumer);
+      // Different users may have the same hash.
+      splitSessions(
+          sessions, Session::getUserId, (_, userSessions) -> consumer.accept(userSessions));
     }
+  }
+
+  /** Passes each distinct key of {@code sessions}, with its sessions, to {@code consumer}. */
+  void splitSessions(
+      IntArrayList sessions,
+      ToLongFunction<Session> getKey,
+      BiConsumer<Long, IntArrayList> consumer) {
+    long firstKey = getKey.applyAsLong(openSession(sessions.getInt(0)));
+    int sameKeyCount = 1;
+    while (sameKeyCount < sessions.size()
+        && getKey.applyAsLong(openSession(sessions.getInt(sameKeyCount))) == firstKey) {
+      sameKeyCount++;
+    }
+    if (sameKeyCount == sessions.size()) {
+      consumer.accept(firstKey, sessions);
+      return;
+    }
+    Map<Long, IntArrayList> sessionsByKey = new HashMap<>();
+    sessions.forEach(
+        number ->
+            sessionsByKey
+                .computeIfAbsent(getKey.applyAsLong(openSession(number)), _ -> new IntArrayList())
+                .add(number));
+    sessionsByKey.forEach(consumer);
   }
 
   IntArrayList findUserSessions(long userId) {
     return IntArrayList.toList(
-        IntStream.range(0, Math.toIntExact(endSessionIndex - firstSessionIndex))
+        IntStream.range(0, getSessionCount())
             .filter(number -> openSession(number).getUserId() == userId));
   }
 
@@ -106,16 +162,21 @@ final class SnapshotRows {
   /** Moves {@code event} to the next row of its session, and returns whether there is one. */
   boolean advanceToRow(Session event) {
     while (event.advance()) {
-      long timeMillis = event.getEventTimeMillis();
-      if (timeMillis >= range.startMillis()
-          && timeMillis < range.endMillis()
-          && event.getArrivalMillis() >= dataset.getStartMillis()
-          && satisfiesCondition(event, false)
-          && isInSnapshot(event)) {
+      if (isRow(event)) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Returns whether the current event of a listed session is a row. */
+  boolean isRow(Session event) {
+    long timeMillis = event.getEventTimeMillis();
+    return timeMillis >= range.startMillis()
+        && timeMillis < range.endMillis()
+        && event.getArrivalMillis() >= dataset.getStartMillis()
+        && satisfiesCondition(event, false)
+        && isInSnapshot(event);
   }
 
   private boolean isInSnapshot(Session event) {

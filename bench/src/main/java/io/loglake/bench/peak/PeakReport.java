@@ -29,6 +29,7 @@ import java.util.stream.IntStream;
  * @param scanP99Seconds the worse of the funnel and the campaign p99
  * @param longScans the scans of more than half the starting rows: 10 billion at full scale
  * @param freshness that of the partition with the worst p99
+ * @param unaffectedScans the scans of the coordinators that failed no query
  * @param coresByRole the mean number of busy cores
  */
 record PeakReport(
@@ -60,6 +61,7 @@ record PeakReport(
     List<String> wrongAnswers,
     Map<String, ErrorCount> errors,
     Map<String, Long> failuresByCoordinator,
+    Latencies unaffectedScans,
     Map<String, Map<String, Double>> counterDeltas,
     List<TimeSeries.Point> series) {
   static final ObjectMapper MAPPER =
@@ -111,6 +113,12 @@ record PeakReport(
     List<String> wrongAnswers =
         oracleParts.isEmpty() ? List.of() : findWrongAnswers(first.dataset(), samples, oracleParts);
     TableState startState = first.tableStates().getFirst();
+    Map<String, Long> failuresByCoordinator =
+        queries.stream()
+            .filter(timing -> !timing.failure().isEmpty())
+            .collect(
+                Collectors.groupingBy(
+                    QueryTiming::coordinator, TreeMap::new, Collectors.counting()));
     long quarterMillis = (long) (seconds * 250);
     return new PeakReport(
         first.dataset(),
@@ -155,11 +163,11 @@ record PeakReport(
         oracleParts.isEmpty() ? 0 : samples.size() - wrongAnswers.size(),
         wrongAnswers,
         errors,
-        queries.stream()
-            .filter(timing -> !timing.failure().isEmpty())
-            .collect(
-                Collectors.groupingBy(
-                    QueryTiming::coordinator, TreeMap::new, Collectors.counting())),
+        failuresByCoordinator,
+        summarize.apply(
+            timing ->
+                timing.queryClass() != QueryClass.LOOKUP
+                    && !failuresByCoordinator.containsKey(timing.coordinator())),
         first.counterDeltas(),
         TimeSeries.createPoints(parts));
   }

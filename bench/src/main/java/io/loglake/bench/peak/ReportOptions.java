@@ -199,6 +199,8 @@ final class ReportOptions {
     if (!report.failuresByCoordinator().isEmpty()) {
       text.append("- Failed queries by coordinator: ")
           .append(report.failuresByCoordinator())
+          .append("; scans of the others: ")
+          .append(report.unaffectedScans())
           .append('\n');
     }
     return text.toString();

@@ -1,0 +1,16 @@
+# Design of the peak benchmark
+
+- **Which rows does a snapshot hold?** The oracle must know without asking the system. Recording every record's offset is 3.6 billion entries
+  a run. Instead each partition is produced in a fixed order, so a source offset is a position in a sequence that anyone can regenerate. The same
+  property lets a later run resume the stream on the same table, which saves a backfill per experiment.
+- **The oracle regenerates rows per query**, not once for all queries. Sharing would be about twice as fast but needs a user's rows in memory, and the
+  largest bot has a billion. Per query, a funnel needs only the distinct times of each step, which fit a bit set.
+- **Record time is not wall time.** A backfill that ends at "now" leaves a gap as long as the backfill took, and the shortest ranges (50 s) would be empty.
+- **The backfill writes compacted files.** Level-0 files would be read and rewritten twice, tripling the 2 TB that cross the network before a
+  full-scale run can start. Measured: 1.25 billion rows in 123 s on 32 cores, and in 220 s on 13 two-core machines with three replicas.
+- **Lookups leave out the bots.** Drawn by traffic, a tenth of them would count up to a billion rows each, which is a scan and not a lookup.
+- **Peers.** The first ClickHouse table had 32-minute partitions on raw event time; late rows made 135 partitions and lookups cost 55 ms. Clamping late
+  rows into the first window and offering time windows to DuckDB too made both faster. With 8 s of warm-up, LogLake's funnels measured mostly the JIT
+  compiler, so all shapes now warm up before any is measured.
+- **Overload** (3,000 scan clients, 700,000 records/s on a one-core writer, six nodes in 10 GiB): no process ran out of memory, the backlog of 20 million
+  records drained, and answers and `loglake verify` were right. It showed that lookups shared the scans' admission limit: 99.5% were refused.
