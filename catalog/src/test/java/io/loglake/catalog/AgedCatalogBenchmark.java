@@ -101,7 +101,6 @@ class AgedCatalogBenchmark {
       throws IOException {
     try (var cluster =
         new TestCluster(Files.createTempDirectory(directory, name), 3, objectStore)) {
-      cluster.settings.put("catalog.election_timeout", "1s");
       CatalogClient client = cluster.startAll().startClient("writer");
       client.submitCommand(new Command.Restore("restored", image));
       var writer = new Writer(client, 1);

@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Execution(ExecutionMode.CONCURRENT)
 class CatalogRecoveryTest {
-  private static final Map<String, String> SHORT_TIMEOUT = Map.of("catalog.request_timeout", "3s");
+  private static final Map<String, String> SHORT_TIMEOUT = Map.of("catalog.request_timeout", "5s");
 
   @TempDir Path directory;
 

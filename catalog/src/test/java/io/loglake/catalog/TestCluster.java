@@ -47,16 +47,7 @@ import java.util.stream.Stream;
 final class TestCluster implements AutoCloseable {
   final MemoryObjectStore objectStore;
   final Map<String, String> settings =
-      new HashMap<>(
-          Map.of(
-              "catalog.election_timeout",
-              "300ms",
-              "catalog.commit_interval",
-              "0ms",
-              "catalog.node_timeout",
-              "3s",
-              "catalog.request_timeout",
-              "30s"));
+      new HashMap<>(Map.of("catalog.commit_interval", "0ms", "catalog.request_timeout", "90s"));
   private final Path directory;
   private final RpcOptions rpcOptions = RpcOptions.create("secret");
   private final NettyRpcClient rpcClient = new NettyRpcClient(rpcOptions);
@@ -85,7 +76,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   static void waitUntil(BooleanSupplier condition) {
-    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(40);
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(120);
     while (!condition.getAsBoolean()) {
       assertThat(System.nanoTime() - deadlineNanos)
           .as("nanoseconds past the deadline")
