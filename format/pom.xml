@@ -32,6 +32,8 @@
     <dependency>
       <groupId>org.duckdb</groupId>
       <artifactId>duckdb_jdbc</artifactId>
+      <!-- An older release, because it supports fewer encodings. -->
+      <version>1.4.4.0</version>
       <scope>test</scope>
     </dependency>
     <dependency>

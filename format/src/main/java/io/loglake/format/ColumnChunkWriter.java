@@ -47,7 +47,7 @@ final class ColumnChunkWriter {
   private int dictionaryPageCount;
   private int[] lastPageByCode = new int[0];
   private int[] scratch = new int[0];
-  private Encoding encoding = Encoding.PLAIN;
+  private ValueLayout layout = ValueLayout.PLAIN;
   private int nextTrialPage;
   private long levelCount;
   private long uncompressedBytes;
@@ -165,10 +165,12 @@ final class ColumnChunkWriter {
   private void writeValues(
       ColumnVector values, int valueCount, int pageLevelCount, PageCodec codec) {
     int nullCount = pageLevelCount - valueCount;
+    Encoding encoding;
     if (values instanceof DictionaryVector encoded
         && encoded.dictionary() == dictionary.getEntries()
         && encoded.dictionary().size() > 0) {
       compressCodes(encoded, valueCount, nullCount, codec);
+      encoding = Encoding.RLE_DICTIONARY;
     } else if (values instanceof DictionaryVector || values instanceof BytesVector) {
       BytesVector text = Vectors.flatten(values);
       int[] positions = getScratch(text.size() + 1);
@@ -179,11 +181,12 @@ final class ColumnChunkWriter {
       }
       bounds.addText(text, positions, count, nullCount);
       BytesVector present = count == text.size() ? text : text.gather(positions, count);
-      compressWithBestEncoding(
-          TextCodec.ENCODINGS,
-          valueCount,
-          codec,
-          (candidate, sink) -> TextCodec.encode(candidate, present, sink));
+      encoding =
+          compressWithBestLayout(
+              TextCodec.LAYOUTS,
+              valueCount,
+              codec,
+              (candidate, sink) -> TextCodec.encode(candidate.getEncoding(), present, sink));
     } else {
       long[] numbers = ((LongVector) values).values();
       if (nullCount > 0) {
@@ -191,12 +194,13 @@ final class ColumnChunkWriter {
       }
       bounds.addNumbers(numbers, valueCount, nullCount);
       int valueBytes = NumberCodec.getValueBytes(leaf.type());
-      compressWithBestEncoding(
-          NumberCodec.getEncodings(leaf.type()),
-          valueCount,
-          codec,
-          (candidate, sink) ->
-              NumberCodec.encode(candidate, numbers, valueCount, valueBytes, sink));
+      encoding =
+          compressWithBestLayout(
+              NumberCodec.getLayouts(leaf.type()),
+              valueCount,
+              codec,
+              (candidate, sink) ->
+                  NumberCodec.encode(candidate, numbers, valueCount, valueBytes, sink));
     }
     PageHeader header =
         codec
@@ -240,36 +244,36 @@ final class ColumnChunkWriter {
       lastPageByCode[code] = pageNumber;
     }
     bounds.addText(values.dictionary(), distinctCodes, distinctCount, nullCount);
-    // Whole bytes let zstd find repeats and entropy-code the codes, and they unpack fastest.
-    int bitWidth = entryCount <= 1 << Byte.SIZE ? Byte.SIZE : Short.SIZE;
+    // Codes that are aligned with bytes let zstd find repeats and entropy-code them.
+    int bitWidth = entryCount <= 4 ? 2 : entryCount <= 16 ? 4 : entryCount <= 256 ? 8 : 16;
     ByteSink body = startBody(codec);
     body.write(bitWidth);
     RleHybrid.encode(codes, valueCount, bitWidth, body);
     codec.compressBody();
-    encoding = Encoding.RLE_DICTIONARY;
     dictionaryPageCount = pageNumber;
     nextTrialPage = 0;
   }
 
-  private void compressWithBestEncoding(
-      List<Encoding> candidates,
+  private Encoding compressWithBestLayout(
+      List<ValueLayout> candidates,
       int valueCount,
       PageCodec codec,
-      BiConsumer<Encoding, ByteSink> encoder) {
+      BiConsumer<ValueLayout, ByteSink> encoder) {
     if (pages.size() >= nextTrialPage || valueCount == 0) {
       int bestBytes = Integer.MAX_VALUE;
-      for (Encoding candidate : valueCount == 0 ? List.of(Encoding.PLAIN) : candidates) {
+      for (ValueLayout candidate : valueCount == 0 ? List.of(ValueLayout.PLAIN) : candidates) {
         encoder.accept(candidate, startBody(codec));
         int compressedBytes = codec.compressBody();
         if (compressedBytes < bestBytes * MIN_SIZE_RATIO) {
           bestBytes = compressedBytes;
-          encoding = candidate;
+          layout = candidate;
         }
       }
       nextTrialPage = valueCount == 0 ? 0 : pages.size() + TRIAL_INTERVAL_PAGES;
     }
-    encoder.accept(encoding, startBody(codec));
+    encoder.accept(layout, startBody(codec));
     codec.compressBody();
+    return layout.getEncoding();
   }
 
   private ByteSink startBody(PageCodec codec) {

@@ -14,7 +14,8 @@ final class DeltaBinaryPacked {
   private DeltaBinaryPacked() {}
 
   /** Encodes integers of {@code valueBytes} bytes; deltas wrap around at that width. */
-  static void encode(long[] values, int count, int valueBytes, ByteSink sink) {
+  static void encode(
+      long[] values, int count, int valueBytes, boolean isByteAligned, ByteSink sink) {
     sink.writeVarLong(BLOCK_SIZE);
     sink.writeVarLong(MINIBLOCK_COUNT);
     sink.writeVarLong(count);
@@ -30,6 +31,7 @@ final class DeltaBinaryPacked {
         deltas[index] = delta;
         minDelta = Math.min(minDelta, delta);
       }
+      minDelta = isByteAligned ? alignMinDelta(minDelta) : minDelta;
       Arrays.fill(deltas, length, BLOCK_SIZE, minDelta);
       sink.writeZigZag(minDelta);
       int widthsOffset = sink.size();
@@ -41,11 +43,22 @@ final class DeltaBinaryPacked {
           usedBits |= deltas[index];
         }
         int bitWidth = Long.SIZE - Long.numberOfLeadingZeros(usedBits);
+        bitWidth = isByteAligned ? Math.ceilDiv(bitWidth, Byte.SIZE) * Byte.SIZE : bitWidth;
         bitWidth = bitWidth > MAX_SINGLE_LOAD_BITS ? Long.SIZE : bitWidth;
         sink.getArray()[widthsOffset + first / MINIBLOCK_SIZE] = (byte) bitWidth;
         pack(deltas, first, bitWidth, sink);
       }
     }
+  }
+
+  /**
+   * Lowers a negative minimum to -2^7, -2^15 or the like, so that equal deltas have equal bytes in
+   * all blocks.
+   */
+  private static long alignMinDelta(long minDelta) {
+    return minDelta >= 0
+        ? minDelta
+        : -1L << ((Long.SIZE - Long.numberOfLeadingZeros(~minDelta)) | 7);
   }
 
   private static void pack(long[] values, int start, int bitWidth, ByteSink sink) {

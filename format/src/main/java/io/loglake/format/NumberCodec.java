@@ -22,18 +22,23 @@ final class NumberCodec {
     };
   }
 
-  /** Returns the encodings that suit {@code type}, the fastest to decode first. */
-  static List<Encoding> getEncodings(DataType type) {
+  /** Returns the layouts that suit {@code type}, the fastest to decode first. */
+  static List<ValueLayout> getLayouts(DataType type) {
     return switch (type.kind()) {
-      case BOOLEAN -> List.of(Encoding.PLAIN);
-      case DOUBLE -> List.of(Encoding.PLAIN, Encoding.BYTE_STREAM_SPLIT);
-      default -> List.of(Encoding.PLAIN, Encoding.DELTA_BINARY_PACKED, Encoding.BYTE_STREAM_SPLIT);
+      case BOOLEAN -> List.of(ValueLayout.PLAIN);
+      case DOUBLE -> List.of(ValueLayout.PLAIN, ValueLayout.BYTE_STREAM_SPLIT);
+      // BYTE_STREAM_SPLIT would save 4% of a reference file, but DuckDB 1.5 rejects it for
+      // integers. See journal/file-format.md.
+
+      default -> List.of(ValueLayout.PLAIN, ValueLayout.PACKED_DELTA, ValueLayout.ALIGNED_DELTA);
     };
   }
 
-  static void encode(Encoding encoding, long[] values, int count, int valueBytes, ByteSink sink) {
+  static void encode(ValueLayout layout, long[] values, int count, int valueBytes, ByteSink sink) {
+    Encoding encoding = layout.getEncoding();
     if (encoding == Encoding.DELTA_BINARY_PACKED) {
-      DeltaBinaryPacked.encode(values, count, valueBytes, sink);
+      DeltaBinaryPacked.encode(
+          values, count, valueBytes, layout == ValueLayout.ALIGNED_DELTA, sink);
       return;
     }
     int length = valueBytes == 0 ? Math.ceilDiv(count, Byte.SIZE) : count * valueBytes;

@@ -2,7 +2,7 @@ package io.loglake.format;
 
 import java.util.Arrays;
 
-/** Parquet's hybrid of run-length encoding and bit packing, for bit widths 1, 2, 8 and 16. */
+/** Parquet's hybrid of run-length encoding and bit packing, for bit widths 1, 2, 4, 8 and 16. */
 final class RleHybrid {
   private static final int GROUP_SIZE = 8;
 

@@ -7,9 +7,9 @@ import org.apache.parquet.format.Encoding;
 
 /** The encodings of variable-length values without NULL. */
 final class TextCodec {
-  /** The encodings of data pages without a dictionary, the fastest to decode first. */
-  static final List<Encoding> ENCODINGS =
-      List.of(Encoding.DELTA_LENGTH_BYTE_ARRAY, Encoding.DELTA_BYTE_ARRAY);
+  /** The layouts of data pages without a dictionary, the fastest to decode first. */
+  static final List<ValueLayout> LAYOUTS =
+      List.of(ValueLayout.DELTA_LENGTH, ValueLayout.SHARED_PREFIX);
 
   private static final int MIN_LENGTH_SECTION_COUNT = 256;
 
@@ -31,7 +31,7 @@ final class TextCodec {
       lengths[index] = values.getLength(index);
     }
     if (encoding == Encoding.DELTA_LENGTH_BYTE_ARRAY) {
-      DeltaBinaryPacked.encode(lengths, count, Integer.BYTES, sink);
+      DeltaBinaryPacked.encode(lengths, count, Integer.BYTES, true, sink);
       endLengths(count, sink);
       sink.write(bytes, offsets[0], offsets[count] - offsets[0]);
       return;
@@ -44,8 +44,8 @@ final class TextCodec {
       prefixLengths[index] = mismatch < 0 ? lengths[index] : mismatch;
       lengths[index] -= prefixLengths[index];
     }
-    DeltaBinaryPacked.encode(prefixLengths, count, Integer.BYTES, sink);
-    DeltaBinaryPacked.encode(lengths, count, Integer.BYTES, sink);
+    DeltaBinaryPacked.encode(prefixLengths, count, Integer.BYTES, true, sink);
+    DeltaBinaryPacked.encode(lengths, count, Integer.BYTES, true, sink);
     endLengths(count, sink);
     for (int index = 0; index < count; index++) {
       sink.write(bytes, offsets[index] + (int) prefixLengths[index], (int) lengths[index]);
