@@ -118,6 +118,9 @@ public record ResourcePlan(Set<Role> roles, int coreCount, long memoryBytes) {
           List.of(
               "-XX:+UseG1GC",
               "-XX:MaxGCPauseMillis=50",
+              // The adaptive threshold falls to zero beside a large young generation, and then each
+              // large array starts a marking cycle.
+              "-XX:-G1UseAdaptiveIHOP",
               "-XX:G1HeapRegionSize="
                   + Math.clamp(Long.highestOneBit(heapBytes / MIB / 128), 2, 32)
                   + "m"));
