@@ -29,6 +29,7 @@ record RowOrder(int[] positions, int[] runStarts, long[] times) {
   /** Pauses are ignored where they would cut runs shorter than this on average. */
   private static final int MIN_MEAN_RUN_LENGTH = 8;
 
+  private static final int MIN_MEAN_CLUSTER_ROWS = 20;
   private static final int MAX_SHORT_CLUSTERS = 64;
 
   /**
@@ -104,7 +105,8 @@ record RowOrder(int[] positions, int[] runStarts, long[] times) {
     for (int position : rows) {
       nextRowByCluster.addTo(input.clusterValues[position], 1);
     }
-    if (nextRowByCluster.size() > Math.max(MAX_SHORT_CLUSTERS, rows.length / MIN_MEAN_RUN_LENGTH)) {
+    if (nextRowByCluster.size()
+        > Math.max(MAX_SHORT_CLUSTERS, rows.length / MIN_MEAN_CLUSTER_ROWS)) {
       // Many short clusters, as in a time stripe of a hot key, are cheaper to scan as long runs.
       Arrays.stream(rows).forEach(position -> input.clusterValues[position] = 0);
       sortKeyRows(input, positions, start, end);

@@ -1,5 +1,6 @@
 package io.loglake.scan;
 
+import io.loglake.cache.KeyOrdinals;
 import io.loglake.cache.SegmentReader;
 import io.loglake.cache.ShardView;
 import io.loglake.core.table.Column;
@@ -16,7 +17,7 @@ interface Accumulator {
   }
 
   /** Adds a batch whose group ids are below {@code groupLimit}. */
-  void addBatch(ShardView view, SegmentReader reader, RangeGroups batch, int groupLimit);
+  void addBatch(KeyOrdinals ordinals, SegmentReader reader, RangeGroups batch, int groupLimit);
 
   default void finishShard() {}
 
@@ -43,7 +44,7 @@ interface Accumulator {
     private long[] counts = new long[0];
 
     @Override
-    public void addBatch(ShardView view, SegmentReader reader, RangeGroups batch, int groupLimit) {
+    public void addBatch(KeyOrdinals ordinals, SegmentReader reader, RangeGroups batch, int groupLimit) {
       counts = ensureCapacity(counts, groupLimit);
       long[] target = counts;
       int[] groups = batch.groups;

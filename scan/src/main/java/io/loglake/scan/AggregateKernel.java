@@ -1,5 +1,6 @@
 package io.loglake.scan;
 
+import io.loglake.cache.KeyOrdinals;
 import io.loglake.cache.SegmentReader;
 import io.loglake.cache.ShardView;
 import io.loglake.core.table.Column;
@@ -27,7 +28,8 @@ import java.util.stream.Stream;
  * the bucket key. Its cost is per run wherever the filter and the groups are constant in a run.
  */
 final class AggregateKernel {
-  private static final int BATCH_RUNS = 192;
+  private static final int BATCH_ROWS = 16_384;
+  private static final int MAX_BATCH_RUNS = 256;
 
   private final ScanTask task;
   private final PlanNode.Aggregate aggregate;
@@ -80,9 +82,10 @@ final class AggregateKernel {
       for (Shard shard : task.shards) {
         ScanFilter filter = task.createFilter(shard);
         try (ShardReader reader = task.openShard(shard, columns)) {
-          for (SegmentReader segment : reader.segments()) {
+          KeyOrdinals ordinals = reader.view().getKeyOrdinals();
+for (SegmentReader segment : reader.segments()) {
             task.context.checkCanceled();
-            addSegment(reader.view(), segment, filter.selectRows(segment, task.context));
+            addSegment(ordinals, segment, filter.selectRows(segment, task.context));
             segment.close();
             memory.updateUsage(accumulators.stream().mapToLong(Accumulator::getSizeBytes).sum());
           }
@@ -99,22 +102,25 @@ final class AggregateKernel {
     return new Batch(result, groups.length);
   }
 
-  private void addSegment(ShardView view, SegmentReader segment, Selection selection) {
+  private void addSegment(KeyOrdinals ordinals, SegmentReader segment, Selection selection) {
     task.recordRows(segment, selection);
     if (selection.isEmpty()) {
       return;
     }
-    grouping.bind(view, segment, selection);
+    grouping.bind(ordinals, segment, selection);
     for (Pass pass : passes.values()) {
       Selection rows = ScanFilter.restrict(selection, pass.conditions, segment, task.context);
       int[] runs = Bitmaps.listBits(rows.getAnyRuns(), Bitmaps.countBits(rows.getAnyRuns()));
-      for (int from = 0; from < runs.length; from += BATCH_RUNS) {
-        batch.ranges.clear();
-        rows.collectRuns(
-            runs, from, Math.min(runs.length, from + BATCH_RUNS), batch.ranges, batch.prefetcher);
+      int batchRuns =
+          Math.clamp(
+              (long) BATCH_ROWS * segment.getRuns().getRunCount() / segment.getRuns().getRowCount(),
+              1,
+              MAX_BATCH_RUNS);
+      for (int from = 0; from < runs.length; from += batchRuns) {
+        batch.collectRows(rows, runs, from, Math.min(runs.length, from + batchRuns));
         grouping.computeGroups(batch);
         for (Accumulator accumulator : pass.accumulators.values()) {
-          accumulator.addBatch(view, segment, batch, grouping.getGroupLimit());
+          accumulator.addBatch(ordinals, segment, batch, grouping.getGroupLimit());
         }
       }
     }

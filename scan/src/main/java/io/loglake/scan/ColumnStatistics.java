@@ -1,5 +1,6 @@
 package io.loglake.scan;
 
+import io.loglake.cache.KeyOrdinals;
 import io.loglake.cache.SegmentReader;
 import io.loglake.cache.ShardView;
 import io.loglake.cache.column.CachedColumn;
@@ -44,7 +45,7 @@ final class ColumnStatistics implements Accumulator {
   }
 
   @Override
-  public void addBatch(ShardView view, SegmentReader reader, RangeGroups batch, int groupLimit) {
+  public void addBatch(KeyOrdinals ordinals, SegmentReader reader, RangeGroups batch, int groupLimit) {
     state = Accumulator.ensureCapacity(state, Math.multiplyExact(stride, groupLimit));
     CachedColumn values = reader.getColumn(column);
     if (values instanceof FixedColumn fixed && fixed.isSparse()) {
@@ -55,10 +56,27 @@ final class ColumnStatistics implements Accumulator {
       fixed.prefetchRanges(batch.ranges, batch.prefetcher);
     }
     LongVector vector = (LongVector) values.readValues(batch.ranges);
+    if (batch.isMasked) {
+      addMaskedValues(vector, batch);
+      return;
+    }
     for (int entry = 0, position = 0; entry < batch.entryCount; entry++) {
       for (int end = position + (batch.hasEntryPerRow ? 1 : batch.lengths[entry]);
           position < end;
           position++) {
+        if (!vector.isNull(position)) {
+          addValue(batch.groups[entry], vector.values()[position]);
+        }
+      }
+    }
+  }
+
+  private void addMaskedValues(LongVector vector, RangeGroups batch) {
+    for (int range = 0, start = 0, entry = 0;
+        range < batch.ranges.getCount();
+        start += batch.ranges.getLength(range++)) {
+      for (long rows = batch.masks[range]; rows != 0; rows &= rows - 1, entry++) {
+        int position = start + Long.numberOfTrailingZeros(rows);
         if (!vector.isNull(position)) {
           addValue(batch.groups[entry], vector.values()[position]);
         }
@@ -115,21 +133,29 @@ final class ColumnStatistics implements Accumulator {
               & 1;
     }
     for (int index = 0; index < candidateCount; index++) {
-      values.prefetchRun(ranges.getRun(candidates[index]), batch.prefetcher);
+      int run = ranges.getRun(candidates[index]);
+      if (index == 0 || run != ranges.getRun(candidates[index - 1])) {
+        values.prefetchRun(run, batch.prefetcher);
+      }
     }
     batch.prefetcher.loadLines();
-    for (int candidate = 0; candidate < candidateCount; candidate++) {
+    // The ranges of one run are in order, so its entries are visited once.
+    for (int candidate = 0, previousRun = -1, entry = 0; candidate < candidateCount; candidate++) {
       int range = candidates[candidate];
       int run = ranges.getRun(range);
+      int offset = ranges.getOffset(range);
       int length = ranges.getLength(range);
       for (int index = 0; index < length && values.isConstant(run); index++) {
-        addValue(batch.findGroup(range, index), values.getBase() + values.getRunValue(run));
+        if (batch.isSelected(range, index)) {
+          addValue(batch.findGroup(range, index), values.getBase() + values.getRunValue(run));
+        }
       }
-      for (int entry = values.getFirstEntry(run), end = values.getFirstEntry(run + 1);
-          entry < end;
+      entry = run == previousRun ? entry : values.getFirstEntry(run);
+      previousRun = run;
+      for (int end = values.getFirstEntry(run + 1), index;
+          entry < end && (index = values.getEntryOffset(entry) - offset) < length;
           entry++) {
-        int index = values.getEntryOffset(entry) - ranges.getOffset(range);
-        if (index >= 0 && index < length) {
+        if (batch.isSelected(range, index)) {
           addValue(batch.findGroup(range, index), values.getBase() + values.getEntry(entry));
         }
       }

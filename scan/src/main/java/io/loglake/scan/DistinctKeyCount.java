@@ -18,7 +18,7 @@ final class DistinctKeyCount implements Accumulator {
   private final ScanResources resources;
   private long[] counts = new long[0];
   private int[] lastVisitByGroup = new int[0];
-  private @Nullable KeyOrdinals ordinals;
+  
   private @Nullable Buffers buffers;
   private int visitCount;
   private int entryCount;
@@ -50,11 +50,10 @@ final class DistinctKeyCount implements Accumulator {
   }
 
   @Override
-  public void addBatch(ShardView view, SegmentReader reader, RangeGroups batch, int groupLimit) {
+  public void addBatch(KeyOrdinals ordinals, SegmentReader reader, RangeGroups batch, int groupLimit) {
     counts = Accumulator.ensureCapacity(counts, groupLimit);
     lastVisitByGroup = grow(lastVisitByGroup, groupLimit);
-    if (ordinals == null || buffers == null) {
-      ordinals = view.getKeyOrdinals();
+    if (buffers == null) {
       buffers = resources.takeDistinctBuffers();
     }
     long runOrdinals = ordinals.getRunOrdinals(reader);

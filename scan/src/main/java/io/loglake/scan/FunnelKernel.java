@@ -1,5 +1,7 @@
 package io.loglake.scan;
 
+import io.loglake.core.type.DataType;
+import org.jspecify.annotations.Nullable;
 import com.google.common.base.Suppliers;
 import io.loglake.cache.KeyOrdinals;
 import io.loglake.cache.SegmentReader;
@@ -50,7 +52,10 @@ final class FunnelKernel {
 
   private final ScanTask task;
   private final PlanNode.Aggregate aggregate;
-  private final List<Expression> groupExpressions;
+  
+/** The group columns other than the key. */
+private final Grouping grouping;
+private final DataType keyType;
   private final int keyPosition;
   private final long windowMillis;
   private final List<List<Condition>> stepConditions;
@@ -67,13 +72,16 @@ final class FunnelKernel {
   /** A query indexes one segment per shard, which bounds what building adds to its latency. */
   private boolean mayBuildIndex;
 
+/** Numbers the keys if the output has them. */
+private GroupDimension.@Nullable Key keys;
+
   /** Throws {@link KernelDeclinedException} if {@code aggregate} has another shape. */
   FunnelKernel(ScanTask task, PlanNode.Aggregate aggregate) {
     this.task = task;
     this.aggregate = aggregate;
     List<Expression> outputs = task.pipeline.outputs();
     AggregateCall funnel = aggregate.calls().getFirst();
-    groupExpressions = aggregate.groupColumns().stream().map(outputs::get).toList();
+    List<Expression> groupExpressions = new ArrayList<>(aggregate.groupColumns().stream().map(outputs::get).toList());
     int[] keyPositions =
         IntStream.range(0, groupExpressions.size())
             .filter(
@@ -95,6 +103,8 @@ final class FunnelKernel {
       throw new KernelDeclinedException("unsupported funnel");
     }
     keyPosition = keyPositions[0];
+keyType = groupExpressions.remove(keyPosition).type();
+grouping = new Grouping(task, groupExpressions);
     windowMillis = Math.min(window, MAX_WINDOW_MILLIS);
     stepConditions =
         funnel.arguments().stream()
@@ -141,18 +151,20 @@ final class FunnelKernel {
 
   /** Returns the aggregate's output. */
   Batch computeRows() {
-    Grouping grouping = new Grouping(task, groupExpressions);
+    GroupDimension.Key keyCodes = new GroupDimension.Key(keyType);
+    keys = keyCodes;
+    IntArrayList codes = new IntArrayList();
     IntArrayList groups = new IntArrayList();
     LongArrayList levels = new LongArrayList();
     LongArrayList steps = new LongArrayList();
-    computeShards(
-        grouping,
-        (group, state) -> {
-          groups.add(group);
-          levels.add(FunnelState.getLevel(state));
-          steps.add((int) state);
-        });
+    computeShards((state, entity, group) -> {
+      codes.add(keyCodes.getOrdinalCode(state.getOrdinal(entity)));
+      groups.add(group);
+      levels.add(FunnelState.getLevel(state.states[entity]));
+      steps.add((int) state.states[entity]);
+    });
     List<ColumnVector> columns = grouping.decodeGroups(groups.toIntArray());
+    columns.add(keyPosition, keyCodes.decodeCodes(codes.toIntArray()));
     aggregate
         .calls()
         .forEach(
@@ -167,15 +179,9 @@ final class FunnelKernel {
 
   /** Returns the distinct rows of the aggregate's output with a NULL key, and then their counts. */
   Batch computeHistogram() {
-    List<Expression> otherExpressions = new ArrayList<>(groupExpressions);
-    Expression key = otherExpressions.remove(keyPosition);
-    Grouping grouping = new Grouping(task, otherExpressions);
     int levelCount = stepConditions.size() + 1;
     LongArrayList counts = new LongArrayList();
-    computeShards(
-        grouping,
-        (group, state) -> {
-          int cell = group * levelCount + FunnelState.getLevel(state);
+    computeShards((state, entity, group) -> { int cell = group * levelCount + FunnelState.getLevel(state.states[entity]);
           if (cell >= counts.size()) {
             counts.size(Math.multiplyExact(grouping.getGroupLimit(), levelCount));
           }
@@ -186,7 +192,7 @@ final class FunnelKernel {
     List<ColumnVector> columns =
         grouping.decodeGroups(Arrays.stream(cells).map(cell -> cell / levelCount).toArray());
     columns.add(
-        keyPosition, Vectors.createVector(key.type(), Collections.nCopies(cells.length, null)));
+        keyPosition, Vectors.createVector(keyType, Collections.nCopies(cells.length, null)));
     columns.add(
         new LongVector(
             Arrays.stream(cells).mapToLong(cell -> cell % levelCount).toArray(),
@@ -205,7 +211,7 @@ final class FunnelKernel {
         && conclusion.getValues().containsAll(premise.getValues());
   }
 
-  private void computeShards(Grouping grouping, EntityConsumer consumer) {
+  private void computeShards(EntityConsumer consumer) {
     List<Column> columns =
         Stream.concat(
                 grouping.getColumns(),
@@ -216,7 +222,8 @@ final class FunnelKernel {
             .distinct()
             .toList();
     task.table.recordUse(columns, task.context);
-    FunnelState state = task.resources.takeFunnelState();
+    boolean isGrouped = !grouping.isEmpty();
+FunnelState state = task.resources.takeFunnelState();
     FunnelScan scan =
         new FunnelScan(
             state, stepConditions.size(), windowMillis, aggregate.calls().size() > 1, grouping);
@@ -225,9 +232,7 @@ final class FunnelKernel {
         try (ShardReader reader = task.openShard(shard, columns)) {
           computeShard(
               reader,
-              task.createFilter(shard).withConditions(filterConditions),
-              grouping,
-              state,
+              task.createFilter(shard).withConditions(filterConditions), state,
               scan,
               memory);
           task.recordFiles(reader);
@@ -235,7 +240,7 @@ final class FunnelKernel {
         for (int index = 0; index < state.entityCount; index++) {
           int entity = state.entities[index];
           if (state.states[entity] < 0) {
-            consumer.accept(grouping.isEmpty() ? 0 : state.groups[entity], state.states[entity]);
+            consumer.accept(state, entity, isGrouped ? state.groups[entity] : 0);
           }
         }
       }
@@ -247,9 +252,7 @@ final class FunnelKernel {
   private void computeShard(
       ShardReader reader,
       ScanFilter filter,
-      Grouping grouping,
-      FunnelState state,
-      FunnelScan scan,
+      FunnelState state, FunnelScan scan,
       MemoryAccount memory) {
     Map<SegmentReader, Selection> selections = new LinkedHashMap<>();
     for (SegmentReader segment : reader.segments()) {
@@ -261,27 +264,38 @@ final class FunnelKernel {
     }
     mayBuildIndex = true;
     KeyOrdinals ordinals = reader.view().getKeyOrdinals();
-    selections.keySet().forEach(ordinals::getRunOrdinals);
-    state.clear(
-        ordinals.getLimit(),
+    selections.forEach((segment, selection) -> {
+      ordinals.getRunOrdinals(segment);
+      if (keys != null) {
+        keys.bind(ordinals, segment, selection);
+      }
+    });
+    int groupedRunCount =
         grouping.isEmpty()
             ? 0
             : selections.values().stream()
                 .mapToInt(selection -> Bitmaps.countBits(selection.getAnyRuns()))
-                .sum());
-
+                .sum();
     List<SegmentSteps> segments = new ArrayList<>();
     IntArrayList recordEnds = new IntArrayList();
-    selections.forEach(
-        (segment, selection) -> {
-          task.context.checkCanceled();
-          grouping.bind(reader.view(), segment, selection);
-          FunnelScan.Input input = createInput(segment, selection, ordinals);
-          scan.addSegment(input);
-          segments.add(input.steps());
-          recordEnds.add(state.recordCount);
-          memory.updateUsage(state.getSizeBytes());
-        });
+    for (boolean skipsRows = true;
+        skipsRows || scan.mixedRuns.hasLostNeededEvents();
+        skipsRows = false) {
+      state.clear(ordinals.getLimit(), groupedRunCount);
+      scan.mixedRuns.startShard(skipsRows);
+      segments.clear();
+      recordEnds.clear();
+      selections.forEach(
+          (segment, selection) -> {
+            task.context.checkCanceled();
+            grouping.bind(ordinals, segment, selection);
+            FunnelScan.Input input = createInput(segment, selection, ordinals);
+            scan.addSegment(input);
+            segments.add(input.steps());
+            recordEnds.add(state.recordCount);
+            memory.updateUsage(state.getSizeBytes());
+          });
+    }
     new FunnelSolver(state, segments, windowMillis, memory).resolveLevels(recordEnds);
   }
 
@@ -331,6 +345,6 @@ final class FunnelKernel {
   }
 
   private interface EntityConsumer {
-    void accept(int group, long state);
+    void accept(FunnelState state, int entity, int group);
   }
 }

@@ -15,6 +15,7 @@ final class FunnelScan {
   private static final int PREFETCH_WORDS = 16;
   private static final long LOW_BIT_OF_EACH_BYTE = 0x0101010101010101L;
 
+  final MixedRunScan mixedRuns;
   private final FunnelState state;
   private final int stepCount;
   private final long windowMillis;
@@ -67,6 +68,7 @@ final class FunnelScan {
     this.windowMillis = windowMillis;
     this.needsExactSteps = needsExactSteps;
     this.grouping = grouping;
+    mixedRuns = new MixedRunScan(state, grouping, stepCount, windowMillis);
     stepWords = new long[stepCount];
     levelWords = new long[stepCount];
     stepBytes = new long[Long.BYTES];
@@ -201,7 +203,7 @@ final class FunnelScan {
     for (int index = 0; index < batchSize; index++) {
       batchGroups[size] = grouping.getRunGroup(batchRuns[index]);
       if (batchGroups[size] == Grouping.MIXED) {
-        addMixedRun(input, batchRuns[index], (int) batchStates[index]);
+        mixedRuns.addRun(input, batchRuns[index], (int) batchStates[index]);
       } else {
         batchRuns[size] = batchRuns[index];
         batchStates[size++] = batchStates[index];
@@ -270,12 +272,7 @@ final class FunnelScan {
       int index = pending[position];
       int entity = state.recordEntities[firstRecord + index];
       int steps = (int) batchStates[index];
-      int needsRows =
-          needsExactSteps
-              ? 1
-              : (FunnelState.getLevel(state.states[entity])
-                      - Math.max(1, FunnelState.countLeadingSteps(steps)))
-                  >>> 31;
+      int needsRows = needsRows(state.states[entity], steps);
       state.states[entity] |= steps & (needsRows - 1);
       pending[pendingCount] = index;
       pendingCount += needsRows;
@@ -297,14 +294,21 @@ final class FunnelScan {
     }
   }
 
+  /** Returns 1 if a run that may have {@code steps} can add to {@code entityState}, else 0. */
+  private int needsRows(long entityState, int steps) {
+    int newSteps = needsExactSteps ? steps & ~(int) entityState : 0;
+    return ((FunnelState.getLevel(entityState) - Math.max(1, FunnelState.countLeadingSteps(steps)))
+            | -newSteps)
+        >>> 31;
+  }
+
   private void evaluateRun(Input input, int record) {
     int run = state.recordRuns[record];
     int entity = state.recordEntities[record];
     int steps = (int) state.recordStates[record];
     int knownLevel = FunnelState.getLevel(state.states[entity]);
     int level = 0;
-    if (steps != 0
-        && (needsExactSteps || knownLevel < Math.max(1, FunnelState.countLeadingSteps(steps)))) {
+    if (steps != 0 && needsRows(state.states[entity], steps) != 0) {
       input.steps.openRun(run);
       level =
           input.steps.computeLevel(knownLevel, FunnelState.countLeadingSteps(steps), windowMillis);
@@ -317,43 +321,6 @@ final class FunnelScan {
     }
     if (steps != 0 || (input.existence != null && input.existence.hasRows(run))) {
       state.states[entity] |= FunnelState.EXISTS | steps | FunnelState.encodeLevel(level);
-    }
-  }
-
-  private void addMixedRun(Input input, int run, int runSteps) {
-    int[] groups = new int[Long.SIZE];
-    int[] rowSteps = new int[Long.SIZE];
-    int ordinal = NativeMemory.getInt(input.runOrdinals, run);
-    Selection rowsInRange = input.existence == null ? input.filter : input.existence;
-    for (int offset = rowsInRange.getStart(run), end = rowsInRange.getEnd(run);
-        offset < end;
-        offset += Long.SIZE) {
-      long rows = input.existence == null ? 0 : input.existence.matchRows(run, offset, end);
-      for (int bits = runSteps; bits != 0; bits &= bits - 1) {
-        input.steps.openRun(run);
-        long stepRows = input.steps.readRows(Integer.numberOfTrailingZeros(bits), offset);
-        rows |= stepRows;
-        for (; stepRows != 0; stepRows &= stepRows - 1) {
-          rowSteps[Long.numberOfTrailingZeros(stepRows)] |= Integer.lowestOneBit(bits);
-        }
-      }
-      if (rows != 0) {
-        grouping.readGroups(run, offset, Math.min(Long.SIZE, end - offset), groups, 0);
-        state.ensureCapacity(Long.SIZE);
-      }
-      for (; rows != 0; rows &= rows - 1) {
-        int index = Long.numberOfTrailingZeros(rows);
-        int entity =
-            state.claimOrdinal(ordinal, groups[index]) == 0
-                ? ordinal
-                : state.findEntity(ordinal, groups[index]);
-        if (rowSteps[index] == 0) {
-          state.addState(entity, FunnelState.EXISTS);
-        } else {
-          state.addEvent(entity, input.steps.getTime(offset + index), rowSteps[index]);
-          rowSteps[index] = 0;
-        }
-      }
     }
   }
 }

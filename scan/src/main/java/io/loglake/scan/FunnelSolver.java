@@ -14,6 +14,7 @@ final class FunnelSolver {
   /** An entity with more runs is searched in sorted arrays rather than run by run. */
   private static final int MAX_SEARCHED_RUNS = 64;
 
+  private static final int SAMPLE_GROWTH = 8;
   private static final int BATCH_ENTITIES = 32;
 
   private final FunnelState state;
@@ -194,8 +195,18 @@ final class FunnelSolver {
     }
   }
 
+  /** Any chain proves a level, so it tries ever more of the links until the bound is reached. */
   private void searchSortedTimes() {
     int upperBound = FunnelState.countLeadingSteps((int) state.states[entity]);
+    for (long count = 2 * MAX_SEARCHED_RUNS; getLevel() < upperBound; count *= SAMPLE_GROWTH) {
+      searchSortedTimes(upperBound, firstLink + (int) Math.min(count, linkCount));
+      if (count >= linkCount) {
+        return;
+      }
+    }
+  }
+
+  private void searchSortedTimes(int upperBound, int endLink) {
     LongArrayList[] timesByStep = new LongArrayList[upperBound];
     long sizeBytes = state.getSizeBytes();
     for (int step = 0; step < upperBound; step++) {
@@ -205,7 +216,7 @@ final class FunnelSolver {
           times.add(state.eventTimes[event]);
         }
       }
-      for (int link = firstLink; link < firstLink + linkCount; link++) {
+      for (int link = firstLink; link < endLink; link++) {
         if ((links.getSteps(link) >>> step & 1) != 0) {
           collectTimes(openLink(link), step, times);
           memory.updateUsage(sizeBytes + 12L * times.size());

@@ -28,7 +28,8 @@ final class FunnelState {
   long[] states = new long[0];
 
   int[] groups = new int[0];
-  int[] lastEvents = new int[0];
+  private int[] ordinals = new int[0];
+int[] lastEvents = new int[0];
   int[] nextLinks = new int[0];
 
   final FunnelLinks links = new FunnelLinks();
@@ -107,7 +108,8 @@ final class FunnelState {
     if (states.length < limit) {
       states = Arrays.copyOf(states, limit + limit / 4);
       groups = Arrays.copyOf(groups, states.length);
-      lastEvents = Arrays.copyOf(lastEvents, states.length);
+      ordinals = Arrays.copyOf(ordinals, states.length);
+lastEvents = Arrays.copyOf(lastEvents, states.length);
       nextLinks = new int[states.length];
       entities = Arrays.copyOf(entities, states.length + 1);
     }
@@ -152,6 +154,7 @@ final class FunnelState {
     slots[slot + 1] = group;
     slots[slot + 2] = entity;
     groups[entity] = group;
+ordinals[entity] = ordinal;
     if (groupedEntityCount > slotMask - slotMask / 4) {
       int[] previous = Arrays.copyOf(slots, 3 * (slotMask + 1));
       resetSlots(2 * (slotMask + 1));
@@ -165,7 +168,11 @@ final class FunnelState {
     return entity;
   }
 
-  void addEvent(int entity, long timeMillis, int steps) {
+  int getOrdinal(int entity) {
+return entity < firstGroupedEntity ? entity : ordinals[entity];
+}
+
+void addEvent(int entity, long timeMillis, int steps) {
     int event = ++eventCount;
     if (event == eventTimes.length) {
       eventTimes = Arrays.copyOf(eventTimes, 2 * event);
@@ -181,7 +188,7 @@ final class FunnelState {
 
   long getSizeBytes() {
     return links.getSizeBytes()
-        + 24L * states.length
+        + 28L * states.length
         + 16L * recordRuns.length
         + 16L * eventTimes.length
         + 4L * slots.length;

@@ -12,6 +12,7 @@ import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.LongVector;
+import io.loglake.scan.filter.Bitmaps;
 import io.loglake.scan.filter.BlockName;
 import io.loglake.scan.filter.Selection;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -33,7 +34,7 @@ sealed interface GroupDimension {
     return Stream.empty();
   }
 
-  void bind(ShardView view, SegmentReader reader, Selection selection);
+  void bind(KeyOrdinals ordinals, SegmentReader reader, Selection selection);
 
   int getRunCode(int run);
 
@@ -44,7 +45,7 @@ sealed interface GroupDimension {
     return false;
   }
 
-  void readCodes(int run, int offset, int length, int[] target, int position);
+  void readCodes(int run, int offset, long rows, int[] target, int position);
 
   /** May overwrite {@code codes}. */
   ColumnVector decodeCodes(int[] codes);
@@ -76,7 +77,7 @@ sealed interface GroupDimension {
     }
 
     @Override
-    public void bind(ShardView view, SegmentReader reader, Selection selection) {
+    public void bind(KeyOrdinals ordinals, SegmentReader reader, Selection selection) {
       if (!(reader.getColumn(column) instanceof FixedColumn fixed && fixed.isCoded())) {
         throw new KernelDeclinedException("group column without dictionary codes");
       }
@@ -95,8 +96,15 @@ sealed interface GroupDimension {
     }
 
     @Override
-    public void readCodes(int run, int offset, int length, int[] target, int position) {
-      Objects.requireNonNull(values).readCodes(run, offset, length, target, position);
+    public void readCodes(int run, int offset, long rows, int[] target, int position) {
+      FixedColumn bound = Objects.requireNonNull(values);
+      if ((rows & (rows + 1)) == 0 || bound.isConstant(run)) {
+        bound.readCodes(run, offset, Long.bitCount(rows), target, position);
+        return;
+      }
+      for (int firstEntry = bound.getFirstEntry(run) + offset; rows != 0; rows &= rows - 1) {
+        target[position++] = (int) bound.getEntry(firstEntry + Long.numberOfTrailingZeros(rows));
+      }
     }
 
     @Override
@@ -140,7 +148,7 @@ sealed interface GroupDimension {
     }
 
     @Override
-    public void bind(ShardView view, SegmentReader reader, Selection selection) {
+    public void bind(KeyOrdinals ordinals, SegmentReader reader, Selection selection) {
       bins = new TimeBins(reader, blockName, widthMillis, originMillis);
     }
 
@@ -160,7 +168,6 @@ sealed interface GroupDimension {
     public boolean tryComputeGroups(RangeGroups batch) {
       TimeBins bound = Objects.requireNonNull(bins);
       RowRanges ranges = batch.ranges;
-      prefetchRanges(batch);
       batch.startEntries(false, true);
       for (int range = 0; range < ranges.getCount(); range++) {
         int offset = ranges.getOffset(range);
@@ -178,13 +185,18 @@ sealed interface GroupDimension {
     }
 
     @Override
-    public void readCodes(int run, int offset, int length, int[] target, int position) {
+    public void readCodes(int run, int offset, long rows, int[] target, int position) {
       TimeBins bound = Objects.requireNonNull(bins);
-      for (int piece = bound.getFirstPiece(run), index = 0; index < length; piece++) {
-        int end = Math.min(length, bound.getEnd(piece) - offset);
-        if (end > index) {
-          Arrays.fill(target, position + index, position + end, findCode(bound, piece));
-          index = end;
+      for (int piece = bound.getFirstPiece(run); rows != 0; piece++) {
+        long pieceRows =
+            bound.getEnd(piece) > offset
+                ? rows & Bitmaps.getLowBits(bound.getEnd(piece) - offset)
+                : 0;
+        if (pieceRows != 0) {
+          Arrays.fill(
+              target, position, position + Long.bitCount(pieceRows), findCode(bound, piece));
+          position += Long.bitCount(pieceRows);
+          rows ^= pieceRows;
         }
       }
     }
@@ -225,8 +237,7 @@ sealed interface GroupDimension {
 
     private final DataType type;
     private final List<ColumnVector> keyParts = new ArrayList<>();
-    private @Nullable ShardView boundView;
-    private @Nullable KeyOrdinals ordinals;
+    private @Nullable KeyOrdinals boundOrdinals;
     private int[] codeByOrdinal = new int[0];
     private long runOrdinals;
     private int keyCount;
@@ -246,10 +257,8 @@ sealed interface GroupDimension {
     }
 
     @Override
-    public void bind(ShardView view, SegmentReader reader, Selection selection) {
-      if (ordinals == null || !view.equals(boundView)) {
-        boundView = view;
-        ordinals = view.getKeyOrdinals();
+    public void bind(KeyOrdinals ordinals, SegmentReader reader, Selection selection) {
+      if (!ordinals.equals(boundOrdinals)) { boundOrdinals = ordinals;
         codeByOrdinal = new int[0];
       }
       runOrdinals = ordinals.getRunOrdinals(reader);
@@ -275,13 +284,16 @@ sealed interface GroupDimension {
     }
 
     @Override
-    public int getRunCode(int run) {
-      return codeByOrdinal[NativeMemory.getInt(runOrdinals, run)] - 1;
+    public int getRunCode(int run) { return getOrdinalCode(NativeMemory.getInt(runOrdinals, run)); }
+
+    /** Returns the code of a key that a bound selection of the current shard has. */
+    int getOrdinalCode(int ordinal) {
+      return codeByOrdinal[ordinal] - 1;
     }
 
     @Override
-    public void readCodes(int run, int offset, int length, int[] target, int position) {
-      Arrays.fill(target, position, position + length, getRunCode(run));
+    public void readCodes(int run, int offset, long rows, int[] target, int position) {
+      Arrays.fill(target, position, position + Long.bitCount(rows), getRunCode(run));
     }
 
     @Override

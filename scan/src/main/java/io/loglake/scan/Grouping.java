@@ -1,9 +1,12 @@
 package io.loglake.scan;
 
+import io.loglake.cache.KeyOrdinals;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import io.loglake.cache.SegmentReader;
 import io.loglake.cache.ShardView;
 import io.loglake.cache.column.RowRanges;
-import io.loglake.cache.column.Runs;
 import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
@@ -31,7 +34,19 @@ final class Grouping {
   private final GroupDimension[] dimensions;
   private final Long2IntOpenHashMap groupByCodes = new Long2IntOpenHashMap();
   private final LongArrayList codesByGroup = new LongArrayList();
-  private final long[] packedCodes;
+  private final long[] packedCodes = new long[Long.SIZE];
+  
+  /** The run that {@link #readGroups} saw last: its constant codes, and its last mixed dimension. */
+  private int analyzedRun = -1;
+  private long constantCodes;
+  private int mixedCount;
+  private int mixedShift;
+  private @Nullable GroupDimension mixedDimension;
+
+  /** One more than the group of each of {@link #knownCodes}, and 0 for other codes. */
+  private int[] groupsByMixedCode = new int[0];
+  private final IntArrayList knownCodes = new IntArrayList();
+
 
   /** Throws {@link KernelDeclinedException} unless each expression is a supported dimension. */
   Grouping(ScanTask task, List<Expression> expressions) {
@@ -42,7 +57,7 @@ final class Grouping {
     if (Arrays.stream(dimensions).mapToInt(GroupDimension::getCodeBits).sum() > Long.SIZE) {
       throw new KernelDeclinedException("too many group columns");
     }
-    packedCodes = new long[dimensions.length > 1 ? Runs.MAX_RUN_LENGTH : 0];
+
     groupByCodes.defaultReturnValue(-1);
   }
 
@@ -55,9 +70,10 @@ final class Grouping {
   }
 
   /** Makes the following calls refer to the runs of {@code selection} in {@code reader}. */
-  void bind(ShardView view, SegmentReader reader, Selection selection) {
-    for (GroupDimension dimension : dimensions) {
-      dimension.bind(view, reader, selection);
+  void bind(KeyOrdinals ordinals, SegmentReader reader, Selection selection) {
+analyzedRun = -1;
+for (GroupDimension dimension : dimensions) {
+      dimension.bind(ordinals, reader, selection);
     }
   }
 
@@ -86,55 +102,116 @@ final class Grouping {
 
   /** Fills in the entries of the ranges of {@code batch}. */
   void computeGroups(RangeGroups batch) {
-    if (dimensions.length == 1 && dimensions[0].tryComputeGroups(batch)) {
-      return;
-    }
     RowRanges ranges = batch.ranges;
     for (GroupDimension dimension : dimensions) {
       dimension.prefetchRanges(batch);
     }
-    batch.startEntries(false, false);
-    for (int range = 0, group;
-        range < ranges.getCount() && (group = getRunGroup(ranges.getRun(range))) != MIXED;
-        range++) {
-      batch.addEntry(group, ranges.getLength(range));
-      batch.firstEntries[range + 1] = range + 1;
+    if (!batch.isMasked) {
+      if (dimensions.length == 1 && dimensions[0].tryComputeGroups(batch)) {
+        return;
+      }
+      batch.startEntries(false, false);
+      for (int range = 0, group;
+          range < ranges.getCount() && (group = getRunGroup(ranges.getRun(range))) != MIXED;
+          range++) {
+        batch.addEntry(group, ranges.getLength(range));
+        batch.firstEntries[range + 1] = range + 1;
+      }
+      if (batch.entryCount == ranges.getCount()) {
+        return;
+      }
     }
-    if (batch.entryCount == ranges.getCount()) {
-      return;
-    }
-
     batch.startEntries(true, true);
     for (int range = 0; range < ranges.getCount(); range++) {
-      readGroups(
-          ranges.getRun(range),
-          ranges.getOffset(range),
-          ranges.getLength(range),
-          batch.groups,
-          batch.entryCount);
-      batch.entryCount += ranges.getLength(range);
+      int run = ranges.getRun(range);
+      if (batch.isMasked) {
+        long rows = batch.masks[range];
+        readGroups(run, ranges.getOffset(range), rows, batch.groups, batch.entryCount);
+        batch.entryCount += Long.bitCount(rows);
+      } else {
+        for (int index = 0, length = ranges.getLength(range); index < length; index += Long.SIZE) {
+          readGroups(
+              run,
+              ranges.getOffset(range) + index,
+              Bitmaps.getLowBits(length - index),
+              batch.groups,
+              batch.entryCount + index);
+        }
+        batch.entryCount += ranges.getLength(range);
+      }
       batch.firstEntries[range + 1] = batch.entryCount;
     }
   }
 
-  /** Writes the groups of {@code length} rows from {@code offset} of {@code run}. */
-  void readGroups(int run, int offset, int length, int[] target, int position) {
+  /**
+   * Writes the group of each row of {@code rows}, a bit mask from {@code offset} of {@code run}.
+   */
+  void readGroups(int run, int offset, long rows, int[] target, int position) {
     if (dimensions.length == 1) {
-      dimensions[0].readCodes(run, offset, length, target, position);
+      dimensions[0].readCodes(run, offset, rows, target, position);
       return;
     }
-    Arrays.fill(packedCodes, 0, length, 0);
+    int count = Long.bitCount(rows);
+    if (run != analyzedRun) {
+      analyzeRun(run);
+    }
+    if (mixedDimension == null) {
+      Arrays.fill(target, position, position + count, getRunGroup(run));
+    } else if (mixedCount == 1) {
+      mixedDimension.readCodes(run, offset, rows, target, position);
+      findGroups(target, position, position + count, mixedDimension.getCodeLimit());
+    } else {
+      readMixedGroups(run, offset, rows, target, position);
+    }
+  }
+
+  private void analyzeRun(int run) {
+    GroupDimension previousDimension = mixedDimension;
+    long previousCodes = constantCodes;
+    analyzedRun = run;
+    constantCodes = 0;
+    mixedCount = 0;
+    mixedDimension = null;
     for (GroupDimension dimension : dimensions) {
-      dimension.readCodes(run, offset, length, target, position);
-      for (int index = 0, bits = dimension.getCodeBits(); index < length; index++) {
+      int code = dimension.getRunCode(run);
+      constantCodes = constantCodes << dimension.getCodeBits() | Math.max(0, code);
+      mixedShift = code == MIXED ? 0 : mixedShift + dimension.getCodeBits();
+      mixedDimension = code == MIXED ? dimension : mixedDimension;
+      mixedCount += code == MIXED ? 1 : 0;
+    }
+    if (constantCodes != previousCodes || !Objects.equals(mixedDimension, previousDimension)) {
+      knownCodes.forEach(code -> groupsByMixedCode[code] = 0);
+      knownCodes.clear();
+    }
+  }
+
+  /** Replaces codes of the only mixed dimension by groups, hashing each code once per {@link #constantCodes}. */
+  private void findGroups(int[] codes, int from, int to, int codeLimit) {
+    if (groupsByMixedCode.length < codeLimit) {
+      groupsByMixedCode = Arrays.copyOf(groupsByMixedCode, 2 * codeLimit);
+    }
+    int[] known = groupsByMixedCode;
+    for (int index = from; index < to; index++) {
+      int code = codes[index];
+      if (known[code] == 0) {
+        known[code] = 1 + findGroup(constantCodes | (long) code << mixedShift);
+        knownCodes.add(code);
+      }
+      codes[index] = known[code] - 1;
+    }
+  }
+
+  private void readMixedGroups(int run, int offset, long rows, int[] target, int position) {
+    int count = Long.bitCount(rows);
+    Arrays.fill(packedCodes, 0);
+    for (GroupDimension dimension : dimensions) {
+      dimension.readCodes(run, offset, rows, target, position);
+      for (int index = 0, bits = dimension.getCodeBits(); index < count; index++) {
         packedCodes[index] = packedCodes[index] << bits | target[position + index];
       }
     }
-    for (int index = 0; index < length; index++) {
-      target[position + index] =
-          index > 0 && packedCodes[index] == packedCodes[index - 1]
-              ? target[position + index - 1]
-              : findGroup(packedCodes[index]);
+    for (int index = 0; index < count; index++) {
+      target[position + index] = findGroup(packedCodes[index]);
     }
   }
 

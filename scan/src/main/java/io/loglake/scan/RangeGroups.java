@@ -2,6 +2,7 @@ package io.loglake.scan;
 
 import io.loglake.cache.block.Prefetcher;
 import io.loglake.cache.column.RowRanges;
+import io.loglake.scan.filter.Selection;
 
 /**
  * The groups of a batch of row ranges, as entries. Either every row has an entry, or an entry
@@ -11,6 +12,11 @@ final class RangeGroups {
   final RowRanges ranges = new RowRanges();
   final Prefetcher prefetcher = new Prefetcher();
   boolean hasEntryPerRow;
+
+  /** Whether each range has up to 64 rows, of which only those in its mask count. */
+  boolean isMasked;
+
+  long[] masks = new long[0];
   int entryCount;
 
   /** The first entry of each range, then the entry count. */
@@ -40,6 +46,39 @@ final class RangeGroups {
     }
   }
 
+  /**
+   * Sets the ranges to the rows that {@code selection} has in {@code runs[from..to)}. Rows that are
+   * scattered over their runs are cheaper to describe by masks than by ranges.
+   */
+  void collectRows(Selection selection, int[] runs, int from, int to) {
+    ranges.clear();
+    isMasked = 2 * selection.prefetchRuns(runs, from, to, prefetcher) > to - from;
+    for (int index = from; index < to; index++) {
+      int run = runs[index];
+      if (!isMasked) {
+        selection.collectRun(run, ranges);
+        continue;
+      }
+      for (int offset = selection.getStart(run), end = selection.getEnd(run);
+          offset < end;
+          offset += Long.SIZE) {
+        long rows = selection.matchRows(run, offset, end);
+        if (rows != 0) {
+          masks = Accumulator.ensureCapacity(masks, ranges.getCount() + 1);
+          masks[ranges.getCount()] = rows;
+          ranges.addRange(run, offset, Long.SIZE - Long.numberOfLeadingZeros(rows));
+        }
+      }
+    }
+  }
+
+  /** Returns whether the row at {@code index} from the start of {@code range} counts. */
+  boolean isSelected(int range, int index) {
+    return index >= 0
+        && index < ranges.getLength(range)
+        && (!isMasked || (masks[range] >>> index & 1) != 0);
+  }
+
   void addEntry(int group, int length) {
     groups[entryCount] = group;
     lengths[entryCount++] = length;
@@ -49,7 +88,7 @@ final class RangeGroups {
   int findGroup(int range, int index) {
     int entry = firstEntries[range];
     if (hasEntryPerRow) {
-      return groups[entry + index];
+      return groups[entry + (isMasked ? Long.bitCount(masks[range] & ~(-1L << index)) : index)];
     }
     while (index >= lengths[entry]) {
       index -= lengths[entry++];

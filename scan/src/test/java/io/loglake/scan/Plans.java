@@ -131,4 +131,23 @@ record Plans(TableSchema schema) {
         0,
         limit);
   }
+
+  /** Adds the mask of the steps seen to a {@link #funnel}, as the plan of a time stripe does. */
+  static PlanNode addStepMask(PlanNode plan) {
+    PlanNode.Aggregate funnel = (PlanNode.Aggregate) plan;
+    AggregateCall level = funnel.calls().getFirst();
+    return new PlanNode.Aggregate(
+        funnel.input(),
+        funnel.groupColumns(),
+        List.of(
+            level,
+            new AggregateCall(
+                "window_funnel_steps",
+                level.arguments(),
+                List.of(),
+                false,
+                -1,
+                List.of(),
+                DataType.BIGINT)));
+  }
 }

@@ -199,6 +199,7 @@ final class RandomWorkload {
     Expression isDeep = Plans.call(">=", level, new Literal(2L, level.type()));
     return pick(
         funnel,
+        Plans.addStepMask(funnel),
         Plans.countLevels(funnel),
         Plans.aggregate(
             new PlanNode.Filter(funnel, Plans.call(">=", level, new Literal(1L, level.type()))),

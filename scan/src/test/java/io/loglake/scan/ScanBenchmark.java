@@ -41,6 +41,14 @@ public final class ScanBenchmark {
   private static final long HISTORY_MILLIS = 10_000_000;
   private static final int RECORDS_PER_SECOND = 2500;
   private static final int USER_COUNT = Integer.getInteger("scan.userCount", 62_500);
+
+  /**
+   * With this property the table is one time stripe of the hot keys, and plans are those of a
+   * stripe.
+   */
+  private static final boolean IS_STRIPE = Boolean.getBoolean("scan.stripe");
+
+  private static final Shard STRIPE = new Shard(BucketRange.ALL, 0, 4);
   private static final int WARM_UP_PASSES = 3;
   private static final int TIMED_PASSES = 4;
   private static final int SHARD_COUNT = 2;
@@ -57,17 +65,20 @@ public final class ScanBenchmark {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   private final EventGenerator generator =
-      new EventGenerator(1, RECORDS_PER_SECOND, USER_COUNT, true, 0);
+      new EventGenerator(
+          1, RECORDS_PER_SECOND * (IS_STRIPE ? 10 * STRIPE.stripeCount() : 1), USER_COUNT, true, 0);
   private final Plans plans = new Plans(EventSchema.TABLE_SCHEMA);
   private final List<Shard> shards =
-      IntStream.range(0, SHARD_COUNT)
-          .mapToObj(
-              index ->
-                  Shard.of(
-                      new BucketRange(
-                          index * Buckets.BUCKET_COUNT / SHARD_COUNT,
-                          (index + 1) * Buckets.BUCKET_COUNT / SHARD_COUNT)))
-          .toList();
+      IS_STRIPE
+          ? List.of(STRIPE)
+          : IntStream.range(0, SHARD_COUNT)
+              .mapToObj(
+                  index ->
+                      Shard.of(
+                          new BucketRange(
+                              index * Buckets.BUCKET_COUNT / SHARD_COUNT,
+                              (index + 1) * Buckets.BUCKET_COUNT / SHARD_COUNT)))
+              .toList();
   private final Random random = new Random();
 
   private ScanBenchmark() {}
@@ -231,6 +242,12 @@ public final class ScanBenchmark {
         group.equals("minute")
             ? Plans.call("date_trunc", Plans.text(group), plans.column("event_time"))
             : plans.column(group);
+    if (IS_STRIPE) {
+      return Plans.aggregate(
+          plans.scan(conjuncts),
+          List.of(groupKey, plans.column("user_id")),
+          List.of(Measure.of("count"), Measure.of("sum", plans.column("amount"))));
+    }
     return Plans.aggregate(
         plans.scan(conjuncts),
         List.of(groupKey),
@@ -254,12 +271,13 @@ public final class ScanBenchmark {
     if (condition != null) {
       conjuncts.add(drawCondition(condition, 1));
     }
-    return Plans.countLevels(
+    PlanNode funnel =
         plans.funnel(
             conjuncts,
             Stream.ofNullable(group).map(plans::column).toList(),
             windowMinutes * 60_000L,
-            steps.stream().map(step -> plans.compare("event_type", "=", step)).toList()));
+            steps.stream().map(step -> plans.compare("event_type", "=", step)).toList());
+    return IS_STRIPE ? Plans.addStepMask(funnel) : Plans.countLevels(funnel);
   }
 
   /** Draws values by traffic. */
@@ -312,12 +330,16 @@ public final class ScanBenchmark {
               EventBatchBuilder rows =
                   new EventBatchBuilder(
                       (int) ((ages.get(index - 1) - ages.get(index)) * RECORDS_PER_SECOND / 800)
-                          + 10_000);
+                          + 400_000);
               generator.generateEvents(
                   END_MILLIS - ages.get(index - 1),
                   END_MILLIS - ages.get(index),
-                  _ -> true,
-                  event -> rows.appendEvent(event, index, rows.getRowCount()));
+                  session -> !IS_STRIPE || session.isBot(),
+                  event -> {
+                    if (!IS_STRIPE || STRIPE.containsTime(event.getEventTimeMillis())) {
+                      rows.appendEvent(event, index, rows.getRowCount());
+                    }
+                  });
               return table.writeFile(ages.get(index) > 100_000 ? 1 : 0, List.of(rows.build()));
             })
         .toList()

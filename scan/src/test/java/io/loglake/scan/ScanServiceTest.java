@@ -11,7 +11,6 @@ import io.loglake.core.table.TimeRange;
 import io.loglake.core.type.DataType;
 import io.loglake.engine.QueryContext.Counter;
 import io.loglake.engine.SimpleQueryContext;
-import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.scan.Plans.Measure;
@@ -184,22 +183,9 @@ class ScanServiceTest {
     List<Expression> range = List.of(plans.compare("event_time", ">=", START_MILLIS - 100_000));
 
     for (long windowMillis : new long[] {10_000, 17_000, 60_000, 100_000, 1_800_000}) {
-      PlanNode.Aggregate funnel =
-          (PlanNode.Aggregate)
-              plans.funnel(range, List.of(plans.column("region")), windowMillis, steps);
-      AggregateCall level = funnel.calls().getFirst();
-      AggregateCall mask =
-          new AggregateCall(
-              "window_funnel_steps",
-              level.arguments(),
-              List.of(),
-              false,
-              -1,
-              List.of(),
-              DataType.BIGINT);
+      PlanNode funnel = plans.funnel(range, List.of(plans.column("region")), windowMillis, steps);
       checkResult(Plans.countLevels(funnel));
-      checkResult(
-          new PlanNode.Aggregate(funnel.input(), funnel.groupColumns(), List.of(level, mask)));
+      checkResult(Plans.addStepMask(funnel));
     }
   }
 

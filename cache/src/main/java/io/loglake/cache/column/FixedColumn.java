@@ -208,11 +208,14 @@ public final class FixedColumn implements CachedColumn {
     }
   }
 
-  /** Loads the entries of the runs of {@code ranges} into the CPU cache. */
+  /** Loads the entries of {@code ranges} into the CPU cache. The column must not be sparse. */
   public void prefetchRanges(RowRanges ranges, Prefetcher prefetcher) {
     prefetchRunValues(ranges, prefetcher);
     for (int range = 0; range < ranges.getCount() && entryCount > 0; range++) {
-      prefetchRun(ranges.getRun(range), prefetcher);
+      int run = ranges.getRun(range);
+      if (!isConstant(run)) {
+        prefetcher.addRange(entries + (long) width * (getFirstEntry(run) + ranges.getOffset(range)), width * ranges.getLength(range));
+      }
     }
     prefetcher.loadLines();
   }

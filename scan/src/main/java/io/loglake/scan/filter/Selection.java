@@ -189,21 +189,24 @@ public final class Selection {
   }
 
   /**
-   * Appends the selected rows of {@code someRuns[from..to)}, which are among {@link #getAnyRuns}.
+   * Loads what selects the rows of {@code someRuns[from..to)}, and returns how many are not
+   * selected whole.
    */
-  public void collectRuns(
-      int[] someRuns, int from, int to, RowRanges ranges, Prefetcher prefetcher) {
+  public int prefetchRuns(int[] someRuns, int from, int to, Prefetcher prefetcher) {
     runs.prefetchRuns(someRuns, from, to, prefetcher);
-    for (int index = from; index < to && filters.length > 0; index++) {
-      prefetchRows(someRuns[index], prefetcher);
+    int partialCount = 0;
+    for (int index = from; index < to; index++) {
+      if (!Bitmaps.isSet(allRuns, someRuns[index])) {
+        prefetchRows(someRuns[index], prefetcher);
+        partialCount++;
+      }
     }
     prefetcher.loadLines();
-    for (int index = from; index < to; index++) {
-      collectRun(someRuns[index], ranges);
-    }
+    return partialCount;
   }
 
-  private void collectRun(int run, RowRanges ranges) {
+  /** Appends the selected rows of one of {@link #getAnyRuns}. */
+  public void collectRun(int run, RowRanges ranges) {
     int start = getStart(run);
     if (Bitmaps.isSet(allRuns, run)) {
       ranges.addRange(run, start, getEnd(run) - start);
