@@ -1,5 +1,6 @@
 package io.loglake.core.vector;
 
+import com.google.common.primitives.Booleans;
 import org.jspecify.annotations.Nullable;
 
 /** Operations on the optional NULL flags of a vector. */
@@ -28,6 +29,7 @@ final class NullFlags {
       int position = positions[index];
       result[index] = nulls[position & ~(position >> 31)] | position >>> 31 != 0;
     }
-    return result;
+    // Without flags, later operators take their loops for values that are never NULL.
+    return Booleans.contains(result, true) ? result : null;
   }
 }

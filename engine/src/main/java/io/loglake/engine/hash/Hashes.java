@@ -75,7 +75,11 @@ public final class Hashes {
   }
 
   private static void combineHashes(ColumnVector vector, long[] hashes) {
-    if (vector instanceof LongVector(long[] values, boolean[] nulls, _)) {
+    if (vector instanceof LongVector(long[] values, boolean[] nulls, _) && nulls == null) {
+      for (int position = 0; position < hashes.length; position++) {
+        hashes[position] = mix(hashes[position] + mix(values[position]));
+      }
+    } else if (vector instanceof LongVector(long[] values, boolean[] nulls, _)) {
       for (int position = 0; position < hashes.length; position++) {
         hashes[position] =
             mix(

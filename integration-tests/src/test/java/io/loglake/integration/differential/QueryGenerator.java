@@ -43,7 +43,9 @@ final class QueryGenerator {
       case 17 -> generateWindow();
       case 18 -> generateSubquery();
       case 19 -> generateComposition();
-default -> createQuery(new RelationGenerator(table, random).generateRelation(1 + random.nextInt(4)), false);
+      default ->
+          createQuery(
+              new RelationGenerator(table, random).generateRelation(1 + random.nextInt(4)), false);
     };
   }
 
