@@ -33,7 +33,7 @@ rewrite costs one read and three writes on the network, the scarce resource, and
 puts the roofline of re-encoding at about 2.7 times the present speed. Copying compressed pages is not possible,
 because every page interleaves rows of all inputs. Two rewrites at 2 million rows/s take 4 to 6 cores.
 
-On a local cluster, three one-core writers merged 120 level-0 files (37.5 million rows, 40.0 B/row) into 18 files of
+On a local cluster, while the encoder still used byte stream split, three one-core writers merged 120 level-0 files (37.5 million rows, 40.0 B/row) into 18 files of
 33.5 B/row in 51 s, with one writer killed after 22 s. There were 17 files of 63 to 93 MiB that span 870 s, and one
 late file of 2 MiB. A single new writer process took 2.7 µs/row while the machine was overloaded threefold; 17% of
 that was JIT compilation and 7% garbage collection.

@@ -27,8 +27,28 @@ per reader. With 200 readers, a cold funnel reads 10.2 MB of a file whose three 
 | Instead: zstd level 3 | 39.19 |
 | Instead: zstd level -1 (no entropy coding of literals, no faster) | 50.09 |
 
-Level 1 is 33.9 and level 2 is 32.8 B/row, because a session's rows come together. Of that, `url` is 10.7 and the
+Level 1 was then 33.9 and level 2 was 32.8 B/row, because a session's rows come together. Of that, `url` is 10.7 and the
 hidden columns are 4.6. A first measurement said 36.8: the sampled eighth held whole bots, so they were 30% of it.
+
+### Giving up byte stream split for integers
+
+The tests passed with DuckDB 2.0, but 1.4.4 and 1.5.1 refused the files: they read that encoding only for floating
+point. Files that users' tools cannot open are worse than larger ones, so it is gone from the writer (commit 603e104
+is the last with it), and the test now uses DuckDB 1.4.4.
+
+| Change | Level 2, B/row |
+|---|---|
+| With byte stream split | 32.8 |
+| Without | 35.2 |
+| Dictionary codes of 2 and 4 bits for tiny dictionaries | 0.14 less |
+| Delta widths rounded up to whole bytes, everywhere | 0.37 more |
+| The same, with the minimum delta lowered to a multiple of 256, or to a power of two | 0.61 more, and no change |
+| The same, with the minimum lowered to -2^7, -2^15, ..., so that equal deltas are equal bytes | 0.45 less |
+| That form as a further candidate of the trial (kept) | 34.4 |
+
+Level 0 is now 40.2 and level 1 is 35.6 B/row, so the limit is met only at level 2. Pages of 8,192 rows gained under
+0.2 B/row, and zstd level 5 gained 0.5 for about 1.6 times the CPU of a merge; neither is used. Dictionaries for
+integers (`duration_ms` is 1.73 against 1.30 before) were not tried.
 
 ## Time
 
@@ -43,8 +63,8 @@ The first profile was flat: zstd 30%, gathering rows into sort order 30%, row ch
 | Reader: NULL flags from a lookup table | Worse (3.9 to 4.2 ns/row on `campaign_id`); reverted |
 | Reader: Thrift's protocol in place of `Util.readPageHeader`, which formats a message for every header | That formatting was 1.2% of a merge |
 
-Result: sort about 90, encode about 860 and decode of all 21 columns about 230 ns/row. zstd alone is a third of
-encoding, so the roofline at this size is near 350 ns/row and we are at 2.5 times that. What remains is spread over
+Result: sort about 95, encode 810 to 1,100 and decode of all 21 columns 190 to 280 ns/row. zstd alone is a third of
+encoding, so the roofline at this size is near 350 ns/row and we are at 2.6 times that at best. What remains is spread over
 some thirty loops of 1 to 5% each. Not tried: packing all narrow columns of a row into one cache line before the
 gather, and larger level-0 pages (Huffman tables are 5% of encoding, but thin slices would read more).
 

@@ -5,7 +5,8 @@ them into one file sorted by key. Both choices give up pruning by partition valu
 
 **Method.** `LayoutBenchmark` in the format module's tests writes the same reference rows both ways with the same
 encoder, then reads them cold from memory and counts requests, bytes and thread CPU time. The partitioned layout
-reads only the funnel's three event types and needs no `event_type` column. Last of three runs, on a busy machine.
+reads only the funnel's three event types and needs no `event_type` column. Last of three runs, on a busy machine,
+while the encoder still used byte stream split for integers (see [file-format.md](file-format.md)).
 
 ## Level 0
 
