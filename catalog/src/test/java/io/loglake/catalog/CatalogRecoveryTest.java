@@ -150,8 +150,10 @@ class CatalogRecoveryTest {
   enum FollowerDamage {
     EMPTY,
     OLD_COPY,
-    FLIPPED_LOG,
-    FLIPPED_SNAPSHOT,
+    FLIPPED_LOG_AT_20,
+    FLIPPED_LOG_AT_40,
+    FLIPPED_SNAPSHOT_AT_20,
+    FLIPPED_SNAPSHOT_AT_40,
     FLIPPED_DIGEST,
     FLIPPED_METADATA
   }
@@ -179,13 +181,16 @@ class CatalogRecoveryTest {
       appendRows(client, tableId, 45, 60);
       waitUntil(() -> cluster.getSnapshotId(follower) == 61);
       cluster.stopMember(follower);
+      Path dataDirectory = cluster.getDataDirectory(follower);
       switch (damage) {
         case EMPTY -> cluster.wipeDisk(follower);
         case OLD_COPY -> cluster.rollBackDisk(follower);
-        case FLIPPED_DIGEST -> flipBits(cluster.getDataDirectory(follower), ".*\\.md5");
-        case FLIPPED_METADATA -> flipBits(cluster.getDataDirectory(follower), "raft-meta.*");
-        case FLIPPED_LOG -> flipBits(cluster.getDataDirectory(follower), "log_.*");
-        case FLIPPED_SNAPSHOT -> flipBits(cluster.getDataDirectory(follower), "snapshot\\.[0-9_]+");
+        case FLIPPED_DIGEST -> flipBits(dataDirectory, ".*\\.md5", 20, 16);
+        case FLIPPED_METADATA -> flipBits(dataDirectory, "raft-meta.*", 20, 16);
+        case FLIPPED_LOG_AT_20 -> flipBits(dataDirectory, "log_.*", 20, 16);
+        case FLIPPED_LOG_AT_40 -> flipBits(dataDirectory, "log_.*", 40, 4);
+        case FLIPPED_SNAPSHOT_AT_20 -> flipBits(dataDirectory, "snapshot\\.[0-9_]+", 20, 16);
+        case FLIPPED_SNAPSHOT_AT_40 -> flipBits(dataDirectory, "snapshot\\.[0-9_]+", 40, 4);
       }
 
       cluster.startMember(follower);
@@ -234,14 +239,15 @@ class CatalogRecoveryTest {
     }
   }
 
-  private static void flipBits(Path dataDirectory, String namePattern) throws IOException {
+  private static void flipBits(Path dataDirectory, String namePattern, int offset, int mask)
+      throws IOException {
     try (Stream<Path> paths = Files.walk(dataDirectory)) {
       List<Path> files =
           paths.filter(path -> path.getFileName().toString().matches(namePattern)).toList();
       assertThat(files).isNotEmpty();
       for (Path file : files) {
         byte[] content = Files.readAllBytes(file);
-        content[Math.min(20, content.length - 1)] ^= 16;
+        content[Math.min(offset, content.length - 1)] ^= (byte) mask;
         Files.write(file, content);
       }
     }
