@@ -14,3 +14,9 @@
   compiler, so all shapes now warm up before any is measured.
 - **Overload** (3,000 scan clients, 700,000 records/s on a one-core writer, six nodes in 10 GiB): no process ran out of memory, the backlog of 20 million
   records drained, and answers and `loglake verify` were right. It showed that lookups shared the scans' admission limit: 99.5% were refused.
+- **Peers' sort orders**, core-seconds a scan in the peak mix on 20 million rows, by user / windows and user / windows, type and user / windows, campaign
+  and user: DuckDB 0.364 / **0.273** / 0.285 / 0.285, ClickHouse 0.382 / 0.165 / 0.192 / **0.150**. The winners became the defaults. Lookups alone prefer plain
+  user order (DuckDB 5 ms against 12 ms).
+- **Oracle cost.** Equal shares of users left the parts with a bot far behind, and 1.25 billion rows took over 150 s on 8 cores. Testing the event type first and
+  reusing buffers gave 86 -> 65 CPU-seconds on 125 million rows with identical answers; tasks are now dealt by sampled cost. The slowest of 250 parts at
+  20 billion rows takes 98 s on two threads.

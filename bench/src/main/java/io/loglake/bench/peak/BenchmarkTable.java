@@ -198,7 +198,7 @@ public final class BenchmarkTable implements AutoCloseable {
             .filter(node -> node.roles().contains(Role.QUERY) && node.state() == NodeInfo.State.UP)
             .map(
                 node ->
-                    "postgresql://%s:%s@%s/loglake%s"
+                    "postgresql://%s:%s@%s/loglake%s&connectTimeout=3"
                         .formatted(
                             Authenticator.ADMIN_USER,
                             encodeUrlPart(settings.get(ServerSettings.ADMIN_PASSWORD)),

@@ -30,6 +30,8 @@ final class LoadRun {
     ErrorLog errors = new ErrorLog();
     List<String> urls = BenchmarkTable.listSqlUrls(table.getCluster());
     IngestLoad ingest = new IngestLoad(table, part, options.ingestFactor, errors);
+    // A poll that waited for a dead machine would make all records look stale.
+    List<String> pollUrls = urls.stream().map(url -> url + "&socketTimeout=5").toList();
     ClusterMonitor monitor = new ClusterMonitor(table);
     try (QueryLoad queries = new QueryLoad(dataset, urls, options, part, errors);
         ExecutorService executor = Executors.newCachedThreadPool()) {
@@ -55,7 +57,7 @@ final class LoadRun {
           new ArrayList<>(
               List.of(
                   () -> queries.runClients(schedule),
-                  () -> ingest.runProducers(schedule, new SqlClient(urls, part.index)),
+                  () -> ingest.runProducers(schedule, new SqlClient(pollUrls, part.index)),
                   () -> scheduleListener.accept(schedule)));
       if (part.index == 0) {
         Collections.addAll(

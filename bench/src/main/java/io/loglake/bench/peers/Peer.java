@@ -13,7 +13,7 @@ import java.util.Locale;
  * spelling of the queries.
  */
 enum Peer {
-  DUCKDB("@duckdb/node-api@2.0.1-r.2") {
+  DUCKDB("@duckdb/node-api@2.0.1-r.2", SortOrder.WINDOW_USER) {
     @Override
     List<String> getSessionStatements(int threadCount, long memoryBytes) {
       return List.of(
@@ -79,7 +79,7 @@ enum Peer {
   },
 
   /** NULL is stored as 0, because Nullable columns are slower. */
-  CLICKHOUSE("chdb@3.4.0") {
+  CLICKHOUSE("chdb@3.4.0", SortOrder.WINDOW_CAMPAIGN_USER) {
     @Override
     List<String> getSessionStatements(int threadCount, long memoryBytes) {
       return List.of(
@@ -166,8 +166,16 @@ enum Peer {
 
   private final String npmPackage;
 
-  Peer(String npmPackage) {
+  private final SortOrder bestSortOrder;
+
+  Peer(String npmPackage, SortOrder bestSortOrder) {
     this.npmPackage = npmPackage;
+    this.bestSortOrder = bestSortOrder;
+  }
+
+  /** Returns the order that cost least when all were tried (journal/benchmark-design.md). */
+  SortOrder getBestSortOrder() {
+    return bestSortOrder;
   }
 
   String getNpmPackage() {

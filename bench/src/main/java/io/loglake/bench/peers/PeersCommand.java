@@ -67,8 +67,9 @@ public final class PeersCommand implements Callable<Integer> {
       names = "--sort-orders",
       split = ",",
       paramLabel = "ORDER",
-      description = "Sort orders to try on each peer, of ${COMPLETION-CANDIDATES}. Default: all.")
-  private List<Peer.SortOrder> sortOrders = List.of(Peer.SortOrder.values());
+      description =
+          "Sort orders to try on each peer, of ${COMPLETION-CANDIDATES}. Default: its best known one.")
+  private List<Peer.SortOrder> sortOrders = List.of();
 
   @Option(
       names = "--shapes",
@@ -131,7 +132,8 @@ public final class PeersCommand implements Callable<Integer> {
               "",
               measureSystem("loglake", new LogLakeRunner(localCluster), dataset, warmup)));
       for (Peer peer : peers) {
-        for (Peer.SortOrder order : sortOrders) {
+        for (Peer.SortOrder order :
+            sortOrders.isEmpty() ? List.of(peer.getBestSortOrder()) : sortOrders) {
           try (PeerRunner runner =
               new PeerRunner(
                   peer,
