@@ -2,7 +2,6 @@ package io.loglake.scan;
 
 import io.loglake.cache.KeyOrdinals;
 import io.loglake.cache.SegmentReader;
-import io.loglake.cache.ShardView;
 import io.loglake.core.table.Column;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.LongVector;
@@ -44,7 +43,8 @@ interface Accumulator {
     private long[] counts = new long[0];
 
     @Override
-    public void addBatch(KeyOrdinals ordinals, SegmentReader reader, RangeGroups batch, int groupLimit) {
+    public void addBatch(
+        KeyOrdinals ordinals, SegmentReader reader, RangeGroups batch, int groupLimit) {
       counts = ensureCapacity(counts, groupLimit);
       long[] target = counts;
       int[] groups = batch.groups;

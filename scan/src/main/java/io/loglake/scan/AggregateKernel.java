@@ -2,7 +2,6 @@ package io.loglake.scan;
 
 import io.loglake.cache.KeyOrdinals;
 import io.loglake.cache.SegmentReader;
-import io.loglake.cache.ShardView;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.Shard;
 import io.loglake.core.vector.Batch;
@@ -83,7 +82,7 @@ final class AggregateKernel {
         ScanFilter filter = task.createFilter(shard);
         try (ShardReader reader = task.openShard(shard, columns)) {
           KeyOrdinals ordinals = reader.view().getKeyOrdinals();
-for (SegmentReader segment : reader.segments()) {
+          for (SegmentReader segment : reader.segments()) {
             task.context.checkCanceled();
             addSegment(ordinals, segment, filter.selectRows(segment, task.context));
             segment.close();

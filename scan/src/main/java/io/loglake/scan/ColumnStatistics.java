@@ -2,7 +2,6 @@ package io.loglake.scan;
 
 import io.loglake.cache.KeyOrdinals;
 import io.loglake.cache.SegmentReader;
-import io.loglake.cache.ShardView;
 import io.loglake.cache.column.CachedColumn;
 import io.loglake.cache.column.FixedColumn;
 import io.loglake.cache.column.RowRanges;
@@ -45,7 +44,8 @@ final class ColumnStatistics implements Accumulator {
   }
 
   @Override
-  public void addBatch(KeyOrdinals ordinals, SegmentReader reader, RangeGroups batch, int groupLimit) {
+  public void addBatch(
+      KeyOrdinals ordinals, SegmentReader reader, RangeGroups batch, int groupLimit) {
     state = Accumulator.ensureCapacity(state, Math.multiplyExact(stride, groupLimit));
     CachedColumn values = reader.getColumn(column);
     if (values instanceof FixedColumn fixed && fixed.isSparse()) {

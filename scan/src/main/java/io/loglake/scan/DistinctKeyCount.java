@@ -2,7 +2,6 @@ package io.loglake.scan;
 
 import io.loglake.cache.KeyOrdinals;
 import io.loglake.cache.SegmentReader;
-import io.loglake.cache.ShardView;
 import io.loglake.cache.block.NativeMemory;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.engine.plan.AggregateCall;
@@ -18,7 +17,7 @@ final class DistinctKeyCount implements Accumulator {
   private final ScanResources resources;
   private long[] counts = new long[0];
   private int[] lastVisitByGroup = new int[0];
-  
+
   private @Nullable Buffers buffers;
   private int visitCount;
   private int entryCount;
@@ -50,7 +49,8 @@ final class DistinctKeyCount implements Accumulator {
   }
 
   @Override
-  public void addBatch(KeyOrdinals ordinals, SegmentReader reader, RangeGroups batch, int groupLimit) {
+  public void addBatch(
+      KeyOrdinals ordinals, SegmentReader reader, RangeGroups batch, int groupLimit) {
     counts = Accumulator.ensureCapacity(counts, groupLimit);
     lastVisitByGroup = grow(lastVisitByGroup, groupLimit);
     if (buffers == null) {

@@ -1,7 +1,5 @@
 package io.loglake.scan;
 
-import io.loglake.core.type.DataType;
-import org.jspecify.annotations.Nullable;
 import com.google.common.base.Suppliers;
 import io.loglake.cache.KeyOrdinals;
 import io.loglake.cache.SegmentReader;
@@ -9,6 +7,7 @@ import io.loglake.cache.column.Runs;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TimeRange;
+import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.LongVector;
@@ -34,6 +33,7 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes {@code window_funnel} over the table's time, grouped by the bucket key and other
@@ -52,10 +52,11 @@ final class FunnelKernel {
 
   private final ScanTask task;
   private final PlanNode.Aggregate aggregate;
-  
-/** The group columns other than the key. */
-private final Grouping grouping;
-private final DataType keyType;
+
+  /** The group columns other than the key. */
+  private final Grouping grouping;
+
+  private final DataType keyType;
   private final int keyPosition;
   private final long windowMillis;
   private final List<List<Condition>> stepConditions;
@@ -72,8 +73,8 @@ private final DataType keyType;
   /** A query indexes one segment per shard, which bounds what building adds to its latency. */
   private boolean mayBuildIndex;
 
-/** Numbers the keys if the output has them. */
-private GroupDimension.@Nullable Key keys;
+  /** Numbers the keys if the output has them. */
+  private GroupDimension.@Nullable Key keys;
 
   /** Throws {@link KernelDeclinedException} if {@code aggregate} has another shape. */
   FunnelKernel(ScanTask task, PlanNode.Aggregate aggregate) {
@@ -81,7 +82,8 @@ private GroupDimension.@Nullable Key keys;
     this.aggregate = aggregate;
     List<Expression> outputs = task.pipeline.outputs();
     AggregateCall funnel = aggregate.calls().getFirst();
-    List<Expression> groupExpressions = new ArrayList<>(aggregate.groupColumns().stream().map(outputs::get).toList());
+    List<Expression> groupExpressions =
+        new ArrayList<>(aggregate.groupColumns().stream().map(outputs::get).toList());
     int[] keyPositions =
         IntStream.range(0, groupExpressions.size())
             .filter(
@@ -103,8 +105,8 @@ private GroupDimension.@Nullable Key keys;
       throw new KernelDeclinedException("unsupported funnel");
     }
     keyPosition = keyPositions[0];
-keyType = groupExpressions.remove(keyPosition).type();
-grouping = new Grouping(task, groupExpressions);
+    keyType = groupExpressions.remove(keyPosition).type();
+    grouping = new Grouping(task, groupExpressions);
     windowMillis = Math.min(window, MAX_WINDOW_MILLIS);
     stepConditions =
         funnel.arguments().stream()
@@ -157,12 +159,13 @@ grouping = new Grouping(task, groupExpressions);
     IntArrayList groups = new IntArrayList();
     LongArrayList levels = new LongArrayList();
     LongArrayList steps = new LongArrayList();
-    computeShards((state, entity, group) -> {
-      codes.add(keyCodes.getOrdinalCode(state.getOrdinal(entity)));
-      groups.add(group);
-      levels.add(FunnelState.getLevel(state.states[entity]));
-      steps.add((int) state.states[entity]);
-    });
+    computeShards(
+        (state, entity, group) -> {
+          codes.add(keyCodes.getOrdinalCode(state.getOrdinal(entity)));
+          groups.add(group);
+          levels.add(FunnelState.getLevel(state.states[entity]));
+          steps.add((int) state.states[entity]);
+        });
     List<ColumnVector> columns = grouping.decodeGroups(groups.toIntArray());
     columns.add(keyPosition, keyCodes.decodeCodes(codes.toIntArray()));
     aggregate
@@ -181,7 +184,9 @@ grouping = new Grouping(task, groupExpressions);
   Batch computeHistogram() {
     int levelCount = stepConditions.size() + 1;
     LongArrayList counts = new LongArrayList();
-    computeShards((state, entity, group) -> { int cell = group * levelCount + FunnelState.getLevel(state.states[entity]);
+    computeShards(
+        (state, entity, group) -> {
+          int cell = group * levelCount + FunnelState.getLevel(state.states[entity]);
           if (cell >= counts.size()) {
             counts.size(Math.multiplyExact(grouping.getGroupLimit(), levelCount));
           }
@@ -223,7 +228,7 @@ grouping = new Grouping(task, groupExpressions);
             .toList();
     task.table.recordUse(columns, task.context);
     boolean isGrouped = !grouping.isEmpty();
-FunnelState state = task.resources.takeFunnelState();
+    FunnelState state = task.resources.takeFunnelState();
     FunnelScan scan =
         new FunnelScan(
             state, stepConditions.size(), windowMillis, aggregate.calls().size() > 1, grouping);
@@ -232,7 +237,8 @@ FunnelState state = task.resources.takeFunnelState();
         try (ShardReader reader = task.openShard(shard, columns)) {
           computeShard(
               reader,
-              task.createFilter(shard).withConditions(filterConditions), state,
+              task.createFilter(shard).withConditions(filterConditions),
+              state,
               scan,
               memory);
           task.recordFiles(reader);
@@ -252,7 +258,8 @@ FunnelState state = task.resources.takeFunnelState();
   private void computeShard(
       ShardReader reader,
       ScanFilter filter,
-      FunnelState state, FunnelScan scan,
+      FunnelState state,
+      FunnelScan scan,
       MemoryAccount memory) {
     Map<SegmentReader, Selection> selections = new LinkedHashMap<>();
     for (SegmentReader segment : reader.segments()) {
@@ -264,12 +271,13 @@ FunnelState state = task.resources.takeFunnelState();
     }
     mayBuildIndex = true;
     KeyOrdinals ordinals = reader.view().getKeyOrdinals();
-    selections.forEach((segment, selection) -> {
-      ordinals.getRunOrdinals(segment);
-      if (keys != null) {
-        keys.bind(ordinals, segment, selection);
-      }
-    });
+    selections.forEach(
+        (segment, selection) -> {
+          ordinals.getRunOrdinals(segment);
+          if (keys != null) {
+            keys.bind(ordinals, segment, selection);
+          }
+        });
     int groupedRunCount =
         grouping.isEmpty()
             ? 0

@@ -29,7 +29,7 @@ final class FunnelState {
 
   int[] groups = new int[0];
   private int[] ordinals = new int[0];
-int[] lastEvents = new int[0];
+  int[] lastEvents = new int[0];
   int[] nextLinks = new int[0];
 
   final FunnelLinks links = new FunnelLinks();
@@ -109,7 +109,7 @@ int[] lastEvents = new int[0];
       states = Arrays.copyOf(states, limit + limit / 4);
       groups = Arrays.copyOf(groups, states.length);
       ordinals = Arrays.copyOf(ordinals, states.length);
-lastEvents = Arrays.copyOf(lastEvents, states.length);
+      lastEvents = Arrays.copyOf(lastEvents, states.length);
       nextLinks = new int[states.length];
       entities = Arrays.copyOf(entities, states.length + 1);
     }
@@ -154,7 +154,7 @@ lastEvents = Arrays.copyOf(lastEvents, states.length);
     slots[slot + 1] = group;
     slots[slot + 2] = entity;
     groups[entity] = group;
-ordinals[entity] = ordinal;
+    ordinals[entity] = ordinal;
     if (groupedEntityCount > slotMask - slotMask / 4) {
       int[] previous = Arrays.copyOf(slots, 3 * (slotMask + 1));
       resetSlots(2 * (slotMask + 1));
@@ -169,10 +169,10 @@ ordinals[entity] = ordinal;
   }
 
   int getOrdinal(int entity) {
-return entity < firstGroupedEntity ? entity : ordinals[entity];
-}
+    return entity < firstGroupedEntity ? entity : ordinals[entity];
+  }
 
-void addEvent(int entity, long timeMillis, int steps) {
+  void addEvent(int entity, long timeMillis, int steps) {
     int event = ++eventCount;
     if (event == eventTimes.length) {
       eventTimes = Arrays.copyOf(eventTimes, 2 * event);

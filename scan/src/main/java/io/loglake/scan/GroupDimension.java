@@ -2,7 +2,6 @@ package io.loglake.scan;
 
 import io.loglake.cache.KeyOrdinals;
 import io.loglake.cache.SegmentReader;
-import io.loglake.cache.ShardView;
 import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.column.FixedColumn;
 import io.loglake.cache.column.RowRanges;
@@ -258,7 +257,8 @@ sealed interface GroupDimension {
 
     @Override
     public void bind(KeyOrdinals ordinals, SegmentReader reader, Selection selection) {
-      if (!ordinals.equals(boundOrdinals)) { boundOrdinals = ordinals;
+      if (!ordinals.equals(boundOrdinals)) {
+        boundOrdinals = ordinals;
         codeByOrdinal = new int[0];
       }
       runOrdinals = ordinals.getRunOrdinals(reader);
@@ -284,7 +284,9 @@ sealed interface GroupDimension {
     }
 
     @Override
-    public int getRunCode(int run) { return getOrdinalCode(NativeMemory.getInt(runOrdinals, run)); }
+    public int getRunCode(int run) {
+      return getOrdinalCode(NativeMemory.getInt(runOrdinals, run));
+    }
 
     /** Returns the code of a key that a bound selection of the current shard has. */
     int getOrdinalCode(int ordinal) {

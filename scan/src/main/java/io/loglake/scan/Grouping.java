@@ -1,11 +1,7 @@
 package io.loglake.scan;
 
 import io.loglake.cache.KeyOrdinals;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import io.loglake.cache.SegmentReader;
-import io.loglake.cache.ShardView;
 import io.loglake.cache.column.RowRanges;
 import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
@@ -16,12 +12,15 @@ import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.scan.filter.Bitmaps;
 import io.loglake.scan.filter.Selection;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maps rows to small group ids without hashing their values. With one dimension the id is that
@@ -35,9 +34,12 @@ final class Grouping {
   private final Long2IntOpenHashMap groupByCodes = new Long2IntOpenHashMap();
   private final LongArrayList codesByGroup = new LongArrayList();
   private final long[] packedCodes = new long[Long.SIZE];
-  
-  /** The run that {@link #readGroups} saw last: its constant codes, and its last mixed dimension. */
+
+  /**
+   * The run that {@link #readGroups} saw last: its constant codes, and its last mixed dimension.
+   */
   private int analyzedRun = -1;
+
   private long constantCodes;
   private int mixedCount;
   private int mixedShift;
@@ -45,8 +47,8 @@ final class Grouping {
 
   /** One more than the group of each of {@link #knownCodes}, and 0 for other codes. */
   private int[] groupsByMixedCode = new int[0];
-  private final IntArrayList knownCodes = new IntArrayList();
 
+  private final IntArrayList knownCodes = new IntArrayList();
 
   /** Throws {@link KernelDeclinedException} unless each expression is a supported dimension. */
   Grouping(ScanTask task, List<Expression> expressions) {
@@ -71,8 +73,8 @@ final class Grouping {
 
   /** Makes the following calls refer to the runs of {@code selection} in {@code reader}. */
   void bind(KeyOrdinals ordinals, SegmentReader reader, Selection selection) {
-analyzedRun = -1;
-for (GroupDimension dimension : dimensions) {
+    analyzedRun = -1;
+    for (GroupDimension dimension : dimensions) {
       dimension.bind(ordinals, reader, selection);
     }
   }
@@ -185,7 +187,10 @@ for (GroupDimension dimension : dimensions) {
     }
   }
 
-  /** Replaces codes of the only mixed dimension by groups, hashing each code once per {@link #constantCodes}. */
+  /**
+   * Replaces codes of the only mixed dimension by groups, hashing each code once per {@link
+   * #constantCodes}.
+   */
   private void findGroups(int[] codes, int from, int to, int codeLimit) {
     if (groupsByMixedCode.length < codeLimit) {
       groupsByMixedCode = Arrays.copyOf(groupsByMixedCode, 2 * codeLimit);

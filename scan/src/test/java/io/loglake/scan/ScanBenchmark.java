@@ -49,7 +49,7 @@ public final class ScanBenchmark {
   private static final boolean IS_STRIPE = Boolean.getBoolean("scan.stripe");
 
   private static final Shard STRIPE = new Shard(BucketRange.ALL, 0, 4);
-  private static final int WARM_UP_PASSES = 3;
+  private static final int WARM_UP_PASSES = 10;
   private static final int TIMED_PASSES = 4;
   private static final int SHARD_COUNT = 2;
   private static final List<String> STEPS =

@@ -8,7 +8,6 @@ import io.loglake.core.table.DataFile;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TimeRange;
-import io.loglake.core.type.DataType;
 import io.loglake.engine.QueryContext.Counter;
 import io.loglake.engine.SimpleQueryContext;
 import io.loglake.engine.plan.Expression;
