@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,10 +74,9 @@ final class LayoutPlanner {
       return new ShardLayout(
           assignStandbys(assignContiguously(splitFully(Shard.of(BucketRange.ALL)))), isInUse);
     }
-    if (entries.equals(previous.entries())
-        && entries.stream().allMatch(entry -> entry.nextOwner().isEmpty())
+    if (entries.size() == previous.entries().size()
         && warmingNodeIds.size() <= MAX_WARMING_SHARE * workers.size()) {
-      moveShards(entries, busyNanosByNode);
+      moveShards(entries, busyNanosByNode, findUnsettledNodes(previous));
     }
     return new ShardLayout(assignStandbys(entries), true);
   }
@@ -84,19 +84,31 @@ final class LayoutPlanner {
   /** Returns whether starting over is cheap, or gradual changes would take too long. */
   private boolean needsRebuild(List<Entry> entries, ShardLayout previous) {
     boolean wasSplit = entries.size() > previous.entries().size();
-    long maxOwnedRowCount = Collections.max(sumRowCountsByOwner(entries).values());
+    long maxOwnedCost = Collections.max(sumCostsByOwner(entries).values());
     return (wasSplit
             && (size.rowCount() < MAX_REBUILD_ROW_COUNT_PER_NODE * workers.size()
-                || maxOwnedRowCount > MAX_FRAGMENTATION * size.rowCount() / workers.size()))
+                || maxOwnedCost > MAX_FRAGMENTATION * size.rowCount() / workers.size()))
         || entries.size() > MAX_FRAGMENTATION * splitFully(Shard.of(BucketRange.ALL)).size();
   }
 
-  private Map<String, Long> sumRowCountsByOwner(List<Entry> entries) {
+  private Map<String, Long> sumCostsByOwner(List<Entry> entries) {
     return entries.stream()
         .collect(
             Collectors.groupingBy(
-                Entry::owner,
-                Collectors.summingLong(entry -> size.estimateRowCount(entry.shard()))));
+                Entry::owner, Collectors.summingLong(entry -> size.estimateCost(entry.shard()))));
+  }
+
+  /** Returns the nodes whose last measured load does not describe their current shards. */
+  private Set<String> findUnsettledNodes(ShardLayout previous) {
+    Set<String> nodeIds = new HashSet<>(warmingNodeIds);
+    for (Entry entry : previous.entries()) {
+      if (!entry.nextOwner().isEmpty() || !retainedNodeIds.contains(entry.owner())) {
+        nodeIds.addAll(
+            List.of(
+                entry.owner(), entry.nextOwner().isEmpty() ? entry.standby() : entry.nextOwner()));
+      }
+    }
+    return nodeIds;
   }
 
   private List<Shard> splitFully(Shard shard) {
@@ -112,24 +124,24 @@ final class LayoutPlanner {
   private List<Entry> assignContiguously(List<Shard> shards) {
     List<NodeInfo> nodes = List.copyOf(workers.values());
     Map<Shard, String> ownerByShard = new HashMap<>();
-    double[] remainingRowCounts = new double[nodes.size()];
-    double rowsPerCore = shards.stream().mapToDouble(size::estimateRowCount).sum() / coreCount;
-    Arrays.setAll(remainingRowCounts, index -> rowsPerCore * nodes.get(index).coreCount());
+    double[] remainingCosts = new double[nodes.size()];
+    double costPerCore = shards.stream().mapToDouble(size::estimateCost).sum() / coreCount;
+    Arrays.setAll(remainingCosts, index -> costPerCore * nodes.get(index).coreCount());
     int nodeIndex = 0;
     for (Shard shard : shards.stream().filter(shard -> shard.stripeCount() > 1).toList()) {
       ownerByShard.put(shard, nodes.get(nodeIndex).nodeId());
-      remainingRowCounts[nodeIndex] -= size.estimateRowCount(shard);
+      remainingCosts[nodeIndex] -= size.estimateCost(shard);
       nodeIndex = (nodeIndex + 1) % nodes.size();
     }
     nodeIndex = 0;
     for (Shard shard : shards.stream().filter(shard -> shard.stripeCount() == 1).toList()) {
-      long rowCount = size.estimateRowCount(shard);
-      while (nodeIndex < nodes.size() - 1 && remainingRowCounts[nodeIndex] < rowCount / 2.0) {
-        remainingRowCounts[nodeIndex + 1] += remainingRowCounts[nodeIndex];
+      long cost = size.estimateCost(shard);
+      while (nodeIndex < nodes.size() - 1 && remainingCosts[nodeIndex] < cost / 2.0) {
+        remainingCosts[nodeIndex + 1] += remainingCosts[nodeIndex];
         nodeIndex++;
       }
       ownerByShard.put(shard, nodes.get(nodeIndex).nodeId());
-      remainingRowCounts[nodeIndex] -= rowCount;
+      remainingCosts[nodeIndex] -= cost;
     }
     return shards.stream()
         .map(shard -> new Entry(shard, ownerByShard.getOrDefault(shard, ""), "", ""))
@@ -156,12 +168,14 @@ final class LayoutPlanner {
   }
 
   /** Pairs the busiest nodes with the idlest and starts one move per pair and core. */
-  private void moveShards(List<Entry> entries, Map<String, Long> busyNanosByNode) {
-    // Without measurements, load is the row count, and only a gross imbalance such as a new node
+  private void moveShards(
+      List<Entry> entries, Map<String, Long> busyNanosByNode, Set<String> unsettledNodeIds) {
+    // Without measurements, load is the estimated cost, and only a gross imbalance such as a new
+    // node
     // counts.
     boolean isMeasured = !busyNanosByNode.isEmpty();
-    Map<String, Long> rowCountByOwner = sumRowCountsByOwner(entries);
-    Map<String, Long> loadByOwner = isMeasured ? busyNanosByNode : rowCountByOwner;
+    Map<String, Long> costByOwner = sumCostsByOwner(entries);
+    Map<String, Long> loadByOwner = isMeasured ? busyNanosByNode : costByOwner;
     Map<String, List<Integer>> indexesByOwner =
         IntStream.range(0, entries.size())
             .boxed()
@@ -179,6 +193,7 @@ final class LayoutPlanner {
     double meanLoad =
         loads.stream().mapToDouble(load -> load.loadPerCore * load.node.coreCount()).sum()
             / coreCount;
+    loads = loads.stream().filter(load -> !unsettledNodeIds.contains(load.node.nodeId())).toList();
     for (int rank = 0; rank < loads.size() / 2; rank++) {
       NodeLoad target = loads.get(rank);
       NodeLoad source = loads.get(loads.size() - 1 - rank);
@@ -188,12 +203,8 @@ final class LayoutPlanner {
                   || target.loadPerCore * MAX_LOAD_RATIO * MAX_LOAD_RATIO < meanLoad
               : target.loadPerCore < meanLoad * 0.6;
       double gap = source.loadPerCore - target.loadPerCore;
-      int remainingMoveCount =
-          isImbalanced
-                  && !warmingNodeIds.contains(source.node.nodeId())
-                  && !warmingNodeIds.contains(target.node.nodeId())
-              ? target.node.coreCount()
-              : 0;
+      int remainingMoveCount = isImbalanced ? target.node.coreCount() : 0;
+
       // Shards that the target keeps warm as their standby move first.
       for (int index :
           indexesByOwner.getOrDefault(source.node.nodeId(), List.of()).stream()
@@ -205,8 +216,8 @@ final class LayoutPlanner {
         double gapReduction =
             source.loadPerCore
                 * source.node.coreCount()
-                * size.estimateRowCount(entry.shard())
-                / rowCountByOwner.getOrDefault(entry.owner(), 1L)
+                * size.estimateCost(entry.shard())
+                / costByOwner.getOrDefault(entry.owner(), 1L)
                 * (1.0 / source.node.coreCount() + 1.0 / target.node.coreCount());
         if (remainingMoveCount > 0 && gapReduction < 1.3 * gap) {
           entries.set(

@@ -20,6 +20,7 @@ record TableSize(long rowCount, Map<Integer, Long> hotBucketRowCounts, long minS
   private static final long MAX_SHARD_ROW_COUNT = 24_000_000;
   private static final long MAX_WHOLE_BUCKET_ROW_COUNT = 100_000_000;
   private static final double MAX_NODE_SHARE = 0.75;
+  private static final int STRIPE_COST_FACTOR = 2;
   private static final int MAX_SHARD_COUNT = 1 << 14;
 
   /** Estimates hot buckets from the files of the last day, which bounds the metadata read. */
@@ -63,6 +64,11 @@ record TableSize(long rowCount, Map<Integer, Long> hotBucketRowCounts, long minS
             / shard.stripeCount();
   }
 
+  /** Returns the cost of scanning {@code shard}, in rows of an ordinary shard. */
+  long estimateCost(Shard shard) {
+    return estimateRowCount(shard) * (shard.stripeCount() == 1 ? 1 : STRIPE_COST_FACTOR);
+  }
+
   /** Returns the parts into which {@code shard} should be divided next, or the shard alone. */
   List<Shard> splitShard(Shard shard, int rangeCount, int nodeCount) {
     BucketRange range = shard.buckets();
@@ -76,9 +82,9 @@ record TableSize(long rowCount, Map<Integer, Long> hotBucketRowCounts, long minS
       long maxRowCount =
           Math.min(MAX_WHOLE_BUCKET_ROW_COUNT, (long) (MAX_NODE_SHARE * rowCount / nodeCount));
       int stripeCount = 2 * shard.stripeCount();
-      return estimateRowCount(shard)
-              <= Math.max(
-                  2 * meanRowCount, shard.stripeCount() == 1 ? maxRowCount : maxRowCount / 2)
+      return (shard.stripeCount() == 1
+              ? estimateRowCount(shard) <= Math.max(2 * meanRowCount, maxRowCount)
+              : estimateCost(shard) <= 2 * meanRowCount)
           ? List.of(shard)
           : List.of(
               new Shard(range, shard.stripeIndex(), stripeCount),

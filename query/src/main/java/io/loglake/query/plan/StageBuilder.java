@@ -52,7 +52,9 @@ final class StageBuilder {
         FunnelBounds.tryMatch(
             aggregate, findKeyColumns(aggregate.input(), shards.table().getDefinition().schema()));
     Relation merged =
-        bounds == null ? mergeStripes(aggregate, stripes) : mergeFunnels(bounds, stripes);
+        bounds == null
+            ? mergeStripes(aggregate, stripes, aggregate.equals(fragment.plan()))
+            : mergeFunnels(bounds, stripes);
     return List.of(
         new Stage(fragment, select(shards, Selection.WITHOUT_STRIPES), Map.of()),
         new Stage(
@@ -61,10 +63,17 @@ final class StageBuilder {
             merged.inputs()));
   }
 
-  private Relation mergeStripes(PlanNode.Aggregate aggregate, Placement.Shards stripes) {
+  /**
+   * {@code canPartition} allows merging per hash partition of the groups, if no operator above
+   * needs whole keys.
+   */
+  private Relation mergeStripes(
+      PlanNode.Aggregate aggregate, Placement.Shards stripes, boolean canPartition) {
     AggregateSplit split = AggregateSplitter.split(aggregate, Set.of()).orElseThrow();
     Relation partialRows =
-        gather(List.of(new Stage(createPartialFragment(split), stripes, Map.of())));
+        repartition(
+            List.of(new Stage(createPartialFragment(split), stripes, Map.of())),
+            split.getGroupColumns().subList(0, canPartition ? aggregate.groupColumns().size() : 0));
     return partialRows.replacePlan(split.createFinish(split.createCombine(partialRows.plan())));
   }
 
@@ -82,7 +91,7 @@ final class StageBuilder {
     if (bounds.findUndecidedGroups(rows).isEmpty()) {
       return decided;
     }
-    Relation recomputed = mergeStripes(bounds.restrictFunnel(rows), stripes);
+    Relation recomputed = mergeStripes(bounds.restrictFunnel(rows), stripes, false);
     return new Relation(
         new PlanNode.UnionAll(List.of(decided.plan(), recomputed.plan())),
         decided.placement(),
