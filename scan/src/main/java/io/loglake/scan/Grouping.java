@@ -3,6 +3,7 @@ package io.loglake.scan;
 import io.loglake.cache.KeyOrdinals;
 import io.loglake.cache.SegmentReader;
 import io.loglake.cache.column.RowRanges;
+import io.loglake.cache.column.Runs;
 import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
@@ -30,6 +31,8 @@ final class Grouping {
   /** The result of {@link #getRunGroup} for a run whose rows may be in different groups. */
   static final int MIXED = -1;
 
+  private static final int MIN_LONG_RUN_ROWS = 256;
+
   private final GroupDimension[] dimensions;
   private final Long2IntOpenHashMap groupByCodes = new Long2IntOpenHashMap();
   private final LongArrayList codesByGroup = new LongArrayList();
@@ -43,12 +46,17 @@ final class Grouping {
   private long constantCodes;
   private int mixedCount;
   private int mixedShift;
+
   private @Nullable GroupDimension mixedDimension;
 
   /** One more than the group of each of {@link #knownCodes}, and 0 for other codes. */
   private int[] groupsByMixedCode = new int[0];
 
   private final IntArrayList knownCodes = new IntArrayList();
+  private long knownConstantCodes;
+  private @Nullable GroupDimension knownDimension;
+  private boolean usesKnownCodes;
+  private @Nullable Runs runs;
 
   /** Throws {@link KernelDeclinedException} unless each expression is a supported dimension. */
   Grouping(ScanTask task, List<Expression> expressions) {
@@ -74,6 +82,7 @@ final class Grouping {
   /** Makes the following calls refer to the runs of {@code selection} in {@code reader}. */
   void bind(KeyOrdinals ordinals, SegmentReader reader, Selection selection) {
     analyzedRun = -1;
+    runs = reader.getRuns();
     for (GroupDimension dimension : dimensions) {
       dimension.bind(ordinals, reader, selection);
     }
@@ -159,17 +168,16 @@ final class Grouping {
     }
     if (mixedDimension == null) {
       Arrays.fill(target, position, position + count, getRunGroup(run));
-    } else if (mixedCount == 1) {
+    } else if (mixedCount == 1 && usesKnownCodes) {
       mixedDimension.readCodes(run, offset, rows, target, position);
-      findGroups(target, position, position + count, mixedDimension.getCodeLimit());
+      findGroups(target, position, position + count);
     } else {
       readMixedGroups(run, offset, rows, target, position);
     }
   }
 
   private void analyzeRun(int run) {
-    GroupDimension previousDimension = mixedDimension;
-    long previousCodes = constantCodes;
+
     analyzedRun = run;
     constantCodes = 0;
     mixedCount = 0;
@@ -181,9 +189,15 @@ final class Grouping {
       mixedDimension = code == MIXED ? dimension : mixedDimension;
       mixedCount += code == MIXED ? 1 : 0;
     }
-    if (constantCodes != previousCodes || !Objects.equals(mixedDimension, previousDimension)) {
+    // Only a long run takes over the known codes, so a hot key keeps them across other keys' runs.
+    usesKnownCodes =
+        constantCodes == knownConstantCodes && Objects.equals(mixedDimension, knownDimension);
+    if (!usesKnownCodes && Objects.requireNonNull(runs).getLength(run) >= MIN_LONG_RUN_ROWS) {
       knownCodes.forEach(code -> groupsByMixedCode[code] = 0);
       knownCodes.clear();
+      knownConstantCodes = constantCodes;
+      knownDimension = mixedDimension;
+      usesKnownCodes = true;
     }
   }
 
@@ -191,13 +205,14 @@ final class Grouping {
    * Replaces codes of the only mixed dimension by groups, hashing each code once per {@link
    * #constantCodes}.
    */
-  private void findGroups(int[] codes, int from, int to, int codeLimit) {
-    if (groupsByMixedCode.length < codeLimit) {
-      groupsByMixedCode = Arrays.copyOf(groupsByMixedCode, 2 * codeLimit);
-    }
+  private void findGroups(int[] codes, int from, int to) {
     int[] known = groupsByMixedCode;
     for (int index = from; index < to; index++) {
       int code = codes[index];
+      if (code >= known.length) {
+        known = Arrays.copyOf(known, 2 * code + 1);
+        groupsByMixedCode = known;
+      }
       if (known[code] == 0) {
         known[code] = 1 + findGroup(constantCodes | (long) code << mixedShift);
         knownCodes.add(code);

@@ -330,7 +330,7 @@ public final class ScanBenchmark {
               EventBatchBuilder rows =
                   new EventBatchBuilder(
                       (int) ((ages.get(index - 1) - ages.get(index)) * RECORDS_PER_SECOND / 800)
-                          + 400_000);
+                          + 1_500_000);
               generator.generateEvents(
                   END_MILLIS - ages.get(index - 1),
                   END_MILLIS - ages.get(index),
