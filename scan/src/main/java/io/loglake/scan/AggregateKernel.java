@@ -86,7 +86,9 @@ final class AggregateKernel {
             task.context.checkCanceled();
             addSegment(ordinals, segment, filter.selectRows(segment, task.context));
             segment.close();
-            memory.updateUsage(accumulators.stream().mapToLong(Accumulator::getSizeBytes).sum());
+            memory.updateUsage(
+                grouping.getSizeBytes()
+                    + accumulators.stream().mapToLong(Accumulator::getSizeBytes).sum());
           }
           task.recordFiles(reader);
         }

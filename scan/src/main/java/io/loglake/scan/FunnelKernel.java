@@ -47,6 +47,8 @@ final class FunnelKernel {
   /** Smaller segments are merged before an index repays its cost. */
   private static final int MIN_INDEXED_ROWS = 1 << 16;
 
+  private static final long OUTPUT_BYTES_PER_KEY = 48;
+
   /** Longer than any span of valid times, and safe to subtract from one. */
   private static final long MAX_WINDOW_MILLIS = 1L << 60;
 
@@ -301,7 +303,10 @@ final class FunnelKernel {
             scan.addSegment(input);
             segments.add(input.steps());
             recordEnds.add(state.recordCount);
-            memory.updateUsage(state.getSizeBytes());
+            memory.updateUsage(
+                state.getSizeBytes()
+                    + grouping.getSizeBytes()
+                    + (keys == null ? 0 : OUTPUT_BYTES_PER_KEY * keys.getCodeLimit()));
           });
     }
     new FunnelSolver(state, segments, windowMillis, memory).resolveLevels(recordEnds);

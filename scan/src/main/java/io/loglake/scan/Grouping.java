@@ -31,6 +31,7 @@ final class Grouping {
   /** The result of {@link #getRunGroup} for a run whose rows may be in different groups. */
   static final int MIXED = -1;
 
+  private static final int BYTES_PER_GROUP = 48;
   private static final int MIN_LONG_RUN_ROWS = 256;
 
   private final GroupDimension[] dimensions;
@@ -73,6 +74,11 @@ final class Grouping {
 
   boolean isEmpty() {
     return dimensions.length == 0;
+  }
+
+  /** Returns an estimate of the heap that the groups use, their decoded columns included. */
+  long getSizeBytes() {
+    return (long) BYTES_PER_GROUP * getGroupLimit();
   }
 
   Stream<Column> getColumns() {

@@ -1,6 +1,7 @@
 package io.loglake.scan;
 
 import io.loglake.cache.TableCache;
+import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.Shard;
@@ -174,7 +175,7 @@ final class ShardSource implements PlanSource {
 
   /**
    * Returns null if the kernel declines. Kernels evaluate predicates in their own order, so after a
-   * data error the engine decides whether the query fails.
+   * data error the engine decides whether the query fails. The engine can also work in less memory.
    */
   private <T> @Nullable T runKernel(ScanTask task, Supplier<T> kernel) {
     while (true) {
@@ -184,7 +185,8 @@ final class ShardSource implements PlanSource {
         LOGGER.debug("Kernel declined: reason={}", reason.getMessage());
         return null;
       } catch (LogLakeException failure) {
-        if (failure.getErrorCode().getSqlState().startsWith("22")) {
+        if (failure.getErrorCode().getSqlState().startsWith("22")
+            || failure.getErrorCode() == ErrorCode.OUT_OF_MEMORY) {
           return null;
         }
         if (!task.recoverFrom(failure)) {

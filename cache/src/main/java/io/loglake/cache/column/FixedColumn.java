@@ -214,7 +214,9 @@ public final class FixedColumn implements CachedColumn {
     for (int range = 0; range < ranges.getCount() && entryCount > 0; range++) {
       int run = ranges.getRun(range);
       if (!isConstant(run)) {
-        prefetcher.addRange(entries + (long) width * (getFirstEntry(run) + ranges.getOffset(range)), width * ranges.getLength(range));
+        prefetcher.addRange(
+            entries + (long) width * (getFirstEntry(run) + ranges.getOffset(range)),
+            width * ranges.getLength(range));
       }
     }
     prefetcher.loadLines();

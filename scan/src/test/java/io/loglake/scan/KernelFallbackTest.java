@@ -1,0 +1,153 @@
+package io.loglake.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.loglake.cache.column.Runs;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.Column;
+import io.loglake.core.table.Shard;
+import io.loglake.core.table.TableSchema;
+import io.loglake.core.type.DataType;
+import io.loglake.core.vector.Vectors;
+import io.loglake.engine.SimpleQueryContext;
+import io.loglake.engine.plan.Expression;
+import io.loglake.engine.plan.Expression.Literal;
+import io.loglake.engine.plan.PlanNode;
+import io.loglake.scan.Plans.Measure;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The cases in which a kernel's shortcut does not hold, and it must start again or decline. */
+class KernelFallbackTest {
+  private static final List<Shard> SHARDS = List.of(Shard.of(BucketRange.ALL));
+  private static final TableSchema SCHEMA =
+      new TableSchema(
+          Stream.concat(
+                  Stream.of(
+                      new Column(10, "user_id", DataType.BIGINT, true),
+                          new Column(13, "event_time", DataType.TIMESTAMP, true),
+                      new Column(16, "kind", DataType.VARCHAR, true),
+                          new Column(19, "number", DataType.BIGINT, true)),
+                  Column.HIDDEN_COLUMNS.stream())
+              .toList(),
+          10,
+          13,
+          List.of());
+
+  private final Plans plans = new Plans(SCHEMA);
+  private final List<List<Object>> rows = new ArrayList<>();
+  private TestTable table;
+
+  @BeforeEach
+  void createTable(@TempDir Path directory) {
+    table = new TestTable(SCHEMA, directory, Map.of());
+  }
+
+  @AfterEach
+  void closeTable() {
+    table.close();
+  }
+
+  @Test
+  void findsChainThroughRowsThatWereSkippedBeforeItsLastStepAppeared() {
+    for (int row = 0; row < 2 * Runs.MAX_RUN_LENGTH; row++) {
+      addRow(1, row, row % 4 < 2 ? "view" : "cart", row % 2);
+    }
+    addRow(1, 2 * Runs.MAX_RUN_LENGTH, "buy", 1);
+    List<Expression> steps =
+        Stream.of("view", "cart", "buy").map(kind -> plans.compare("kind", "=", kind)).toList();
+
+    List<List<Object>> levels =
+        execute(plans.funnel(List.of(), List.of(plans.column("number")), 10, steps));
+
+    assertThat(levels).containsExactlyInAnyOrder(List.of(0L, 1L, 2L), List.of(1L, 1L, 3L));
+  }
+
+  @Test
+  void sumsBeyondSixtyFourBits() {
+    addRow(1, 0, "view", Long.MAX_VALUE);
+    addRow(2, 0, "view", Long.MAX_VALUE);
+
+    List<List<Object>> sums =
+        execute(
+            Plans.aggregate(
+                plans.scan(List.of()),
+                List.of(),
+                List.of(Measure.of("sum", plans.column("number")))));
+
+    assertThat(sums).containsExactly(List.of(new BigDecimal("18446744073709551614")));
+  }
+
+  @Test
+  void raisesErrorOfPredicateOnlyForSelectedRows() {
+    addRow(1, 0, "view", 0);
+    addRow(1, 1, "cart", 5);
+    Expression isDivisor =
+        Plans.call(
+            "=",
+            Plans.call("%", new Literal(10L, DataType.BIGINT), plans.column("number")),
+            new Literal(0L, DataType.BIGINT));
+    List<Measure> count = List.of(Measure.of("count"));
+
+    assertThat(
+            execute(
+                Plans.aggregate(
+                    plans.scan(List.of(plans.compare("kind", "=", "cart"), isDivisor)),
+                    List.of(),
+                    count)))
+        .containsExactly(List.of(1L));
+    assertThatThrownBy(
+            () -> execute(Plans.aggregate(plans.scan(List.of(isDivisor)), List.of(), count)))
+        .isInstanceOfSatisfying(
+            LogLakeException.class,
+            failure -> assertThat(failure.getErrorCode()).isEqualTo(ErrorCode.DIVISION_BY_ZERO));
+  }
+
+  @Test
+  void declinesGroupsBeyondMemoryLimit() {
+    IntStream.range(0, 100_000).forEach(row -> addRow(row, row, "view", row % 100));
+    execute(plans.scan(List.of(plans.compare("user_id", "=", 1L))));
+    PlanNode plan =
+        Plans.aggregate(
+            plans.scan(List.of()),
+            List.of(plans.column("user_id"), plans.column("number")),
+            List.of(Measure.of("count")));
+
+    assertThat(
+            table
+                .service
+                .createSource(table.getSnapshot(), SHARDS, new SimpleQueryContext(2 << 20))
+                .tryOpen(plan))
+        .isNull();
+    assertThat(
+            table
+                .service
+                .createSource(table.getSnapshot(), SHARDS, new SimpleQueryContext())
+                .tryOpen(plan))
+        .isNotNull();
+  }
+
+  private void addRow(long key, long timeMillis, String kind, long number) {
+    rows.add(List.of(key, timeMillis, kind, number, 0L, (long) rows.size(), 0L));
+  }
+
+  private List<List<Object>> execute(PlanNode plan) {
+    if (table.getSnapshot().files().isEmpty()) {
+      table.appendRows(
+          Vectors.createBatch(SCHEMA.columns().stream().map(Column::type).toList(), rows));
+    }
+    return table.execute(plan, table.getSnapshot(), SHARDS);
+  }
+}
