@@ -1,10 +1,29 @@
 package io.loglake.core.vector;
 
+import io.loglake.core.type.DataType;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** NUMERIC or ARRAY values as objects. A null element is NULL. */
 public record ObjectVector(@Nullable Object[] values, int size) implements ColumnVector {
-  private static final long ESTIMATED_OBJECT_BYTES = 48;
+  /** Estimates the heap size of a boxed value. */
+  public static long estimateBytes(@Nullable Object value) {
+    return switch (value) {
+      case null -> 0;
+      case String text -> 48 + 2L * text.length();
+      case byte[] bytes -> 16L + bytes.length;
+      case BigDecimal number ->
+          number.precision() <= DataType.MAX_DECIMAL_PRECISION ? 40 : 96 + number.precision() / 2;
+      case Collection<?> elements ->
+          48 + elements.stream().mapToLong(element -> 8 + estimateBytes(element)).sum();
+      case Map<?, ?> entries ->
+          40L * entries.size() + estimateBytes(entries.keySet()) + estimateBytes(entries.values());
+      default -> 24;
+    };
+  }
 
   @Override
   public boolean isNull(int position) {
@@ -22,6 +41,6 @@ public record ObjectVector(@Nullable Object[] values, int size) implements Colum
 
   @Override
   public long getSizeBytes() {
-    return ESTIMATED_OBJECT_BYTES * values.length;
+    return estimateBytes(Arrays.asList(values));
   }
 }

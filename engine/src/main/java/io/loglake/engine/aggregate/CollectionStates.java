@@ -6,8 +6,8 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.ObjectVector;
 import io.loglake.core.vector.Vectors;
-import io.loglake.engine.memory.Batches;
 import io.loglake.engine.memory.MemoryAccount;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,7 +63,7 @@ final class CollectionStates {
     @Override
     public void addRow(ColumnVector[] arguments, int row) {
       Object value = Vectors.getValue(arguments[0], inputType, row);
-      memory.reserve(2 * Long.BYTES + Batches.estimateBytes(value));
+      memory.reserve(2 * Long.BYTES + ObjectVector.estimateBytes(value));
       if (flattensArrays) {
         elements.addAll((List<?>) requireNonNull(value));
       } else {
@@ -98,7 +98,7 @@ final class CollectionStates {
       }
       hasRow = true;
       value = Vectors.getValue(arguments[0], type, row);
-      memory.reserve(Batches.estimateBytes(value));
+      memory.reserve(ObjectVector.estimateBytes(value));
     }
 
     @Override

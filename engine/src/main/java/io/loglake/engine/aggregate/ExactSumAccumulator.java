@@ -7,7 +7,6 @@ import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.ObjectVector;
-import io.loglake.engine.memory.Batches;
 import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.engine.value.Numbers;
 import java.math.BigDecimal;
@@ -88,7 +87,7 @@ final class ExactSumAccumulator implements Accumulator {
     if (remainders[group] instanceof BigDecimal remainder) {
       remainders[group] = remainder.add(value);
     } else {
-      memory.reserve(REMAINDER_BYTES + Batches.estimateBytes(value));
+      memory.reserve(REMAINDER_BYTES + ObjectVector.estimateBytes(value));
       remainders[group] = value;
     }
   }

@@ -6,8 +6,8 @@ import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DictionaryVector;
+import io.loglake.core.vector.ObjectVector;
 import io.loglake.core.vector.Vectors;
-import io.loglake.engine.memory.Batches;
 import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.engine.value.ValueOrder;
 import java.util.Arrays;
@@ -42,7 +42,7 @@ final class ExtremumAccumulator implements Accumulator {
       if (!input.isNull(row)
           && (current == null || (sign != 0 && sign * compareTo(input, row, current) > 0))) {
         Object value = Vectors.getValue(input, storedType, row);
-        memory.reserve(Batches.estimateBytes(value) - Batches.estimateBytes(current));
+        memory.reserve(ObjectVector.estimateBytes(value) - ObjectVector.estimateBytes(current));
         results[groups[row]] = value;
       }
     }

@@ -6,9 +6,9 @@ import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.LongVector;
+import io.loglake.core.vector.ObjectVector;
 import io.loglake.core.vector.Vectors;
 import io.loglake.engine.BatchCodec;
-import io.loglake.engine.memory.Batches;
 import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.engine.value.ByteReader;
 import io.loglake.engine.value.ByteWriter;
@@ -40,7 +40,7 @@ final class ObjectCountsState implements GroupState.Mergeable {
   private void addValue(ColumnVector vector, int row, long count) {
     Object value = requireNonNull(Vectors.getValue(vector, statistic.inputType(), row));
     if (countByValue.merge(value, count, Long::sum) == count) {
-      memory.reserve(ENTRY_OVERHEAD_BYTES + Batches.estimateBytes(value));
+      memory.reserve(ENTRY_OVERHEAD_BYTES + ObjectVector.estimateBytes(value));
     }
   }
 

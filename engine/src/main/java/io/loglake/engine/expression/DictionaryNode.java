@@ -6,11 +6,9 @@ import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DictionaryVector;
-import io.loglake.core.vector.ObjectVector;
 import io.loglake.core.vector.VectorBuilder;
 import io.loglake.engine.function.BatchTooLargeException;
 import io.loglake.engine.hash.DictionaryCache;
-import io.loglake.engine.memory.Batches;
 import io.loglake.engine.memory.VectorConcatenation;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -108,9 +106,7 @@ final class DictionaryNode implements ExpressionNode {
     long addedBytes =
         type.kind() == TypeKind.VARCHAR
             ? VectorConcatenation.countBytes(values)
-            : values instanceof ObjectVector objects
-                ? Batches.estimateBytes(Arrays.asList(objects.values()))
-                : values.getSizeBytes();
+            : values.getSizeBytes();
     BatchTooLargeException.checkSize(addedBytes);
     resultBytes = previousBytes + addedBytes;
     for (int index = 0; index < codes.size(); index++) {

@@ -159,7 +159,7 @@ final class Kernels {
             if (result instanceof String text) {
               checkValueLength(text.length());
             }
-            resultBytes += Batches.estimateBytes(result);
+            resultBytes += ObjectVector.estimateBytes(result);
             BatchTooLargeException.checkSize(resultBytes);
             results.appendValue(result);
           }

@@ -2,9 +2,9 @@ package io.loglake.engine.hash;
 
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.ObjectVector;
 import io.loglake.core.vector.VectorBuilder;
 import io.loglake.core.vector.Vectors;
-import io.loglake.engine.memory.Batches;
 import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.engine.value.ValueOrder;
 import java.util.ArrayList;
@@ -38,7 +38,7 @@ final class ObjectKeyCodec implements KeyCodec {
         Object value = Vectors.getValue(vector, type, row);
         Object key = ValueOrder.normalize(value);
         if (insertsAbsent && idByValue.putIfAbsent(key, values.size()) == null) {
-          memory.reserve(ENTRY_OVERHEAD_BYTES + 2 * Batches.estimateBytes(value));
+          memory.reserve(ENTRY_OVERHEAD_BYTES + 2 * ObjectVector.estimateBytes(value));
           values.add(value);
         }
         buffer[row] = idByValue.getOrDefault(key, -1);

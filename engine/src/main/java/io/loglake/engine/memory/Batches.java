@@ -8,14 +8,10 @@ import io.loglake.core.vector.DoubleVector;
 import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.MapVector;
 import io.loglake.core.vector.ObjectVector;
-import io.loglake.engine.value.Numbers;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Operations on whole vectors and batches. */
@@ -160,21 +156,6 @@ public final class Batches {
       maxLength = Math.max(maxLength, offsets[position + 1] - offsets[position]);
     }
     return maxLength;
-  }
-
-  /** Estimates the heap size of a boxed value. */
-  public static long estimateBytes(@Nullable Object value) {
-    return switch (value) {
-      case null -> 0;
-      case String text -> 48 + 2L * text.length();
-      case byte[] bytes -> 16L + bytes.length;
-      case BigDecimal number -> Numbers.isCompact(number) ? 40 : 96 + number.precision() / 2;
-      case Collection<?> elements ->
-          48 + elements.stream().mapToLong(element -> 8 + estimateBytes(element)).sum();
-      case Map<?, ?> entries ->
-          40L * entries.size() + estimateBytes(entries.keySet()) + estimateBytes(entries.values());
-      default -> 24;
-    };
   }
 
   public static LongVector createLongVector(int[] values, int count) {

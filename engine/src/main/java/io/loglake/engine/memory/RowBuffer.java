@@ -7,9 +7,7 @@ import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DictionaryVector;
 import io.loglake.core.vector.MapVector;
-import io.loglake.core.vector.ObjectVector;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -100,7 +98,6 @@ public final class RowBuffer implements AutoCloseable {
                 5L * maps.offsets().length
                     + computeRetainedBytes(maps.keys())
                     + computeRetainedBytes(maps.values());
-            case ObjectVector objects -> Batches.estimateBytes(Arrays.asList(objects.values()));
             default -> vector.getSizeBytes();
           };
     }

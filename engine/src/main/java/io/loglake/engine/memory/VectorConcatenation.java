@@ -46,7 +46,7 @@ public final class VectorConcatenation {
                 vectors,
                 memory.grow(new Object[0], size),
                 vector -> ((ObjectVector) vector).values());
-        memory.reserve(Arrays.stream(values).mapToLong(Batches::estimateBytes).sum());
+        memory.reserve(Arrays.stream(values).mapToLong(ObjectVector::estimateBytes).sum());
         yield new ObjectVector(values, size);
       }
       default ->

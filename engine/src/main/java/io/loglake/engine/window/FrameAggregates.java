@@ -140,7 +140,7 @@ final class FrameAggregates {
       if (counts[index] > 0) {
         boolean repeats = index > 0 && counts[index - 1] > 0 && sums[index] == sums[index - 1];
         results[index] = repeats ? results[index - 1] : BigDecimal.valueOf(sums[index], scale);
-        rows.memory.reserve(repeats ? 0 : Batches.estimateBytes(results[index]));
+        rows.memory.reserve(repeats ? 0 : ObjectVector.estimateBytes(results[index]));
       }
     }
     return new ObjectVector(results, results.length);
@@ -157,7 +157,7 @@ final class FrameAggregates {
         results[index] = results[index - 1];
       } else if (results[index] instanceof BigDecimal sum) {
         results[index] = Numbers.divide(sum, BigDecimal.valueOf(counts[index]));
-        rows.memory.reserve(Batches.estimateBytes(results[index]));
+        rows.memory.reserve(ObjectVector.estimateBytes(results[index]));
       }
     }
     return new ObjectVector(results, size);
@@ -234,7 +234,8 @@ final class FrameAggregates {
             end += count;
           }
           ColumnVector result = accumulator.getResults(0, 1);
-          rows.memory.reserve(2 * Batches.estimateBytes(Vectors.getValue(result, call.type(), 0)));
+          rows.memory.reserve(
+              2 * ObjectVector.estimateBytes(Vectors.getValue(result, call.type(), 0)));
           results.appendFrom(result, 0);
         }
         sources[index] = results.size() - 1;

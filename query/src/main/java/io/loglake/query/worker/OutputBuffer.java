@@ -14,7 +14,7 @@ import java.util.function.BooleanSupplier;
  * once they are read; any other buffer keeps all rows for repeated reads. Thread-safe.
  */
 final class OutputBuffer {
-  private static final long PAGE_BYTES = 4 << 20;
+  static final long PAGE_BYTES = 4 << 20;
   private static final CompletableFuture<Boolean> READY = CompletableFuture.completedFuture(true);
 
   private final QueryAccount account;
@@ -26,6 +26,7 @@ final class OutputBuffer {
   private CompletableFuture<Boolean> changed = new CompletableFuture<>();
   private long openPageBytes;
   private long sizeBytes;
+  private long sentPageBytes;
   private boolean isFinished;
 
   OutputBuffer(QueryAccount account, boolean isStreamed) {
@@ -83,7 +84,9 @@ final class OutputBuffer {
       if (isStreamed) {
         long pageBytes = Protocol.computeSizeBytes(pages.set(pageIndex, List.of()));
         sizeBytes -= pageBytes;
-        account.releaseMemory(pageBytes);
+        // A page stays on the heap while it is sent, which has ended when the next is requested.
+        account.releaseMemory(sentPageBytes);
+        sentPageBytes = pageBytes;
         signalChange();
       }
       return new Page(rows, isFinished && pageIndex == pages.size() - 1);

@@ -4,6 +4,7 @@ import io.loglake.core.Json;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.QueryContext;
+import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.rpc.RpcClient;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -11,13 +12,17 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the output of a task from the worker that holds it, one page ahead of the consumer. */
+/**
+ * Reads the output of a task from the worker that holds it, one page ahead of the consumer. Both
+ * pages count as query memory.
+ */
 public final class OutputReader implements BatchStream {
   private final RpcClient rpc;
   private final Protocol.OutputLocation location;
   private final Protocol.@Nullable Partition partition;
   private final Duration timeout;
   private final QueryContext context;
+  private final MemoryAccount memory;
   private @Nullable CompletableFuture<byte[]> nextPage;
   private BatchStream page = BatchStream.of(List.of());
   private int pageIndex;
@@ -34,6 +39,7 @@ public final class OutputReader implements BatchStream {
     this.partition = partition;
     this.timeout = timeout;
     this.context = context;
+    memory = new MemoryAccount(context);
     nextPage = requestPage();
   }
 
@@ -43,14 +49,30 @@ public final class OutputReader implements BatchStream {
     while (batch == null && nextPage != null) {
       ByteBuffer message = ByteBuffer.wrap(context.await(nextPage));
       context.addCount(QueryContext.Counter.EXCHANGE_BYTES, message.remaining());
-      nextPage = Protocol.readJson(message, Boolean.class) ? null : requestPage();
-      page = BatchStream.of(Protocol.readRows(message));
+      boolean isLast = Protocol.readJson(message, Boolean.class);
+      List<Batch> rows = Protocol.readRows(message);
+      memory.releaseUsed();
+      memory.reserve(Protocol.computeSizeBytes(rows));
+      nextPage = isLast ? null : requestPage();
+      page = BatchStream.of(rows);
       batch = page.readBatch();
     }
     return batch;
   }
 
+  @Override
+  public void close() {
+    if (nextPage != null) {
+      nextPage.cancel(false);
+    }
+    memory.close();
+  }
+
   private CompletableFuture<byte[]> requestPage() {
+    memory.reserve(
+        partition == null
+            ? Math.min(location.sizeBytes(), OutputBuffer.PAGE_BYTES)
+            : location.sizeBytes() / partition.count());
     return rpc.call(
         location.address(),
         Protocol.FETCH_OUTPUT,
