@@ -46,6 +46,20 @@ one at a time, and 100 seeds caught each: the offset comparison, the epoch fence
 waiting for all reports after an election, orphans referenced only by recent commits, settlement of a replaced
 file, remembering refusals, and removed manifest entries.
 
+## A thousand nodes
+
+`bench nodes`: 1,000 clients in one process, 500 linearizable reads and 10 checkpoints a second. Polls go to
+any member, and replicas at the same position share one encoded reply. In two runs all nodes registered in 9
+and 12 s, the leader used 0.54 and 0.58 core and the followers 0.26 to 0.35, and together they sent 3.1 MB/s.
+Killing the leader marked no other node DOWN. Read p50 was 1.5 and 1.8 ms. The p99 (240 and 620 ms, and 1.7 and
+3.5 s across the failover) was measured while the clients' 4,000 threads drove the load average past 130; we
+did not separate their scheduling delay from the members'.
+
+With other work on the machine as well (load average up to 216), one run timed out and another needed 90 s to
+register. Every client retried every 100 ms, which is up to 30,000 requests a second at a catalog without a
+leader. Retries now back off with jitter. The two runs above came after that, but on a quieter machine, so
+they do not show what the backoff alone gains.
+
 ## The fault runner
 
 Cuts needed to know the sender, which loopback does not tell, so each node has a network namespace inside a

@@ -43,7 +43,8 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
   private static final int HEARTBEATS_PER_NODE_TIMEOUT = 6;
   private static final Duration SUBMIT_TIMEOUT = Duration.ofSeconds(4);
   private static final Duration BULK_TIMEOUT = Duration.ofSeconds(30);
-  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(500);
+  private static final Duration MAX_POLL_RETRY_DELAY = Duration.ofSeconds(3);
   private static final long MIN_MANIFEST_CACHE_BYTES = 64 << 20;
 
   private final List<String> addresses;
@@ -116,7 +117,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
     var client = new CatalogClient(context, self, rpcClient, store::join);
     store.complete(objectStoreFactory.apply(client));
     client.tasks.startTask("catalog-read", Duration.ZERO, client::serveNextRead);
-    client.tasks.startTask("catalog-poll", Duration.ZERO, client::pollMember);
+    client.tasks.startTask("catalog-poll", Duration.ZERO, MAX_POLL_RETRY_DELAY, client::pollMember);
     client.tasks.startTask("catalog-heartbeat", client.heartbeatInterval, client::sendHeartbeat);
     return client;
   }
@@ -413,7 +414,8 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
 
   private <T> T retryUntilTimeout(Duration timeout, Supplier<T> operation) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    while (true) {
+    for (int attemptCount = 1; ; attemptCount++) {
+      Duration delay = RetryDelays.computeDelay(attemptCount, MAX_RETRY_DELAY);
       if (isClosed) {
         throw new LogLakeException(
             ErrorCode.UNAVAILABLE, "The catalog client is closed: nodeId=" + nodeId);
@@ -424,13 +426,13 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
         if (!isRetryable(exception)) {
           throw exception;
         }
-        if (System.nanoTime() + RETRY_DELAY.toNanos() - deadlineNanos >= 0) {
+        if (System.nanoTime() + delay.toNanos() - deadlineNanos >= 0) {
           throw new LogLakeException(
               ErrorCode.UNAVAILABLE, String.valueOf(exception.getMessage()), exception);
         }
       }
       try {
-        Thread.sleep(RETRY_DELAY);
+        Thread.sleep(delay);
       } catch (InterruptedException exception) {
         Thread.currentThread().interrupt();
         throw LogLakeException.from(exception);

@@ -15,13 +15,21 @@ import org.slf4j.LoggerFactory;
  */
 final class PeriodicTasks implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeriodicTasks.class);
-  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(100);
 
   private final List<Thread> threads = new CopyOnWriteArrayList<>();
   private volatile boolean isClosed;
 
   void startTask(String name, Duration interval, Runnable task) {
-    threads.add(Thread.ofPlatform().daemon().name(name).start(() -> runTask(name, interval, task)));
+    startTask(name, interval, RetryDelays.MIN_DELAY, task);
+  }
+
+  /** Starts a task whose consecutive failures back off up to {@code maxRetryDelay}. */
+  void startTask(String name, Duration interval, Duration maxRetryDelay, Runnable task) {
+    threads.add(
+        Thread.ofPlatform()
+            .daemon()
+            .name(name)
+            .start(() -> runTask(name, interval, maxRetryDelay, task)));
   }
 
   @Override
@@ -31,14 +39,14 @@ final class PeriodicTasks implements AutoCloseable {
     threads.forEach(Uninterruptibles::joinUninterruptibly);
   }
 
-  private void runTask(String name, Duration interval, Runnable task) {
-    boolean hasFailed = false;
+  private void runTask(String name, Duration interval, Duration maxRetryDelay, Runnable task) {
+    int failureCount = 0;
     while (!isClosed) {
       try {
         task.run();
-        hasFailed = false;
+        failureCount = 0;
       } catch (RuntimeException exception) {
-        if (!isClosed && !hasFailed) {
+        if (!isClosed && failureCount == 0) {
           if (exception instanceof LogLakeException known
               && known.getErrorCode() == ErrorCode.UNAVAILABLE) {
             LOGGER.info("Task {} will retry: {}", name, exception.getMessage());
@@ -46,10 +54,13 @@ final class PeriodicTasks implements AutoCloseable {
             LOGGER.warn("Task {} failed and will retry", name, exception);
           }
         }
-        hasFailed = true;
+        failureCount++;
       }
       try {
-        Thread.sleep(hasFailed ? Comparators.max(interval, MIN_RETRY_DELAY) : interval);
+        Thread.sleep(
+            failureCount > 0
+                ? Comparators.max(interval, RetryDelays.computeDelay(failureCount, maxRetryDelay))
+                : interval);
       } catch (InterruptedException _) {
         return;
       }
