@@ -2,7 +2,6 @@ package io.loglake.cache;
 
 import com.google.common.hash.Hashing;
 import io.loglake.core.Futures;
-import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableSchema;
@@ -62,6 +61,12 @@ final class ClusterColumns {
           .ifPresent(file -> sampleFile(schema, file));
     }
     return column;
+  }
+
+  void restoreColumn(@Nullable Column earlierColumn) {
+    if (earlierColumn != null) {
+      column = earlierColumn;
+    }
   }
 
   /** Returns numbers that are equal for equal values, however they are encoded. */
@@ -136,9 +141,9 @@ final class ClusterColumns {
     FetchedRows sample =
         Futures.await(
             readers
-                .openReader(file, ObjectStore.ReadPriority.SCAN)
+                .openReader(file)
                 .thenCompose(
-                    reader -> reader.fetchRows(columns, rows, ObjectStore.ReadPriority.SCAN)));
+                    reader -> reader.fetchRows(columns, rows, FileReaders.INDEX_PRIORITY)));
     sampledPaths.add(file.path());
     lastAttemptMillis = clock.millis();
     long[] keys = hashValues(sample.decodeColumn(0));

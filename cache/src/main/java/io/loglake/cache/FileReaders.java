@@ -19,6 +19,11 @@ import java.util.concurrent.CompletableFuture;
 
 /** Keeps data files open, so that footers, indexes and dictionaries are read once. Thread-safe. */
 final class FileReaders {
+  /**
+   * Reads of footers and indexes are small and shared, so a lookup may be waiting for any of them.
+   */
+  static final ReadPriority INDEX_PRIORITY = ReadPriority.LOOKUP;
+
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
 
   private final ObjectStore store;
@@ -42,8 +47,8 @@ final class FileReaders {
             .buildAsync();
   }
 
-  CompletableFuture<DataFileReader> openReader(DataFile file, ReadPriority priority) {
-    return openFile(file, priority).thenApply(OpenFile::reader);
+  CompletableFuture<DataFileReader> openReader(DataFile file) {
+    return openFile(file).thenApply(OpenFile::reader);
   }
 
   /**
@@ -52,7 +57,7 @@ final class FileReaders {
    */
   CompletableFuture<Void> prefetchSlice(
       DataFile file, List<BucketRange> slice, List<Column> columns, ReadPriority priority) {
-    return openFile(file, priority)
+    return openFile(file)
         .thenCompose(
             open -> {
               synchronized (open.sliceByColumn) {
@@ -91,12 +96,12 @@ final class FileReaders {
     openFiles.synchronous().invalidate(file.path());
   }
 
-  private CompletableFuture<OpenFile> openFile(DataFile file, ReadPriority priority) {
+  private CompletableFuture<OpenFile> openFile(DataFile file) {
     return openFiles.get(
         file.path(),
         (_, _) -> {
           PageCache pages = new PageCache(store);
-          return DataFileReader.open(file.level() == 0 ? pages : store, file, priority)
+          return DataFileReader.open(file.level() == 0 ? pages : store, file, INDEX_PRIORITY)
               .thenApply(reader -> new OpenFile(reader, pages, new HashMap<>()));
         });
   }
@@ -106,7 +111,7 @@ final class FileReaders {
     DataFile file = reader.getFile();
     return SourceRows.uniteRows(
             slice.stream()
-                .map(buckets -> reader.findRows(buckets, TimeRange.ALL, priority))
+                .map(buckets -> reader.findRows(buckets, TimeRange.ALL, INDEX_PRIORITY))
                 .toList())
         .thenCompose(
             rows ->

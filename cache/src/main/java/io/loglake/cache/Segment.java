@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,13 +36,16 @@ final class Segment {
   /** What the first load fixed: the rows read from each file, and the cluster column. */
   record Origin(List<List<RowRange>> fileRows, @Nullable Column clusterColumn, TimeRange times) {}
 
+  /** Fetching and decoding a column costs about the same however small its block is. */
+  private static final int REBUILD_COST_BYTES_PER_ROW = 4;
+
   final TableCache table;
   final Shard shard;
   final List<DataFile> files;
   final int partIndex;
   final int partCount;
   final long estimatedRowCount;
-  final BlockGroup blocks = new BlockGroup();
+  final BlockGroup blocks;
   volatile @Nullable Origin origin;
 
   /** The running build, which other requests wait for. */
@@ -66,6 +70,9 @@ final class Segment {
       long estimatedRowCount,
       @Nullable ColumnVector keys) {
     this.keys = keys;
+    blocks =
+        new BlockGroup(
+            () -> table.isStandbyOnly(shard), REBUILD_COST_BYTES_PER_ROW * estimatedRowCount);
     this.table = table;
     this.shard = shard;
     this.files = files;
@@ -90,8 +97,20 @@ final class Segment {
   }
 
   boolean isInMemory(List<Column> columns) {
-    return Arrays.stream(Structure.values()).allMatch(blocks::isInMemory)
-        && columns.stream().map(this::getBlockName).allMatch(blocks::isInMemory);
+    for (Structure name : Structure.values()) {
+      if (!blocks.isInMemory(name)) {
+        return false;
+      }
+    }
+    return columns.stream().map(this::getBlockName).allMatch(blocks::isInMemory);
+  }
+
+  /** Returns the names of the structure and of the blocks of {@code columns}. */
+  List<Object> listBlockNames(List<Column> columns) {
+    return Stream.concat(
+            Arrays.stream(Structure.values()), columns.stream().map(this::getBlockName))
+        .distinct()
+        .toList();
   }
 
   boolean hasStructure() {

@@ -85,7 +85,7 @@ final class SegmentBuilder {
         origin != null
             ? origin.clusterColumn()
             : segment.keys != null ? null : table.clusterColumns.findColumn(schema, segment.files);
-    List<List<RowRange>> fileRows = origin != null ? origin.fileRows() : findFileRows(priority);
+    List<List<RowRange>> fileRows = origin != null ? origin.fileRows() : findFileRows();
     if (clusterColumn != null && !missing.contains(clusterColumn)) {
       missing.add(clusterColumn);
     }
@@ -193,20 +193,16 @@ final class SegmentBuilder {
     }
   }
 
-  private List<List<RowRange>> findFileRows(ReadPriority priority) {
+  private List<List<RowRange>> findFileRows() {
     List<CompletableFuture<List<RowRange>>> requests =
         segment.files.stream()
-            .map(
-                file ->
-                    table
-                        .readers
-                        .openReader(file, priority)
-                        .thenCompose(reader -> findRows(reader, priority)))
+            .map(file -> table.readers.openReader(file).thenCompose(this::findRows))
             .toList();
     return requests.stream().map(request -> selectPart(Futures.await(request))).toList();
   }
 
-  private CompletableFuture<List<RowRange>> findRows(DataFileReader reader, ReadPriority priority) {
+  private CompletableFuture<List<RowRange>> findRows(DataFileReader reader) {
+    ReadPriority priority = FileReaders.INDEX_PRIORITY;
     ColumnVector keys = segment.keys;
     return keys == null
         ? reader.findRowsByPageTimes(
@@ -267,7 +263,13 @@ final class SegmentBuilder {
   }
 
   private boolean tryAcquire(Object name) {
-    return blocks.computeIfAbsent(name, _ -> table.blocks.tryAcquire(segment.blocks, name)) != null;
+    // Several requests of one scan can get here, so only a use of the row order counts.
+    return blocks.computeIfAbsent(
+            name,
+            _ ->
+                table.blocks.tryAcquire(
+                    segment.blocks, name, name == Structure.SOURCE_ROWS ? 1 : 0))
+        != null;
   }
 
   private void insertBlock(Object name, Block block) {

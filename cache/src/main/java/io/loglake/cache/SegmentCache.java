@@ -11,22 +11,22 @@ import io.loglake.core.table.DataFile;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TableSnapshot;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,34 +39,54 @@ public final class SegmentCache implements AutoCloseable {
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
   private static final int ROUNDS_PER_HOUSEKEEPING = 5;
 
-  /** How long a shard that this node does not own is maintained, and kept, after a query. */
-  private static final long ACTIVE_MILLIS = 10_000;
-
+  /** How long a shard that this node does not own is kept after a query. */
   private static final long IDLE_SHARD_MILLIS = 600_000;
+
+  /** Standby shards take about a twentieth of each core at this rate. */
+  private static final long STANDBY_ROWS_PER_CORE_SECOND = 200_000;
+
+  /** How long a restored shard waits for the layout to assign it. */
+  private static final long NEW_SHARD_MILLIS = 20_000;
+
+  private static final double AUTO_DISK_SHARE = 1 / 3.0;
+  private static final double MAX_DISK_SHARE = 0.8;
 
   final BlockCache blocks;
   final FileReaders readers;
   final SegmentLoader loader;
   final KeySegments keySegments;
+  final Semaphore largeBuildPermits;
+
+  /** The rows that standby shards may still load; negative after a large segment. */
+  final AtomicLong standbyRowBudget = new AtomicLong();
+
   final Clock clock;
   final int segmentRows;
   final Cache<ShardCache, KeyOrdinals> keyOrdinals;
   private final Map<Long, TableCache> tables = new ConcurrentHashMap<>();
   private final ScheduledExecutorService scheduler;
   private final ExecutorService maintenanceThreads;
+  private final CacheCheckpointer checkpointer;
+  private final long standbyRowsPerHousekeeping;
   private long roundCount;
 
   public SegmentCache(NodeContext node, ObjectStore store) {
     Settings settings = node.settings();
-    long memoryBytes = settings.get(CacheSettings.MEMORY_SIZE);
-    Path directory = node.dataDirectory().resolve("blocks");
+    clock = node.clock();
+    checkpointer = new CacheCheckpointer(node.dataDirectory().resolve("blocks.manifest"), clock);
     blocks =
         new BlockCache(
-            memoryBytes > 0 ? memoryBytes : node.offHeapBytes() / 5 * 4,
-            settings.get(CacheSettings.DISK_SIZE).orElseGet(() -> getUsableBytes(directory) / 5),
-            directory,
+            computeLimits(node),
+            node.dataDirectory().resolve("blocks"),
+            checkpointer.getRestorableFileNames(),
             node.meterRegistry());
-    clock = node.clock();
+    largeBuildPermits = new Semaphore(1 + node.coreCount() / 4);
+    standbyRowsPerHousekeeping =
+        STANDBY_ROWS_PER_CORE_SECOND
+            * node.coreCount()
+            * ROUNDS_PER_HOUSEKEEPING
+            * MAINTENANCE_INTERVAL.toSeconds();
+    node.meterRegistry().gauge("loglake.cache.warm", this, cache -> cache.isWarm() ? 1 : 0);
     segmentRows = Math.max(1, settings.get(CacheSettings.SEGMENT_ROWS));
     readers = new FileReaders(store, node.heapBytes() / 10);
     keySegments = new KeySegments(blocks);
@@ -77,9 +97,9 @@ public final class SegmentCache implements AutoCloseable {
             .<ShardCache, KeyOrdinals>weigher(
                 (_, ordinals) -> (int) Math.min(Integer.MAX_VALUE, ordinals.getSizeBytes()))
             .build();
+    // A shard has one round at a time, which mostly waits for the loader.
     maintenanceThreads =
-        Executors.newFixedThreadPool(
-            2 * node.coreCount() + 1,
+        Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("cache-maintenance-", 0).factory());
     scheduler =
         Executors.newSingleThreadScheduledExecutor(
@@ -95,7 +115,12 @@ public final class SegmentCache implements AutoCloseable {
   public TableCache getTable(TableSnapshot snapshot) {
     TableCache table =
         tables.computeIfAbsent(
-            snapshot.getDefinition().tableId(), _ -> new TableCache(this, snapshot));
+            snapshot.getDefinition().tableId(),
+            _ -> {
+              TableCache created = new TableCache(this, snapshot);
+              checkpointer.restoreTable(created);
+              return created;
+            });
     table.observeSnapshot(snapshot);
     return table;
   }
@@ -131,6 +156,11 @@ public final class SegmentCache implements AutoCloseable {
   public synchronized CompletableFuture<Void> startMaintenance() {
     boolean isHousekeepingDue = roundCount++ % ROUNDS_PER_HOUSEKEEPING == 0;
     List<CompletableFuture<Void>> rounds = new ArrayList<>();
+    if (isHousekeepingDue) {
+      boolean isWarm = isWarm();
+      standbyRowBudget.updateAndGet(
+          budget -> Math.min(0, budget) + (isWarm ? standbyRowsPerHousekeeping : 0));
+    }
     for (TableCache table : tables.values()) {
       table.expireCompactions();
       for (ShardCache shard : table.shards.values()) {
@@ -149,6 +179,10 @@ public final class SegmentCache implements AutoCloseable {
                   table.shards.isEmpty()
                       && table.columnUsage.getColumnsInUse(clock.millis()).isEmpty());
       blocks.decayScores(MAINTENANCE_INTERVAL.multipliedBy(ROUNDS_PER_HOUSEKEEPING));
+      blocks.resizeTiers();
+      rounds.add(
+          CompletableFuture.runAsync(
+              () -> checkpointer.runRound(tables.values(), blocks), maintenanceThreads));
       readers.updateWeights();
       keySegments.dropExpiredSegments();
       keyOrdinals.asMap().replaceAll((_, ordinals) -> ordinals);
@@ -160,12 +194,41 @@ public final class SegmentCache implements AutoCloseable {
   public boolean isWarm() {
     return tables.values().stream()
         .allMatch(
-            table ->
-                table.ownedShards.stream()
-                    .allMatch(
-                        shard ->
-                            table.getShard(shard).isWarm
-                                || table.columnUsage.getColumnsInUse(clock.millis()).isEmpty()));
+            table -> {
+              List<Column> columns = table.columnUsage.getColumnsInUse(clock.millis());
+              return table.ownedShards.stream()
+                  .allMatch(shard -> table.getShard(shard).warmColumns.containsAll(columns));
+            });
+  }
+
+  /** Returns the field ids of the columns that queries on this node use, by table id. */
+  public Map<Long, List<Integer>> getColumnsInUse() {
+    return tables.entrySet().stream()
+        .collect(
+            Collectors.toMap(
+                Map.Entry::getKey,
+                entry ->
+                    entry.getValue().columnUsage.getLocalColumnsInUse(clock.millis()).stream()
+                        .map(Column::fieldId)
+                        .toList()));
+  }
+
+  /**
+   * Prefetches the columns that other nodes use, so that a node that has seen no query can become
+   * warm.
+   */
+  public void addColumnsInUse(Map<Long, List<Integer>> fieldIdsByTable) {
+    tables.forEach(
+        (tableId, table) ->
+            table.columnUsage.addSharedColumns(
+                table.getSchema().columns().stream()
+                    .filter(
+                        column ->
+                            fieldIdsByTable
+                                .getOrDefault(tableId, List.of())
+                                .contains(column.fieldId()))
+                    .toList(),
+                clock.millis()));
   }
 
   public long getMemoryBytes() {
@@ -177,6 +240,7 @@ public final class SegmentCache implements AutoCloseable {
     scheduler.shutdownNow();
     maintenanceThreads.shutdownNow();
     loader.close();
+    checkpointer.finishRounds(tables.values());
     blocks.close();
   }
 
@@ -184,18 +248,23 @@ public final class SegmentCache implements AutoCloseable {
     TableCache table = shard.table;
     long idleMillis = clock.millis() - shard.lastQueryMillis;
     try {
-      if (table.ownedShards.contains(shard.shard) || idleMillis < ACTIVE_MILLIS) {
+      if (table.ownedShards.contains(shard.shard) || shard.hasRecentQuery()) {
         if (idleMillis < IDLE_SHARD_MILLIS
             || !table.columnUsage.getColumnsInUse(clock.millis()).isEmpty()) {
           new ShardMaintenance(shard).maintainActiveShard();
         }
       } else if (table.standbyShards.contains(shard.shard)) {
+        shard.warmColumns = List.of();
         if (!isHousekeepingDue) {
           return;
         }
         new ShardMaintenance(shard).maintainStandbyShard();
-      } else if (idleMillis > IDLE_SHARD_MILLIS) {
-        table.dropShard(shard);
+      } else {
+        shard.warmColumns = List.of();
+        if (idleMillis > IDLE_SHARD_MILLIS
+            && clock.millis() - shard.creationMillis > NEW_SHARD_MILLIS) {
+          table.dropShard(shard);
+        }
       }
       shard.dropUnusedSets();
     } catch (RuntimeException exception) {
@@ -230,11 +299,14 @@ public final class SegmentCache implements AutoCloseable {
     }
   }
 
-  private static long getUsableBytes(Path directory) {
-    try {
-      return Files.getFileStore(Files.createDirectories(directory)).getUsableSpace();
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
+  private static BlockCache.Limits computeLimits(NodeContext node) {
+    long configuredBytes = node.settings().get(CacheSettings.MEMORY_SIZE);
+    long memoryBytes = configuredBytes > 0 ? configuredBytes : node.offHeapBytes() / 5 * 4;
+    Optional<Long> diskBytes = node.settings().get(CacheSettings.DISK_SIZE);
+    return new BlockCache.Limits(
+        memoryBytes,
+        Math.max(node.offHeapBytes(), memoryBytes / 4 * 5),
+        diskBytes.orElse(Long.MAX_VALUE),
+        diskBytes.isPresent() ? MAX_DISK_SHARE : AUTO_DISK_SHARE);
   }
 }

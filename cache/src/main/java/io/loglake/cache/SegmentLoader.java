@@ -26,6 +26,9 @@ final class SegmentLoader implements AutoCloseable {
   static final int SMALL_SEGMENT_ROWS = 100_000;
   private static final int HEAP_BYTES_PER_LOADED_ROW = 170;
 
+  /** With the request that follows, a block still counts as requested once. */
+  private static final float READ_AHEAD_SCORE = 0.9f;
+
   private final ThreadPoolExecutor lookupLoads;
   private final ThreadPoolExecutor smallLoads;
   private final ThreadPoolExecutor largeLoads;
@@ -80,7 +83,7 @@ final class SegmentLoader implements AutoCloseable {
   void readAhead(Segment segment, Object name, List<Column> columns, ReadPriority priority) {
     if (segment.hasReadAhead.compareAndSet(false, true)) {
       var _ =
-          requestLoad(segment, name, columns, priority, 1)
+          requestLoad(segment, name, columns, priority, READ_AHEAD_SCORE)
               .thenAccept(Result::releaseBlocks)
               .whenComplete((_, _) -> segment.hasReadAhead.set(false));
     }
@@ -96,6 +99,7 @@ final class SegmentLoader implements AutoCloseable {
         () -> {
           Map<Object, Block> blocks = new HashMap<>();
           try {
+            segment.table.blocks.checkPinnedBytes();
             SegmentBuilder builder = new SegmentBuilder(segment, blocks, score);
             action.accept(builder);
             remoteBytes.increment((double) builder.getFetchedBytes());

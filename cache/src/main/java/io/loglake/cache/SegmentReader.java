@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentReader implements AutoCloseable {
   /** Keeps a derived block until its second use has a chance to come. */
-  private static final float DERIVED_BLOCK_SCORE = 2;
+  private static final float DERIVED_BLOCK_SCORE = 1.95f;
 
   private final Segment segment;
   private final TableCache table;

@@ -1,5 +1,6 @@
 package io.loglake.cache;
 
+import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableChange;
@@ -23,13 +24,18 @@ final class ShardCache {
   /** How long a file set outlives its last view, for queries on slightly older snapshots. */
   private static final long RETIREMENT_MILLIS = 20_000;
 
+  /** How long a shard that this node does not own counts as active after a query. */
+  private static final long ACTIVE_MILLIS = 10_000;
+
   final TableCache table;
   final Shard shard;
   final AtomicBoolean isUnderMaintenance = new AtomicBoolean();
   volatile long lastQueryMillis;
 
-  /** Whether the last round of maintenance found nothing large left to prefetch. */
-  volatile boolean isWarm;
+  final long creationMillis;
+
+  /** The columns for which the last round of maintenance found nothing large left to prefetch. */
+  volatile List<Column> warmColumns = List.of();
 
   volatile long lastAdoptionMillis;
   private final Map<List<String>, FileSet> setsByPaths = new HashMap<>();
@@ -43,6 +49,21 @@ final class ShardCache {
   ShardCache(TableCache table, Shard shard) {
     this.table = table;
     this.shard = shard;
+    creationMillis = table.clock.millis();
+  }
+
+  boolean hasRecentQuery() {
+    return table.clock.millis() - lastQueryMillis < ACTIVE_MILLIS;
+  }
+
+  /** Returns the published sets above level 0. */
+  synchronized List<FileSet> listCompactedSets() {
+    return setsByPaths.values().stream().filter(set -> set.isPublished && !set.isFresh()).toList();
+  }
+
+  /** Lets the sets that only earlier queries used expire. */
+  synchronized void dropViews() {
+    views.clear();
   }
 
   ShardView getView(TableSnapshot snapshot, boolean allowsReplacedFiles) {

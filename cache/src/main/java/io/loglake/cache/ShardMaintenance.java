@@ -1,15 +1,17 @@
 package io.loglake.cache;
 
 import io.loglake.cache.Segment.Structure;
+import io.loglake.cache.block.Block;
 import io.loglake.core.Futures;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.Column;
-import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TimeRange;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -28,6 +30,9 @@ final class ShardMaintenance implements ReadContext {
   private static final int MIN_SEGMENT_ROWS = 8192;
 
   private static final int MERGE_RATIO = 2;
+  private static final float AGE_PENALTY = 2;
+  private static final int MAX_SEGMENTS_PER_ROUND = 2;
+  private static final double MAX_PREFETCHED_SHARE = 0.6;
 
   private final ShardCache shard;
   private final TableCache table;
@@ -49,29 +54,45 @@ final class ShardMaintenance implements ReadContext {
       List<FileSet> sets = shard.getView(snapshot, false).fileSets;
       sets.stream()
           .filter(set -> !view.fileSets.contains(set))
-          .forEach(set -> warmSet(set, OWNED_SCORE));
+          .forEach(
+              set ->
+                  runThrottled(
+                      set.estimatedRowCount,
+                      () -> set.segments.forEach(segment -> warmSegment(segment, OWNED_SCORE))));
       shard.publishSets(sets);
       shard.lastAdoptionMillis = table.clock.millis();
     }
     for (List<FileSet> inputs : planMerges(shard.getView(snapshot, true).fileSets)) {
-      mergeSets(inputs, OWNED_SCORE);
+      runThrottled(
+          inputs.stream().mapToLong(set -> set.estimatedRowCount).sum(), () -> mergeSets(inputs));
     }
-    if (isOwned) {
-      shard.isWarm = !warmOneSet(shard.getView(snapshot, true).fileSets, OWNED_SCORE);
-    }
+    shard.warmColumns = isOwned && warmOwnedSets() ? columns : List.of();
   }
 
-  /** Keeps the compacted files warm. The few level-0 rows are fetched if the owner fails. */
+  /**
+   * Copies the compacted files to the disk tier, within the node's budget. The few level-0 rows are
+   * fetched if the owner fails.
+   */
   void maintainStandbyShard() {
-    List<DataFile> files =
-        table.latest.findFiles(shard.shard.buckets(), TimeRange.ALL).stream()
-            .filter(file -> file.level() > 0)
-            .toList();
-    List<FileSet> sets = new ArrayList<>(shard.coverFiles(files));
+    shard.dropViews();
+    List<FileSet> sets =
+        new ArrayList<>(
+            shard.coverFiles(
+                table.latest.findFiles(shard.shard.buckets(), TimeRange.ALL).stream()
+                    .filter(file -> file.level() > 0)
+                    .toList()));
     sets.sort(Comparator.comparingLong(set -> -set.maxTimeMillis));
     shard.publishSets(sets);
-    warmOneSet(sets, STANDBY_SCORE);
-    planMerges(sets).forEach(inputs -> mergeSets(inputs, STANDBY_SCORE));
+    for (Segment segment : listSegments(sets)) {
+      long rowCount = segment.estimatedRowCount;
+      if (!columns.isEmpty()
+          && !segment.listBlockNames(columns).stream().allMatch(segment.blocks::contains)
+          && table.blocks.hasFreeDisk()
+          && table.standbyRowBudget.getAndUpdate(budget -> budget > 0 ? budget - rowCount : budget)
+              > 0) {
+        loadSegment(segment, columns, STANDBY_SCORE);
+      }
+    }
   }
 
   private boolean isAdoptionDue() {
@@ -79,44 +100,108 @@ final class ShardMaintenance implements ReadContext {
   }
 
   /**
-   * Warms sets, newest first, up to one large one, so that other shards get their turn. Returns
-   * whether it loaded that much.
+   * Limits the concurrency of large work that no query waits for, such as after a compaction of all
+   * shards.
    */
-  private boolean warmOneSet(List<FileSet> sets, float score) {
-    long rowCount = 0;
-    for (FileSet set : sets) {
-      if (columns.isEmpty() || rowCount >= table.segmentRows / 2 || !table.blocks.hasFreeSpace()) {
-        break;
-      }
-      rowCount += warmSet(set, score) ? set.estimatedRowCount : 0;
+  private void runThrottled(long rowCount, Runnable action) {
+    int permitCount = rowCount < SegmentLoader.SMALL_SEGMENT_ROWS ? 0 : 1;
+    table.largeBuildPermits.acquireUninterruptibly(permitCount);
+    try {
+      action.run();
+    } finally {
+      table.largeBuildPermits.release(permitCount);
     }
-    return rowCount >= table.segmentRows / 2;
   }
 
   /**
-   * Loads the columns in use that were not prefetched before, and returns whether there were any.
+   * Warms segments, newest first, while a tier has free space or the shard is below its share of
+   * the memory. Stops after a few large ones, so that fresh rows get their turn, and returns
+   * whether it reached the end.
    */
-  private boolean warmSet(FileSet set, float score) {
-    boolean hasLoaded = false;
-    for (Segment segment : set.segments) {
-      List<Column> newColumns =
-          columns.stream()
-              .filter(column -> !segment.prefetchedFieldIds.contains(column.fieldId()))
-              .toList();
-      while (segment.origin == null || !newColumns.isEmpty()) {
-        SegmentLoader.Result result =
-            Futures.await(
-                table.loader.requestLoad(
-                    segment, Structure.RUNS, newColumns, ReadPriority.BACKGROUND, score));
-        result.releaseBlocks();
-        hasLoaded |= result.fetchedBytes() > 0;
-        if (!result.blocks().isEmpty()) {
-          newColumns.forEach(column -> segment.prefetchedFieldIds.add(column.fieldId()));
-          break;
-        }
+  private boolean warmOwnedSets() {
+    double shareBytes =
+        MAX_PREFETCHED_SHARE
+            * table.blocks.getMemoryCapacityBytes()
+            / Math.max(1, table.ownedShards.size());
+    List<Segment> segments = listSegments(shard.getView(table.latest, true).fileSets);
+    long loadedRowCount = 0;
+    for (int index = 0; index < segments.size() && !columns.isEmpty(); index++) {
+      Segment segment = segments.get(index);
+      boolean isPromotionDue =
+          !shard.warmColumns.containsAll(columns)
+              && table.blocks.hasFreeMemory()
+              && !segment.isInMemory(columns);
+      if (listNewColumns(segment).isEmpty() && !isPromotionDue) {
+        continue;
+      }
+      if (!table.blocks.hasFreeMemory()
+          && !table.blocks.hasFreeDisk()
+          && segments.subList(0, index).stream()
+                  .mapToLong(newer -> newer.blocks.getSizeBytes())
+                  .sum()
+              > shareBytes) {
+        break;
+      }
+      if (loadedRowCount >= MAX_SEGMENTS_PER_ROUND * (long) table.segmentRows) {
+        return false;
+      }
+      // Older rows are expected to be read less often.
+      float score =
+          OWNED_SCORE
+              / (1
+                  + (float)
+                          segments.subList(0, index).stream()
+                              .mapToLong(newer -> newer.estimatedRowCount)
+                              .sum()
+                      / table.segmentRows
+                      * AGE_PENALTY);
+      loadedRowCount += warmSegment(segment, score) ? segment.estimatedRowCount : 0;
+      if (isPromotionDue) {
+        segment.listBlockNames(columns).stream()
+            .map(name -> table.blocks.tryAcquire(segment.blocks, name, score))
+            .filter(Objects::nonNull)
+            .forEach(Block::release);
       }
     }
-    return hasLoaded;
+    return true;
+  }
+
+  private static List<Segment> listSegments(List<FileSet> sets) {
+    return sets.stream().flatMap(set -> set.segments.stream()).toList();
+  }
+
+  private List<Column> listNewColumns(Segment segment) {
+    return columns.stream()
+        .filter(column -> !segment.prefetchedFieldIds.contains(column.fieldId()))
+        .toList();
+  }
+
+  /**
+   * Loads the columns in use that were not prefetched before, and returns whether any was missing.
+   */
+  private boolean warmSegment(Segment segment, float score) {
+    List<Column> newColumns = listNewColumns(segment);
+    boolean isMissing =
+        segment.origin == null
+            || (!newColumns.isEmpty()
+                && !segment.listBlockNames(newColumns).stream().allMatch(segment.blocks::contains));
+    if (isMissing) {
+      loadSegment(segment, newColumns, score);
+    }
+    newColumns.forEach(column -> segment.prefetchedFieldIds.add(column.fieldId()));
+    return isMissing;
+  }
+
+  private void loadSegment(Segment segment, List<Column> loadedColumns, float score) {
+    Structure required =
+        Arrays.stream(Structure.values())
+            .filter(name -> !segment.blocks.contains(name))
+            .findFirst()
+            .orElse(Structure.RUNS);
+    Futures.await(
+            table.loader.requestLoad(
+                segment, required, loadedColumns, ReadPriority.BACKGROUND, score))
+        .releaseBlocks();
   }
 
   /**
@@ -150,7 +235,7 @@ final class ShardMaintenance implements ReadContext {
     return merges;
   }
 
-  private void mergeSets(List<FileSet> inputs, float score) {
+  private void mergeSets(List<FileSet> inputs) {
     FileSet merged = shard.getFileSet(inputs.stream().flatMap(set -> set.files.stream()).toList());
     Segment segment = merged.segments.getFirst();
     List<SegmentReader> readers =
@@ -178,7 +263,7 @@ final class ShardMaintenance implements ReadContext {
           .requestBuild(
               segment,
               ReadPriority.BACKGROUND,
-              score,
+              OWNED_SCORE,
               builder -> builder.mergeSegments(readers, mergedColumns, clusterColumn))
           .join()
           .releaseBlocks();

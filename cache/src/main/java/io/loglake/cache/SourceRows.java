@@ -126,7 +126,7 @@ final class SourceRows {
                     segment
                         .table
                         .readers
-                        .openReader(segment.files.get(index), priority)
+                        .openReader(segment.files.get(index))
                         .thenCompose(
                             reader -> reader.fetchRows(columns, fileRows.get(index), priority)))
             .toList();

@@ -17,6 +17,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The cached state of one table: its dictionaries, shards and recent compactions. Thread-safe. */
@@ -28,6 +30,8 @@ public final class TableCache {
   final FileReaders readers;
   final SegmentLoader loader;
   final KeySegments keySegments;
+  final Semaphore largeBuildPermits;
+  final AtomicLong standbyRowBudget;
   final Clock clock;
   final int segmentRows;
   final ClusterColumns clusterColumns;
@@ -48,6 +52,8 @@ public final class TableCache {
     readers = cache.readers;
     loader = cache.loader;
     keySegments = cache.keySegments;
+    largeBuildPermits = cache.largeBuildPermits;
+    standbyRowBudget = cache.standbyRowBudget;
     clock = cache.clock;
     segmentRows = cache.segmentRows;
     keyOrdinals = cache.keyOrdinals;
@@ -79,6 +85,15 @@ public final class TableCache {
 
   public TableSchema getSchema() {
     return latest.getDefinition().schema();
+  }
+
+  /** Returns whether this node keeps {@code shard} only in case its owner fails. */
+  boolean isStandbyOnly(Shard shard) {
+    ShardCache shardCache = shards.get(shard);
+    return shardCache != null
+        && standbyShards.contains(shard)
+        && !ownedShards.contains(shard)
+        && !shardCache.hasRecentQuery();
   }
 
   /** Returns the buckets of the owned shards, except those of time stripes. */

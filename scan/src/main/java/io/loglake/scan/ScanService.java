@@ -11,6 +11,7 @@ import io.loglake.core.table.TableSnapshot;
 import io.loglake.engine.PlanSource;
 import io.loglake.engine.QueryContext;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Answers table scans of one query node from its cache. Thread-safe. */
@@ -63,6 +64,16 @@ public final class ScanService implements AutoCloseable {
   /** Returns whether the columns in use of all owned shards have been prefetched. */
   public boolean isWarm() {
     return cache.isWarm();
+  }
+
+  /** Returns the field ids of the columns that queries on this node use, by table id. */
+  public Map<Long, List<Integer>> getColumnsInUse() {
+    return cache.getColumnsInUse();
+  }
+
+  /** Prefetches columns that other nodes have reported through {@link #getColumnsInUse}. */
+  public void addColumnsInUse(Map<Long, List<Integer>> fieldIdsByTable) {
+    cache.addColumnsInUse(fieldIdsByTable);
   }
 
   SegmentCache getCache() {

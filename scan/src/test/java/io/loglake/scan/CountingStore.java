@@ -6,14 +6,14 @@ import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** An object store in memory that counts reads, and can hold back those that are not lookups. */
 final class CountingStore implements ObjectStore {
   final AtomicLong readCount = new AtomicLong();
   final AtomicLong readBytes = new AtomicLong();
-  final AtomicInteger blockedReadCount = new AtomicInteger();
+  final Semaphore blockedReads = new Semaphore(0);
   volatile CompletableFuture<Void> scanGate = CompletableFuture.completedFuture(null);
   private final ObjectStore objects = new MemoryObjectStore();
 
@@ -25,7 +25,7 @@ final class CountingStore implements ObjectStore {
     if (priority == ReadPriority.LOOKUP || scanGate.isDone()) {
       return objects.readRanges(path, ranges, priority);
     }
-    blockedReadCount.incrementAndGet();
+    blockedReads.release();
     return scanGate.thenCompose(_ -> objects.readRanges(path, ranges, priority));
   }
 

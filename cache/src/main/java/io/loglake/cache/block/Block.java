@@ -66,9 +66,12 @@ public final class Block {
     }
   }
 
-  /** Allocates an uninitialized block of the same shape. Legal after this block has been freed. */
-  Block allocateCopy() {
-    return new Block(header, sectionOffsets);
+  boolean isFreed() {
+    return referenceCount.get() == 0;
+  }
+
+  StoredBlock describeFile(String fileName, long checksum) {
+    return new StoredBlock(fileName, checksum, header, sectionOffsets);
   }
 
   MemorySegment getContent() {

@@ -1,5 +1,7 @@
 package io.loglake.cache.block;
 
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -12,53 +14,96 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Blocks in native memory over local disk. Each tier evicts the blocks with the fewest recent
- * requests, so a one-off scan displaces only other blocks that were requested once. Thread-safe.
+ * Blocks in native memory over local disk. Each tier evicts standby blocks first, then those that
+ * were requested once, so that a one-off scan displaces only its like, and then those that save the
+ * least work per byte. Thread-safe.
  */
 public final class BlockCache implements AutoCloseable {
   /** The heap and allocator overhead that a block is charged for. */
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
   private static final int DISK_PAGE_BYTES = 4096;
+
+  /** The fixed cost of reading a file, as an equivalent size. */
+  private static final int DISK_READ_COST_BYTES = 64 << 10;
+
   private static final double EVICTION_TARGET = 0.97;
+
+  /** Speculative work stops at this share of a tier. */
+  private static final double FREE_SPACE_THRESHOLD = 0.85;
+
   private static final double SCORE_HALF_LIFE_SECONDS = 60;
   private static final float MIN_REMEMBERED_SCORE = 0.25f;
+  private static final float MIN_REUSED_SCORE = 2;
 
+  private final Limits limits;
   private final Tier memory;
   private final Tier disk;
   private final Set<CacheEntry> entries = new HashSet<>();
+
+  /** Blocks that have left the cache, which readers may still reference. */
+  private final Set<Block> removedBlocks = new HashSet<>();
+
   private final DiskTier diskTier;
   private final Counter diskReadBytes;
   private final Counter evictedBytes;
+  private final Counter corruptFiles;
   private boolean isClosed;
 
+  /**
+   * The sizes of a cache.
+   *
+   * @param nativeBytes the limit of cached blocks plus the removed ones that readers still
+   *     reference
+   * @param diskBytes the limit of the disk tier, which also takes no more than {@code diskShare} of
+   *     the space that other files leave
+   */
+  public record Limits(long memoryBytes, long nativeBytes, long diskBytes, double diskShare) {}
+
+  /** Deletes the files in {@code directory}, except {@code restorableFileNames}. */
   public BlockCache(
-      long memoryCapacityBytes, long diskCapacityBytes, Path directory, MeterRegistry registry) {
-    memory = new Tier(memoryCapacityBytes);
-    disk = new Tier(diskCapacityBytes);
-    diskTier = new DiskTier(directory);
+      Limits limits, Path directory, Set<String> restorableFileNames, MeterRegistry registry) {
+    this.limits = limits;
+    memory = new Tier();
+    memory.capacityBytes = limits.memoryBytes;
+    disk = new Tier();
+    diskTier = new DiskTier(directory, restorableFileNames);
     Gauge.builder("loglake.cache.memory.bytes", memory, tier -> tier.usedBytes).register(registry);
+    Gauge.builder("loglake.cache.memory.capacity.bytes", memory, tier -> tier.capacityBytes)
+        .register(registry);
     Gauge.builder("loglake.cache.disk.bytes", disk, tier -> tier.usedBytes).register(registry);
+    Gauge.builder("loglake.cache.disk.capacity.bytes", disk, tier -> tier.capacityBytes)
+        .register(registry);
+    Gauge.builder("loglake.cache.pinned.bytes", this, BlockCache::measurePinnedBytes)
+        .register(registry);
     diskReadBytes = registry.counter("loglake.cache.disk.read.bytes");
     evictedBytes = registry.counter("loglake.cache.evicted.bytes");
+    corruptFiles = registry.counter("loglake.cache.corrupt.files");
+    resizeTiers();
   }
 
   /** Returns a new reference to a cached block, which the caller must release, or null. */
   public @Nullable Block tryAcquire(BlockGroup group, Object name) {
+    return tryAcquire(group, name, 1);
+  }
+
+  /** Acquires a block, and counts that as {@code score} requests. */
+  public @Nullable Block tryAcquire(BlockGroup group, Object name, float score) {
     CacheEntry entry = group.entries.get(name);
     if (entry == null) {
       return null;
     }
     Block block = entry.block;
     if (block == null || !block.tryRetain()) {
-      block = readFromDisk(entry);
+      block = readEvictedBlock(entry);
     }
     if (block != null) {
-      entry.score++;
+      entry.score += score;
     }
     return block;
   }
@@ -67,31 +112,91 @@ public final class BlockCache implements AutoCloseable {
    * Adds a block as if it had been requested {@code score} times. The caller keeps its reference.
    */
   public void insertBlock(BlockGroup group, Object name, Block block, float score) {
-    List<Runnable> cleanup = new ArrayList<>();
-    synchronized (this) {
-      if (group.isDropped || isClosed) {
-        return;
-      }
-      CacheEntry entry = group.entries.computeIfAbsent(name, _ -> new CacheEntry(group, name));
-      entries.add(entry);
-      entry.score += score;
-      if (entry.block == null && block.tryRetain()) {
-        entry.block = block;
-        memory.usedBytes += getMemoryCharge(block);
-        evictFromMemory(cleanup);
-      }
+    runLocked(
+        cleanup -> {
+          if (group.isDropped || isClosed) {
+            return;
+          }
+          CacheEntry entry = addEntry(group, name, block.getSizeBytes());
+          entry.score += score;
+          if (entry.block == null && block.tryRetain()) {
+            entry.block = block;
+            removedBlocks.remove(block);
+            memory.usedBytes += getMemoryCharge(block);
+            if (group.isStandby.getAsBoolean()) {
+              evictBlock(entry, cleanup);
+            } else {
+              evictFromMemory(cleanup);
+            }
+          }
+        });
+  }
+
+  /**
+   * Throws {@code OVERLOADED} if readers alone reference all the memory, so that no block may be
+   * added.
+   */
+  public void checkPinnedBytes() {
+    long pinnedBytes = measurePinnedBytes();
+    if (pinnedBytes > limits.nativeBytes) {
+      throw new LogLakeException(
+          ErrorCode.OVERLOADED,
+          "Running queries reference all cache memory: pinnedBytes=%d, limitBytes=%d"
+              .formatted(pinnedBytes, limits.nativeBytes));
     }
-    cleanup.forEach(Runnable::run);
+  }
+
+  /**
+   * Returns the file of a block, or null. Writes it if the block is in memory and the disk has free
+   * space.
+   */
+  public @Nullable StoredBlock storeBlock(BlockGroup group, Object name) {
+    CacheEntry entry = group.entries.get(name);
+    Block block = entry == null ? null : entry.block;
+    if (entry != null
+        && entry.diskCopy == null
+        && hasFreeDisk()
+        && block != null
+        && block.tryRetain()) {
+      writeToDisk(entry, block);
+      block.release();
+    }
+    return findStoredBlock(group, name);
+  }
+
+  public @Nullable StoredBlock findStoredBlock(BlockGroup group, Object name) {
+    CacheEntry entry = group.entries.get(name);
+    return entry == null ? null : entry.diskCopy;
+  }
+
+  /**
+   * Adds a block that an earlier process stored, unless its file is gone. Its checksum is verified
+   * when it is read.
+   */
+  public synchronized void restoreBlock(BlockGroup group, Object name, StoredBlock stored) {
+    if (!group.contains(name) && diskTier.claimFile(stored.fileName())) {
+      addEntry(group, name, stored.getSizeBytes()).diskCopy = stored;
+      disk.usedBytes += getDiskCharge(stored.getSizeBytes());
+    }
+  }
+
+  /** Deletes the files of an earlier process that {@link #restoreBlock} has not taken. */
+  public void deleteUnclaimedFiles() {
+    diskTier.deleteUnclaimedFiles();
   }
 
   /** Removes all blocks of {@code group} and ignores its later insertions. */
   public void dropGroup(BlockGroup group) {
-    List<Runnable> cleanup = new ArrayList<>();
-    synchronized (this) {
-      group.isDropped = true;
-      group.entries.values().forEach(entry -> removeEntry(entry, cleanup));
-    }
-    cleanup.forEach(Runnable::run);
+    runLocked(
+        cleanup -> {
+          group.isDropped = true;
+          for (CacheEntry entry : group.entries.values()) {
+            entries.remove(entry);
+            removeBlock(entry, cleanup);
+            removeDiskCopy(entry, cleanup);
+          }
+          group.entries.clear();
+        });
   }
 
   /** Ages the scores and forgets evicted blocks that have not been requested for a while. */
@@ -107,48 +212,108 @@ public final class BlockCache implements AutoCloseable {
     }
   }
 
-  /** Returns whether speculative loads would be kept without displacing other blocks. */
-  public boolean hasFreeSpace() {
-    return memory.usedBytes + disk.usedBytes < 0.8 * (memory.capacityBytes + disk.capacityBytes);
+  /**
+   * Fits the disk tier to the space that other files leave, and the memory tier to what readers
+   * leave.
+   */
+  public void resizeTiers() {
+    long usableBytes = diskTier.getUsableBytes();
+    runLocked(
+        cleanup -> {
+          disk.capacityBytes =
+              Math.min(
+                  limits.diskBytes, (long) (limits.diskShare * (usableBytes + disk.usedBytes)));
+          evictFromDisk(cleanup);
+          measurePinnedBytes();
+          evictFromMemory(cleanup);
+        });
+  }
+
+  /** Returns whether speculative loads would stay in memory without displacing other blocks. */
+  public boolean hasFreeMemory() {
+    return memory.usedBytes < FREE_SPACE_THRESHOLD * memory.capacityBytes;
+  }
+
+  public boolean hasFreeDisk() {
+    return disk.usedBytes < FREE_SPACE_THRESHOLD * disk.capacityBytes;
   }
 
   public long getMemoryBytes() {
     return memory.usedBytes;
   }
 
+  public long getMemoryCapacityBytes() {
+    return memory.capacityBytes;
+  }
+
+  /** Frees the memory and leaves the files. */
   @Override
   public void close() {
+    runLocked(
+        cleanup -> {
+          isClosed = true;
+          for (CacheEntry entry : entries) {
+            removeBlock(entry, cleanup);
+            entry.group.entries.remove(entry.name);
+          }
+          entries.clear();
+        });
+  }
+
+  /**
+   * Runs {@code action} under the lock, and then the I/O and releases that it added to its
+   * argument.
+   */
+  private void runLocked(Consumer<List<Runnable>> action) {
     List<Runnable> cleanup = new ArrayList<>();
     synchronized (this) {
-      isClosed = true;
-      List.copyOf(entries).forEach(entry -> removeEntry(entry, cleanup));
+      action.accept(cleanup);
     }
     cleanup.forEach(Runnable::run);
   }
 
-  private @Nullable Block readFromDisk(CacheEntry entry) {
+  private CacheEntry addEntry(BlockGroup group, Object name, long sizeBytes) {
+    CacheEntry entry = group.entries.computeIfAbsent(name, _ -> new CacheEntry(group, name));
+    entry.sizeBytes = sizeBytes;
+    entries.add(entry);
+    return entry;
+  }
+
+  /**
+   * Returns the size of the removed blocks that are still referenced, and shrinks the memory tier
+   * to leave room for them.
+   */
+  private synchronized long measurePinnedBytes() {
+    removedBlocks.removeIf(Block::isFreed);
+    long pinnedBytes = removedBlocks.stream().mapToLong(Block::getSizeBytes).sum();
+    memory.capacityBytes = Math.clamp(limits.nativeBytes - pinnedBytes, 0, limits.memoryBytes);
+    return pinnedBytes;
+  }
+
+  private @Nullable Block readEvictedBlock(CacheEntry entry) {
     // The entry's monitor merges concurrent reads of one file.
     synchronized (entry) {
       Block block = entry.block;
       if (block != null && block.tryRetain()) {
         return block;
       }
-      DiskTier.Copy copy = entry.diskCopy;
-      if (copy == null) {
-        return null;
-      }
-      block = diskTier.readBlock(copy);
-      if (block != null) {
+      block = entry.evictedBlock;
+      if (block == null || !block.tryRetain()) {
+        StoredBlock stored = entry.diskCopy;
+        if (stored == null) {
+          return null;
+        }
+        checkPinnedBytes();
+        block = diskTier.readBlock(stored);
+        if (block == null) {
+          corruptFiles.increment(entry.diskCopy == null ? 0 : 1);
+          runLocked(cleanup -> removeDiskCopy(entry, cleanup));
+          return null;
+        }
         diskReadBytes.increment((double) block.getSizeBytes());
-        insertBlock(entry.group, entry.name, block, 0);
-        return block;
       }
-      List<Runnable> cleanup = new ArrayList<>();
-      synchronized (this) {
-        removeDiskCopy(entry, cleanup);
-      }
-      cleanup.forEach(Runnable::run);
-      return null;
+      insertBlock(entry.group, entry.name, block, 0);
+      return block;
     }
   }
 
@@ -156,35 +321,40 @@ public final class BlockCache implements AutoCloseable {
     if (memory.usedBytes <= memory.capacityBytes) {
       return;
     }
-    for (CacheEntry entry : sortByScore(candidate -> candidate.block != null)) {
+    for (CacheEntry entry :
+        listVictims(candidate -> candidate.block != null, disk.capacityBytes > 0)) {
       if (memory.usedBytes <= EVICTION_TARGET * memory.capacityBytes) {
         return;
       }
-      Block block = Objects.requireNonNull(entry.block);
-      evictedBytes.increment((double) block.getSizeBytes());
-      if (entry.diskCopy == null && getDiskCharge(block) <= disk.capacityBytes) {
-        cleanup.add(() -> writeToDisk(entry, block));
-      }
-      removeBlock(entry, cleanup);
+      evictedBytes.increment((double) entry.sizeBytes);
+      evictBlock(entry, cleanup);
     }
   }
 
+  private void evictBlock(CacheEntry entry, List<Runnable> cleanup) {
+    Block block = Objects.requireNonNull(entry.block);
+    if (entry.diskCopy == null && getDiskCharge(block.getSizeBytes()) <= disk.capacityBytes) {
+      cleanup.add(() -> writeToDisk(entry, block));
+    }
+    entry.evictedBlock = block;
+    removeBlock(entry, cleanup);
+  }
+
   private void writeToDisk(CacheEntry entry, Block block) {
-    DiskTier.Copy copy = diskTier.writeBlock(block);
-    if (copy == null) {
+    StoredBlock stored = diskTier.writeBlock(block);
+    if (stored == null) {
       return;
     }
-    List<Runnable> cleanup = new ArrayList<>();
-    synchronized (this) {
-      if (entry.diskCopy != null || !entries.contains(entry)) {
-        cleanup.add(() -> DiskTier.deleteFile(copy.path()));
-      } else {
-        entry.diskCopy = copy;
-        disk.usedBytes += getDiskCharge(block);
-        evictFromDisk(cleanup);
-      }
-    }
-    cleanup.forEach(Runnable::run);
+    runLocked(
+        cleanup -> {
+          if (entry.diskCopy != null || !entries.contains(entry)) {
+            cleanup.add(() -> diskTier.deleteFile(stored.fileName()));
+          } else {
+            entry.diskCopy = stored;
+            disk.usedBytes += getDiskCharge(stored.getSizeBytes());
+            evictFromDisk(cleanup);
+          }
+        });
   }
 
   private void evictFromDisk(List<Runnable> cleanup) {
@@ -192,7 +362,7 @@ public final class BlockCache implements AutoCloseable {
       return;
     }
     // Copies of blocks that are also in memory go first, so the two tiers add up.
-    List<CacheEntry> victims = new ArrayList<>(sortByScore(entry -> entry.diskCopy != null));
+    List<CacheEntry> victims = new ArrayList<>(listVictims(entry -> entry.diskCopy != null, false));
     victims.sort(Comparator.comparing(entry -> entry.block == null));
     for (CacheEntry entry : victims) {
       if (disk.usedBytes > EVICTION_TARGET * disk.capacityBytes) {
@@ -201,21 +371,29 @@ public final class BlockCache implements AutoCloseable {
     }
   }
 
-  private List<CacheEntry> sortByScore(Predicate<CacheEntry> filter) {
-    record ScoredEntry(CacheEntry entry, float score) {}
+  /**
+   * Lists entries in eviction order. {@code movesToDisk} says whether a miss would read a file or
+   * build the block again.
+   */
+  private List<CacheEntry> listVictims(Predicate<CacheEntry> filter, boolean movesToDisk) {
+    record Victim(CacheEntry entry, boolean isActive, double value) {}
     return entries.stream()
         .filter(filter)
-        .map(entry -> new ScoredEntry(entry, entry.score))
-        .sorted(Comparator.comparingDouble(ScoredEntry::score))
-        .map(ScoredEntry::entry)
+        .map(
+            entry -> {
+              float score = entry.score;
+              double fixedCostBytes =
+                  (double) (movesToDisk ? DISK_READ_COST_BYTES : entry.group.rebuildCostBytes);
+              return new Victim(
+                  entry,
+                  !entry.group.isStandby.getAsBoolean(),
+                  score < MIN_REUSED_SCORE
+                      ? score
+                      : score * (1 + fixedCostBytes / (entry.sizeBytes + ENTRY_OVERHEAD_BYTES)));
+            })
+        .sorted(Comparator.comparing(Victim::isActive).thenComparingDouble(Victim::value))
+        .map(Victim::entry)
         .toList();
-  }
-
-  private void removeEntry(CacheEntry entry, List<Runnable> cleanup) {
-    entries.remove(entry);
-    entry.group.entries.remove(entry.name);
-    removeBlock(entry, cleanup);
-    removeDiskCopy(entry, cleanup);
   }
 
   private void removeBlock(CacheEntry entry, List<Runnable> cleanup) {
@@ -223,16 +401,17 @@ public final class BlockCache implements AutoCloseable {
     if (block != null) {
       entry.block = null;
       memory.usedBytes -= getMemoryCharge(block);
+      removedBlocks.add(block);
       cleanup.add(block::release);
     }
   }
 
   private void removeDiskCopy(CacheEntry entry, List<Runnable> cleanup) {
-    DiskTier.Copy copy = entry.diskCopy;
-    if (copy != null) {
+    StoredBlock stored = entry.diskCopy;
+    if (stored != null) {
       entry.diskCopy = null;
-      disk.usedBytes -= getDiskCharge(copy.shape());
-      cleanup.add(() -> DiskTier.deleteFile(copy.path()));
+      disk.usedBytes -= getDiskCharge(stored.getSizeBytes());
+      cleanup.add(() -> diskTier.deleteFile(stored.fileName()));
     }
   }
 
@@ -240,17 +419,13 @@ public final class BlockCache implements AutoCloseable {
     return block.getSizeBytes() + ENTRY_OVERHEAD_BYTES;
   }
 
-  private static long getDiskCharge(Block block) {
-    return block.getSizeBytes() + DISK_PAGE_BYTES;
+  private static long getDiskCharge(long sizeBytes) {
+    return sizeBytes + DISK_PAGE_BYTES;
   }
 
   /** The size of one tier. Writers lock the cache. */
   private static final class Tier {
-    final long capacityBytes;
+    volatile long capacityBytes;
     volatile long usedBytes;
-
-    Tier(long capacityBytes) {
-      this.capacityBytes = capacityBytes;
-    }
   }
 }

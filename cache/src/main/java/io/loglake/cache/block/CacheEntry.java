@@ -10,7 +10,14 @@ final class CacheEntry {
   final BlockGroup group;
   final Object name;
   volatile @Nullable Block block;
-  volatile DiskTier.@Nullable Copy diskCopy;
+
+  /**
+   * The block that was evicted last, which can be shared for as long as a reader keeps it alive.
+   */
+  volatile @Nullable Block evictedBlock;
+
+  volatile @Nullable StoredBlock diskCopy;
+  volatile long sizeBytes;
 
   /** The exponentially decayed number of requests. Concurrent updates may be lost. */
   float score;

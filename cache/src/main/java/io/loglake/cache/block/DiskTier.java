@@ -8,7 +8,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stores evicted blocks as files. The index and the checksums live only in memory, so no file
- * written by an earlier process, changed or rolled back is ever trusted.
+ * Stores blocks as files with unique names. The checksums are kept elsewhere, so no file that was
+ * changed or rolled back is trusted. Thread-safe.
  */
 final class DiskTier {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskTier.class);
@@ -26,56 +29,75 @@ final class DiskTier {
   private static final int CHUNK_BYTES = 256 << 10;
 
   private final Path directory;
-  private final AtomicLong nextFileId = new AtomicLong();
+  private final Set<String> unclaimedFileNames = ConcurrentHashMap.newKeySet();
 
-  /** A file, its CRC-32C and the block that it was written from. */
-  record Copy(Path path, long checksum, Block shape) {}
-
-  DiskTier(Path directory) {
+  DiskTier(Path directory, Set<String> restorableFileNames) {
     this.directory = directory;
-    try {
-      Files.createDirectories(directory);
-      try (Stream<Path> files = Files.list(directory)) {
-        files.forEach(DiskTier::deleteFile);
+    try (Stream<Path> files = Files.list(Files.createDirectories(directory))) {
+      for (String name : files.map(path -> path.getFileName().toString()).toList()) {
+        if (restorableFileNames.contains(name)) {
+          unclaimedFileNames.add(name);
+        } else {
+          deleteFile(name);
+        }
       }
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
   }
 
+  /**
+   * Returns whether a file of an earlier process exists, and keeps it from {@link
+   * #deleteUnclaimedFiles}.
+   */
+  boolean claimFile(String fileName) {
+    return unclaimedFileNames.remove(fileName);
+  }
+
+  void deleteUnclaimedFiles() {
+    List.copyOf(unclaimedFileNames).stream().filter(this::claimFile).forEach(this::deleteFile);
+  }
+
+  /** Returns the free space of the file system, or 0 if it cannot be read. */
+  long getUsableBytes() {
+    return directory.toFile().getUsableSpace();
+  }
+
   /** Returns null if the disk refuses the write. */
-  @Nullable Copy writeBlock(Block block) {
-    Path path = directory.resolve(nextFileId.getAndIncrement() + ".block");
+  @Nullable StoredBlock writeBlock(Block block) {
+    String fileName = UUID.randomUUID() + ".block";
     try (FileChannel channel =
-        FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-      return new Copy(path, transferChunks(block, channel::write), block);
+        FileChannel.open(
+            directory.resolve(fileName), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      return block.describeFile(fileName, transferChunks(block, channel::write));
     } catch (IOException exception) {
-      LOGGER.debug("Cannot write a cache file: path={}", path, exception);
-      deleteFile(path);
+      LOGGER.debug("Cannot write a cache file: fileName={}", fileName, exception);
+      deleteFile(fileName);
       return null;
     }
   }
 
   /** Returns null if the file is missing or corrupt. */
-  @Nullable Block readBlock(Copy copy) {
-    Block block = copy.shape.allocateCopy();
-    try (FileChannel channel = FileChannel.open(copy.path)) {
-      if (transferChunks(block, channel::read) == copy.checksum) {
+  @Nullable Block readBlock(StoredBlock stored) {
+    Path path = directory.resolve(stored.fileName());
+    Block block = new Block(stored.header(), stored.sectionOffsets());
+    try (FileChannel channel = FileChannel.open(path)) {
+      if (transferChunks(block, channel::read) == stored.checksum()) {
         return block;
       }
-      LOGGER.warn("Discarding a cache file with a checksum mismatch: path={}", copy.path);
+      LOGGER.warn("Discarding a cache file with a checksum mismatch: path={}", path);
     } catch (IOException exception) {
-      LOGGER.debug("Cannot read a cache file: path={}", copy.path, exception);
+      LOGGER.debug("Cannot read a cache file: path={}", path, exception);
     }
     block.release();
     return null;
   }
 
-  static void deleteFile(Path path) {
+  void deleteFile(String fileName) {
     try {
-      Files.deleteIfExists(path);
+      Files.deleteIfExists(directory.resolve(fileName));
     } catch (IOException exception) {
-      LOGGER.warn("Cannot delete a cache file: path={}", path, exception);
+      LOGGER.warn("Cannot delete a cache file: fileName={}", fileName, exception);
     }
   }
 

@@ -37,6 +37,11 @@ public final class ColumnCodec {
     }
   }
 
+  /** Returns all dictionaries whose codes blocks of this column can hold. */
+  public List<ValueDictionary> listDictionaries() {
+    return List.of(dictionary, mapKeyDictionary);
+  }
+
   public ValueDictionary getDictionary() {
     return dictionary;
   }

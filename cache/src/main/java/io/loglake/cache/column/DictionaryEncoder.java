@@ -100,7 +100,7 @@ final class DictionaryEncoder {
     }
     int[] partCodes = part.codes();
     for (int position = 0; position < part.size(); position++) {
-      int number = numberByEntry[partCodes[position] + 1];
+      int number = numberByEntry[Math.max(0, partCodes[position] + 1)];
       if (number < 0) {
         pendingEntries.add(partCodes[position]);
         number = pendingEntries.size();

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -97,9 +98,13 @@ class BlockCacheTest {
 
   private BlockCache createCache(int memoryBlockCount, int diskBlockCount) {
     return new BlockCache(
-        (long) memoryBlockCount * BLOCK_BYTES,
-        (long) diskBlockCount * BLOCK_BYTES,
+        new BlockCache.Limits(
+            (long) memoryBlockCount * BLOCK_BYTES,
+            (long) (memoryBlockCount + 2) * BLOCK_BYTES,
+            (long) diskBlockCount * BLOCK_BYTES,
+            1),
         directory,
+        Set.of(),
         new SimpleMeterRegistry());
   }
 

@@ -13,6 +13,7 @@ import io.loglake.core.table.TableSnapshot;
 import io.loglake.query.worker.Protocol;
 import io.loglake.rpc.RpcClient;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -51,6 +52,7 @@ public final class LayoutService {
   private final Map<String, Long> lastUpNanosByNode = new HashMap<>();
   private final Map<Long, Map<String, Long>> loadByTable = new HashMap<>();
   private final Set<String> warmingNodeIds = new HashSet<>();
+  private Map<Long, List<Integer>> fieldIdsInUseByTable = Map.of();
   private long measurementStartNanos = System.nanoTime();
 
   public LayoutService(NodeContext node, Catalog catalog, RpcClient rpc) {
@@ -142,17 +144,19 @@ public final class LayoutService {
   }
 
   private void collectLoad(List<NodeInfo> workers) {
+    byte[] request = Json.encode(new Protocol.LoadRequest(fieldIdsInUseByTable));
     List<CompletableFuture<Protocol.LoadReport>> reports =
         workers.stream()
             .map(
                 worker ->
-                    rpc.call(worker.rpcAddress(), Protocol.TAKE_LOAD, new byte[0], ROUND_INTERVAL)
+                    rpc.call(worker.rpcAddress(), Protocol.TAKE_LOAD, request, ROUND_INTERVAL)
                         .handle(
                             (reply, failure) ->
                                 failure == null
                                     ? Json.decode(reply, Protocol.LoadReport.class)
-                                    : new Protocol.LoadReport(Map.of(), true)))
+                                    : new Protocol.LoadReport(Map.of(), true, Map.of())))
             .toList();
+    fieldIdsInUseByTable = findCommonColumns(reports.stream().map(Futures::await).toList());
     for (int index = 0; index < workers.size(); index++) {
       String nodeId = workers.get(index).nodeId();
       if (!Futures.await(reports.get(index)).isWarm()) {
@@ -166,6 +170,33 @@ public final class LayoutService {
                       .computeIfAbsent(tableId, _ -> new HashMap<>())
                       .merge(nodeId, nanos, Long::sum));
     }
+  }
+
+  /** Returns, for each table, the field ids that at least half of the workers that scan it use. */
+  private static Map<Long, List<Integer>> findCommonColumns(List<Protocol.LoadReport> reports) {
+    Map<Long, List<List<Integer>>> listsByTable = new HashMap<>();
+    reports.stream()
+        .flatMap(report -> report.fieldIdsInUseByTable().entrySet().stream())
+        .filter(entry -> !entry.getValue().isEmpty())
+        .forEach(
+            entry ->
+                listsByTable
+                    .computeIfAbsent(entry.getKey(), _ -> new ArrayList<>())
+                    .add(entry.getValue()));
+    Map<Long, List<Integer>> result = new HashMap<>();
+    listsByTable.forEach(
+        (tableId, lists) ->
+            result.put(
+                tableId,
+                lists.stream()
+                    .flatMap(List::stream)
+                    .distinct()
+                    .filter(
+                        fieldId ->
+                            2 * lists.stream().filter(list -> list.contains(fieldId)).count()
+                                >= lists.size())
+                    .toList()));
+    return result;
   }
 
   private VersionedLayout readLayout(long tableId) {

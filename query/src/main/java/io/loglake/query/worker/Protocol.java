@@ -74,7 +74,13 @@ public final class Protocol {
   public record FetchRequest(String outputId, @Nullable Partition partition, int pageIndex) {}
 
   /** The time that the shards of each table held cores of a worker since the previous report. */
-  public record LoadReport(Map<Long, Long> busyNanosByTable, boolean isWarm) {}
+  public record LoadReport(
+      Map<Long, Long> busyNanosByTable,
+      boolean isWarm,
+      Map<Long, List<Integer>> fieldIdsInUseByTable) {}
+
+  /** Asks for a {@link LoadReport}, and names the columns that most workers scan. */
+  public record LoadRequest(Map<Long, List<Integer>> fieldIdsInUseByTable) {}
 
   public static byte[] encodeMessage(Object header, List<byte[]> frames) {
     List<byte[]> parts = Stream.concat(Stream.of(Json.encode(header)), frames.stream()).toList();

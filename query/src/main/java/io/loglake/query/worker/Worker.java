@@ -70,7 +70,10 @@ public final class Worker implements AutoCloseable {
             CompletableFuture.supplyAsync(
                 () -> fetchOutput(Json.decode(request, FetchRequest.class)), driverThreads));
     server.registerHandler(
-        Protocol.TAKE_LOAD, _ -> CompletableFuture.completedFuture(Json.encode(takeLoadReport())));
+        Protocol.TAKE_LOAD,
+        request ->
+            CompletableFuture.completedFuture(
+                Json.encode(takeLoadReport(Json.decode(request, Protocol.LoadRequest.class)))));
     server.registerHandler(
         Protocol.RELEASE_QUERY,
         request -> {
@@ -149,7 +152,8 @@ public final class Worker implements AutoCloseable {
     return heldOutputs.isEmpty() && resources.policy().getTaskCount() == 0;
   }
 
-  private Protocol.LoadReport takeLoadReport() {
+  private Protocol.LoadReport takeLoadReport(Protocol.LoadRequest request) {
+    resources.scans().addColumnsInUse(request.fieldIdsInUseByTable());
     Map<Long, Long> report = Map.copyOf(resources.busyNanosByTable());
     report.forEach(
         (tableId, reportedNanos) ->
@@ -158,7 +162,8 @@ public final class Worker implements AutoCloseable {
                 .computeIfPresent(
                     tableId,
                     (_, nanos) -> nanos.equals(reportedNanos) ? null : nanos - reportedNanos));
-    return new Protocol.LoadReport(report, resources.scans().isWarm());
+    return new Protocol.LoadReport(
+        report, resources.scans().isWarm(), resources.scans().getColumnsInUse());
   }
 
   private byte[] createResponse(Task task, boolean isComplete) {
