@@ -1,6 +1,7 @@
 package io.loglake.cache;
 
 import io.loglake.core.storage.ByteRange;
+import io.loglake.core.storage.ForwardingObjectStore;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import java.util.ArrayList;
@@ -16,11 +17,10 @@ import java.util.concurrent.CompletableFuture;
  * reads its whole slice of such a file at once; its shards share the pages, and read them again if
  * compaction takes only a part of a merged segment. Thread-safe.
  */
-final class PageCache implements ObjectStore {
+final class PageCache extends ForwardingObjectStore {
   /** Nothing more is kept beyond this size, where reads are large enough to share few pages. */
   static final int MAX_BYTES = 8 << 20;
 
-  private final ObjectStore store;
   private final NavigableMap<Long, Entry> entryByOffset = new TreeMap<>();
   private long sizeBytes;
 
@@ -39,7 +39,7 @@ final class PageCache implements ObjectStore {
   }
 
   PageCache(ObjectStore store) {
-    this.store = store;
+    super(store);
   }
 
   synchronized long getSizeBytes() {
@@ -70,7 +70,7 @@ final class PageCache implements ObjectStore {
     if (!missing.isEmpty()) {
       var _ =
           CompletableFuture.completedFuture(missing)
-              .thenCompose(_ -> store.readRanges(path, missing, priority))
+              .thenCompose(_ -> super.readRanges(path, missing, priority))
               .handle(
                   (contents, failure) ->
                       failure == null
@@ -90,25 +90,5 @@ final class PageCache implements ObjectStore {
             - replaced.values().stream().mapToLong(old -> old.range.length()).sum();
     replaced.clear();
     entryByOffset.put(entry.range.offset(), entry);
-  }
-
-  @Override
-  public CompletableFuture<Void> writeObject(String path, byte[] content) {
-    return store.writeObject(path, content);
-  }
-
-  @Override
-  public CompletableFuture<byte[]> readObject(String path) {
-    return store.readObject(path);
-  }
-
-  @Override
-  public CompletableFuture<Void> deleteObject(String path) {
-    return store.deleteObject(path);
-  }
-
-  @Override
-  public CompletableFuture<List<ObjectInfo>> listObjects(String prefix) {
-    return store.listObjects(prefix);
   }
 }

@@ -4,8 +4,8 @@ import static io.loglake.core.Futures.await;
 import static io.loglake.core.storage.ObjectStore.ReadPriority.SCAN;
 
 import io.loglake.core.storage.ByteRange;
+import io.loglake.core.storage.ForwardingObjectStore;
 import io.loglake.core.storage.MemoryObjectStore;
-import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Buckets;
 import io.loglake.core.table.Column;
@@ -184,37 +184,20 @@ final class LayoutBenchmark {
         (FormatBenchmark.getCpuNanos() - startNanos) / 1e6 / queryCount);
   }
 
-  private static final class CountingStore implements ObjectStore {
-    private final ObjectStore objects = new MemoryObjectStore();
+  private static final class CountingStore extends ForwardingObjectStore {
     long requestCount;
     long readBytes;
+
+    CountingStore() {
+      super(new MemoryObjectStore());
+    }
 
     @Override
     public CompletableFuture<List<byte[]>> readRanges(
         String path, List<ByteRange> ranges, ReadPriority priority) {
       requestCount++;
       readBytes += ranges.stream().mapToLong(ByteRange::length).sum();
-      return objects.readRanges(path, ranges, priority);
-    }
-
-    @Override
-    public CompletableFuture<Void> writeObject(String path, byte[] content) {
-      return objects.writeObject(path, content);
-    }
-
-    @Override
-    public CompletableFuture<byte[]> readObject(String path) {
-      return objects.readObject(path);
-    }
-
-    @Override
-    public CompletableFuture<Void> deleteObject(String path) {
-      return objects.deleteObject(path);
-    }
-
-    @Override
-    public CompletableFuture<List<ObjectInfo>> listObjects(String prefix) {
-      return objects.listObjects(prefix);
+      return super.readRanges(path, ranges, priority);
     }
   }
 }

@@ -40,6 +40,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -57,6 +58,9 @@ public final class TestCluster implements AutoCloseable {
   public final MeterRegistry meters = new SimpleMeterRegistry();
   public final SourceTopics topics;
   public final IngestAdmin admin;
+  private static final AtomicInteger PORT_SEQUENCE =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(900));
+
   private final Path directory;
   private final Map<String, String> settings;
   private final NettyRpcServer rpcServer = new NettyRpcServer(RpcOptions.create("secret"));
@@ -268,13 +272,12 @@ public final class TestCluster implements AutoCloseable {
         registry);
   }
 
+  /** Stays below the ports of local clusters, which other test processes start at the same time. */
   private static String findFreePort() {
     while (true) {
       try (ServerSocket socket =
           new ServerSocket(
-              ThreadLocalRandom.current().nextInt(19_500, 21_000),
-              1,
-              InetAddress.getLoopbackAddress())) {
+              1_100 + PORT_SEQUENCE.getAndIncrement() % 900, 1, InetAddress.getLoopbackAddress())) {
         return Integer.toString(socket.getLocalPort());
       } catch (IOException _) {
         continue;

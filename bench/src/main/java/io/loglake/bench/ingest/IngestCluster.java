@@ -1,5 +1,6 @@
 package io.loglake.bench.ingest;
 
+import io.loglake.bench.ReferenceTable;
 import io.loglake.bench.peak.NodeCounters;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
@@ -15,7 +16,6 @@ import io.loglake.core.table.TimeRange;
 import io.loglake.ingest.SourceTopics;
 import io.loglake.server.ClusterConnection;
 import io.loglake.server.local.LocalCluster;
-import io.loglake.workload.EventSchema;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -125,27 +125,7 @@ final class IngestCluster implements AutoCloseable {
 
   /** Creates the reference table, which starts reading the topic from its beginning. */
   long createTable(String name) {
-    List<Catalog.ColumnDefinition> columns =
-        EventSchema.TABLE_SCHEMA.columns().stream()
-            .filter(column -> !column.isHidden())
-            .map(
-                column ->
-                    new Catalog.ColumnDefinition(column.name(), column.type(), column.nullable()))
-            .toList();
-    return getCatalog()
-        .createTable(
-            name,
-            columns,
-            Map.of(
-                "time_column",
-                "event_time",
-                "partition_by",
-                "event_type",
-                "bucket_by",
-                "user_id",
-                "kafka_topic",
-                TOPIC))
-        .tableId();
+    return ReferenceTable.createTable(getCatalog(), name, Map.of("kafka_topic", TOPIC)).tableId();
   }
 
   <T> T readTable(long tableId, Function<TableSnapshot, T> reader) {

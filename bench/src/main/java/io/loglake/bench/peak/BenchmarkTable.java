@@ -1,8 +1,8 @@
 package io.loglake.bench.peak;
 
 import com.google.common.net.HostAndPort;
+import io.loglake.bench.ReferenceTable;
 import io.loglake.bench.query.Dataset;
-import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
@@ -19,7 +19,6 @@ import io.loglake.ingest.SourceTopics;
 import io.loglake.server.ClusterConnection;
 import io.loglake.server.auth.Authenticator;
 import io.loglake.server.config.ServerSettings;
-import io.loglake.workload.EventSchema;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -58,28 +57,14 @@ public final class BenchmarkTable implements AutoCloseable {
     Dataset requested = options.createDataset(name, System.currentTimeMillis());
     if (part.index == 0 && findDefinition(cluster, name).isEmpty()) {
       TableDefinition table =
-          cluster
-              .getCatalog()
-              .createTable(
+          ReferenceTable.createTable(
+              cluster.getCatalog(),
+              name,
+              Map.of(
+                  "kafka_topic",
                   name,
-                  EventSchema.TABLE_SCHEMA.columns().stream()
-                      .filter(column -> !column.isHidden())
-                      .map(
-                          column ->
-                              new Catalog.ColumnDefinition(
-                                  column.name(), column.type(), column.nullable()))
-                      .toList(),
-                  Map.of(
-                      "time_column",
-                      "event_time",
-                      "partition_by",
-                      "event_type",
-                      "bucket_by",
-                      "user_id",
-                      "kafka_topic",
-                      name,
-                      "kafka_partitions",
-                      Integer.toString(requested.partitionCount())));
+                  "kafka_partitions",
+                  Integer.toString(requested.partitionCount())));
       try (SourceTopics topics = new SourceTopics(cluster.getSettings(), cluster.getCatalog())) {
         topics.createTopicIfMissing(table);
       }

@@ -1,0 +1,39 @@
+package io.loglake.core.storage;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Forwards every call to {@code delegate}. A decorator overrides the calls that it changes. */
+public abstract class ForwardingObjectStore implements ObjectStore {
+  private final ObjectStore delegate;
+
+  protected ForwardingObjectStore(ObjectStore delegate) {
+    this.delegate = delegate;
+  }
+
+  @Override
+  public CompletableFuture<Void> writeObject(String path, byte[] content) {
+    return delegate.writeObject(path, content);
+  }
+
+  @Override
+  public CompletableFuture<List<byte[]>> readRanges(
+      String path, List<ByteRange> ranges, ReadPriority priority) {
+    return delegate.readRanges(path, ranges, priority);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> readObject(String path) {
+    return delegate.readObject(path);
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteObject(String path) {
+    return delegate.deleteObject(path);
+  }
+
+  @Override
+  public CompletableFuture<List<ObjectInfo>> listObjects(String prefix) {
+    return delegate.listObjects(prefix);
+  }
+}
