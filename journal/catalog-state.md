@@ -72,4 +72,10 @@ same seed shows none.
 
 The first run on real machines reported 99 s of staleness. All ten readers had been waiting in their 90 s
 socket timeout on machines that lost power, so nothing was observed. The workload now probes on new
-connections while no read succeeds.
+connections while no read succeeds. That run (16 machines, 98978ec) had no violation and a measured p99 of
+94 s. The second (12 machines, fd9bdc3: power loss of a query node, of a catalog and Kafka node, and of all
+nodes; two-way and one-way zone cuts; a destroyed catalog and Kafka node) had no violation in 793,524 records
+and 22,512 reads, and freshness p50 5.3 s, p99 30.8 s, max 38.1 s.
+
+Locally, seeds 1 to 14 (280 faults, each on the newest commit of its time) showed no violation. Freshness p99
+was 7 to 24 s by seed. The longest delay was 61 s, in an `overlap` that left one usable Kafka node of three.
