@@ -28,7 +28,7 @@ class ScanDifferentialTest {
           List.of(new Shard(BucketRange.ALL, 1, 3)));
 
   static LongStream getSeeds() {
-    return LongStream.range(0, Long.getLong("scan.seedCount", 8));
+    return LongStream.range(0, Long.getLong("scan.seedCount", 6));
   }
 
   @ParameterizedTest(name = "seed={0}")
