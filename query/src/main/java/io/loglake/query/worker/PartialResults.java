@@ -7,7 +7,9 @@ import io.loglake.engine.HashPartitioner;
 import io.loglake.engine.QueryContext;
 import io.loglake.engine.plan.PlanNode;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Collects the outputs of a fragment and applies its combine plan whenever they have doubled. Not
@@ -41,6 +43,7 @@ final class PartialResults {
   void addAll(PartialResults other) {
     batches.addAll(other.batches);
     rowCount += other.rowCount;
+    other.batches.clear();
   }
 
   /**
@@ -54,21 +57,29 @@ final class PartialResults {
         return;
       }
     }
-    List<Batch> inputs = takeBatches(context);
-    Engine.execute(
+    List<Batch> inputs = batches;
+    batches = new ArrayList<>();
+    rowCount = 0;
+    try (BatchStream rows =
+        Engine.execute(
             combinePlan,
             node -> node instanceof PlanNode.Input ? BatchStream.of(inputs) : null,
-            context)
-        .readAll()
-        .forEach(batch -> addBatch(batch, context));
+            context)) {
+      for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
+        addBatch(batch, context);
+      }
+    }
+    context.releaseMemory(Protocol.computeSizeBytes(inputs));
     combinedRowCount = rowCount;
   }
 
-  List<Batch> takeBatches(QueryContext context) {
-    List<Batch> result = batches;
-    context.releaseMemory(Protocol.computeSizeBytes(result));
-    batches = new ArrayList<>();
+  /** Moves the rows to {@code consumer}, which may block. A batch stays reserved until its turn. */
+  void drainBatches(QueryContext context, Consumer<Batch> consumer) {
+    Collections.reverse(batches);
+    while (!batches.isEmpty()) {
+      context.releaseMemory(batches.getLast().getSizeBytes());
+      consumer.accept(batches.removeLast());
+    }
     rowCount = 0;
-    return result;
   }
 }

@@ -194,7 +194,7 @@ final class Task implements AutoCloseable {
       if (work.shardGroups().size() > 1) {
         results.combine(context);
       }
-      results.takeBatches(context).forEach(batch -> context.awaitConsumer(output.addBatch(batch)));
+      results.drainBatches(context, batch -> context.awaitConsumer(output.addBatch(batch)));
     }
   }
 
