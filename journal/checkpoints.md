@@ -19,7 +19,7 @@ A file per cell cannot keep up: one checkpoint takes twice its interval. It wins
 event types, and the cache reads each byte once for all queries anyway. Packed files were chosen.
 
 `SmallFilesTest` runs 4,000 Kafka partitions over 500 partition values with late rows, and 500 over 60. Two writers
-created 71 files in 37 intervals and 14 in 7: two an interval in both cases. The first version of the test sent to every
+created 14 and 12 files in 7 intervals. The first version of the test sent to every
 partition every second, and Kafka's fsync per partition and batch, not the writers, made it five times slower.
 
 ## The interval

@@ -46,3 +46,19 @@ against 850 to 970 ns for Jackson to only tokenize. Jackson as a fallback for un
 rules would exist twice. It is the oracle of `RecordConverterFuzzTest` instead.
 
 Not tried: generating a parser class per table, which would remove the dispatch on type; the Vector API for strings.
+
+## Peers
+
+`bench ingest --duration 24s --cores 4 --rounds 1 --peers clickhouse,paimon`: 3 million records, one round after a warm-up,
+on a host at load 90. Rounds this short charge both JVMs for compilation. Peers read local files, without Kafka or
+replication. Records a core-second:
+
+| | To commit | With compaction | Stored bytes a row |
+|---|---|---|---|
+| LogLake, two rewrites | 200,000 | 105,000 | 37.2 |
+| ClickHouse, one merge | 151,000 | 88,000 | 49.5 |
+| Flink with Paimon, unsorted | 42,000 | 30,000 | 43.5 |
+
+That is 3.5 times Flink (target 3) and 1.2 times ClickHouse (target 2). A first run of 1 million records gave 3.7 and 0.8.
+Two longer runs on a quiet host gave no result: the benchmark waited for every file to reach level 2, which a lone level-1
+file never does.
