@@ -47,7 +47,7 @@ final class KeySegments {
    */
   List<Segment> findSegments(FileSet set, ColumnVector keys, List<Column> columns) {
     if (keys.size() > MAX_KEY_COUNT
-        || set.segments.stream().allMatch(segment -> segment.isInMemory(columns))
+        || set.segments.stream().allMatch(segment -> segment.isReadyForLookup(columns))
         || isHot(set, keys)) {
       return set.segments;
     }

@@ -97,12 +97,19 @@ final class Segment {
   }
 
   boolean isInMemory(List<Column> columns) {
-    for (Structure name : Structure.values()) {
-      if (!blocks.isInMemory(name)) {
-        return false;
-      }
-    }
-    return columns.stream().map(this::getBlockName).allMatch(blocks::isInMemory);
+    return listBlockNames(columns).stream().allMatch(blocks::isInMemory);
+  }
+
+  /**
+   * Returns whether a lookup is cheaper here than on pages. It reads the times and the file
+   * positions of only a few segments, so those may be on disk.
+   */
+  boolean isReadyForLookup(List<Column> columns) {
+    return blocks.contains(Structure.TIMES)
+        && blocks.contains(Structure.SOURCE_ROWS)
+        && blocks.isQuickToRead(Structure.RUNS)
+        && blocks.isQuickToRead(Structure.KEYS)
+        && columns.stream().map(this::getBlockName).allMatch(blocks::isQuickToRead);
   }
 
   /** Returns the names of the structure and of the blocks of {@code columns}. */

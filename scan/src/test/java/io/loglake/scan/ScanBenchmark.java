@@ -117,7 +117,13 @@ public final class ScanBenchmark {
     for (int pass = 0; pass < WARM_UP_PASSES; pass++) {
       shapes.values().forEach(shape -> measureShape(table, shape, new long[queryCount]));
     }
+    Duration startCpu = ProcessHandle.current().info().totalCpuDuration().orElseThrow();
+    long startBytes = table.getLoadedBytes();
     measureShapes(table, shapes, queryCount, nanosByShape);
+    System.out.printf(
+        "timed passes with cache misses: %d ms of process CPU, %d bytes fetched%n",
+        ProcessHandle.current().info().totalCpuDuration().orElseThrow().minus(startCpu).toMillis(),
+        table.getLoadedBytes() - startBytes);
     double rowCount =
         IntStream.range(0, queryCount).mapToLong(ScanBenchmark::getRangeMillis).sum()
             / 1000.0

@@ -5,6 +5,8 @@ import java.util.function.BooleanSupplier;
 
 /** A namespace of a {@link BlockCache} whose blocks are dropped together. */
 public final class BlockGroup {
+  private static final int MAX_QUICK_FILE_BYTES = 1 << 20;
+
   final ConcurrentHashMap<Object, CacheEntry> entries = new ConcurrentHashMap<>();
   final BooleanSupplier isStandby;
   final long rebuildCostBytes;
@@ -34,6 +36,17 @@ public final class BlockGroup {
   public boolean isInMemory(Object name) {
     CacheEntry entry = entries.get(name);
     return entry != null && entry.block != null;
+  }
+
+  /**
+   * Returns whether the block is in memory, or is a file that takes less time to read than a remote
+   * request.
+   */
+  public boolean isQuickToRead(Object name) {
+    CacheEntry entry = entries.get(name);
+    return entry != null
+        && (entry.block != null
+            || (entry.diskCopy != null && entry.sizeBytes <= MAX_QUICK_FILE_BYTES));
   }
 
   /** Returns the size of the blocks that are in memory or on disk. */

@@ -10,28 +10,22 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Translates vectors to the codes of a {@link ValueDictionary}. Each position first gets one more
- * than the index of its value among the pending distinct values, which then go to the dictionary
- * together, so that it is rarely locked.
+ * Translates vectors to the codes of a {@link ValueDictionary}, which it locks at most once per
+ * vector. An integer first gets one more than its index among the distinct values, which go to the
+ * dictionary together at the end.
  */
 final class DictionaryEncoder {
   private final ValueDictionary dictionary;
   private final char[] codes;
   private final Long2IntOpenHashMap numberByLong = new Long2IntOpenHashMap(16, 0.25f);
-  private final LongArrayList pendingLongs = new LongArrayList();
-  private final IntArrayList pendingEntries = new IntArrayList();
-
-  /** The vector that {@code pendingEntries} index, or null while longs are pending. */
-  private @Nullable BytesVector entries;
-
-  /** Indexed by one more than the entry, so that NULL is at 0. */
-  private int[] numberByEntry = new int[0];
-
-  private int pendingStart;
+  private final LongArrayList distinctLongs = new LongArrayList();
+  private @Nullable BytesVector lastEntries;
+  private int[] codeByEntry = new int[0];
   private int end;
 
   private DictionaryEncoder(ValueDictionary dictionary, int rowCount) {
@@ -53,8 +47,8 @@ final class DictionaryEncoder {
       boolean fits =
           switch (part) {
             case LongVector longs -> encoder.numberLongs(longs);
-            case DictionaryVector encoded -> encoder.numberEntries(encoded);
-            default -> encoder.numberEntries(deduplicateText((BytesVector) part));
+            case DictionaryVector encoded -> encoder.encodeEntries(encoded);
+            default -> encoder.encodeEntries(deduplicateText((BytesVector) part));
           };
       if (!fits) {
         dictionary.markFull();
@@ -62,7 +56,7 @@ final class DictionaryEncoder {
       }
       encoder.end += part.size();
     }
-    return encoder.flushPending() ? encoder.codes : null;
+    return encoder.distinctLongs.isEmpty() || encoder.replaceNumbers() ? encoder.codes : null;
   }
 
   private boolean numberLongs(LongVector part) {
@@ -78,59 +72,67 @@ final class DictionaryEncoder {
         lastValue = values[position];
         number = numberByLong.get(lastValue);
         if (number == 0) {
-          pendingLongs.add(lastValue);
-          number = pendingLongs.size();
+          distinctLongs.add(lastValue);
+          number = distinctLongs.size();
           numberByLong.put(lastValue, number);
         }
       }
       codes[end + position] = (char) number;
     }
-    return pendingLongs.size() <= ValueDictionary.MAX_CODE;
+    return distinctLongs.size() <= ValueDictionary.MAX_CODE;
   }
 
   @SuppressWarnings("ReferenceEquality")
-  private boolean numberEntries(DictionaryVector part) {
-    if (part.dictionary() != entries) {
-      if (!flushPending()) {
-        return false;
-      }
-      entries = part.dictionary();
-      numberByEntry = new int[entries.size() + 1];
-      Arrays.fill(numberByEntry, 1, numberByEntry.length, -1);
+  private boolean encodeEntries(DictionaryVector part) {
+    if (part.dictionary() != lastEntries) {
+      lastEntries = part.dictionary();
+      codeByEntry = dictionary.getEntryCodes(lastEntries);
     }
-    int[] partCodes = part.codes();
-    for (int position = 0; position < part.size(); position++) {
-      int number = numberByEntry[Math.max(0, partCodes[position] + 1)];
-      if (number < 0) {
-        pendingEntries.add(partCodes[position]);
-        number = pendingEntries.size();
-        numberByEntry[partCodes[position] + 1] = number;
-      }
-      codes[end + position] = (char) number;
-    }
-    return pendingEntries.size() <= ValueDictionary.MAX_CODE;
-  }
-
-  /** Replaces the numbers of the pending values with codes, and returns whether they fit. */
-  private boolean flushPending() {
-    if (pendingStart == end) {
+    if (copyCodes(part)) {
       return true;
     }
+    BitSet unknownEntries = new BitSet();
+    for (int position = 0; position < part.size(); position++) {
+      int entry = part.codes()[position];
+      if (entry >= 0 && codeByEntry[entry + 1] < 0) {
+        unknownEntries.set(entry);
+      }
+    }
+    int[] entries = unknownEntries.stream().toArray();
+    int[] newCodes = dictionary.addValues(part.dictionary().gather(entries, entries.length));
+    if (newCodes == null) {
+      return false;
+    }
+    for (int index = 0; index < entries.length; index++) {
+      codeByEntry[entries[index] + 1] = newCodes[index];
+    }
+    return copyCodes(part);
+  }
+
+  /** Returns whether the code of every position was known. */
+  private boolean copyCodes(DictionaryVector part) {
+    int[] entries = part.codes();
+    int allBits = 0;
+    for (int position = 0; position < part.size(); position++) {
+      int code = codeByEntry[Math.max(0, entries[position] + 1)];
+      codes[end + position] = (char) code;
+      allBits |= code;
+    }
+    return allBits >= 0;
+  }
+
+  /** Replaces the numbers of the distinct integers with codes, and returns whether they fit. */
+  private boolean replaceNumbers() {
     int[] mapping =
-        dictionary.addValues(
-            entries == null
-                ? new LongVector(pendingLongs.elements(), null, pendingLongs.size())
-                : entries.gather(pendingEntries.elements(), pendingEntries.size()));
+        dictionary.addValues(new LongVector(distinctLongs.elements(), null, distinctLongs.size()));
     if (mapping == null) {
       return false;
     }
     int[] codeByNumber = new int[mapping.length + 1];
     System.arraycopy(mapping, 0, codeByNumber, 1, mapping.length);
-    for (int position = pendingStart; position < end; position++) {
+    for (int position = 0; position < end; position++) {
       codes[position] = (char) codeByNumber[codes[position]];
     }
-    pendingStart = end;
-    pendingEntries.clear();
     return true;
   }
 
@@ -154,7 +156,7 @@ final class DictionaryEncoder {
         }
       }
     }
-    // After an overflow the rest stays NULL, and the caller refuses the number of entries.
+    // After an overflow the rest stays NULL, and the dictionary refuses the number of entries.
     return new DictionaryVector(
         partCodes,
         (BytesVector) part.gather(firstPositions.elements(), firstPositions.size()),

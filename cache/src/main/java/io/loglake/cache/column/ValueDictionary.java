@@ -1,5 +1,7 @@
 package io.loglake.cache.column;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
@@ -25,8 +27,21 @@ public final class ValueDictionary {
   static final int MAX_CODE = 0xffff;
   private static final int MAX_TEXT_BYTES = 4 << 20;
 
+  private static final int MAX_REMEMBERED_VECTORS = 256;
+
   private final DataType type;
   private final Object2IntOpenHashMap<Object> codeByValue = new Object2IntOpenHashMap<>();
+
+  /**
+   * For each vector of dictionary entries that was encoded, the result of {@link #getEntryCodes}.
+   */
+  private final Cache<BytesVector, int[]> codesByEntries =
+      Caffeine.newBuilder()
+          .weakKeys()
+          .maximumSize(MAX_REMEMBERED_VECTORS)
+          .executor(Runnable::run)
+          .build();
+
   private final VectorBuilder builder;
   private volatile ColumnVector values;
   private volatile boolean isFull;
@@ -101,6 +116,23 @@ public final class ValueDictionary {
       values = builder.build();
     }
     return isFull ? null : codes;
+  }
+
+  /**
+   * Returns the code of each of {@code entries} at one more than its position, or -1 where it is
+   * not known yet. Encoders of the same file share the array and fill it without a lock, since they
+   * write equal values.
+   */
+  int[] getEntryCodes(BytesVector entries) {
+    return codesByEntries.get(
+        entries,
+        _ -> {
+          int[] codes = new int[entries.size() + 1];
+          @SuppressWarnings("ReferenceEquality")
+          boolean isOwnVector = entries == values;
+          Arrays.setAll(codes, index -> isOwnVector || index == NULL_CODE ? index : -1);
+          return codes;
+        });
   }
 
   void markFull() {

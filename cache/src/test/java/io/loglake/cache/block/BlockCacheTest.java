@@ -1,12 +1,15 @@
 package io.loglake.cache.block;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.loglake.core.LogLakeException;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -93,6 +96,36 @@ class BlockCacheTest {
     try (BlockCache cache = createCache(2, 20)) {
       assertThat(readFirstValue(cache, 0)).isNull();
       assertThat(listFiles()).isEmpty();
+    }
+  }
+
+  @Test
+  void refusesReadsWhileReadersReferenceAllMemory() {
+    try (BlockCache cache = createCache(2, 20)) {
+      IntStream.range(0, 10).forEach(name -> insertBlock(cache, name));
+      List<Block> pinned = new ArrayList<>();
+      assertThatThrownBy(
+              () ->
+                  IntStream.range(0, 10).forEach(name -> pinned.add(cache.tryAcquire(group, name))))
+          .isInstanceOf(LogLakeException.class)
+          .hasMessageContaining("pinnedBytes");
+      assertThat(pinned).hasSizeBetween(4, 7);
+      pinned.forEach(Block::release);
+      assertThat(readFirstValue(cache, 9)).isEqualTo(9);
+    }
+  }
+
+  @Test
+  void leavesFreeSpaceOnDiskWhateverItsConfiguredSize() throws IOException {
+    double diskShare = 5.0 * BLOCK_BYTES / directory.toFile().getUsableSpace();
+    try (BlockCache cache =
+        new BlockCache(
+            new BlockCache.Limits(0, 1 << 30, Long.MAX_VALUE, diskShare),
+            directory,
+            Set.of(),
+            new SimpleMeterRegistry())) {
+      IntStream.range(0, 50).forEach(name -> insertBlock(cache, name));
+      assertThat(listFiles()).hasSizeBetween(1, 10);
     }
   }
 

@@ -19,10 +19,10 @@ final class SchedulingPolicy {
   private final AtomicInteger taskCount = new AtomicInteger();
   private final AtomicInteger longTaskCount = new AtomicInteger();
 
-  SchedulingPolicy(int coreCount, Executor threads) {
+  SchedulingPolicy(int coreCount, Executor scanThreads, Executor lookupThreads) {
     this.coreCount = coreCount;
-    scanScheduler = new CpuScheduler(coreCount, threads);
-    lookupScheduler = new CpuScheduler(Math.max(2, coreCount), threads);
+    scanScheduler = new CpuScheduler(coreCount, scanThreads);
+    lookupScheduler = new CpuScheduler(Math.max(2, coreCount), lookupThreads);
   }
 
   int getCoreCount() {

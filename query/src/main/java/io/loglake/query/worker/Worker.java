@@ -40,6 +40,8 @@ public final class Worker implements AutoCloseable {
   private final ExecutorService driverThreads =
       Executors.newCachedThreadPool(
           Thread.ofPlatform().name("query-driver-", 0).daemon().factory());
+  private final ExecutorService scanThreads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("query-scan-", 0).daemon().factory());
   private final ExecutorService requestThreads = Executors.newVirtualThreadPerTaskExecutor();
   private final Map<String, HeldOutput> heldOutputs = new ConcurrentHashMap<>();
 
@@ -58,7 +60,7 @@ public final class Worker implements AutoCloseable {
             catalog,
             scans,
             rpc,
-            new SchedulingPolicy(node.coreCount(), driverThreads),
+            new SchedulingPolicy(node.coreCount(), scanThreads, driverThreads),
             memory,
             new ConcurrentHashMap<>());
     node.meterRegistry()
@@ -222,6 +224,7 @@ public final class Worker implements AutoCloseable {
   public void close() {
     releaseOutputs(_ -> true);
     driverThreads.shutdown();
+    scanThreads.shutdown();
   }
 
   /** Refuses further tasks, which their coordinators then send to another worker. */
