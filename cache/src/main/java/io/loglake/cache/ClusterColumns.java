@@ -31,6 +31,7 @@ final class ClusterColumns {
   private static final int MIN_FILE_ROWS = 1000;
   private static final int SAMPLE_RANGE_COUNT = 4;
   private static final int SAMPLE_RANGE_ROWS = 4096;
+  private static final int SAMPLE_RANGE_BYTES = 1 << 20;
   private static final int MIN_REPEATED_KEY_ROWS = 200;
   private static final int MAX_PROMPT_ATTEMPTS = 8;
   private static final long RETRY_INTERVAL_MILLIS = 600_000;
@@ -131,12 +132,14 @@ final class ClusterColumns {
                     })
         .forEach(columns::add);
     int stride = (int) (file.rowCount() / SAMPLE_RANGE_COUNT);
+    int rangeRowCount =
+        Math.clamp(
+            SAMPLE_RANGE_BYTES / Math.max(1, file.widestColumnBytes()), 1, SAMPLE_RANGE_ROWS);
     List<RowRange> rows =
         IntStream.range(0, SAMPLE_RANGE_COUNT)
             .mapToObj(
                 index ->
-                    new RowRange(
-                        index * stride, index * stride + Math.min(stride, SAMPLE_RANGE_ROWS)))
+                    new RowRange(index * stride, index * stride + Math.min(stride, rangeRowCount)))
             .toList();
     FetchedRows sample =
         Futures.await(

@@ -10,6 +10,14 @@ import java.util.stream.IntStream;
  * Files whose rows in one shard are cached together: one segment, or the parts of one large file.
  */
 final class FileSet {
+  /**
+   * A segment is built one column at a time on the heap, so a column wider than this limits its
+   * rows.
+   */
+  private static final int WIDE_COLUMN_BYTES = 256;
+
+  private static final int WIDE_COLUMN_BYTES_PER_WEIGHT = 32;
+
   final List<DataFile> files;
   final List<Segment> segments;
   final long estimatedRowCount;
@@ -52,7 +60,14 @@ final class FileSet {
    */
   static long estimateWeight(DataFile file, Shard shard) {
     return estimateRowCount(file, shard)
-        * Math.max(1, file.sizeBytes() / Math.max(1, file.rowCount()) / 48);
+        * Math.max(computeRowWeight(file), file.sizeBytes() / Math.max(1, file.rowCount()) / 48);
+  }
+
+  /** Returns how many ordinary rows take as much heap to decode as one row of {@code file}. */
+  static int computeRowWeight(DataFile file) {
+    return file.widestColumnBytes() > WIDE_COLUMN_BYTES
+        ? file.widestColumnBytes() / WIDE_COLUMN_BYTES_PER_WEIGHT
+        : 1;
   }
 
   private static long estimateRowCount(DataFile file, Shard shard) {

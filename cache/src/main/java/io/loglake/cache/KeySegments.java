@@ -78,7 +78,8 @@ final class KeySegments {
         rowCount +=
             file.buckets().contains(bucket)
                 ? file.hotBucketRowCounts()
-                    .getOrDefault(bucket, file.rowCount() / file.buckets().getBucketCount())
+                        .getOrDefault(bucket, file.rowCount() / file.buckets().getBucketCount())
+                    * FileSet.computeRowWeight(file)
                 : 0;
       }
     }

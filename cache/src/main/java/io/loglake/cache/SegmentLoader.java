@@ -120,9 +120,7 @@ final class SegmentLoader implements AutoCloseable {
 
   private void submitBuild(Segment segment, ReadPriority priority, long sequence, Runnable build) {
     Executor executor =
-        segment.keys != null
-            ? lookupLoads
-            : segment.estimatedRowCount < SMALL_SEGMENT_ROWS ? smallLoads : largeLoads;
+        segment.keys != null ? lookupLoads : isSmall(segment) ? smallLoads : largeLoads;
     executor.execute(
         new Task(
             priority,
@@ -139,6 +137,13 @@ final class SegmentLoader implements AutoCloseable {
               segment.runningBuild.set(null);
               completion.complete(null);
             }));
+  }
+
+  private static boolean isSmall(Segment segment) {
+    return segment.files.stream()
+        .allMatch(
+            file ->
+                segment.estimatedRowCount * FileSet.computeRowWeight(file) < SMALL_SEGMENT_ROWS);
   }
 
   private static ThreadPoolExecutor createExecutor(String namePrefix, int threadCount) {

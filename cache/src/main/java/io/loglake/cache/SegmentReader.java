@@ -8,6 +8,7 @@ import io.loglake.cache.column.Runs;
 import io.loglake.cache.column.TimeColumn;
 import io.loglake.cache.column.VectorParts;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.ColumnVector;
@@ -148,6 +149,11 @@ public final class SegmentReader implements AutoCloseable {
                       sourceRows))
           .toList();
     };
+  }
+
+  /** Returns the mean decoded bytes a row of the widest column in any file of the segment. */
+  public int getWidestColumnBytes() {
+    return segment.files.stream().mapToInt(DataFile::widestColumnBytes).max().orElse(0);
   }
 
   @Override

@@ -1,9 +1,11 @@
 package io.loglake.format;
 
+import com.google.common.primitives.Longs;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DictionaryVector;
 import io.loglake.core.vector.LongVector;
@@ -47,6 +49,7 @@ public final class DataFileWriter {
   private final List<List<ColumnChunkWriter>> writersByColumn;
   private final List<ColumnChunkWriter> writers;
   private final IndexBuilder index = new IndexBuilder();
+  private final long[] textBytesByColumn;
   private long rowCount;
   private long rowChecksum;
 
@@ -62,6 +65,7 @@ public final class DataFileWriter {
                         .map(leaf -> new ColumnChunkWriter(leaf, dictionaryBytes))
                         .toList())
             .toList();
+    textBytesByColumn = new long[writersByColumn.size()];
     writers = writersByColumn.stream().flatMap(List::stream).toList();
   }
 
@@ -146,6 +150,7 @@ public final class DataFileWriter {
     for (RowRange page : pages) {
       ColumnVector values = source.gatherRows(page.start(), page.getRowCount());
       checksum.addValues(column, values, page.start());
+      textBytesByColumn[columnIndex] += estimateTextBytes(values);
       if (column.fieldId() == schema.bucketFieldId()) {
         index.addKeys(values);
       }
@@ -160,6 +165,22 @@ public final class DataFileWriter {
         leaves.getFirst().writeFlatPage(values, codec);
       }
     }
+  }
+
+  /**
+   * Estimates the decoded size of text, assuming that all entries of a dictionary are equally
+   * frequent.
+   */
+  private static long estimateTextBytes(ColumnVector values) {
+    return switch (values) {
+      case BytesVector text -> text.offsets()[text.size()] - text.offsets()[0];
+      case DictionaryVector codes ->
+          codes.size()
+              * estimateTextBytes(codes.dictionary())
+              / Math.max(1, codes.dictionary().size());
+      case MapVector maps -> estimateTextBytes(maps.keys()) + estimateTextBytes(maps.values());
+      default -> 0;
+    };
   }
 
   /** Assembles the file, which needs at least one row. The writer cannot be used afterwards. */
@@ -208,7 +229,8 @@ public final class DataFileWriter {
             index.getBuckets(),
             index.getTimes(),
             rowChecksum,
-            index.findHotBuckets()),
+            index.findHotBuckets(),
+            (int) (Longs.max(textBytesByColumn) / rowCount)),
         content.array());
   }
 

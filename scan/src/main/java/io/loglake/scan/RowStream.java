@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class RowStream implements BatchStream {
   private static final int BATCH_ROWS = 4096;
 
+  /** A wider row counts as several toward {@link #BATCH_ROWS}, which bounds a batch's bytes. */
+  private static final int ROW_BYTES = 1024;
+
   /** A scan without keys reads this many row ranges of a segment from pages rather than load it. */
   private static final int MAX_PAGE_READ_RANGES = 32;
 
@@ -178,6 +181,7 @@ final class RowStream implements BatchStream {
     private @Nullable Selection selection;
     private List<Condition> remainingConditions = List.of();
     private int nextRun;
+    private int rowWeight = 1;
 
     ShardCursor(Shard shard) {
       this.shard = task.openShard(shard, expectsFewRows ? List.of() : allColumns);
@@ -196,9 +200,10 @@ final class RowStream implements BatchStream {
         selection = filter.selectWithoutDecoding(reader, remainingConditions);
         task.recordRows(reader, selection);
         nextRun = 0;
+        rowWeight = Math.clamp(reader.getWidestColumnBytes() / ROW_BYTES, 1, BATCH_ROWS);
       }
       RowRanges ranges = new RowRanges();
-      nextRun = selection.collectRanges(nextRun, BATCH_ROWS, ranges);
+      nextRun = selection.collectRanges(nextRun, BATCH_ROWS / rowWeight, ranges);
       boolean isLastBatch = nextRun == reader.getRuns().getRunCount();
       if (ranges.getCount() > 0) {
         readRows(
@@ -227,7 +232,7 @@ final class RowStream implements BatchStream {
       }
       Supplier<List<ColumnVector>> pages = rows.reader.fetchValues(missing, rows.ranges);
       rows.readBatch(allColumns.stream().filter(column -> !missing.contains(column)).toList());
-      pendingRowCount += rows.getRowCount();
+      pendingRowCount += rows.getRowCount() * rowWeight;
       pendingBatches.add(
           () -> {
             List<ColumnVector> vectors = pages.get();

@@ -11,6 +11,7 @@ import io.loglake.core.table.Column;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.type.DataType;
+import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.Vectors;
 import io.loglake.engine.SimpleQueryContext;
 import io.loglake.engine.plan.Expression;
@@ -22,6 +23,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -137,6 +139,24 @@ class KernelFallbackTest {
                 .createSource(table.getSnapshot(), SHARDS, new SimpleQueryContext())
                 .tryOpen(plan))
         .isNotNull();
+  }
+
+  @Test
+  void boundsTheBytesOfBatchesOfWideCompressibleText() {
+    String padding = "x".repeat(100_000);
+    IntStream.range(0, 2000).forEach(row -> addRow(row, row, row + padding, row));
+    execute(Plans.aggregate(plans.scan(List.of()), List.of(), List.of(Measure.of("count"))));
+
+    List<Batch> batches =
+        Objects.requireNonNull(
+                table
+                    .service
+                    .createSource(table.getSnapshot(), SHARDS, new SimpleQueryContext())
+                    .tryOpen(plans.scan(List.of())))
+            .readAll();
+
+    assertThat(batches.stream().mapToInt(Batch::rowCount).sum()).isEqualTo(2000);
+    assertThat(batches).allSatisfy(batch -> assertThat(batch.getSizeBytes()).isLessThan(8 << 20));
   }
 
   private void addRow(long key, long timeMillis, String kind, long number) {

@@ -11,6 +11,8 @@ import java.util.Map;
  * @param rowChecksum an order-independent checksum; the sum over files is invariant under
  *     compaction
  * @param hotBucketRowCounts the row counts of the few buckets far larger than the others
+ * @param widestColumnBytes the mean decoded bytes a row of the largest text or map column; 0 if
+ *     unknown
  */
 public record DataFile(
     String path,
@@ -21,4 +23,28 @@ public record DataFile(
     BucketRange buckets,
     TimeRange times,
     long rowChecksum,
-    Map<Integer, Long> hotBucketRowCounts) {}
+    Map<Integer, Long> hotBucketRowCounts,
+    int widestColumnBytes) {
+  public DataFile(
+      String path,
+      int level,
+      long rowCount,
+      long sizeBytes,
+      int footerBytes,
+      BucketRange buckets,
+      TimeRange times,
+      long rowChecksum,
+      Map<Integer, Long> hotBucketRowCounts) {
+    this(
+        path,
+        level,
+        rowCount,
+        sizeBytes,
+        footerBytes,
+        buckets,
+        times,
+        rowChecksum,
+        hotBucketRowCounts,
+        0);
+  }
+}
