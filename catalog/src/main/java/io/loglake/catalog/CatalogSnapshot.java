@@ -1,5 +1,7 @@
 package io.loglake.catalog;
 
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.table.TableSnapshot;
 import java.util.List;
 import java.util.Optional;
@@ -13,6 +15,15 @@ public interface CatalogSnapshot extends AutoCloseable {
   Optional<TableSnapshot> findTable(String name);
 
   Optional<TableSnapshot> findTable(long tableId);
+
+  /** Returns the table called {@code name}, or throws {@code UNDEFINED_TABLE}. */
+  default TableSnapshot getTable(String name) {
+    return findTable(name)
+        .orElseThrow(
+            () ->
+                new LogLakeException(
+                    ErrorCode.UNDEFINED_TABLE, "Table \"%s\" does not exist".formatted(name)));
+  }
 
   /**
    * Returns the paths of all data files, rejected files and manifests. May block to load manifests.

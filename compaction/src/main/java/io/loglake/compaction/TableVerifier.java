@@ -4,7 +4,6 @@ import io.loglake.blob.BlobObjectStore;
 import io.loglake.blob.ReplicaReport;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
-import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.storage.ObjectStore;
@@ -70,14 +69,7 @@ public final class TableVerifier {
       Catalog catalog, ObjectStore store, String tableName, int threadCount) {
     try (CatalogSnapshot snapshot = catalog.openLatestSnapshot();
         ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
-      TableSnapshot table =
-          snapshot
-              .findTable(tableName)
-              .orElseThrow(
-                  () ->
-                      new LogLakeException(
-                          ErrorCode.UNDEFINED_TABLE,
-                          "Table \"%s\" does not exist".formatted(tableName)));
+      TableSnapshot table = snapshot.getTable(tableName);
       TableVerifier verifier = new TableVerifier(store, table.getSourcePositions());
       List<DataFile> files = table.findFiles(BucketRange.ALL, TimeRange.ALL);
       List<Future<List<String>>> checks = new ArrayList<>();

@@ -58,13 +58,7 @@ public final class IngestAdmin {
    */
   public int resumePartitions(String tableName) {
     try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
-      TableSnapshot table =
-          snapshot
-              .findTable(tableName)
-              .orElseThrow(
-                  () ->
-                      new LogLakeException(
-                          ErrorCode.UNDEFINED_TABLE, "Table does not exist: " + tableName));
+      TableSnapshot table = snapshot.getTable(tableName);
       topics.createTopicIfMissing(table.getDefinition());
       SourceTopics.Topic topic =
           topics
