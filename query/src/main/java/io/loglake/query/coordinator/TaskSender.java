@@ -80,9 +80,7 @@ final class TaskSender {
                 }
                 throw cause;
               }
-              if (!template.isLookup) {
-                services.router().recordProgress(node);
-              }
+
               query.recordTask(node, System.nanoTime() - startNanos);
               return readReply(ByteBuffer.wrap(reply));
             });

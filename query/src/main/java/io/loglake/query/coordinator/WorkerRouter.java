@@ -1,5 +1,8 @@
 package io.loglake.query.coordinator;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.loglake.core.Json;
 import io.loglake.core.cluster.Membership;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.query.layout.LayoutService;
@@ -22,14 +25,15 @@ public final class WorkerRouter {
   /** How long a node is avoided after a call to it failed; the catalog marks it down meanwhile. */
   private static final long SUSPICION_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final Duration PROBE_INTERVAL = Duration.ofSeconds(3);
 
   private final NodeInfo self;
   private final Membership membership;
   private final Worker localWorker;
   private final RpcClient rpc;
   private final Map<String, Long> failureNanosByNode = new ConcurrentHashMap<>();
-  private final Map<String, Long> progressNanosByNode = new ConcurrentHashMap<>();
+  private final Cache<String, CompletableFuture<Boolean>> stallProbes =
+      Caffeine.newBuilder().expireAfterWrite(PROBE_INTERVAL).build();
   private volatile View view = new View(List.of(), Map.of());
 
   public WorkerRouter(NodeInfo self, Membership membership, Worker localWorker, RpcClient rpc) {
@@ -74,16 +78,19 @@ public final class WorkerRouter {
         : rpc.call(worker.rpcAddress(), Protocol.RUN_TASK, message, timeout);
   }
 
-  void recordProgress(NodeInfo worker) {
-    progressNanosByNode.put(worker.nodeId(), System.nanoTime());
-  }
-
   /**
-   * Returns whether {@code worker} has finished no scan lately, as opposed to having a long queue.
+   * Returns whether {@code worker} has said that it finishes no scans, as opposed to having a long
+   * queue. Does not block.
    */
   boolean isStalled(NodeInfo worker) {
-    Long progressNanos = progressNanosByNode.get(worker.nodeId());
-    return progressNanos != null && System.nanoTime() - progressNanos > STALL_NANOS;
+    return stallProbes
+        .get(
+            worker.rpcAddress(),
+            address ->
+                rpc.call(address, Protocol.CHECK_STALL, new byte[0], PROBE_INTERVAL)
+                    .handle(
+                        (reply, failure) -> failure != null || Json.decode(reply, Boolean.class)))
+        .getNow(false);
   }
 
   void recordFailure(NodeInfo worker) {

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * Computes the next layout of a table. Before the first query, each node gets one contiguous run of
@@ -29,7 +28,12 @@ final class LayoutPlanner {
 
   private static final long MAX_SPLIT_ROW_COUNT_PER_NODE = 16_000_000;
   private static final long MAX_REBUILD_ROW_COUNT_PER_NODE = 8_000_000;
-  private static final double MAX_WARMING_SHARE = 0.25;
+  private static final double MAX_WARMING_SHARE = 0.5;
+  private static final double IDLE_LOAD_RATIO = 0.6;
+
+  /** At most one in this many nodes gives up shards in a round, which bounds the cache misses. */
+  private static final int NODES_PER_SOURCE = 8;
+
   private static final int MAX_FRAGMENTATION = 4;
 
   private final TableSize size;
@@ -100,7 +104,7 @@ final class LayoutPlanner {
 
   /** Returns the nodes whose last measured load does not describe their current shards. */
   private Set<String> findUnsettledNodes(ShardLayout previous) {
-    Set<String> nodeIds = new HashSet<>(warmingNodeIds);
+    Set<String> nodeIds = new HashSet<>();
     for (Entry entry : previous.entries()) {
       if (!entry.nextOwner().isEmpty() || !retainedNodeIds.contains(entry.owner())) {
         nodeIds.addAll(
@@ -167,64 +171,68 @@ final class LayoutPlanner {
         "");
   }
 
-  /** Pairs the busiest nodes with the idlest and starts one move per pair and core. */
+  /**
+   * Starts moves from the busiest nodes. A shard goes to its standby, which has it on disk, if that
+   * node is below the mean load, and otherwise to the idlest node.
+   */
   private void moveShards(
       List<Entry> entries, Map<String, Long> busyNanosByNode, Set<String> unsettledNodeIds) {
-    // Without measurements, load is the estimated cost, and only a gross imbalance such as a new
-    // node
-    // counts.
-    boolean isMeasured = !busyNanosByNode.isEmpty();
+    // Without measurements, load is the estimated cost, and only a gross imbalance counts.
     Map<String, Long> costByOwner = sumCostsByOwner(entries);
-    Map<String, Long> loadByOwner = isMeasured ? busyNanosByNode : costByOwner;
-    Map<String, List<Integer>> indexesByOwner =
-        IntStream.range(0, entries.size())
-            .boxed()
-            .collect(Collectors.groupingBy(index -> entries.get(index).owner()));
+    Map<String, Long> loadByOwner = busyNanosByNode.isEmpty() ? costByOwner : busyNanosByNode;
+    double meanLoad =
+        workers.keySet().stream().mapToDouble(nodeId -> loadByOwner.getOrDefault(nodeId, 0L)).sum()
+            / coreCount;
     List<NodeLoad> loads =
         workers.values().stream()
-            .map(
-                worker ->
-                    new NodeLoad(
-                        worker,
-                        (double) loadByOwner.getOrDefault(worker.nodeId(), 0L)
-                            / worker.coreCount()))
-            .sorted(Comparator.comparingDouble(NodeLoad::loadPerCore))
+            .filter(worker -> !unsettledNodeIds.contains(worker.nodeId()))
+            .map(worker -> new NodeLoad(worker, loadByOwner.getOrDefault(worker.nodeId(), 0L)))
+            .sorted(Comparator.comparingDouble(load -> load.loadPerCore))
             .toList();
-    double meanLoad =
-        loads.stream().mapToDouble(load -> load.loadPerCore * load.node.coreCount()).sum()
-            / coreCount;
-    loads = loads.stream().filter(load -> !unsettledNodeIds.contains(load.node.nodeId())).toList();
-    for (int rank = 0; rank < loads.size() / 2; rank++) {
-      NodeLoad target = loads.get(rank);
-      NodeLoad source = loads.get(loads.size() - 1 - rank);
-      boolean isImbalanced =
-          isMeasured
-              ? source.loadPerCore > MAX_LOAD_RATIO * meanLoad
-                  || target.loadPerCore * MAX_LOAD_RATIO * MAX_LOAD_RATIO < meanLoad
-              : target.loadPerCore < meanLoad * 0.6;
-      double gap = source.loadPerCore - target.loadPerCore;
-      int remainingMoveCount = isImbalanced ? target.node.coreCount() : 0;
-
-      // Shards that the target keeps warm as their standby move first.
-      for (int index :
-          indexesByOwner.getOrDefault(source.node.nodeId(), List.of()).stream()
-              .sorted(
-                  Comparator.comparing(
-                      candidate -> !entries.get(candidate).standby().equals(target.node.nodeId())))
-              .toList()) {
-        Entry entry = entries.get(index);
-        double gapReduction =
-            source.loadPerCore
-                * source.node.coreCount()
-                * size.estimateCost(entry.shard())
-                / costByOwner.getOrDefault(entry.owner(), 1L)
-                * (1.0 / source.node.coreCount() + 1.0 / target.node.coreCount());
-        if (remainingMoveCount > 0 && gapReduction < 1.3 * gap) {
-          entries.set(
-              index,
-              new Entry(entry.shard(), entry.owner(), entry.standby(), target.node.nodeId()));
-          gap -= gapReduction;
-          remainingMoveCount--;
+    boolean hasIdleNode =
+        !loads.isEmpty() && loads.getFirst().loadPerCore < IDLE_LOAD_RATIO * meanLoad;
+    double maxLoad =
+        hasIdleNode
+            ? meanLoad
+            : busyNanosByNode.isEmpty() ? Double.MAX_VALUE : MAX_LOAD_RATIO * meanLoad;
+    for (NodeLoad source :
+        loads.reversed().stream()
+            .filter(load -> load.loadPerCore > maxLoad)
+            .limit(Math.ceilDiv(workers.size(), NODES_PER_SOURCE))
+            .toList()) {
+      double loadPerCost =
+          source.loadPerCore
+              * source.node.coreCount()
+              / costByOwner.getOrDefault(source.node.nodeId(), 1L);
+      for (boolean requiresStandby : new boolean[] {!busyNanosByNode.isEmpty(), false}) {
+        for (int index = 0; index < entries.size() && source.loadPerCore > meanLoad; index++) {
+          Entry entry = entries.get(index);
+          double shardLoad = loadPerCost * size.estimateCost(entry.shard());
+          NodeLoad target =
+              !entry.owner().equals(source.node.nodeId()) || !entry.nextOwner().isEmpty()
+                  ? null
+                  : loads.stream()
+                      .filter(
+                          load -> !requiresStandby || load.node.nodeId().equals(entry.standby()))
+                      .filter(
+                          load ->
+                              load.loadPerCore < meanLoad
+                                  && load.receivedCount < load.node.coreCount()
+                                  && !warmingNodeIds.contains(load.node.nodeId()))
+                      .filter(
+                          load ->
+                              load.loadPerCore + shardLoad / load.node.coreCount()
+                                  < source.loadPerCore)
+                      .findFirst()
+                      .orElse(null);
+          if (target != null) {
+            entries.set(
+                index,
+                new Entry(entry.shard(), entry.owner(), entry.standby(), target.node.nodeId()));
+            source.loadPerCore -= shardLoad / source.node.coreCount();
+            target.loadPerCore += shardLoad / target.node.coreCount();
+            target.receivedCount++;
+          }
         }
       }
     }
@@ -269,5 +277,15 @@ final class LayoutPlanner {
             node -> HashCommon.murmurHash3(shardKey << 32 ^ node.nodeId().hashCode())));
   }
 
-  private record NodeLoad(NodeInfo node, double loadPerCore) {}
+  /** The load that a node is expected to have after the moves started so far. */
+  private static final class NodeLoad {
+    final NodeInfo node;
+    double loadPerCore;
+    int receivedCount;
+
+    NodeLoad(NodeInfo node, long load) {
+      this.node = node;
+      loadPerCore = (double) load / node.coreCount();
+    }
+  }
 }

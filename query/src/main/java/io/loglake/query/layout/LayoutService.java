@@ -53,6 +53,7 @@ public final class LayoutService {
   private final Map<Long, Map<String, Long>> loadByTable = new HashMap<>();
   private final Set<String> warmingNodeIds = new HashSet<>();
   private Map<Long, List<Integer>> fieldIdsInUseByTable = Map.of();
+  private final long startNanos = System.nanoTime();
   private long measurementStartNanos = System.nanoTime();
 
   public LayoutService(NodeContext node, Catalog catalog, RpcClient rpc) {
@@ -85,6 +86,12 @@ public final class LayoutService {
     List<NodeInfo> workers = findLiveWorkers(catalog.getNodes());
     long nowNanos = System.nanoTime();
     workers.forEach(worker -> lastUpNanosByNode.put(worker.nodeId(), nowNanos));
+    // A planner that has just started cannot know how long a node has been down.
+    if (nowNanos - startNanos < RETENTION_NANOS) {
+      catalog
+          .getNodes()
+          .forEach(member -> lastUpNanosByNode.putIfAbsent(member.nodeId(), startNanos));
+    }
     lastUpNanosByNode.values().removeIf(lastUpNanos -> nowNanos - lastUpNanos > RETENTION_NANOS);
     // Only the first nodes compete for the lease, which keeps its traffic independent of cluster
     // size.
@@ -138,12 +145,13 @@ public final class LayoutService {
     }
     if (isMeasurementComplete) {
       loadByTable.clear();
-      warmingNodeIds.clear();
+
       measurementStartNanos = nowNanos;
     }
   }
 
   private void collectLoad(List<NodeInfo> workers) {
+    warmingNodeIds.clear();
     byte[] request = Json.encode(new Protocol.LoadRequest(fieldIdsInUseByTable));
     List<CompletableFuture<Protocol.LoadReport>> reports =
         workers.stream()

@@ -27,6 +27,9 @@ public final class Protocol {
   public static final RpcMethod RELEASE_QUERY = new RpcMethod("query.release", false);
   public static final RpcMethod TAKE_LOAD = new RpcMethod("query.take_load", false);
 
+  /** The reply is a JSON boolean: whether the worker has lately finished no scan task. */
+  public static final RpcMethod CHECK_STALL = new RpcMethod("query.check_stall", false);
+
   private Protocol() {}
 
   /**

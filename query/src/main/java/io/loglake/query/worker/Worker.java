@@ -35,6 +35,9 @@ public final class Worker implements AutoCloseable {
   /** An output larger than this many times its inline limit is not encoded just to measure it. */
   private static final int MAX_ENCODING_RATIO = 16;
 
+  private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private volatile long lastScanNanos = System.nanoTime();
   private final String address;
   private final Task.Resources resources;
   private final ExecutorService driverThreads =
@@ -65,6 +68,11 @@ public final class Worker implements AutoCloseable {
             new ConcurrentHashMap<>());
     node.meterRegistry()
         .gauge("loglake.query.tasks", resources.policy(), SchedulingPolicy::getTaskCount);
+    server.registerHandler(
+        Protocol.CHECK_STALL,
+        _ ->
+            CompletableFuture.completedFuture(
+                Json.encode(System.nanoTime() - lastScanNanos > STALL_NANOS)));
     server.registerHandler(Protocol.RUN_TASK, this::runTask);
     server.registerHandler(
         Protocol.FETCH_OUTPUT,
@@ -169,6 +177,9 @@ public final class Worker implements AutoCloseable {
   }
 
   private byte[] createResponse(Task task, boolean isComplete) {
+    if (!task.getRequest().isLookup()) {
+      lastScanNanos = System.nanoTime();
+    }
     long sizeBytes = task.getOutput().getSizeBytes();
     int maxInlineBytes = task.getRequest().maxInlineBytes();
     if (isComplete && sizeBytes <= (long) MAX_ENCODING_RATIO * maxInlineBytes) {
