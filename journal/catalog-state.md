@@ -77,5 +77,5 @@ connections while no read succeeds. That run (16 machines, 98978ec) had no viola
 nodes; two-way and one-way zone cuts; a destroyed catalog and Kafka node) had no violation in 793,524 records
 and 22,512 reads, and freshness p50 5.3 s, p99 30.8 s, max 38.1 s.
 
-Locally, seeds 1 to 14 (280 faults, each on the newest commit of its time) showed no violation. Freshness p99
+Locally, seeds 1 to 15 (300 faults, each on the newest commit of its time) showed no violation. Freshness p99
 was 7 to 24 s by seed. The longest delay was 61 s, in an `overlap` that left one usable Kafka node of three.
