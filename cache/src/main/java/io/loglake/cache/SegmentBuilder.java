@@ -20,9 +20,11 @@ import io.loglake.format.FetchedRows;
 import io.loglake.format.RowRange;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -36,6 +38,10 @@ final class SegmentBuilder {
   private final TableSchema schema;
   private final Map<Object, Block> blocks;
   private final float score;
+
+  /** Blocks that are built again only as a by-product, which is no request for them. */
+  private final Set<Object> uncountedNames = new HashSet<>();
+
   private long fetchedBytes;
 
   /** {@code blocks} receives every block that the builder references; the caller releases them. */
@@ -88,6 +94,14 @@ final class SegmentBuilder {
     List<List<RowRange>> fileRows = origin != null ? origin.fileRows() : findFileRows();
     if (clusterColumn != null && !missing.contains(clusterColumn)) {
       missing.add(clusterColumn);
+    }
+    if (origin != null) {
+      uncountedNames.addAll(
+          segment.listBlockNames(
+              clusterColumn == null || columns.contains(clusterColumn)
+                  ? List.of()
+                  : List.of(clusterColumn)));
+      uncountedNames.remove(requiredName);
     }
     List<Column> fetched = new ArrayList<>(missing);
     fetched.addAll(
@@ -274,7 +288,8 @@ final class SegmentBuilder {
 
   private void insertBlock(Object name, Block block) {
     if (blocks.putIfAbsent(name, block) == null) {
-      table.blocks.insertBlock(segment.blocks, name, block, score);
+      table.blocks.insertBlock(
+          segment.blocks, name, block, uncountedNames.contains(name) ? 0 : score);
     } else {
       block.release();
     }

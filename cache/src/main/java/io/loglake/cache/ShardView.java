@@ -5,7 +5,9 @@ import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.ColumnVector;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Segments that hold exactly the rows of one shard at one snapshot.
@@ -73,6 +75,7 @@ public final class ShardView {
   private static List<SegmentReader> openReaders(
       List<Segment> selected, List<Column> expectedColumns, TimeRange times, ReadContext context) {
     List<SegmentReader> readers = new ArrayList<>(selected.size());
+    Set<Segment> requested = new HashSet<>();
     for (Segment segment : selected) {
       int next = readers.size() + 1;
       readers.add(
@@ -83,6 +86,7 @@ public final class ShardView {
               name ->
                   readAhead(
                       selected.subList(next, selected.size()),
+                      requested,
                       name,
                       expectedColumns,
                       times,
@@ -92,11 +96,12 @@ public final class ShardView {
   }
 
   /**
-   * Starts to load the next segments that also lack the block {@code name}. Without {@code
-   * columns}, a scan is likely to stop early.
+   * Starts to load the next segments that also lack the block {@code name}, each once. Without
+   * {@code columns}, a scan is likely to stop early.
    */
   private static void readAhead(
       List<Segment> later,
+      Set<Segment> requested,
       Object name,
       List<Column> columns,
       TimeRange times,
@@ -111,11 +116,18 @@ public final class ShardView {
       if (segment.getTimes().overlaps(times)
           && !segment.blocks.contains(name)
           && (segment.keys != null || !columns.isEmpty())) {
-        segment.table.loader.readAhead(
-            segment,
-            name instanceof Integer ? Segment.Structure.RUNS : name,
-            columns,
-            context.getPriority());
+        // In a full cache, blocks that are read ahead would be evicted before their use.
+        boolean isKept =
+            segment.keys != null
+                || segment.table.blocks.hasFreeMemory()
+                || segment.table.blocks.hasFreeDisk();
+        if (isKept && requested.add(segment)) {
+          segment.table.loader.readAhead(
+              segment,
+              name instanceof Integer ? Segment.Structure.RUNS : name,
+              columns,
+              context.getPriority());
+        }
         rowCount += segment.estimatedRowCount;
         segmentCount++;
       }

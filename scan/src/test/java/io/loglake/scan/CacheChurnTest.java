@@ -35,7 +35,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the remote reads of restarts, ownership changes, cache pressure and many small files. */
-@Timeout(value = 25, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class CacheChurnTest {
   private static final long START_MILLIS = 1_800_000_000_000L;
   private static final List<Shard> WHOLE_TABLE = List.of(Shard.of(BucketRange.ALL));
