@@ -195,6 +195,7 @@ final class LayoutPlanner {
         hasIdleNode
             ? meanLoad
             : busyNanosByNode.isEmpty() ? Double.MAX_VALUE : MAX_LOAD_RATIO * meanLoad;
+    double maxTargetLoad = busyNanosByNode.isEmpty() ? IDLE_LOAD_RATIO * meanLoad : meanLoad;
     for (NodeLoad source :
         loads.reversed().stream()
             .filter(load -> load.loadPerCore > maxLoad)
@@ -204,7 +205,7 @@ final class LayoutPlanner {
           source.loadPerCore
               * source.node.coreCount()
               / costByOwner.getOrDefault(source.node.nodeId(), 1L);
-      for (boolean requiresStandby : new boolean[] {!busyNanosByNode.isEmpty(), false}) {
+      for (boolean requiresStandby : new boolean[] {true, false}) {
         for (int index = 0; index < entries.size() && source.loadPerCore > meanLoad; index++) {
           Entry entry = entries.get(index);
           double shardLoad = loadPerCost * size.estimateCost(entry.shard());
@@ -216,7 +217,7 @@ final class LayoutPlanner {
                           load -> !requiresStandby || load.node.nodeId().equals(entry.standby()))
                       .filter(
                           load ->
-                              load.loadPerCore < meanLoad
+                              load.loadPerCore < maxTargetLoad
                                   && load.receivedCount < load.node.coreCount()
                                   && !warmingNodeIds.contains(load.node.nodeId()))
                       .filter(
