@@ -78,7 +78,7 @@ was in the page cache.
 | Uncapped | | 3.58 s, 4.08 s | 1 |
 | 110 MiB (25%) | Uncapped | 5.50 s | 1.3 to 1.5 |
 | 64 MiB (15%) | Uncapped | 5.93 s | 1.5 to 1.7 |
-| 110 MiB (25%) | None | Over 1 s a query instead of about 10 ms; stopped | About 100 |
+| 110 MiB (25%) | None | 34.9 s against 2.05 s uncapped, with 10 queries a shape; with 60, stopped unfinished after 3 minutes | 17 or more |
 
 With both tiers capped, the target of 2 is far out of reach for this design. With log-uniform ranges, about half of the scanned rows lie outside the newest quarter,
 and a miss costs 300 ns a row where a hit costs about 1. Only sharing each load among all waiting queries, as in a circular scan, could close that gap; not tried.
