@@ -1,6 +1,7 @@
 package io.loglake.ingest;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.Checkpoint;
 import io.loglake.catalog.CommitResult;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,13 +32,13 @@ public final class CheckpointWriter {
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(100);
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(3);
 
-  /** Twice compaction's default target. Only rows that barely compress reach it. */
-  private static final int MAX_FILE_BYTES = 256 << 20;
-
   private final Catalog catalog;
   private final ObjectStore objectStore;
+  private final long targetFileBytes;
 
-  public CheckpointWriter(Catalog catalog, ObjectStore objectStore) {
+  /** A checkpoint whose file would exceed twice {@code targetFileBytes} gets several files. */
+  public CheckpointWriter(Catalog catalog, ObjectStore objectStore, long targetFileBytes) {
+    this.targetFileBytes = targetFileBytes;
     this.catalog = catalog;
     this.objectStore = objectStore;
   }
@@ -90,6 +92,18 @@ public final class CheckpointWriter {
     }
   }
 
+  /** Splits into at most {@code partCount} parts; a single batch is split by rows. */
+  private static List<List<Batch>> splitBatches(List<Batch> batches, int partCount) {
+    if (batches.size() > 1) {
+      return Lists.partition(batches, Math.ceilDiv(batches.size(), partCount));
+    }
+    Batch batch = batches.getFirst();
+    List<Integer> positions = IntStream.range(0, batch.rowCount()).boxed().toList();
+    return Lists.partition(positions, Math.ceilDiv(positions.size(), partCount)).stream()
+        .map(part -> List.of(batch.gather(Ints.toArray(part), part.size())))
+        .toList();
+  }
+
   private List<DataFile> writeFile(long tableId, TableSchema schema, List<Batch> batches) {
     if (batches.stream().allMatch(batch -> batch.rowCount() == 0)) {
       return List.of();
@@ -98,9 +112,13 @@ public final class CheckpointWriter {
     EncodedFile encoded =
         DataFileWriter.writeFile(
             schema, 0, path, batches.stream().filter(batch -> batch.rowCount() > 0).toList());
-    if (encoded.content().length > MAX_FILE_BYTES && batches.size() > 1) {
-      return Lists.partition(batches, Math.ceilDiv(batches.size(), 2)).stream()
-          .flatMap(half -> writeFile(tableId, schema, half).stream())
+    // Splitting cannot shrink a file that consists of one row, or mostly of its footer.
+    if (encoded.content().length > 2 * targetFileBytes
+        && batches.stream().mapToLong(Batch::rowCount).sum() > 1
+        && batches.stream().mapToLong(Batch::getSizeBytes).sum() > targetFileBytes) {
+      int partCount = (int) (encoded.content().length / targetFileBytes);
+      return splitBatches(batches, partCount).stream()
+          .flatMap(part -> writeFile(tableId, schema, part).stream())
           .toList();
     }
     return retryWhileUnavailable(

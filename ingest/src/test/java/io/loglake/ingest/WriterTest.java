@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -403,6 +404,59 @@ class WriterTest {
 
     cluster.assertIds("overload", LongStream.range(0, 400_000));
     waitUntil("released memory", () -> bufferedBytes.value() == 0);
+  }
+
+  @Test
+  void throttlesOnlyWhileCompactionDebtIsPublished() {
+    cluster.createTable("debt", 2);
+    cluster.startWriter("a");
+    cluster.produceIds("debt", 2, 0, 20_000);
+    cluster.assertIds("debt", LongStream.range(0, 20_000));
+    assertThat(cluster.getCount("a", "throttled.seconds")).isZero();
+
+    String key = "compaction/debt/" + cluster.getTable("debt").getDefinition().tableId();
+    assertThat(cluster.catalog.compareAndSetProperty(key, 0, "3.0")).isTrue();
+    AtomicLong nextId = new AtomicLong(20_000);
+    waitUntil(
+        "a throttled reader",
+        () -> {
+          cluster.produceIds("debt", 2, nextId.get(), nextId.addAndGet(20_000));
+          return cluster.getCount("a", "throttled.seconds") > 0;
+        });
+    cluster.assertIds("debt", LongStream.range(0, nextId.get()));
+
+    long version = cluster.catalog.getProperties(key).get(key).version();
+    assertThat(cluster.catalog.compareAndSetProperty(key, version, null)).isTrue();
+    waitUntil(
+        "20,000 records without throttling",
+        () -> {
+          double throttledSeconds = cluster.getCount("a", "throttled.seconds");
+          cluster.produceIds("debt", 2, nextId.get(), nextId.addAndGet(20_000));
+          cluster.assertIds("debt", LongStream.range(0, nextId.get()));
+          return cluster.getCount("a", "throttled.seconds") == throttledSeconds;
+        });
+  }
+
+  @Test
+  void keepsLevel0FilesWithinTwiceTheTargetSize() {
+    cluster.createTable("incompressible", 1);
+    long[] ids = new Random(1).longs(50_000).toArray();
+    try (var producer = cluster.createProducer(Map.of())) {
+      for (long id : ids) {
+        var _ = producer.send(createRecord("incompressible", 0, "{\"id\":" + id + "}"));
+      }
+    }
+
+    cluster.startWriter(
+        "a",
+        cluster.catalog.createClient("a"),
+        cluster.store,
+        Map.of("compaction.target_file_size", "16KiB"));
+
+    cluster.assertIds("incompressible", Arrays.stream(ids).sorted());
+    assertThat(cluster.getFiles("incompressible"))
+        .hasSizeLessThan(200)
+        .allSatisfy(file -> assertThat(file.sizeBytes()).isLessThanOrEqualTo(32 << 10));
   }
 
   @Test

@@ -6,9 +6,11 @@ import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.Checkpoint;
 import io.loglake.catalog.CommitResult;
+import io.loglake.compaction.CompactionSettings;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.config.Settings;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
@@ -22,6 +24,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -176,7 +179,10 @@ public final class Backfill {
               finished.stream().flatMap(checkpoint -> checkpoint.ranges().stream()).toList(),
               files,
               List.of());
-      if (new CheckpointWriter(catalog, table.getCluster().getObjectStore())
+      if (new CheckpointWriter(
+                  catalog,
+                  table.getCluster().getObjectStore(),
+                  new Settings(Map.of()).get(CompactionSettings.TARGET_FILE_SIZE))
               .commitCheckpoint(combined)
           instanceof CommitResult.Conflict conflict) {
         throw new LogLakeException(

@@ -30,7 +30,8 @@ final class SourceReader {
   private static final Logger LOG = LoggerFactory.getLogger(SourceReader.class);
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
   private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
-  private static final Duration FULL_PIPELINE_DELAY = Duration.ofMillis(10);
+  private static final Duration WAIT_INTERVAL = Duration.ofMillis(10);
+  private static final long MAX_THROTTLE_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** How often converted rows go to the pipeline and the tasks are checked. */
   private static final long MAINTENANCE_NANOS = Duration.ofMillis(200).toNanos();
@@ -42,6 +43,7 @@ final class SourceReader {
   private final SessionStarter sessionStarter;
   private final RecordConverter converter;
   private final Counter inputBytesCounter;
+  private final Counter throttledSecondsCounter;
   private final Map<Integer, PartitionTask> tasksByPartition = new HashMap<>();
 
   /** The tasks whose next segment has a range. */
@@ -52,6 +54,8 @@ final class SourceReader {
   private volatile double slowdownFactor = 1;
   private volatile boolean isStopping;
   private long inputBytes;
+  private long conversionNanos;
+  private long conversionEndNanos = System.nanoTime();
 
   SourceReader(
       WriterContext context, TableDefinition table, String topicId, CheckpointPipeline pipeline) {
@@ -62,6 +66,7 @@ final class SourceReader {
     sessionStarter = new SessionStarter(context, table, topicId);
     converter = new RecordConverter(table.schema(), EpochUnit.getTableUnit(table));
     inputBytesCounter = context.getCounter("input.bytes", table);
+    throttledSecondsCounter = context.getCounter("throttled.seconds", table);
     thread =
         Thread.ofPlatform()
             .daemon()
@@ -135,10 +140,17 @@ final class SourceReader {
     long deadlineNanos = System.nanoTime() + MAINTENANCE_NANOS;
     while (System.nanoTime() - deadlineNanos < 0 && !isStopping) {
       if (pipeline.isFull()) {
-        Thread.sleep(FULL_PIPELINE_DELAY);
+        Thread.sleep(WAIT_INTERVAL);
         continue;
       }
-      for (FetchResult result : fetcher.pollResults(POLL_TIMEOUT)) {
+      if (isThrottled()) {
+        Thread.sleep(WAIT_INTERVAL);
+        throttledSecondsCounter.increment(WAIT_INTERVAL.toMillis() / 1e3);
+        continue;
+      }
+      List<FetchResult> results = fetcher.pollResults(POLL_TIMEOUT);
+      long startNanos = System.nanoTime();
+      for (FetchResult result : results) {
         PartitionTask task = Objects.requireNonNull(tasksByPartition.get(result.partition()));
         switch (result) {
           case FetchResult.Batches batches -> convertBatches(task, batches, decoder);
@@ -151,13 +163,20 @@ final class SourceReader {
           deadlineNanos = System.nanoTime();
         }
       }
+      conversionEndNanos = System.nanoTime();
+      conversionNanos = results.isEmpty() ? 0 : conversionEndNanos - startNanos;
     }
     appendSegment();
   }
 
-  private void convertBatches(PartitionTask task, FetchResult.Batches result, BatchDecoder decoder)
-      throws InterruptedException {
-    long startNanos = System.nanoTime();
+  /** Uses the current {@code slowdownFactor}, so a pause ends as soon as the debt is cleared. */
+  private boolean isThrottled() {
+    return System.nanoTime() - conversionEndNanos
+        < Math.min(conversionNanos * (slowdownFactor - 1), (double) MAX_THROTTLE_NANOS);
+  }
+
+  private void convertBatches(
+      PartitionTask task, FetchResult.Batches result, BatchDecoder decoder) {
     long startOffset = task.position.nextOffset();
     long stripeEnd = task.share.getStripeEnd(startOffset);
     for (FetchResult.SourceBatch batch : result.batches()) {
@@ -174,13 +193,6 @@ final class SourceReader {
       task.rangeStart =
           task.position = new SourcePosition(topicId, task.share.findNextOffset(stripeEnd), -1);
       task.isFetching = false;
-    }
-    if (slowdownFactor > 1) {
-      Thread.sleep(
-          Duration.ofNanos(
-              (long)
-                  (Math.min(System.nanoTime() - startNanos, MAINTENANCE_NANOS)
-                      * (slowdownFactor - 1))));
     }
   }
 
@@ -233,7 +245,7 @@ final class SourceReader {
 
   private void waitForPipeline() {
     while (pipeline.isFull() && !isStopping) {
-      Uninterruptibles.sleepUninterruptibly(FULL_PIPELINE_DELAY);
+      Uninterruptibles.sleepUninterruptibly(WAIT_INTERVAL);
     }
   }
 

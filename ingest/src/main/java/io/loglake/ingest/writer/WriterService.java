@@ -3,6 +3,7 @@ package io.loglake.ingest.writer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.compaction.CompactionSettings;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.config.Settings;
 import io.loglake.core.storage.ObjectStore;
@@ -70,7 +71,8 @@ public final class WriterService implements AutoCloseable {
             node,
             catalog,
             new SourceTopics(settings, catalog),
-            new CheckpointWriter(catalog, objectStore),
+            new CheckpointWriter(
+                catalog, objectStore, settings.get(CompactionSettings.TARGET_FILE_SIZE)),
             Executors.newFixedThreadPool(
                 node.coreCount() + 1,
                 Thread.ofPlatform().daemon().name("ingest-encoder-", 0).factory()),
