@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
@@ -48,6 +49,9 @@ public final class Worker implements AutoCloseable {
   private final ExecutorService requestThreads = Executors.newVirtualThreadPerTaskExecutor();
   private final Map<String, HeldOutput> heldOutputs = new ConcurrentHashMap<>();
 
+  /** Encoding a page takes several times its size in heap that no query has reserved. */
+  private final Semaphore encodingPermits;
+
   private volatile boolean isDraining;
 
   public Worker(
@@ -58,6 +62,7 @@ public final class Worker implements AutoCloseable {
       RpcServer server,
       RpcClient rpc) {
     address = server.getAddress();
+    encodingPermits = new Semaphore(node.coreCount());
     resources =
         new Task.Resources(
             catalog,
@@ -212,7 +217,12 @@ public final class Worker implements AutoCloseable {
         partition == null
             ? held.task.getOutput().readPage(request.pageIndex())
             : held.task.getOutput().readPartition(partition);
-    return Protocol.encodeMessage(page.isLast(), List.of(BatchCodec.encode(page.rows())));
+    encodingPermits.acquireUninterruptibly();
+    try {
+      return Protocol.encodeMessage(page.isLast(), List.of(BatchCodec.encode(page.rows())));
+    } finally {
+      encodingPermits.release();
+    }
   }
 
   private void releaseOutputs(Predicate<HeldOutput> predicate) {
