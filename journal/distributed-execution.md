@@ -15,7 +15,7 @@ largest, about 5x the mean range.
 
 The mean is fixed by Little's law, so a policy only moves latency between queries. Arrival order gives every scan about
 the mean. It also keeps only a few tasks per node in memory. Its weakness is a query that runs for minutes, so a task
-that has used 500 ms on every core of a node falls back to a fair share. Lookups use a separate scheduler.
+that has used 500 ms on every core of a node is postponed. Lookups use a separate scheduler.
 Requests carry the query's age, not its start time, so clock skew does not reorder anything.
 
 ## Ownership: a stored layout, not consistent hashing
@@ -37,7 +37,7 @@ One key with 5% of 20 billion rows does not fit one small node's cache. Options 
 | By file | Compaction changes the division, which invalidates the cache. Funnels cannot merge, because late rows make files overlap in time. |
 | By long time ranges that overlap by the funnel window | Exact, but the overlap depends on the query, and fresh traffic still hits one node. |
 | Lower and upper bounds of the level, then a second round for undecided keys | Exact, but needs a second round on most queries. |
-| 10-second cells of event time, dealt out in turn | Chosen. A row's owner never changes, and a cell is complete on one node, so a funnel can reduce it to a few witness events. |
+| Short cells of event time, dealt out in turn | Chosen, and revised below. A row's owner never changes, and a cell is complete on one node, so a funnel can reduce it to a few witness events. |
 
 ## Exchange: decided by the size of the output
 
@@ -45,3 +45,37 @@ An all-to-all exchange costs (nodes x partitions) calls, which is waste for a re
 a small output in its reply and keeps a large one. The next stage runs on the coordinator if everything came back inline,
 and otherwise on as many hash partitions as the bytes justify. A join runs its build side first and broadcasts it if it is small.
 No cardinality estimate is involved, so there is none to be wrong.
+
+## What the machines showed
+
+All runs are `bench peak` on shared VMs; each figure is one run, and changes were not always measured alone.
+
+**Wrong guess: stripes are free.** The first design had 10-second cells and witness events. Cells that short cut sessions to three rows, which
+defeats the run-based kernels. Cells became 30 s, buckets are striped only when one node cannot balance them, and funnels use the bounds that
+were rejected above: for a bot they nearly always meet, and the second round is small. At 64 cores the two nodes with stripes still held
+throughput to 30 scans/s until the balancer had moved their other shards (48 scans/s, against 60 at 32 cores). The layout now counts a stripe row twice.
+
+**A long task starved.** Its deadline moved by its CPU time multiplied by the number of tasks. A query that paid for a cold cache waited 53 s while
+the others took 1 s. Long tasks now share about half a node, and a deadline never passes the present.
+
+**Hedging on latency alone is harmful when nodes differ in speed.** A slow node's queue looks like a stall, so standbys loaded shards that they did not need.
+
+| Rule | Result at 213 query nodes |
+|---|---|
+| Five times the median, and this coordinator has had no reply from the node for 10 s | About 6 hedges a query, because a coordinator has 1.4 queries in flight. 34 scans/s and p50 about 9 s in minutes 6 and 7, read from one load machine's log. |
+| The worker itself reports no finished scan for 10 s; the balancer also moves shards off nodes that are still warming | No hedges. 32.4 scans/s and p50 9 s over 8 minutes. |
+
+So the second rule gained no throughput: the surplus hedges had been balancing load by accident. It stays because it does no duplicate work.
+
+**The limit at 510 cores is the slowest node of the moment.** Query nodes were 52% busy. Sampling all queues every 3 s showed two to four nodes
+holding 300 to 500 tasks while the median held 0 to 70, and a different set every 15 to 30 s. Profiles of three such nodes showed ordinary kernel
+work, no loading, and 5 to 11% steal time. A fixed loop ran 2.3 times slower on the slowest of 13 nodes than on the fastest. The balancer acts over tens
+of seconds and cannot follow that. Cache memory was also full on the median node, so fast nodes had no room for more shards.
+The balancer's 10 s samples may add noise of their own; that was not separated from the machines' noise.
+
+Not tried, in order of expected gain:
+
+1. Route each task to owner or standby by queue length. It needs standbys in memory, so first about half the bytes a cached row.
+2. Share work between queries: partial aggregates of immutable segments, or shared scans. At 6.8 core-seconds a scan, perfect balance gives only 62 scans/s.
+3. Average load over a minute before moving shards.
+4. Lower the operating system priority of scan threads, for lookup p99.
