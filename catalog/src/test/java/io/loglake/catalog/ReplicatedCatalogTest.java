@@ -107,7 +107,7 @@ class ReplicatedCatalogTest {
     try (var cluster = new TestCluster(directory, 3).startAll()) {
       CatalogClient reader = cluster.startClient("reader", Map.of("catalog.request_timeout", "1s"));
       long tableId = createTable(cluster.startClient("admin"), "events");
-      reader.awaitReady(Duration.ofSeconds(90));
+      reader.awaitReady(Duration.ofSeconds(30));
       int leader = cluster.awaitLeader();
       cluster.cutLink("reader", (leader + 1) % 3);
       cluster.cutLink("reader", (leader + 2) % 3);
@@ -117,7 +117,7 @@ class ReplicatedCatalogTest {
       appendRows(cluster.startClient("writer"), tableId, 0, 1);
       cluster.healLinks();
       waitUntil(() -> cluster.getSnapshotId(leader) == 2);
-      reader.awaitReady(Duration.ofSeconds(90));
+      reader.awaitReady(Duration.ofSeconds(30));
       waitUntil(() -> reader.state.getLatestSnapshot().snapshotId() == 2);
     }
   }
@@ -143,8 +143,8 @@ class ReplicatedCatalogTest {
     try (var cluster = new TestCluster(directory, 3).startAll()) {
       CatalogClient observer = cluster.startClient("observer");
       CatalogClient silent = cluster.startClient("silent");
-      observer.awaitReady(Duration.ofSeconds(90));
-      silent.awaitReady(Duration.ofSeconds(90));
+      observer.awaitReady(Duration.ofSeconds(30));
+      silent.awaitReady(Duration.ofSeconds(30));
       observer.setNodeDraining("silent", true);
       assertThat(silent.tryAcquireLease("compaction", Duration.ofHours(1))).isTrue();
       assertThat(observer.tryAcquireLease("compaction", Duration.ofHours(1))).isFalse();
@@ -181,7 +181,7 @@ class ReplicatedCatalogTest {
               "4"));
       CatalogClient writer = cluster.startAll().startClient("writer");
       CatalogClient reader = cluster.startClient("reader");
-      reader.awaitReady(Duration.ofSeconds(90));
+      reader.awaitReady(Duration.ofSeconds(30));
       long tableId = createTable(writer, "events");
       appendRows(writer, tableId, 0, 4);
       waitUntil(() -> !((TableState) readTable(writer, tableId)).getManifests().isEmpty());

@@ -47,7 +47,7 @@ import java.util.stream.Stream;
 final class TestCluster implements AutoCloseable {
   final MemoryObjectStore objectStore;
   final Map<String, String> settings =
-      new HashMap<>(Map.of("catalog.commit_interval", "0ms", "catalog.request_timeout", "90s"));
+      new HashMap<>(Map.of("catalog.commit_interval", "0ms", "catalog.request_timeout", "30s"));
   private final Path directory;
   private final RpcOptions rpcOptions = RpcOptions.create("secret");
   private final NettyRpcClient rpcClient = new NettyRpcClient(rpcOptions);
@@ -76,7 +76,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   static void waitUntil(BooleanSupplier condition) {
-    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(120);
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(40);
     while (!condition.getAsBoolean()) {
       assertThat(System.nanoTime() - deadlineNanos)
           .as("nanoseconds past the deadline")
