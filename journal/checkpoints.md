@@ -41,6 +41,9 @@ A fixed timer made the tail of a backlog and every import wait 10 s for nothing.
 the last append. A credit of four such checkpoints keeps the mean at one per interval, so a trickle cannot make a file per
 record. Tables with little traffic use only two writers for the same reason.
 
+On a trickle (`--scenario steady --rate 20 --warm-up 10s --duration 150s --writers 2 --cores 1 --partitions 4`, loaded host),
+freshness was 5.2 s at p50 and 10.4 s at the worst partition's p99, with 18,400 level-0 files a day.
+
 ## Hot partitions
 
 Considered: planned rounds, in which a coordinator cuts all new offsets evenly among writers. Balance is perfect, but
@@ -60,6 +63,21 @@ stored, so waiting holds no memory.
 
 In the second row the hot partition equals one writer's capacity (337,000 records a core-second). The run asked for
 500,000 records/s, which the producers did not reach.
+
+With compaction on, a writer core converts about 200,000 records a second, and the hot partition below carries 1.6 to 1.7
+times that. `--scenario steady --rate 500000 --hot-share 0.9 --writers 4 --cores 1 --warm-up 20s --duration 35s --set
+compaction.level0_delay=10s`, quiet host, writers not pinned to a core:
+
+| Commit | Records/s reached | Highest lag in millions, first / second half | Busiest CPU over mean | Worst p99 freshness |
+|---|---|---|---|---|
+| 1e618f5 | 381,000 | 1.06 / 1.48 | 1.15 | 10.8 s |
+| 1e618f5 | 356,000 | 1.09 / 1.21 | 1.33 | 10.5 s |
+| 1e618f5 | 374,000 | 1.06 / 1.62 | 1.08 | 10.7 s |
+| b991adf | 353,000 | 1.09 / 1.51 | 1.15 | 11.0 s |
+| b991adf | 364,000 | 1.07 / 0.99 | 1.05 | 10.6 s |
+
+A third run of b991adf exceeded a 110 s timeout without figures; the others took 100 to 105 s. Lag stayed under 5 s of
+traffic, but its maximum rose in four of five runs, and runs this short cannot show that it is bounded.
 
 When a partition moves, both writers briefly read it and one commit conflicts. Dropping the whole checkpoint would have
 delayed the other partitions, so rows stay in memory until the commit, and a conflict rewrites the file without the lost

@@ -62,3 +62,22 @@ replication. Records a core-second:
 That is 3.5 times Flink (target 3) and 1.2 times ClickHouse (target 2). A first run of 1 million records gave 3.7 and 0.8.
 Two longer runs on a quiet host gave no result: the benchmark waited for every file to reach level 2, which a lone level-1
 file never does.
+
+A longer run, `bench ingest --duration 40s --rounds 2 --cores 4 --peers clickhouse,paimon --set
+catalog.snapshot_retention=10s`: 5 million records on a host at load 70. Both rounds, in records a core-second:
+
+| | To commit | With compaction | Stored bytes a row |
+|---|---|---|---|
+| LogLake, two rewrites | 223,000; 293,000 | 122,000; 131,000 | 35.7 |
+| ClickHouse | 127,000; 131,000 | 84,000; 89,000 | 48.2 |
+| Flink with Paimon | 46,000; 43,000 | 45,000; 32,000 | 43.3 |
+
+The medians give 1.47 times ClickHouse and 3.31 times Flink (2.8 times its better round).
+
+## A 10-minute backlog
+
+`bench ingest --rate 62500 --duration 600s --cores 1 --rounds 0 --no-compaction`: 37.5 million records, the peak share of
+one writer core for 10 minutes. One run on a host at load 30 to 55, timed from the progress messages and the writer's
+process CPU time. It drained within 60 s, but `--cores` only sizes a writer, and the process used about 2.2 cores. Per
+core-second that is about 290,000 records, or 4.6 times the peak rate, without compaction or new traffic. With both rewrites
+(126,000 above) it would be 2.0 times, below the target of 3; that drain was not run.
