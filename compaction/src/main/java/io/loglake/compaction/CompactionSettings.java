@@ -2,6 +2,7 @@ package io.loglake.compaction;
 
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.config.FileSettings;
 import io.loglake.core.config.Setting;
 import io.loglake.core.config.Settings;
 import io.loglake.core.table.DataFile;
@@ -14,11 +15,6 @@ public record CompactionSettings(
   public static final Setting<Boolean> ENABLED =
       Setting.ofBoolean(
           "compaction.enabled", "true", "Whether this writer plans compaction and retention.");
-  public static final Setting<Long> TARGET_FILE_SIZE =
-      Setting.ofBytes(
-          "compaction.target_file_size",
-          "128MiB",
-          "Size of compacted files; at most 512MiB. A writer with little heap lowers it.");
   public static final Setting<Duration> LEVEL_0_DELAY =
       Setting.ofDuration(
           "compaction.level0_delay",
@@ -35,7 +31,7 @@ public record CompactionSettings(
           "32",
           "A merge starts without delay once its input fills this many files of the target size; 2 to 256.");
   public static final List<Setting<?>> SETTINGS =
-      List.of(ENABLED, TARGET_FILE_SIZE, LEVEL_0_DELAY, LEVEL_1_DELAY, MERGE_FACTOR);
+      List.of(ENABLED, FileSettings.TARGET_FILE_SIZE, LEVEL_0_DELAY, LEVEL_1_DELAY, MERGE_FACTOR);
 
   /** A task holds its output twice while it assembles the file, and as much again in inputs. */
   private static final int TASK_HEAP_FACTOR = 4;
@@ -52,13 +48,17 @@ public record CompactionSettings(
       throw new LogLakeException(
           ErrorCode.INVALID_CONFIGURATION,
           "Expected %s from 16KiB to 512MiB and %s from 2 to 256: size=%d, factor=%d"
-              .formatted(TARGET_FILE_SIZE.key(), MERGE_FACTOR.key(), targetFileBytes, mergeFactor));
+              .formatted(
+                  FileSettings.TARGET_FILE_SIZE.key(),
+                  MERGE_FACTOR.key(),
+                  targetFileBytes,
+                  mergeFactor));
     }
   }
 
   public static CompactionSettings parse(Settings settings) {
     return new CompactionSettings(
-        settings.get(TARGET_FILE_SIZE),
+        settings.get(FileSettings.TARGET_FILE_SIZE),
         settings.get(LEVEL_0_DELAY),
         settings.get(LEVEL_1_DELAY),
         settings.get(MERGE_FACTOR));

@@ -6,10 +6,10 @@ import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.Checkpoint;
 import io.loglake.catalog.CommitResult;
-import io.loglake.compaction.CompactionSettings;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.config.FileSettings;
 import io.loglake.core.config.Settings;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.SourcePosition;
@@ -182,7 +182,7 @@ public final class Backfill {
       if (new CheckpointWriter(
                   catalog,
                   table.getCluster().getObjectStore(),
-                  new Settings(Map.of()).get(CompactionSettings.TARGET_FILE_SIZE))
+                  new Settings(Map.of()).get(FileSettings.TARGET_FILE_SIZE))
               .commitCheckpoint(combined)
           instanceof CommitResult.Conflict conflict) {
         throw new LogLakeException(

@@ -3,8 +3,8 @@ package io.loglake.ingest.writer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
-import io.loglake.compaction.CompactionSettings;
 import io.loglake.core.cluster.NodeContext;
+import io.loglake.core.config.FileSettings;
 import io.loglake.core.config.Settings;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.TableDefinition;
@@ -71,8 +71,7 @@ public final class WriterService implements AutoCloseable {
             node,
             catalog,
             new SourceTopics(settings, catalog),
-            new CheckpointWriter(
-                catalog, objectStore, settings.get(CompactionSettings.TARGET_FILE_SIZE)),
+            new CheckpointWriter(catalog, objectStore, settings.get(FileSettings.TARGET_FILE_SIZE)),
             Executors.newFixedThreadPool(
                 node.coreCount() + 1,
                 Thread.ofPlatform().daemon().name("ingest-encoder-", 0).factory()),
