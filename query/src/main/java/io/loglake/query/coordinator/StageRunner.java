@@ -69,12 +69,12 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
 
   @Override
   public Optional<List<Batch>> readRows(Stage stage) {
-    return Optional.of(awaitResults(List.of(stage), false).getFirst().rows());
+    return Optional.of(awaitResults(List.of(stage)).getFirst().rows());
   }
 
   @Override
   public boolean canBroadcast(List<Stage> stages) {
-    long sizeBytes = awaitResults(stages, false).stream().mapToLong(TaskResult::getSizeBytes).sum();
+    long sizeBytes = awaitResults(stages).stream().mapToLong(TaskResult::getSizeBytes).sum();
     return sizeBytes
         <= Math.min(
             MAX_BROADCAST_BYTES,
@@ -98,7 +98,7 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
       return BatchStream.of(constant.batches());
     }
     return new ConcatenatedStream(
-        awaitResults(input.producers(), false).stream()
+        awaitResults(input.producers()).stream()
             .<Supplier<BatchStream>>map(
                 result ->
                     () -> {
@@ -139,8 +139,8 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
         .toList();
   }
 
-  private List<TaskResult> awaitResults(List<Stage> stages, boolean isStreamed) {
-    return startStages(stages, isStreamed).stream()
+  private List<TaskResult> awaitResults(List<Stage> stages) {
+    return startStages(stages, false).stream()
         .flatMap(results -> account.await(results).stream())
         .toList();
   }
@@ -211,7 +211,7 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
     List<TaskResult> inputs =
         stage.getInputs().values().stream()
             .filter(StageInput.Partitioned.class::isInstance)
-            .flatMap(input -> awaitResults(input.producers(), false).stream())
+            .flatMap(input -> awaitResults(input.producers()).stream())
             .toList();
     long sizeBytes = inputs.stream().mapToLong(TaskResult::getSizeBytes).sum();
     if (sizeBytes <= MIN_PARTITION_BYTES
@@ -283,7 +283,7 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
               if (input
                   instanceof
                   StageInput.Partitioned(List<Stage> producers, List<Integer> keyColumns)) {
-                List<TaskResult> results = awaitResults(producers, false);
+                List<TaskResult> results = awaitResults(producers);
                 List<OutputLocation> locations =
                     results.stream()
                         .flatMap(result -> Stream.ofNullable(result.location()))
