@@ -9,7 +9,6 @@ import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.engine.plan.Expressions;
 import io.loglake.engine.plan.PlanNode;
-import io.loglake.scan.filter.Condition;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -36,10 +35,11 @@ record FunnelHistogram(
         new ArrayList<>(Expressions.createReferences(outer.input().getOutputTypes()));
     PlanNode node = outer.input();
     for (; !(node instanceof PlanNode.Aggregate); node = node.getChildren().getFirst()) {
-      if (node instanceof PlanNode.Filter filter && Condition.isDeterministic(filter.predicate())) {
+      if (node instanceof PlanNode.Filter filter
+          && Expressions.isDeterministic(filter.predicate())) {
         conjuncts.addFirst(filter.predicate());
       } else if (node instanceof PlanNode.Project project
-          && project.expressions().stream().allMatch(Condition::isDeterministic)) {
+          && project.expressions().stream().allMatch(Expressions::isDeterministic)) {
         UnaryOperator<Expression> inline =
             expression ->
                 Expressions.replaceColumns(

@@ -7,7 +7,6 @@ import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.engine.plan.Expressions;
 import io.loglake.engine.plan.PlanNode;
-import io.loglake.scan.filter.Condition;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +24,7 @@ record ScanPipeline(PlanNode.TableScan scan, List<Expression> conjuncts, List<Ex
         node instanceof PlanNode.Filter || node instanceof PlanNode.Project
             ? tryMatch(node.getChildren().getFirst())
             : null;
-    if (input == null || !input.outputs.stream().allMatch(Condition::isDeterministic)) {
+    if (input == null || !input.outputs.stream().allMatch(Expressions::isDeterministic)) {
       return null;
     }
     return node instanceof PlanNode.Filter filter

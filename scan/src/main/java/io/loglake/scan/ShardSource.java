@@ -101,7 +101,7 @@ final class ShardSource implements PlanSource {
         || sort.limit() <= 0
         || sort.limit() > MAX_TOP_ROWS
         || sort.offset() > MAX_TOP_ROWS
-        || !pipeline.conjuncts().stream().allMatch(Condition::isDeterministic)) {
+        || !pipeline.conjuncts().stream().allMatch(Expressions::isDeterministic)) {
       return null;
     }
     TableSchema schema = snapshot.getDefinition().schema();

@@ -3,10 +3,8 @@ package io.loglake.engine.operator;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.QueryContext;
-import io.loglake.engine.function.ScalarRegistry;
 import io.loglake.engine.hash.Hashes;
-import io.loglake.engine.plan.Expression;
-import io.loglake.engine.plan.Expression.Call;
+import io.loglake.engine.plan.Expressions;
 import io.loglake.engine.plan.PlanNode;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -42,18 +40,12 @@ final class MultiPassStream implements BatchStream {
     return switch (node) {
       case PlanNode.TableScan _ -> true;
       case PlanNode.Filter filter ->
-          isDeterministic(filter.predicate()) && isRepeatable(filter.input());
+          Expressions.isDeterministic(filter.predicate()) && isRepeatable(filter.input());
       case PlanNode.Project project ->
-          project.expressions().stream().allMatch(MultiPassStream::isDeterministic)
+          project.expressions().stream().allMatch(Expressions::isDeterministic)
               && isRepeatable(project.input());
       default -> false;
     };
-  }
-
-  private static boolean isDeterministic(Expression expression) {
-    return !(expression instanceof Call call)
-        || (!ScalarRegistry.isVolatile(call.function())
-            && call.arguments().stream().allMatch(MultiPassStream::isDeterministic));
   }
 
   @Override

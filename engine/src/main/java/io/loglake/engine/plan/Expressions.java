@@ -1,6 +1,7 @@
 package io.loglake.engine.plan;
 
 import io.loglake.core.type.DataType;
+import io.loglake.engine.function.ScalarRegistry;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.engine.plan.Expression.Literal;
@@ -38,6 +39,13 @@ public final class Expressions {
               call.type());
       case Literal _ -> expression;
     };
+  }
+
+  /** Returns whether {@code expression} has the same value whenever its columns have. */
+  public static boolean isDeterministic(Expression expression) {
+    return !(expression instanceof Call call)
+        || (!ScalarRegistry.isVolatile(call.function())
+            && call.arguments().stream().allMatch(Expressions::isDeterministic));
   }
 
   /** Returns the operands of a top-level AND, or the predicate itself. */

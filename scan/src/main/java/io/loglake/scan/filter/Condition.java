@@ -57,7 +57,7 @@ public final class Condition {
             predicate,
             reference -> new ColumnReference(indexes.indexOf(reference.index()), reference.type()));
     values = columns.size() == 1 ? extractValues(this.predicate, 0) : null;
-    isDeterministic = isDeterministic(predicate);
+    isDeterministic = Expressions.isDeterministic(predicate);
     name =
         BlockName.of(
             columns.stream().map(Column::fieldId).toList(),
@@ -107,13 +107,6 @@ public final class Condition {
       }
     }
     return values;
-  }
-
-  /** Returns whether {@code expression} has the same value whenever its columns have. */
-  public static boolean isDeterministic(Expression expression) {
-    return !(expression instanceof Call call)
-        || (!call.function().contains("random")
-            && call.arguments().stream().allMatch(Condition::isDeterministic));
   }
 
   /** Returns the columns that {@link #getEvaluator} expects. */
