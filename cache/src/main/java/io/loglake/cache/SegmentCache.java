@@ -2,6 +2,7 @@ package io.loglake.cache;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Maps;
 import io.loglake.cache.block.BlockCache;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.config.Settings;
@@ -14,6 +15,7 @@ import io.loglake.core.table.TableSnapshot;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -229,6 +231,20 @@ public final class SegmentCache implements AutoCloseable {
                                 .contains(column.fieldId()))
                     .toList(),
                 clock.millis()));
+  }
+
+  /** Returns, by table id, the shares of the memory tier that the owned shards need. */
+  public Map<Long, DoubleSummaryStatistics> measureShardMemoryShares() {
+    return Map.copyOf(
+        Maps.transformValues(
+            tables,
+            table ->
+                table.ownedShards.stream()
+                    .mapToDouble(
+                        shard ->
+                            (double) table.getShard(shard).measureSizeBytes()
+                                / blocks.getMemoryCapacityBytes())
+                    .summaryStatistics()));
   }
 
   public long getMemoryBytes() {

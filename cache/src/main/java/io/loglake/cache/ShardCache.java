@@ -61,6 +61,17 @@ final class ShardCache {
     return setsByPaths.values().stream().filter(set -> set.isPublished && !set.isFresh()).toList();
   }
 
+  /** Returns the cached bytes of the sets that queries now read, in either tier. */
+  long measureSizeBytes() {
+    if (table.columnUsage.getColumnsInUse(table.clock.millis()).isEmpty()) {
+      return 0;
+    }
+    return getView(table.latest, true).fileSets.stream()
+        .flatMap(set -> set.segments.stream())
+        .mapToLong(segment -> segment.blocks.getSizeBytes())
+        .sum();
+  }
+
   /** Lets the sets that only earlier queries used expire. */
   synchronized void dropViews() {
     views.clear();

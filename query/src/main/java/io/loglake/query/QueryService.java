@@ -14,6 +14,7 @@ import io.loglake.query.coordinator.WorkerRouter;
 import io.loglake.query.layout.LayoutService;
 import io.loglake.query.layout.ShardLayout;
 import io.loglake.query.worker.MemoryPool;
+import io.loglake.query.worker.ShardOwnership;
 import io.loglake.query.worker.Worker;
 import io.loglake.rpc.RpcClient;
 import io.loglake.rpc.RpcServer;
@@ -42,9 +43,14 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
           "query.max_memory",
           "0",
           "Heap memory that one task of a query may use on a node. 0: three quarters of the node's query memory.");
+  static final Setting<Boolean> WARM_STANDBYS =
+      Setting.ofBoolean(
+          "query.warm_standbys",
+          "true",
+          "Whether spare cache memory holds standby shards, which then take scans from owners with longer queues.");
   public static final List<Setting<?>> SETTINGS =
       Stream.<Setting<?>>concat(
-              Stream.of(MAX_CONCURRENCY, MAX_MEMORY, LayoutService.MIN_SHARD_ROWS),
+              Stream.of(MAX_CONCURRENCY, MAX_MEMORY, WARM_STANDBYS, LayoutService.MIN_SHARD_ROWS),
               ScanService.SETTINGS.stream())
           .toList();
 
@@ -56,6 +62,7 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
   private final String nodeId;
   private final Catalog catalog;
   private final ScanService scans;
+  private final ShardOwnership ownership;
   private final Worker worker;
   private final LayoutService layouts;
   private final Coordinator coordinator;
@@ -72,7 +79,8 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
     MemoryPool memory =
         new MemoryPool(poolBytes, maxMemoryBytes == 0 ? poolBytes * 3 / 4 : maxMemoryBytes);
     scans = new ScanService(node, store);
-    worker = new Worker(node, catalog, scans, memory, server, rpc);
+    ownership = new ShardOwnership(scans, node.settings().get(WARM_STANDBYS));
+    worker = new Worker(node, catalog, scans, ownership, memory, server, rpc);
     layouts = new LayoutService(node, catalog, rpc);
     NodeInfo self =
         new NodeInfo(
@@ -119,21 +127,22 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
   /** Tells the cache which shards to keep warm. */
   private void publishOwnership() {
     try (CatalogSnapshot snapshot = catalog.openLocalSnapshot()) {
-      for (TableSnapshot table : snapshot.getTables()) {
-        List<ShardLayout.Entry> entries =
-            layouts.getLayout(table.getDefinition().tableId()).entries();
-        scans.setOwnedShards(
-            table,
-            entries.stream()
-                .filter(entry -> entry.owner().equals(nodeId) || entry.nextOwner().equals(nodeId))
-                .map(ShardLayout.Entry::shard)
-                .toList(),
-            entries.stream()
-                .filter(entry -> entry.standby().equals(nodeId))
-                .map(ShardLayout.Entry::shard)
-                .toList());
-      }
+      ownership.publishShards(snapshot.getTables().stream().map(this::findAssignment).toList());
     }
+  }
+
+  private ShardOwnership.Assignment findAssignment(TableSnapshot table) {
+    List<ShardLayout.Entry> entries = layouts.getLayout(table.getDefinition().tableId()).entries();
+    return new ShardOwnership.Assignment(
+        table,
+        entries.stream()
+            .filter(entry -> entry.owner().equals(nodeId) || entry.nextOwner().equals(nodeId))
+            .map(ShardLayout.Entry::shard)
+            .toList(),
+        entries.stream()
+            .filter(entry -> entry.standby().equals(nodeId))
+            .map(ShardLayout.Entry::shard)
+            .toList());
   }
 
   private void schedule(Runnable action, Duration interval) {

@@ -10,6 +10,7 @@ import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.engine.PlanSource;
 import io.loglake.engine.QueryContext;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -74,6 +75,11 @@ public final class ScanService implements AutoCloseable {
   /** Prefetches columns that other nodes have reported through {@link #getColumnsInUse}. */
   public void addColumnsInUse(Map<Long, List<Integer>> fieldIdsByTable) {
     cache.addColumnsInUse(fieldIdsByTable);
+  }
+
+  /** Returns, by table id, the shares of the cache's memory that the owned shards need. */
+  public Map<Long, DoubleSummaryStatistics> measureShardMemoryShares() {
+    return cache.measureShardMemoryShares();
   }
 
   SegmentCache getCache() {

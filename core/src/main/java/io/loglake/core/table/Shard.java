@@ -11,6 +11,11 @@ public record Shard(BucketRange buckets, int stripeIndex, int stripeCount) {
     return new Shard(buckets, 0, 1);
   }
 
+  /** Returns a number that identifies this shard among the shards of one layout. */
+  public long getId() {
+    return (long) buckets.start() << 16 | stripeIndex;
+  }
+
   /**
    * Returns whether a row of these buckets belongs to this shard. NULL is {@code Long.MIN_VALUE}.
    */

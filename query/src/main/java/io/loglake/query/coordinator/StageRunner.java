@@ -187,7 +187,9 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
               @Override
               public @Nullable NodeInfo selectNode(
                   ShardLayout.Entry entry, Set<String> excludedNodeIds) {
-                return services.router().selectNode(entry, excludedNodeIds);
+                return template.isLookup()
+                    ? services.router().selectNode(entry, excludedNodeIds)
+                    : services.router().selectNodeByLoad(tableId, entry, excludedNodeIds);
               }
 
               @Override

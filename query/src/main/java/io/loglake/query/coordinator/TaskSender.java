@@ -82,7 +82,7 @@ final class TaskSender {
               }
 
               query.recordTask(node, System.nanoTime() - startNanos);
-              return readReply(ByteBuffer.wrap(reply));
+              return readReply(node, template.tableId, ByteBuffer.wrap(reply));
             });
     var _ =
         result.whenComplete(
@@ -95,9 +95,10 @@ final class TaskSender {
     return result;
   }
 
-  private TaskResult readReply(ByteBuffer reply) {
+  private TaskResult readReply(NodeInfo node, long tableId, ByteBuffer reply) {
     account.addCount(QueryContext.Counter.EXCHANGE_BYTES, reply.remaining());
     TaskResponse response = Protocol.readJson(reply, TaskResponse.class);
+    services.router().recordLoad(node, tableId, response.load());
     for (QueryContext.Counter counter : QueryContext.Counter.values()) {
       account.addCount(counter, response.counts().get(counter.ordinal()));
     }

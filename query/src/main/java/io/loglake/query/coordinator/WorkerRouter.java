@@ -9,6 +9,7 @@ import io.loglake.query.layout.LayoutService;
 import io.loglake.query.layout.ShardLayout;
 import io.loglake.query.worker.Protocol;
 import io.loglake.query.worker.Worker;
+import io.loglake.query.worker.WorkerLoad;
 import io.loglake.rpc.RpcClient;
 import java.time.Duration;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,8 @@ public final class WorkerRouter {
 
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(3);
 
+  private static final Duration LOAD_LIFETIME = Duration.ofSeconds(15);
+
   private final NodeInfo self;
   private final Membership membership;
   private final Worker localWorker;
@@ -34,6 +38,8 @@ public final class WorkerRouter {
   private final Map<String, Long> failureNanosByNode = new ConcurrentHashMap<>();
   private final Cache<String, CompletableFuture<Boolean>> stallProbes =
       Caffeine.newBuilder().expireAfterWrite(PROBE_INTERVAL).build();
+  private final Cache<LoadKey, WorkerLoad> loads =
+      Caffeine.newBuilder().expireAfterWrite(LOAD_LIFETIME).build();
   private volatile View view = new View(List.of(), Map.of());
 
   public WorkerRouter(NodeInfo self, Membership membership, Worker localWorker, RpcClient rpc) {
@@ -59,6 +65,26 @@ public final class WorkerRouter {
     }
     List<NodeInfo> candidates = findCandidates(excludedNodeIds);
     return candidates.isEmpty() ? null : LayoutService.selectFallback(entry.shard(), candidates);
+  }
+
+  /** Like {@link #selectNode}, but may prefer a warm standby whose queue is shorter. */
+  @Nullable NodeInfo selectNodeByLoad(
+      long tableId, ShardLayout.Entry entry, Set<String> excludedNodeIds) {
+    WorkerLoad ownerLoad = loads.getIfPresent(new LoadKey(entry.owner(), tableId));
+    WorkerLoad standbyLoad = loads.getIfPresent(new LoadKey(entry.standby(), tableId));
+    NodeInfo standby = getWorkers().get(entry.standby());
+    return ownerLoad != null
+            && standbyLoad != null
+            && standby != null
+            && isUsable(entry.standby(), excludedNodeIds)
+            && ThreadLocalRandom.current().nextDouble()
+                < ownerLoad.computeDivertedShare(entry.shard(), standbyLoad)
+        ? standby
+        : selectNode(entry, excludedNodeIds);
+  }
+
+  void recordLoad(NodeInfo worker, long tableId, WorkerLoad load) {
+    loads.put(new LoadKey(worker.nodeId(), tableId), load);
   }
 
   /** Returns the usable workers, or this node if there is none and it is not excluded. */
@@ -117,6 +143,8 @@ public final class WorkerRouter {
     }
     return current.workerById;
   }
+
+  private record LoadKey(String nodeId, long tableId) {}
 
   private record View(List<NodeInfo> nodes, Map<String, NodeInfo> workerById) {}
 }

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -23,16 +24,10 @@ import java.util.stream.Collectors;
  * few shards, because each change costs cache misses.
  */
 final class LayoutPlanner {
-  /** A node is rebalanced once its load exceeds the mean by this factor. */
-  private static final double MAX_LOAD_RATIO = 1.08;
 
   private static final long MAX_SPLIT_ROW_COUNT_PER_NODE = 16_000_000;
   private static final long MAX_REBUILD_ROW_COUNT_PER_NODE = 8_000_000;
   private static final double MAX_WARMING_SHARE = 0.5;
-  private static final double IDLE_LOAD_RATIO = 0.6;
-
-  /** At most one in this many nodes gives up shards in a round, which bounds the cache misses. */
-  private static final int NODES_PER_SOURCE = 8;
 
   private static final int MAX_FRAGMENTATION = 4;
 
@@ -80,7 +75,13 @@ final class LayoutPlanner {
     }
     if (entries.size() == previous.entries().size()
         && warmingNodeIds.size() <= MAX_WARMING_SHARE * workers.size()) {
-      moveShards(entries, busyNanosByNode, findUnsettledNodes(previous));
+      new ShardBalancer(
+              size,
+              workers.values(),
+              sumCostsByOwner(entries),
+              busyNanosByNode,
+              findUnsettledNodes(previous))
+          .moveShards(entries, warmingNodeIds);
     }
     return new ShardLayout(assignStandbys(entries), true);
   }
@@ -171,78 +172,9 @@ final class LayoutPlanner {
         "");
   }
 
-  /**
-   * Starts moves from the busiest nodes. A shard goes to its standby, which has it on disk, if that
-   * node is below the mean load, and otherwise to the idlest node.
-   */
-  private void moveShards(
-      List<Entry> entries, Map<String, Long> busyNanosByNode, Set<String> unsettledNodeIds) {
-    // Without measurements, load is the estimated cost, and only a gross imbalance counts.
-    Map<String, Long> costByOwner = sumCostsByOwner(entries);
-    Map<String, Long> loadByOwner = busyNanosByNode.isEmpty() ? costByOwner : busyNanosByNode;
-    double meanLoad =
-        workers.keySet().stream().mapToDouble(nodeId -> loadByOwner.getOrDefault(nodeId, 0L)).sum()
-            / coreCount;
-    List<NodeLoad> loads =
-        workers.values().stream()
-            .filter(worker -> !unsettledNodeIds.contains(worker.nodeId()))
-            .map(worker -> new NodeLoad(worker, loadByOwner.getOrDefault(worker.nodeId(), 0L)))
-            .sorted(Comparator.comparingDouble(load -> load.loadPerCore))
-            .toList();
-    boolean hasIdleNode =
-        !loads.isEmpty() && loads.getFirst().loadPerCore < IDLE_LOAD_RATIO * meanLoad;
-    double maxLoad =
-        hasIdleNode
-            ? meanLoad
-            : busyNanosByNode.isEmpty() ? Double.MAX_VALUE : MAX_LOAD_RATIO * meanLoad;
-    double maxTargetLoad = busyNanosByNode.isEmpty() ? IDLE_LOAD_RATIO * meanLoad : meanLoad;
-    for (NodeLoad source :
-        loads.reversed().stream()
-            .filter(load -> load.loadPerCore > maxLoad)
-            .limit(Math.ceilDiv(workers.size(), NODES_PER_SOURCE))
-            .toList()) {
-      double loadPerCost =
-          source.loadPerCore
-              * source.node.coreCount()
-              / costByOwner.getOrDefault(source.node.nodeId(), 1L);
-      for (boolean requiresStandby : new boolean[] {true, false}) {
-        for (int index = 0; index < entries.size() && source.loadPerCore > meanLoad; index++) {
-          Entry entry = entries.get(index);
-          double shardLoad = loadPerCost * size.estimateCost(entry.shard());
-          NodeLoad target =
-              !entry.owner().equals(source.node.nodeId()) || !entry.nextOwner().isEmpty()
-                  ? null
-                  : loads.stream()
-                      .filter(
-                          load -> !requiresStandby || load.node.nodeId().equals(entry.standby()))
-                      .filter(
-                          load ->
-                              load.loadPerCore < maxTargetLoad
-                                  && load.receivedCount < load.node.coreCount()
-                                  && !warmingNodeIds.contains(load.node.nodeId()))
-                      .filter(
-                          load ->
-                              load.loadPerCore + shardLoad / load.node.coreCount()
-                                  < source.loadPerCore)
-                      .findFirst()
-                      .orElse(null);
-          if (target != null) {
-            entries.set(
-                index,
-                new Entry(entry.shard(), entry.owner(), entry.standby(), target.node.nodeId()));
-            source.loadPerCore -= shardLoad / source.node.coreCount();
-            target.loadPerCore += shardLoad / target.node.coreCount();
-            target.receivedCount++;
-          }
-        }
-      }
-    }
-  }
-
-  /**
-   * Spreads the standbys of a node's shards over other nodes, in other zones where there are any.
-   */
+  /** Spreads the standbys of a node's shards over its group, in other zones where there are any. */
   private List<Entry> assignStandbys(List<Entry> entries) {
+    Map<String, List<NodeInfo>> candidatesByOwner = new HashMap<>();
     return entries.stream()
         .map(
             entry -> {
@@ -253,13 +185,8 @@ final class LayoutPlanner {
                 return entry;
               }
               List<NodeInfo> candidates =
-                  workers.values().stream()
-                      .filter(worker -> !worker.zone().equals(owner.zone()))
-                      .toList();
-              if (candidates.isEmpty()) {
-                candidates =
-                    workers.values().stream().filter(worker -> !worker.equals(owner)).toList();
-              }
+                  candidatesByOwner.computeIfAbsent(
+                      entry.owner(), _ -> findStandbyCandidates(owner));
               return new Entry(
                   entry.shard(),
                   entry.owner(),
@@ -269,24 +196,27 @@ final class LayoutPlanner {
         .toList();
   }
 
+  private List<NodeInfo> findStandbyCandidates(NodeInfo owner) {
+    int groupIndex = NodeGroups.findGroupIndex(owner.nodeId(), workers.size());
+    List<NodeInfo> others =
+        workers.values().stream().filter(worker -> !worker.equals(owner)).toList();
+    return filterIfAny(
+        filterIfAny(others, worker -> !worker.zone().equals(owner.zone())),
+        worker -> NodeGroups.findGroupIndex(worker.nodeId(), workers.size()) == groupIndex);
+  }
+
+  /** Returns the nodes that match {@code predicate}, or all {@code nodes} if none does. */
+  private static List<NodeInfo> filterIfAny(List<NodeInfo> nodes, Predicate<NodeInfo> predicate) {
+    List<NodeInfo> matches = nodes.stream().filter(predicate).toList();
+    return matches.isEmpty() ? nodes : matches;
+  }
+
   /** Selects one of {@code candidates} by rendezvous hashing. */
   static NodeInfo selectNode(Shard shard, List<NodeInfo> candidates) {
-    long shardKey = (long) shard.buckets().start() << 16 | shard.stripeIndex();
+
     return Collections.max(
         candidates,
         Comparator.comparingLong(
-            node -> HashCommon.murmurHash3(shardKey << 32 ^ node.nodeId().hashCode())));
-  }
-
-  /** The load that a node is expected to have after the moves started so far. */
-  private static final class NodeLoad {
-    final NodeInfo node;
-    double loadPerCore;
-    int receivedCount;
-
-    NodeLoad(NodeInfo node, long load) {
-      this.node = node;
-      loadPerCore = (double) load / node.coreCount();
-    }
+            node -> HashCommon.murmurHash3(shard.getId() << 32 ^ node.nodeId().hashCode())));
   }
 }

@@ -68,7 +68,10 @@ public final class Protocol {
    * rows.
    */
   public record TaskResponse(
-      @Nullable Failure failure, @Nullable OutputLocation output, List<Long> counts) {}
+      @Nullable Failure failure,
+      @Nullable OutputLocation output,
+      List<Long> counts,
+      WorkerLoad load) {}
 
   /** An error of the task itself; a failed call instead means that the worker is unreachable. */
   public record Failure(ErrorCode errorCode, String message) {}

@@ -27,6 +27,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the tasks that coordinators send to this node and holds their large outputs. */
 public final class Worker implements AutoCloseable {
@@ -40,6 +41,7 @@ public final class Worker implements AutoCloseable {
 
   private volatile long lastScanNanos = System.nanoTime();
   private final String address;
+  private final ShardOwnership ownership;
   private final Task.Resources resources;
   private final ExecutorService driverThreads =
       Executors.newCachedThreadPool(
@@ -58,10 +60,12 @@ public final class Worker implements AutoCloseable {
       NodeContext node,
       Catalog catalog,
       ScanService scans,
+      ShardOwnership ownership,
       MemoryPool memory,
       RpcServer server,
       RpcClient rpc) {
     address = server.getAddress();
+    this.ownership = ownership;
     encodingPermits = new Semaphore(node.coreCount());
     resources =
         new Task.Resources(
@@ -130,12 +134,10 @@ public final class Worker implements AutoCloseable {
             LogLakeException cause = LogLakeException.from(failure);
             task.close();
             response.complete(
-                Protocol.encodeMessage(
-                    new TaskResponse(
-                        new Protocol.Failure(
-                            cause.getErrorCode(), String.valueOf(cause.getMessage())),
-                        null,
-                        task.getAccount().getCounts()),
+                encodeResponse(
+                    task,
+                    new Protocol.Failure(cause.getErrorCode(), String.valueOf(cause.getMessage())),
+                    null,
                     List.of()));
           }
         });
@@ -191,18 +193,26 @@ public final class Worker implements AutoCloseable {
       byte[] rows = BatchCodec.encode(task.getOutput().getAllRows());
       if (rows.length <= maxInlineBytes) {
         task.close();
-        return Protocol.encodeMessage(
-            new TaskResponse(null, null, task.getAccount().getCounts()), List.of(rows));
+        return encodeResponse(task, null, null, List.of(rows));
       }
     }
     String outputId = UUID.randomUUID().toString();
     heldOutputs.put(outputId, new HeldOutput(task, new AtomicLong(System.nanoTime())));
+    return encodeResponse(
+        task, null, new Protocol.OutputLocation(address, outputId, sizeBytes), List.of());
+  }
+
+  private byte[] encodeResponse(
+      Task task,
+      Protocol.@Nullable Failure failure,
+      Protocol.@Nullable OutputLocation output,
+      List<byte[]> frames) {
+    WorkerLoad load =
+        new WorkerLoad(
+            resources.policy().getTaskCount(),
+            ownership.getWarmStandbyIds(task.getRequest().tableId()));
     return Protocol.encodeMessage(
-        new TaskResponse(
-            null,
-            new Protocol.OutputLocation(address, outputId, sizeBytes),
-            task.getAccount().getCounts()),
-        List.of());
+        new TaskResponse(failure, output, task.getAccount().getCounts(), load), frames);
   }
 
   private byte[] fetchOutput(FetchRequest request) {
