@@ -1,6 +1,7 @@
 package io.loglake.cli;
 
 import io.loglake.bench.catalog.NodesCommand;
+import io.loglake.bench.fanout.FanOutCommand;
 import io.loglake.bench.faults.FaultsCommand;
 import io.loglake.bench.ingest.IngestCommand;
 import io.loglake.bench.peak.PeakCommand;
@@ -13,6 +14,7 @@ import picocli.CommandLine.Command;
     description = "Run the load generator, the benchmarks and the fault runner.",
     subcommands = {
       // One subcommand a line.
+      FanOutCommand.class,
       FaultsCommand.class,
       IngestCommand.class,
       NodesCommand.class,

@@ -71,14 +71,14 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
           2, Thread.ofPlatform().name("query-timer-", 0).daemon().factory());
 
   private QueryService(
-      NodeContext node, Catalog catalog, ObjectStore store, RpcServer server, RpcClient rpc) {
+      NodeContext node, Catalog catalog, ScanService scans, RpcServer server, RpcClient rpc) {
     nodeId = node.nodeId();
     this.catalog = catalog;
     long poolBytes = (long) (node.heapBytes() * QUERY_HEAP_SHARE);
     long maxMemoryBytes = node.settings().get(MAX_MEMORY);
     MemoryPool memory =
         new MemoryPool(poolBytes, maxMemoryBytes == 0 ? poolBytes * 3 / 4 : maxMemoryBytes);
-    scans = new ScanService(node, store);
+    this.scans = scans;
     ownership = new ShardOwnership(scans, node.settings().get(WARM_STANDBYS));
     worker = new Worker(node, catalog, scans, ownership, memory, server, rpc);
     layouts = new LayoutService(node, catalog, rpc);
@@ -106,7 +106,13 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
 
   public static QueryService start(
       NodeContext node, Catalog catalog, ObjectStore store, RpcServer server, RpcClient rpc) {
-    QueryService service = new QueryService(node, catalog, store, server, rpc);
+    return start(node, catalog, new ScanService(node, store), server, rpc);
+  }
+
+  /** Starts a service that reads its rows from {@code scans}, and closes it when it stops. */
+  public static QueryService start(
+      NodeContext node, Catalog catalog, ScanService scans, RpcServer server, RpcClient rpc) {
+    QueryService service = new QueryService(node, catalog, scans, server, rpc);
     catalog.addChangeListener(service.scans::applyChange);
     service.schedule(service.layouts::runRound, LayoutService.ROUND_INTERVAL);
     service.schedule(service::publishOwnership, MAINTENANCE_INTERVAL);

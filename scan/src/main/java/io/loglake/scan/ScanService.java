@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /** Answers table scans of one query node from its cache. Thread-safe. */
-public final class ScanService implements AutoCloseable {
+public class ScanService implements AutoCloseable {
   public static final Setting<Boolean> KERNELS =
       Setting.ofBoolean(
           "scan.kernels",
