@@ -88,7 +88,6 @@ final class DeltaBinaryPacked {
       return;
     }
     byte[] bytes = source.getArray();
-    int unusedBits = Long.SIZE - Byte.SIZE * valueBytes;
     values[offset] = value;
     int position = offset + 1;
     while (position < end) {
@@ -97,15 +96,51 @@ final class DeltaBinaryPacked {
       for (int miniblock = 0; miniblock < MINIBLOCK_COUNT && position < end; miniblock++) {
         int bitWidth = bytes[widthsOffset + miniblock];
         int start = source.advance(bitWidth * MINIBLOCK_SIZE / Byte.SIZE);
-        long mask = bitWidth == Long.SIZE ? -1 : (1L << bitWidth) - 1;
-        int miniblockEnd = Math.min(end, position + MINIBLOCK_SIZE);
-        for (int bit = 0; position < miniblockEnd; position++, bit += bitWidth) {
-          value +=
-              minDelta
-                  + (((long) ByteSink.LONGS.get(bytes, start + (bit >>> 3)) >>> (bit & 7)) & mask);
-          values[position] = value << unusedBits >> unusedBits;
-        }
+        int count = Math.min(MINIBLOCK_SIZE, end - position);
+        value = unpack(bytes, start, bitWidth, minDelta, value, values, position, count);
+        position += count;
       }
     }
+    for (int index = offset; valueBytes == Integer.BYTES && index < end; index++) {
+      values[index] = values[index] << Integer.SIZE >> Integer.SIZE;
+    }
+  }
+
+  /** Decodes one miniblock that follows {@code previous}, and returns its last value. */
+  private static long unpack(
+      byte[] bytes,
+      int start,
+      int bitWidth,
+      long minDelta,
+      long previous,
+      long[] values,
+      int offset,
+      int count) {
+    long mask = bitWidth == Long.SIZE ? -1 : (1L << bitWidth) - 1;
+    long value = previous;
+    int index = 0;
+    if (bitWidth <= MAX_SINGLE_LOAD_BITS / 4) {
+      for (int bit = 0; index + 4 <= count; index += 4, bit += 4 * bitWidth) {
+        long word = (long) ByteSink.LONGS.get(bytes, start + (bit >>> 3)) >>> (bit & 7);
+        for (int member = 0; member < 4; member++, word >>>= bitWidth) {
+          value += minDelta + (word & mask);
+          values[offset + index + member] = value;
+        }
+      }
+    } else if (bitWidth <= MAX_SINGLE_LOAD_BITS / 2) {
+      for (int bit = 0; index + 2 <= count; index += 2, bit += 2 * bitWidth) {
+        long word = (long) ByteSink.LONGS.get(bytes, start + (bit >>> 3)) >>> (bit & 7);
+        value += minDelta + (word & mask);
+        values[offset + index] = value;
+        value += minDelta + (word >>> bitWidth & mask);
+        values[offset + index + 1] = value;
+      }
+    }
+    for (int bit = index * bitWidth; index < count; index++, bit += bitWidth) {
+      value +=
+          minDelta + (((long) ByteSink.LONGS.get(bytes, start + (bit >>> 3)) >>> (bit & 7)) & mask);
+      values[offset + index] = value;
+    }
+    return value;
   }
 }

@@ -6,6 +6,7 @@ import io.loglake.core.vector.DictionaryVector;
 import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.MapVector;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -18,6 +19,14 @@ record FetchedChunk(
 
   /** A compressed page, of which {@code rows} are selected. */
   record Page(byte[] bytes, int offset, int length, int tag, int rowCount, List<RowRange> rows) {
+    Encoding getEncoding() {
+      return IndexSegment.getEncoding(tag);
+    }
+
+    boolean isFullySelected() {
+      return rows.getFirst().getRowCount() == rowCount;
+    }
+
     PageCodec.Page decompress(PageCodec codec) {
       PageCodec.Page content = codec.readPage(bytes, offset, length);
       if (IndexSegment.createPageTag(content.header().getData_page_header(), rowCount) != tag) {
@@ -28,41 +37,32 @@ record FetchedChunk(
     }
   }
 
-  /** The values of a text page, one for each definition level that is at least a map entry's. */
-  private record TextPage(ColumnVector values, int[] repetitionLevels, int[] definitionLevels) {}
-
   FetchedChunk selectPage(int index) {
     return new FetchedChunk(maxDefinitionLevel, List.of(pages.get(index)), dictionary);
   }
 
   /** Decodes a fixed-width column; a double is its bits. */
   LongVector decodeNumbers(int valueBytes, int rowCount, PageCodec codec) {
-    int maxPageRows = pages.stream().mapToInt(Page::rowCount).max().orElse(0);
     long[] values = new long[rowCount];
-    long[] pageValues = new long[maxPageRows + 1];
-    int[] levels = new int[maxDefinitionLevel == 0 ? 0 : maxPageRows];
     boolean[] nulls = null;
     int position = 0;
     for (Page page : pages) {
-      PageCodec.Page content = page.decompress(codec);
-      Encoding encoding = content.header().getData_page_header().getEncoding();
-      int valueCount = page.rowCount;
-      if (!skipLevelsWithoutNull(content.body(), page.rowCount)) {
-        readLevels(content.body(), 1, levels, page.rowCount);
-        valueCount = sumLevels(levels, 0, page.rowCount);
-      }
-      if (valueCount == page.rowCount && page.rows.getFirst().getRowCount() == valueCount) {
-        NumberCodec.decode(encoding, content.body(), valueBytes, values, position, valueCount);
+      ByteSource body = page.decompress(codec).body();
+      PresenceBitmap presence = readPresence(body, page);
+      int valueCount = presence == null ? page.rowCount : presence.countValues(page.rowCount);
+      if (valueCount == page.rowCount && page.isFullySelected()) {
+        NumberCodec.decode(page.getEncoding(), body, valueBytes, values, position, valueCount);
         position += valueCount;
         continue;
       }
-      NumberCodec.decode(encoding, content.body(), valueBytes, pageValues, 0, valueCount);
+      long[] dense = codec.getLongScratch(valueCount);
+      NumberCodec.decode(page.getEncoding(), body, valueBytes, dense, 0, valueCount);
       for (RowRange range : page.rows) {
-        if (valueCount == page.rowCount) {
-          System.arraycopy(pageValues, range.start(), values, position, range.getRowCount());
+        if (presence == null || valueCount == page.rowCount) {
+          System.arraycopy(dense, range.start(), values, position, range.getRowCount());
         } else {
           nulls = nulls == null ? new boolean[rowCount] : nulls;
-          spreadNumbers(pageValues, levels, range, values, nulls, position);
+          presence.spreadNumbers(dense, range, values, nulls, position);
         }
         position += range.getRowCount();
       }
@@ -70,64 +70,71 @@ record FetchedChunk(
     return new LongVector(values, nulls, rowCount);
   }
 
-  private static void spreadNumbers(
-      long[] source, int[] levels, RowRange range, long[] values, boolean[] nulls, int position) {
-    int next = sumLevels(levels, 0, range.start());
-    int shift = position - range.start();
-    for (int row = range.start(); row < range.end(); row++) {
-      int level = levels[row];
-      values[row + shift] = source[next] & -level;
-      nulls[row + shift] = level == 0;
-      next += level;
-    }
+  private @Nullable PresenceBitmap readPresence(ByteSource body, Page page) {
+    return maxDefinitionLevel == 0 ? null : PresenceBitmap.read(body, page.rowCount);
   }
 
-  private static int countLevelsBelow(int[] levels, int limit) {
-    int count = 0;
-    for (int level : levels) {
-      count += (level - limit) >>> 31;
+  ColumnVector decodeText(int rowCount, PageCodec codec) {
+    if (pages.stream().allMatch(page -> page.getEncoding() == Encoding.RLE_DICTIONARY)) {
+      return decodeCodes(rowCount, codec);
     }
-    return count;
-  }
-
-  private static int sumLevels(int[] levels, int start, int end) {
-    int sum = 0;
-    for (int index = start; index < end; index++) {
-      sum += levels[index];
-    }
-    return sum;
-  }
-
-  /**
-   * Returns whether a page of a flat column has no NULL, as one run of levels shows, and then skips
-   * its levels.
-   */
-  private boolean skipLevelsWithoutNull(ByteSource source, int rowCount) {
-    if (maxDefinitionLevel == 0) {
-      return true;
-    }
-    int start = source.getPosition();
-    source.readInt();
-    if (source.readVarLong() == (long) rowCount << 1 && source.readByte() == 1) {
-      return true;
-    }
-    source.advance(start - source.getPosition());
-    return false;
-  }
-
-  private static void readLevels(ByteSource source, int maxLevel, int[] levels, int count) {
-    int end = source.readInt() + source.getPosition();
-    RleHybrid.decode(source, ParquetSchema.getLevelBits(maxLevel), levels, count);
-    source.advance(end - source.getPosition());
-  }
-
-  ColumnVector decodeText(PageCodec codec) {
     List<VectorSlice> slices = new ArrayList<>();
     for (Page page : pages) {
-      ColumnVector values = decodeTextPage(page, false, 0, codec).values;
-      page.rows.forEach(range -> slices.add(new VectorSlice(values, range.start(), range.end())));
+      ByteSource body = page.decompress(codec).body();
+      PresenceBitmap presence = readPresence(body, page);
+      ColumnVector values =
+          decodeValues(
+              page, body, presence == null ? page.rowCount : presence.countValues(page.rowCount));
+      if (presence != null) {
+        int[] indexes = new int[values.size()];
+        Arrays.setAll(indexes, index -> index);
+        int[] positions = new int[page.rowCount];
+        presence.spreadCodes(indexes, new RowRange(0, page.rowCount), positions, 0);
+        values = values.gather(positions, page.rowCount);
+      }
+      for (RowRange range : page.rows) {
+        slices.add(new VectorSlice(values, range.start(), range.end()));
+      }
     }
     return VectorSlice.concatenate(slices);
+  }
+
+  private DictionaryVector decodeCodes(int rowCount, PageCodec codec) {
+    int[] codes = new int[rowCount];
+    int position = 0;
+    for (Page page : pages) {
+      ByteSource body = page.decompress(codec).body();
+      PresenceBitmap presence = readPresence(body, page);
+      if (presence == null && page.isFullySelected()) {
+        RleHybrid.decode(body, body.readByte(), codes, position, page.rowCount);
+        position += page.rowCount;
+        continue;
+      }
+      int valueCount = presence == null ? page.rowCount : presence.countValues(page.rowCount);
+      int[] dense = codec.getIntScratch(valueCount);
+      RleHybrid.decode(body, body.readByte(), dense, 0, valueCount);
+      for (RowRange range : page.rows) {
+        if (presence == null) {
+          System.arraycopy(dense, range.start(), codes, position, range.getRowCount());
+        } else {
+          presence.spreadCodes(dense, range, codes, position);
+        }
+        position += range.getRowCount();
+      }
+    }
+    return new DictionaryVector(codes, Objects.requireNonNull(dictionary).get(), rowCount);
+  }
+
+  /** Decodes the text values of a page that are not NULL. */
+  private ColumnVector decodeValues(Page page, ByteSource body, int valueCount) {
+    if (page.getEncoding() == Encoding.RLE_DICTIONARY) {
+      int[] codes = new int[valueCount];
+      RleHybrid.decode(body, body.readByte(), codes, 0, valueCount);
+      return new DictionaryVector(codes, Objects.requireNonNull(dictionary).get(), valueCount);
+    }
+    return valueCount == 0 && dictionary != null
+        ? new DictionaryVector(new int[0], dictionary.get(), 0)
+        : TextCodec.decode(page.getEncoding(), body, valueCount);
   }
 
   /** Decodes a map column whose keys are this chunk. */
@@ -136,63 +143,60 @@ record FetchedChunk(
     List<VectorSlice> slices = new ArrayList<>();
     for (int pageIndex = 0; pageIndex < pages.size(); pageIndex++) {
       Page page = pages.get(pageIndex);
-      TextPage keys = decodeTextPage(page, true, entryLevel, codec);
-      TextPage values =
-          valueChunk.decodeTextPage(valueChunk.pages.get(pageIndex), true, entryLevel, codec);
+      PageCodec.Page content = page.decompress(codec);
+      int levelCount = content.header().getData_page_header().getNum_values();
+      // The repetition levels, followed by the definition levels.
+      int[] levels = codec.getIntScratch(2 * levelCount);
+      readLevels(content.body(), 1, levels, 0, levelCount);
+      readLevels(content.body(), entryLevel, levels, levelCount, levelCount);
       int[] offsets = new int[page.rowCount + 1];
       boolean[] nulls = new boolean[page.rowCount];
-      for (int index = 0, row = -1, entryCount = 0; index < keys.definitionLevels.length; index++) {
-        int level = keys.definitionLevels[index];
-        row += 1 - keys.repetitionLevels[index];
-        entryCount += level == entryLevel ? 1 : 0;
-        nulls[row] = level < entryLevel - 1;
+      for (int index = 0, row = -1, entryCount = 0; index < levelCount; index++) {
+        int level = levels[levelCount + index];
+        row += 1 - levels[index];
+        entryCount += 1 + ((level - entryLevel) >> 31);
+        nulls[row] = (level - entryLevel + 1) >>> 31 != 0;
         offsets[row + 1] = entryCount;
       }
-      MapVector maps = new MapVector(offsets, keys.values, values.values, nulls, page.rowCount);
+      ColumnVector keys = decodeValues(page, content.body(), offsets[page.rowCount]);
+      ColumnVector values = valueChunk.decodeMapValues(pageIndex, keys.size(), codec);
+      MapVector maps = new MapVector(offsets, keys, values, nulls, page.rowCount);
       page.rows.forEach(range -> slices.add(new VectorSlice(maps, range.start(), range.end())));
     }
     return VectorSlice.concatenate(slices);
   }
 
-  private TextPage decodeTextPage(Page page, boolean isRepeated, int entryLevel, PageCodec codec) {
+  private ColumnVector decodeMapValues(int pageIndex, int entryCount, PageCodec codec) {
+    Page page = pages.get(pageIndex);
     PageCodec.Page content = page.decompress(codec);
     ByteSource body = content.body();
-    int levelCount =
-        isRepeated ? content.header().getData_page_header().getNum_values() : page.rowCount;
-    int[] repetitionLevels = new int[isRepeated ? levelCount : 0];
-    boolean hasLevels = isRepeated || !skipLevelsWithoutNull(body, levelCount);
-    int[] levels = new int[hasLevels ? levelCount : 0];
-    if (isRepeated) {
-      readLevels(body, 1, repetitionLevels, levelCount);
-    }
+    int levelCount = content.header().getData_page_header().getNum_values();
+    // The repetition levels equal those of the keys.
+    body.advance(body.readInt());
+    int[] levels = codec.getIntScratch(levelCount);
+    readLevels(body, maxDefinitionLevel, levels, 0, levelCount);
     int valueCount = levelCount;
-    int size = levelCount;
-    if (hasLevels) {
-      readLevels(body, maxDefinitionLevel, levels, levelCount);
-      valueCount -= countLevelsBelow(levels, maxDefinitionLevel);
-      size -= countLevelsBelow(levels, entryLevel);
+    for (int index = 0; index < levelCount; index++) {
+      valueCount += (levels[index] - maxDefinitionLevel) >> 31;
     }
-    Encoding encoding = content.header().getData_page_header().getEncoding();
-    ColumnVector values;
-    if (encoding == Encoding.RLE_DICTIONARY) {
-      int[] codes = new int[valueCount];
-      RleHybrid.decode(body, body.readByte(), codes, valueCount);
-      values = new DictionaryVector(codes, Objects.requireNonNull(dictionary).get(), valueCount);
-    } else if (valueCount == 0 && dictionary != null) {
-      values = new DictionaryVector(new int[0], dictionary.get(), 0);
-    } else {
-      values = TextCodec.decode(encoding, body, valueCount);
+    ColumnVector values = decodeValues(page, body, valueCount);
+    if (valueCount == entryCount) {
+      return values;
     }
-    if (valueCount < size) {
-      int[] positions = new int[size + 1];
-      for (int index = 0, count = 0, next = 0; index < levelCount; index++) {
-        int absence = (levels[index] - maxDefinitionLevel) >> 31;
-        positions[count] = next | absence;
-        next += 1 + absence;
-        count += 1 + ((levels[index] - entryLevel) >> 31);
-      }
-      values = values.gather(positions, size);
+    int[] positions = new int[entryCount + 1];
+    for (int index = 0, entry = 0, next = 0; index < levelCount; index++) {
+      int absence = (levels[index] - maxDefinitionLevel) >> 31;
+      positions[entry] = next | absence;
+      next += 1 + absence;
+      entry += 1 + ((levels[index] - maxDefinitionLevel + 1) >> 31);
     }
-    return new TextPage(values, repetitionLevels, levels);
+    return values.gather(positions, entryCount);
+  }
+
+  private static void readLevels(
+      ByteSource source, int maxLevel, int[] levels, int offset, int count) {
+    int end = source.readInt() + source.getPosition();
+    RleHybrid.decode(source, ParquetSchema.getLevelBits(maxLevel), levels, offset, count);
+    source.advance(end - source.getPosition());
   }
 }

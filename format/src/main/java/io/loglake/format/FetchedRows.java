@@ -83,7 +83,7 @@ public final class FetchedRows {
         path,
         codec ->
             switch (type.kind()) {
-              case VARCHAR, BINARY -> chunk.decodeText(codec);
+              case VARCHAR, BINARY -> chunk.decodeText(rowCount, codec);
               case MAP ->
                   chunk.decodeMaps(
                       Objects.requireNonNull(chunksByFieldId.get(leaves.getLast().fieldId())),

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.parquet.format.DataPageHeader;
+import org.apache.parquet.format.Encoding;
 
 /**
  * The index of up to {@link #PAGE_COUNT} consecutive pages. All columns start pages at the same
@@ -25,6 +26,10 @@ record IndexSegment(
   /** Packs the header fields that decoding depends on, which the page CRC does not cover. */
   static int createPageTag(DataPageHeader header, int rowCount) {
     return (header.getNum_values() - rowCount) << 4 | header.getEncoding().getValue();
+  }
+
+  static Encoding getEncoding(int pageTag) {
+    return Encoding.findByValue(pageTag & 15);
   }
 
   /** Returns the first row of this segment whose bucket is at least {@code bucket}, or its end. */

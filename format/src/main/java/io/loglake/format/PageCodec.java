@@ -37,6 +37,9 @@ final class PageCodec implements AutoCloseable {
   private ByteSink body = new ByteSink();
   private ByteSink compressed = new ByteSink();
 
+  private long[] longScratch = new long[0];
+  private int[] intScratch = new int[0];
+
   /** A decompressed page. {@code body} is valid until the codec's next call. */
   record Page(PageHeader header, ByteSource body) {}
 
@@ -119,6 +122,21 @@ final class PageCodec implements AutoCloseable {
     verifyCrc(bytes, start, compressedBytes, header.getCrc());
     return new Page(
         header, decompress(bytes, start, compressedBytes, header.getUncompressed_page_size()));
+  }
+
+  /** Returns a reused array for decoding, of at least {@code length} arbitrary elements. */
+  long[] getLongScratch(int length) {
+    longScratch = longScratch.length < length ? new long[length] : longScratch;
+    return longScratch;
+  }
+
+  /** As {@link #getLongScratch}. */
+  int[] getIntScratch(int length) {
+    if (length > MAX_POOLED_BUFFER_BYTES / Integer.BYTES) {
+      return new int[length];
+    }
+    intScratch = intScratch.length < length ? new int[length] : intScratch;
+    return intScratch;
   }
 
   /** Returns the compressed body as an index block: a CRC-32 and a zstd frame. */

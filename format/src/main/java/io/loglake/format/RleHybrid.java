@@ -1,10 +1,16 @@
 package io.loglake.format;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** Parquet's hybrid of run-length encoding and bit packing, for bit widths 1, 2, 4, 8 and 16. */
 final class RleHybrid {
   private static final int GROUP_SIZE = 8;
+
+  private static final VarHandle CHARS =
+      MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
 
   private RleHybrid() {}
 
@@ -80,22 +86,21 @@ final class RleHybrid {
     sink.setSize(offset + length);
   }
 
-  static void decode(ByteSource source, int bitWidth, int[] values, int count) {
+  /** Decodes {@code count} values into {@code values}, starting at {@code offset}. */
+  static void decode(ByteSource source, int bitWidth, int[] values, int offset, int count) {
     byte[] bytes = source.getArray();
-    int position = 0;
-    while (position < count) {
+    int end = offset + count;
+    for (int position = offset, length; position < end; position += length) {
       int header = source.readVarInt();
-      int length;
       if ((header & 1) == 0) {
         length = header >>> 1;
         int value = bitWidth > 8 ? source.readByte() | source.readByte() << 8 : source.readByte();
         Arrays.fill(values, position, position + length, value);
       } else {
-        length = Math.min((header >>> 1) * GROUP_SIZE, count - position);
+        length = Math.min((header >>> 1) * GROUP_SIZE, end - position);
         unpack(
             bytes, source.advance((header >>> 1) * bitWidth), bitWidth, values, position, length);
       }
-      position += length;
     }
   }
 
@@ -105,19 +110,30 @@ final class RleHybrid {
       for (int index = 0; index < count; index++) {
         values[start + index] = bytes[offset + index] & 0xFF;
       }
-      return;
+    } else if (bitWidth == 16) {
+      for (int index = 0; index < count; index++) {
+        values[start + index] = (char) CHARS.get(bytes, offset + Character.BYTES * index);
+      }
+    } else {
+      unpackNarrow(bytes, offset, bitWidth, values, start, count);
     }
+  }
+
+  /** Unpacks values of up to 4 bits, of which one 32-bit load holds a group. */
+  private static void unpackNarrow(
+      byte[] bytes, int offset, int bitWidth, int[] values, int start, int count) {
     int mask = (1 << bitWidth) - 1;
-    int index = 0;
-    for (; bitWidth == 1 && index + GROUP_SIZE <= count; index += GROUP_SIZE) {
-      int group = bytes[offset + (index >>> 3)];
-      for (int bit = 0; bit < GROUP_SIZE; bit++) {
-        values[start + index + bit] = (group >>> bit) & 1;
+    int position = offset;
+    int index = start;
+    for (; index + GROUP_SIZE <= start + count; index += GROUP_SIZE, position += bitWidth) {
+      int group = (int) ByteSink.INTS.get(bytes, position);
+      for (int member = 0; member < GROUP_SIZE; member++, group >>>= bitWidth) {
+        values[index + member] = group & mask;
       }
     }
-    for (int bit = index * bitWidth; index < count; index++, bit += bitWidth) {
-      values[start + index] =
-          ((int) ByteSink.INTS.get(bytes, offset + (bit >>> 3)) >>> (bit & 7)) & mask;
+    for (int group = (int) ByteSink.INTS.get(bytes, position); index < start + count; index++) {
+      values[index] = group & mask;
+      group >>>= bitWidth;
     }
   }
 }
