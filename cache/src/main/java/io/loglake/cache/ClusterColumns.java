@@ -73,36 +73,29 @@ final class ClusterColumns {
   /** Returns numbers that are equal for equal values, however they are encoded. */
   static long[] hashValues(ColumnVector values) {
     long[] hashes = new long[values.size()];
-    hashValues(values, hashes, 0);
-    return hashes;
-  }
-
-  /**
-   * Writes the result of {@link #hashValues(ColumnVector)} to {@code hashes} from {@code start}.
-   */
-  static void hashValues(ColumnVector values, long[] hashes, int start) {
     if (values instanceof LongVector longs) {
-      System.arraycopy(longs.values(), 0, hashes, start, longs.size());
+      System.arraycopy(longs.values(), 0, hashes, 0, longs.size());
       for (int position = 0; longs.nulls() != null && position < longs.size(); position++) {
         if (longs.isNull(position)) {
-          hashes[start + position] = Long.MIN_VALUE;
+          hashes[position] = Long.MIN_VALUE;
         }
       }
-      return;
+      return hashes;
     }
     for (int position = 0; position < values.size(); position++) {
-      hashes[start + position] =
+      hashes[position] =
           values.isNull(position)
               ? Long.MIN_VALUE
               : switch (values) {
                 case DictionaryVector encoded ->
                     position > 0 && encoded.codes()[position] == encoded.codes()[position - 1]
-                        ? hashes[start + position - 1]
+                        ? hashes[position - 1]
                         : hashText(encoded.dictionary(), encoded.codes()[position]);
                 case BytesVector text -> hashText(text, position);
                 default -> 0;
               };
     }
+    return hashes;
   }
 
   private static long hashText(BytesVector text, int position) {

@@ -32,14 +32,21 @@ final class ManifestFile {
   private static final List<String> LAYOUT_CLASSES =
       List.of(
           "ClusterColumns",
+          "KeyRows",
+          "RowCursor",
           "RowOrder",
           "SegmentBuilder",
-          "SourceRows",
           "block/Block",
+          "column/CodeColumnEncoder",
           "column/ColumnCodec",
           "column/FixedColumn",
+          "column/NumberColumnEncoder",
+          "column/PackedIntegers",
+          "column/RowMapping",
           "column/Runs",
+          "column/Runs$Builder",
           "column/TimeColumn",
+          "column/TimeColumn$Builder",
           "column/VariableColumn");
 
   private final Path path;

@@ -1,25 +1,25 @@
 package io.loglake.cache;
 
+import io.loglake.cache.column.RowMapping;
 import io.loglake.cache.column.Runs;
-import io.loglake.core.table.Buckets;
+import io.loglake.cache.column.TimeColumn;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Shard;
+import io.loglake.core.type.DataType;
 import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.VectorBuilder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import java.util.Arrays;
-import java.util.BitSet;
-import java.util.stream.IntStream;
+import java.util.List;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sorts the rows of a segment by bucket, key, cluster value, time and source row, and divides them
- * into {@link Runs}. The order is total, so every way of building a segment gives the same rows.
- *
- * @param positions the input position of each row
- * @param runStarts the first row of each run, then the row count
- * @param times the time of each row
+ * into {@link Runs}. The order is total, so every way of building a segment gives the same rows. It
+ * merges the inputs key by key, so the rows that it works on stay in the CPU cache.
  */
-record RowOrder(int[] positions, int[] runStarts, long[] times) {
+final class RowOrder implements KeyRows.ClusterConsumer {
   /** A longer pause starts a new run, which keeps very late rows out of their session's range. */
   private static final long MAX_GAP_MILLIS = 1 << 20;
 
@@ -29,142 +29,116 @@ record RowOrder(int[] positions, int[] runStarts, long[] times) {
   /** Pauses are ignored where they would cut runs shorter than this on average. */
   private static final int MIN_MEAN_RUN_LENGTH = 8;
 
-  private static final int MIN_MEAN_CLUSTER_ROWS = 20;
-  private static final int MAX_SHORT_CLUSTERS = 64;
+  final Runs.Builder runs = new Runs.Builder();
+  final TimeColumn.Builder times;
+  final RowMapping.Builder positions = new RowMapping.Builder();
+
+  /** The distinct keys, and for each run the position of its key among them. */
+  final VectorBuilder keys;
+
+  final IntArrayList runKeys = new IntArrayList();
+
+  private final long maxGapMillis;
+  private final long maxSpanMillis;
+  private int gapCount;
 
   /**
-   * Rows in any order; the sort is fast if equal keys are mostly adjacent.
+   * Rows in the order of bucket and key. The parts of the three columns have equal sizes.
    *
-   * @param times with {@code Long.MIN_VALUE} for NULL
-   * @param clusterValues the result of {@link ClusterColumns#hashValues}, or all zero
-   * @param sourceRows distinct numbers that break ties
+   * @param clusterValues empty if the segment has no cluster column
    */
-  record Input(ColumnVector keys, long[] times, long[] clusterValues, int[] sourceRows) {}
+  record Input(
+      int rowCount,
+      Iterable<ColumnVector> keys,
+      Iterable<ColumnVector> times,
+      Iterable<ColumnVector> clusterValues) {}
 
-  static RowOrder sortRows(Input input, Shard shard) {
-    ColumnVector keys = input.keys;
-    IntArrayList starts = new IntArrayList();
-    for (int position = 0; position < keys.size(); position++) {
-      if (position == 0 || KeyOrder.compareKeys(keys, position - 1, keys, position) != 0) {
-        starts.add(position);
-      }
+  private RowOrder(DataType keyType, int maxRowCount, long maxGapMillis, long maxSpanMillis) {
+    this.maxGapMillis = maxGapMillis;
+    this.maxSpanMillis = maxSpanMillis;
+    keys = new VectorBuilder(keyType);
+    times = new TimeColumn.Builder(maxRowCount, maxSpanMillis);
+  }
+
+  /**
+   * Orders those rows of {@code inputs} that are in {@code shard}. Positions count through all
+   * inputs.
+   *
+   * @param sourceRows a distinct number for each position, which breaks ties; null is the position
+   */
+  static RowOrder sortRows(
+      List<Input> inputs, int @Nullable [] sourceRows, DataType keyType, Shard shard) {
+    int rowCount = inputs.stream().mapToInt(Input::rowCount).sum();
+    KeyRows keyRows = new KeyRows(shard, sourceRows);
+    RowOrder order = new RowOrder(keyType, rowCount, MAX_GAP_MILLIS, MAX_NARROW_SPAN_MILLIS);
+    order.mergeInputs(inputs, keyRows);
+    if (order.gapCount > order.runs.getRowCount() / MIN_MEAN_RUN_LENGTH) {
+      order = new RowOrder(keyType, rowCount, MAX_SPAN_MILLIS, MAX_SPAN_MILLIS);
+      order.mergeInputs(inputs, keyRows);
     }
-    starts.add(keys.size());
-    int[] sequenceStarts = starts.elements();
-    int[] sequences = sortSequences(keys, sequenceStarts, starts.size() - 1);
-    int[] positions = new int[keys.size()];
-    BitSet keyStartRows = new BitSet();
-    int rowCount = 0;
-    int keyStart = 0;
-    for (int index = 0; index < sequences.length; index++) {
-      int start = sequenceStarts[sequences[index]];
-      for (int position = start; position < sequenceStarts[sequences[index] + 1]; position++) {
-        if (shard.stripeCount() == 1 || shard.containsTime(input.times[position])) {
-          positions[rowCount++] = position;
+    return order;
+  }
+
+  @Override
+  public void addCluster(long[] rowTimes, int[] rowPositions, int start, int end) {
+    int runStart = start;
+    if (end - start > Runs.MAX_RUN_LENGTH
+        || exceeds(rowTimes[start], rowTimes[end - 1], maxGapMillis)) {
+      for (int row = start + 1; row < end; row++) {
+        boolean isGap = exceeds(rowTimes[row - 1], rowTimes[row], maxGapMillis);
+        if (isGap
+            || row - runStart == Runs.MAX_RUN_LENGTH
+            || exceeds(rowTimes[runStart], rowTimes[row], maxSpanMillis)) {
+          gapCount += isGap ? 1 : 0;
+          addRun(rowTimes, rowPositions, runStart, row);
+          runStart = row;
         }
       }
-      boolean endsKey =
-          index == sequences.length - 1
-              || KeyOrder.compareKeys(keys, start, keys, sequenceStarts[sequences[index + 1]]) != 0;
-      if (endsKey && rowCount > keyStart) {
-        keyStartRows.set(keyStart);
-        sortKeyRows(input, positions, keyStart, rowCount);
-        keyStart = rowCount;
+    }
+    addRun(rowTimes, rowPositions, runStart, end);
+  }
+
+  private void mergeInputs(List<Input> inputs, KeyRows keyRows) {
+    PriorityQueue<RowCursor> cursors = new PriorityQueue<>();
+    int firstPosition = 0;
+    for (Input input : inputs) {
+      RowCursor cursor = new RowCursor(input, firstPosition);
+      if (cursor.findNextKey()) {
+        cursors.add(cursor);
       }
+      firstPosition += input.rowCount;
     }
-    return divideRuns(input, IntArrays.trim(positions, rowCount), keyStartRows);
+    while (!cursors.isEmpty()) {
+      collectNextKey(cursors, keyRows);
+      keyRows.drainClusters(this);
+    }
   }
 
-  /** Sorts sequences of equal keys by bucket and key. */
-  private static int[] sortSequences(ColumnVector keys, int[] starts, int count) {
-    int[] buckets = new int[count];
-    Arrays.setAll(buckets, sequence -> Buckets.computeBucket(keys, starts[sequence]));
-    int[] sequences = IntStream.range(0, count).toArray();
-    IntArrays.mergeSort(
-        sequences,
-        (left, right) ->
-            buckets[left] != buckets[right]
-                ? buckets[left] - buckets[right]
-                : KeyOrder.compareKeys(keys, starts[left], keys, starts[right]));
-    return sequences;
-  }
-
-  private static void sortKeyRows(Input input, int[] positions, int start, int end) {
-    int row = start + 1;
-    while (row < end
-        && input.clusterValues[positions[row]] == input.clusterValues[positions[start]]
-        && compareRows(input, positions[row - 1], positions[row]) < 0) {
-      row++;
-    }
-    if (row == end) {
-      return;
-    }
-    // A stable counting sort by cluster value leaves most clusters in time order.
-    int[] rows = Arrays.copyOfRange(positions, start, end);
-    Long2IntOpenHashMap nextRowByCluster = new Long2IntOpenHashMap();
-    for (int position : rows) {
-      nextRowByCluster.addTo(input.clusterValues[position], 1);
-    }
-    if (nextRowByCluster.size()
-        > Math.max(MAX_SHORT_CLUSTERS, rows.length / MIN_MEAN_CLUSTER_ROWS)) {
-      // Many short clusters, as in a time stripe of a hot key, are cheaper to scan as long runs.
-      Arrays.stream(rows).forEach(position -> input.clusterValues[position] = 0);
-      sortKeyRows(input, positions, start, end);
-      return;
-    }
-    long[] clusters = nextRowByCluster.keySet().toLongArray();
-    Arrays.sort(clusters);
-    int clusterStart = start;
-    for (long cluster : clusters) {
-      clusterStart += nextRowByCluster.put(cluster, clusterStart);
-    }
-    for (int position : rows) {
-      positions[nextRowByCluster.addTo(input.clusterValues[position], 1)] = position;
-    }
-    System.arraycopy(positions, start, rows, 0, rows.length);
-    IntArrays.mergeSort(rows, (left, right) -> compareRows(input, left, right));
-    System.arraycopy(rows, 0, positions, start, rows.length);
-  }
-
-  private static int compareRows(Input input, int left, int right) {
-    if (input.clusterValues[left] != input.clusterValues[right]) {
-      return Long.compare(input.clusterValues[left], input.clusterValues[right]);
-    }
-    return input.times[left] != input.times[right]
-        ? Long.compare(input.times[left], input.times[right])
-        : input.sourceRows[left] - input.sourceRows[right];
-  }
-
-  private static RowOrder divideRuns(Input input, int[] positions, BitSet keyStartRows) {
-    long[] times = new long[positions.length];
-    BitSet clusterStartRows = (BitSet) keyStartRows.clone();
-    int gapCount = 0;
-    for (int row = 0; row < times.length; row++) {
-      times[row] = input.times[positions[row]];
-      if (row > 0
-          && input.clusterValues[positions[row]] != input.clusterValues[positions[row - 1]]) {
-        clusterStartRows.set(row);
-      } else if (row > 0
-          && exceeds(times[row - 1], times[row], MAX_GAP_MILLIS)
-          && !keyStartRows.get(row)) {
-        gapCount++;
+  private void collectNextKey(PriorityQueue<RowCursor> cursors, KeyRows keyRows) {
+    int bucket = cursors.element().getBucket();
+    cursors.element().appendKey(keys);
+    ColumnVector keysSoFar = keys.build();
+    do {
+      RowCursor cursor = cursors.remove();
+      cursor.readRows(keysSoFar, keyRows);
+      if (cursor.findNextKey()) {
+        if (cursor.getBucket() < bucket
+            || (cursor.getBucket() == bucket && cursor.compareKey(keysSoFar) < 0)) {
+          throw new LogLakeException(
+              ErrorCode.DATA_CORRUPTED,
+              "Rows of a data file are not sorted by bucket and key: bucket=%d, nextBucket=%d"
+                  .formatted(bucket, cursor.getBucket()));
+        }
+        cursors.add(cursor);
       }
-    }
-    long maxGapMillis =
-        gapCount > times.length / MIN_MEAN_RUN_LENGTH ? MAX_SPAN_MILLIS : MAX_GAP_MILLIS;
-    long maxSpanMillis = maxGapMillis == MAX_GAP_MILLIS ? MAX_NARROW_SPAN_MILLIS : MAX_SPAN_MILLIS;
-    IntArrayList runStarts = new IntArrayList();
-    for (int row = 0, runStart = 0; row < times.length; row++) {
-      if (clusterStartRows.get(row)
-          || row - runStart == Runs.MAX_RUN_LENGTH
-          || exceeds(times[row - 1], times[row], maxGapMillis)
-          || exceeds(times[runStart], times[row], maxSpanMillis)) {
-        runStarts.add(row);
-        runStart = row;
-      }
-    }
-    runStarts.add(times.length);
-    return new RowOrder(positions, runStarts.toIntArray(), times);
+    } while (!cursors.isEmpty() && cursors.element().compareKey(keysSoFar) == 0);
+  }
+
+  private void addRun(long[] rowTimes, int[] rowPositions, int start, int end) {
+    runs.addRun(rowTimes, start, end);
+    times.addRun(rowTimes, start, end);
+    positions.addRun(rowPositions, start, end);
+    runKeys.add(keys.size() - 1);
   }
 
   private static boolean exceeds(long earlierMillis, long laterMillis, long limitMillis) {

@@ -29,7 +29,7 @@ final class Segment {
     RUNS,
     TIMES,
     KEYS,
-    /** For each row, its index among the {@link Origin#fileRows}, minus its row number. */
+    /** A {@code RowMapping} to each row's index among the {@link Origin#fileRows}. */
     SOURCE_ROWS
   }
 

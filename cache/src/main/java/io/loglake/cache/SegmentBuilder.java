@@ -1,12 +1,13 @@
 package io.loglake.cache;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.loglake.cache.Segment.Structure;
 import io.loglake.cache.block.Block;
+import io.loglake.cache.column.RowMapping;
 import io.loglake.cache.column.RowRanges;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.column.TimeColumn;
-import io.loglake.cache.column.VectorParts;
 import io.loglake.core.Futures;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.BucketRange;
@@ -19,7 +20,6 @@ import io.loglake.format.DataFileReader;
 import io.loglake.format.FetchedRows;
 import io.loglake.format.RowRange;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +43,9 @@ final class SegmentBuilder {
   private final Set<Object> uncountedNames = new HashSet<>();
 
   private long fetchedBytes;
+
+  /** The rows of one file or segment, in the order of bucket and key. */
+  private record Source(int rowCount, Function<Column, Iterable<ColumnVector>> parts) {}
 
   /** {@code blocks} receives every block that the builder references; the caller releases them. */
   SegmentBuilder(Segment segment, Map<Object, Block> blocks, float score) {
@@ -76,15 +79,10 @@ final class SegmentBuilder {
     }
     Segment.Origin origin = segment.origin;
     if (origin != null
-        && (hasRequired || requiredName instanceof Integer)
+        && (hasRequired || requiredName != Structure.KEYS)
         && tryAcquire(Structure.RUNS)
         && tryAcquire(Structure.SOURCE_ROWS)) {
-      Function<Column, List<ColumnVector>> input =
-          fetchColumns(missing, origin.fileRows(), priority);
-      Runs runs = new Runs(Objects.requireNonNull(blocks.get(Structure.RUNS)));
-      int[] positions =
-          SourceRows.decodeAll(Objects.requireNonNull(blocks.get(Structure.SOURCE_ROWS)), runs);
-      encodeColumns(missing, input, countRows(origin.fileRows()), positions, runs.copyStarts());
+      loadInKnownOrder(missing, !hasRequired && requiredName == Structure.TIMES, origin, priority);
       return;
     }
     Column clusterColumn =
@@ -106,11 +104,30 @@ final class SegmentBuilder {
     List<Column> fetched = new ArrayList<>(missing);
     fetched.addAll(
         List.of(schema.getColumn(schema.bucketFieldId()), schema.getColumn(schema.timeFieldId())));
-    Function<Column, List<ColumnVector>> input = fetchColumns(fetched, fileRows, priority);
-    int[] sourceRows = new int[countRows(fileRows)];
-    Arrays.setAll(sourceRows, row -> row);
-    RowOrder order = encodeStructure(input, sourceRows, fileRows, clusterColumn);
-    encodeColumns(missing, input, sourceRows.length, order.positions(), order.runStarts());
+    List<Source> sources = fetchColumns(fetched, fileRows, priority);
+    encodeColumns(missing, sources, encodeStructure(sources, null, fileRows, clusterColumn));
+  }
+
+  /** Loads {@code columns}, and the times if {@code needsTimes}, without sorting. */
+  private void loadInKnownOrder(
+      List<Column> columns, boolean needsTimes, Segment.Origin origin, ReadPriority priority) {
+    Column timeColumn = schema.getColumn(schema.timeFieldId());
+    List<Source> sources =
+        fetchColumns(
+            Stream.concat(columns.stream(), Stream.ofNullable(needsTimes ? timeColumn : null))
+                .toList(),
+            origin.fileRows(),
+            priority);
+    Runs runs = new Runs(Objects.requireNonNull(blocks.get(Structure.RUNS)));
+    RowMapping rows =
+        RowMapping.decode(Objects.requireNonNull(blocks.get(Structure.SOURCE_ROWS)), runs);
+    if (needsTimes) {
+      insertBlock(
+          Structure.TIMES,
+          TimeColumn.encode(
+              concatenateParts(sources, timeColumn), countRows(origin.fileRows()), rows, runs));
+    }
+    encodeColumns(columns, sources, rows);
   }
 
   private static int countRows(List<List<RowRange>> fileRows) {
@@ -134,77 +151,75 @@ final class SegmentBuilder {
       }
       fileRows.addAll(inputs.get(index).getOrigin().fileRows());
     }
-    Function<Column, List<ColumnVector>> input =
-        column ->
-            IntStream.range(0, inputs.size())
-                .mapToObj(
-                    index -> inputs.get(index).getColumn(column).readValues(inputRows.get(index)))
-                .toList();
-
-    RowOrder order = encodeStructure(input, sourceRows, fileRows, clusterColumn);
+    List<Source> sources =
+        IntStream.range(0, inputs.size())
+            .mapToObj(
+                index ->
+                    new Source(
+                        inputRows.get(index).getRowCount(),
+                        column ->
+                            List.of(
+                                inputs
+                                    .get(index)
+                                    .getColumn(column)
+                                    .readValues(inputRows.get(index)))))
+            .toList();
     encodeColumns(
         Stream.concat(columns.stream(), Stream.ofNullable(clusterColumn))
             .distinct()
             .filter(column -> segment.getBlockName(column) instanceof Integer)
             .toList(),
-        input,
-        sourceRows.length,
-        order.positions(),
-        order.runStarts());
+        sources,
+        encodeStructure(sources, sourceRows, fileRows, clusterColumn));
   }
 
-  private RowOrder encodeStructure(
-      Function<Column, List<ColumnVector>> input,
-      int[] sourceRows,
+  /**
+   * Returns the position of each row in {@code sources}.
+   *
+   * @param sourceRows the index of each position among {@code fileRows}; null if they are equal
+   */
+  private RowMapping encodeStructure(
+      List<Source> sources,
+      int @Nullable [] sourceRows,
       List<List<RowRange>> fileRows,
       @Nullable Column clusterColumn) {
     Column keyColumn = schema.getColumn(schema.bucketFieldId());
-    List<ColumnVector> keyParts = input.apply(keyColumn);
-    ColumnVector keys =
-        KeyOrder.flattenKeys(
-            VectorParts.concatenate(keyColumn.type(), keyParts, sourceRows.length));
-    long[] times =
-        hashParts(input.apply(schema.getColumn(schema.timeFieldId())), sourceRows.length);
-    long[] clusterValues =
-        hashParts(
-            clusterColumn == null ? List.of() : input.apply(clusterColumn), sourceRows.length);
-    RowOrder order =
-        RowOrder.sortRows(
-            new RowOrder.Input(keys, times, clusterValues, sourceRows), segment.shard);
-    int[] firstPositions = new int[order.runStarts().length - 1];
-    Arrays.setAll(firstPositions, run -> order.positions()[order.runStarts()[run]]);
-    Block runs = Runs.encode(order.runStarts(), order.times());
+    List<RowOrder.Input> inputs =
+        sources.stream()
+            .map(
+                source ->
+                    new RowOrder.Input(
+                        source.rowCount,
+                        source.parts.apply(keyColumn),
+                        source.parts.apply(schema.getColumn(schema.timeFieldId())),
+                        clusterColumn == null ? List.of() : source.parts.apply(clusterColumn)))
+            .toList();
+    RowOrder order = RowOrder.sortRows(inputs, sourceRows, keyColumn.type(), segment.shard);
+    Block runs = order.runs.build();
     segment.origin = new Segment.Origin(fileRows, clusterColumn, new Runs(runs).getTimes());
     insertBlock(Structure.RUNS, runs);
-    insertBlock(Structure.TIMES, TimeColumn.encode(order.runStarts(), order.times()));
-    insertBlock(Structure.KEYS, table.getCodec(keyColumn).encodeRunValues(keys, firstPositions));
-    insertBlock(Structure.SOURCE_ROWS, SourceRows.encode(sourceRows, order));
-    return order;
+    insertBlock(Structure.TIMES, order.times.build());
+    insertBlock(
+        Structure.KEYS,
+        table.getCodec(keyColumn).encodeRunValues(order.keys.build(), order.runKeys.toIntArray()));
+    RowMapping rows = order.positions.build();
+    insertBlock(
+        Structure.SOURCE_ROWS,
+        (sourceRows == null ? rows : rows.translatePositions(sourceRows)).encode());
+    return rows;
   }
 
-  private static long[] hashParts(List<ColumnVector> parts, int rowCount) {
-    long[] result = new long[rowCount];
-    int start = 0;
-    for (ColumnVector part : parts) {
-      ClusterColumns.hashValues(part, result, start);
-      start += part.size();
-    }
-    return result;
-  }
-
-  private void encodeColumns(
-      List<Column> columns,
-      Function<Column, List<ColumnVector>> input,
-      int inputRowCount,
-      int[] positions,
-      int[] runStarts) {
+  private void encodeColumns(List<Column> columns, List<Source> sources, RowMapping rows) {
+    int rowCount = sources.stream().mapToInt(Source::rowCount).sum();
     for (Column column : columns) {
       insertBlock(
           column.fieldId(),
-          table
-              .getCodec(column)
-              .encodeColumn(input.apply(column), inputRowCount, positions, runStarts));
+          table.getCodec(column).encodeColumn(concatenateParts(sources, column), rowCount, rows));
     }
+  }
+
+  private static Iterable<ColumnVector> concatenateParts(List<Source> sources, Column column) {
+    return Iterables.concat(Lists.transform(sources, source -> source.parts.apply(column)));
   }
 
   private List<List<RowRange>> findFileRows() {
@@ -251,10 +266,10 @@ final class SegmentBuilder {
   }
 
   /**
-   * Fetches compressed pages and returns a function to lists that decode a column page by page, so
+   * Fetches compressed pages and returns a source per file that decodes a column page by page, so
    * that each page is consumed from the CPU cache.
    */
-  private Function<Column, List<ColumnVector>> fetchColumns(
+  private List<Source> fetchColumns(
       List<Column> columns, List<List<RowRange>> fileRows, ReadPriority priority) {
     if (segment.keys == null
         && segment.files.getFirst().level() == 0
@@ -268,12 +283,17 @@ final class SegmentBuilder {
     List<FetchedRows> parts =
         Futures.await(SourceRows.fetchRows(segment, columns, fileRows, priority));
     fetchedBytes += parts.stream().mapToLong(FetchedRows::getFetchedBytes).sum();
-    List<FetchedRows> pages =
-        parts.stream()
-            .flatMap(
-                part -> part.getFetchedBytes() == 0 ? Stream.of(part) : part.splitByPage().stream())
-            .toList();
-    return column -> Lists.transform(pages, page -> page.decodeColumn(columns.indexOf(column)));
+    return parts.stream()
+        .map(
+            part -> {
+              List<FetchedRows> pages =
+                  part.getFetchedBytes() == 0 ? List.of(part) : part.splitByPage();
+              return new Source(
+                  part.getRowCount(),
+                  column ->
+                      Lists.transform(pages, page -> page.decodeColumn(columns.indexOf(column))));
+            })
+        .toList();
   }
 
   private boolean tryAcquire(Object name) {

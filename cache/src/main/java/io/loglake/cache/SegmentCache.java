@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Maps;
 import io.loglake.cache.block.BlockCache;
+import io.loglake.cache.column.DictionaryBudget;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.config.Settings;
 import io.loglake.core.storage.ObjectStore;
@@ -62,6 +63,7 @@ public final class SegmentCache implements AutoCloseable {
   /** The rows that standby shards may still load; negative after a large segment. */
   final AtomicLong standbyRowBudget = new AtomicLong();
 
+  final DictionaryBudget dictionaryBudget;
   final Clock clock;
   final int segmentRows;
   final Cache<ShardCache, KeyOrdinals> keyOrdinals;
@@ -91,6 +93,10 @@ public final class SegmentCache implements AutoCloseable {
     node.meterRegistry().gauge("loglake.cache.warm", this, cache -> cache.isWarm() ? 1 : 0);
     segmentRows = Math.max(1, settings.get(CacheSettings.SEGMENT_ROWS));
     readers = new FileReaders(store, node.heapBytes() / 10);
+    dictionaryBudget = new DictionaryBudget(node.heapBytes() / 16);
+    node.meterRegistry()
+        .gauge(
+            "loglake.cache.dictionary.bytes", dictionaryBudget, DictionaryBudget::getReservedBytes);
     keySegments = new KeySegments(blocks);
     loader = new SegmentLoader(node, segmentRows);
     keyOrdinals =
@@ -174,12 +180,7 @@ public final class SegmentCache implements AutoCloseable {
       }
     }
     if (isHousekeepingDue) {
-      tables
-          .values()
-          .removeIf(
-              table ->
-                  table.shards.isEmpty()
-                      && table.columnUsage.getColumnsInUse(clock.millis()).isEmpty());
+      dropUnusedTables();
       blocks.decayScores(MAINTENANCE_INTERVAL.multipliedBy(ROUNDS_PER_HOUSEKEEPING));
       blocks.resizeTiers();
       rounds.add(
@@ -258,6 +259,17 @@ public final class SegmentCache implements AutoCloseable {
     loader.close();
     checkpointer.finishRounds(tables.values());
     blocks.close();
+  }
+
+  private void dropUnusedTables() {
+    tables.forEach(
+        (tableId, table) -> {
+          if (table.shards.isEmpty()
+              && table.columnUsage.getColumnsInUse(clock.millis()).isEmpty()) {
+            tables.remove(tableId);
+            table.closeDictionaries();
+          }
+        });
   }
 
   private void maintainShard(ShardCache shard, boolean isHousekeepingDue) {

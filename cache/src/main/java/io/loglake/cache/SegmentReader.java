@@ -3,6 +3,7 @@ package io.loglake.cache;
 import io.loglake.cache.Segment.Structure;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.column.CachedColumn;
+import io.loglake.cache.column.RowMapping;
 import io.loglake.cache.column.RowRanges;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.column.TimeColumn;
@@ -172,7 +173,7 @@ public final class SegmentReader implements AutoCloseable {
   }
 
   int[] readSourceRows(RowRanges ranges) {
-    return SourceRows.decode(getBlock(Structure.SOURCE_ROWS, null), getRuns(), ranges);
+    return RowMapping.readPositions(getBlock(Structure.SOURCE_ROWS, null), ranges);
   }
 
   Segment.Origin getOrigin() {

@@ -3,6 +3,8 @@ package io.loglake.cache;
 import com.github.benmanes.caffeine.cache.Cache;
 import io.loglake.cache.block.BlockCache;
 import io.loglake.cache.column.ColumnCodec;
+import io.loglake.cache.column.DictionaryBudget;
+import io.loglake.cache.column.ValueDictionary;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
@@ -41,6 +43,7 @@ public final class TableCache {
   volatile Set<Shard> ownedShards = Set.of();
   volatile Set<Shard> standbyShards = Set.of();
   private final Cache<ShardCache, KeyOrdinals> keyOrdinals;
+  private final DictionaryBudget dictionaryBudget;
   private final Map<Integer, ColumnCodec> codecs = new ConcurrentHashMap<>();
   private final Deque<Compaction> compactions = new ConcurrentLinkedDeque<>();
   private final Map<String, TableChange> compactionByOutputPath = new ConcurrentHashMap<>();
@@ -56,6 +59,7 @@ public final class TableCache {
     standbyRowBudget = cache.standbyRowBudget;
     clock = cache.clock;
     segmentRows = cache.segmentRows;
+    dictionaryBudget = cache.dictionaryBudget;
     keyOrdinals = cache.keyOrdinals;
     clusterColumns = new ClusterColumns(readers, clock);
     latest = snapshot;
@@ -76,7 +80,9 @@ public final class TableCache {
   public ColumnCodec getCodec(Column column) {
     return codecs.computeIfAbsent(
         column.fieldId(),
-        fieldId -> new ColumnCodec(column.type(), fieldId != getSchema().bucketFieldId()));
+        fieldId ->
+            new ColumnCodec(
+                column.type(), fieldId != getSchema().bucketFieldId(), dictionaryBudget));
   }
 
   public int getSegmentRows() {
@@ -147,5 +153,10 @@ public final class TableCache {
     shards.remove(shard.shard, shard);
     keyOrdinals.invalidate(shard);
     shard.dropAllSets();
+  }
+
+  /** Returns the memory of the dictionaries to the node's budget. */
+  void closeDictionaries() {
+    codecs.values().forEach(codec -> codec.listDictionaries().forEach(ValueDictionary::close));
   }
 }

@@ -89,8 +89,10 @@ record TableManifest(long tableId, List<StoredSet> sets, List<StoredColumn> colu
     }
     for (StoredColumn stored : columns) {
       List<ValueDictionary> dictionaries = table.getCodec(stored.column).listDictionaries();
-      IntStream.range(0, dictionaries.size())
-          .forEach(index -> stored.dictionaries.get(index).copyTo(dictionaries.get(index)));
+      if (!IntStream.range(0, dictionaries.size())
+          .allMatch(index -> stored.dictionaries.get(index).tryCopyTo(dictionaries.get(index)))) {
+        return;
+      }
     }
     table.columnUsage.addSharedColumns(
         columns.stream()

@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  */
 public final class CacheBenchmark {
   private static final long START_MILLIS = 1_800_000_000_000L;
-  private static final int ROUND_COUNT = 6;
+  private static final int ROUND_COUNT = 10;
   private static final int FRESH_FILE_COUNT = 40;
   private static final OperatingSystemMXBean SYSTEM =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
@@ -77,6 +77,7 @@ public final class CacheBenchmark {
         List.of());
     for (int round = 0; round < ROUND_COUNT; round++) {
       table.restartService();
+      System.gc();
       measureAction(
           "row",
           table.getSnapshot().getRowCount(),
@@ -91,7 +92,7 @@ public final class CacheBenchmark {
         IntStream.range(10, 20)
             .mapToObj(index -> Shard.of(new BucketRange(index * width, (index + 1) * width)))
             .toList();
-    for (int round = 0; round < 3 * ROUND_COUNT; round++) {
+    for (int round = 0; round < 2 * ROUND_COUNT; round++) {
       table.restartService();
       table.commitChange(Operation.APPEND, files.subList(0, 1), table.getSnapshot().files());
       table.service.setOwnedShards(table.getSnapshot(), shards, List.of());
@@ -119,15 +120,27 @@ public final class CacheBenchmark {
     table.store.readCount.set(0);
     table.store.readBytes.set(0);
     long startCpuNanos = SYSTEM.getProcessCpuTime();
+    long startLoaderNanos = getLoaderCpuNanos();
     long startNanos = System.nanoTime();
     action.run();
     System.out.printf(
-        "per %s: %.0f ns CPU, %.0f ns elapsed, %.1f bytes, %.1f requests%n",
+        "per %s: %.0f ns CPU, %.0f ns in loader threads, %.0f ns elapsed, %.1f bytes, %.1f requests%n",
         unit,
         (double) (SYSTEM.getProcessCpuTime() - startCpuNanos) / count,
+        (double) (getLoaderCpuNanos() - startLoaderNanos) / count,
         (double) (System.nanoTime() - startNanos) / count,
         (double) table.store.readBytes.get() / count,
         (double) table.store.readCount.get() / count);
+  }
+
+  private static long getLoaderCpuNanos() {
+    return Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().matches("cache-.*-load-.*"))
+        .mapToLong(
+            thread ->
+                Math.max(
+                    0, ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId())))
+        .sum();
   }
 
   private List<DataFile> writeFiles(

@@ -1,21 +1,17 @@
 package io.loglake.cache.column;
 
+import com.google.common.collect.Lists;
 import io.loglake.cache.block.Block;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DictionaryVector;
-import io.loglake.core.vector.DoubleVector;
-import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.MapVector;
 import io.loglake.core.vector.Vectors;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.function.IntUnaryOperator;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** Encodes one column of a table in the layout that suits each segment's values. Thread-safe. */
 public final class ColumnCodec {
@@ -27,11 +23,12 @@ public final class ColumnCodec {
 
   private final DataType type;
   private final ValueDictionary dictionary;
-  private final ValueDictionary mapKeyDictionary = new ValueDictionary(DataType.VARCHAR);
+  private final ValueDictionary mapKeyDictionary;
 
-  public ColumnCodec(DataType type, boolean usesDictionary) {
+  public ColumnCodec(DataType type, boolean usesDictionary, DictionaryBudget budget) {
     this.type = type;
-    dictionary = new ValueDictionary(type.kind() == TypeKind.MAP ? DataType.VARCHAR : type);
+    dictionary = new ValueDictionary(type.kind() == TypeKind.MAP ? DataType.VARCHAR : type, budget);
+    mapKeyDictionary = new ValueDictionary(DataType.VARCHAR, budget);
     if (!usesDictionary) {
       dictionary.markFull();
     }
@@ -47,31 +44,25 @@ public final class ColumnCodec {
   }
 
   /**
-   * Encodes the values at {@code positions} of the concatenation of {@code parts}.
+   * Encodes the values at the positions of {@code rows} in the concatenation of {@code parts}.
    *
    * @param rowCount the total size of {@code parts}, which may decode each part on access
-   * @param runStarts the index in {@code positions} of each run, followed by their count
    */
-  public Block encodeColumn(
-      List<ColumnVector> parts, int rowCount, int[] positions, int[] runStarts) {
-    if (type.kind() == TypeKind.MAP) {
-      MapVector maps = (MapVector) VectorParts.gather(type, parts, positions);
-      return VariableColumn.encodeMaps(maps, mapKeyDictionary, dictionary);
-    }
-    char[] codes = DictionaryEncoder.encodeParts(parts, rowCount, dictionary);
+  public Block encodeColumn(Iterable<ColumnVector> parts, int rowCount, RowMapping rows) {
+    char[] codes =
+        type.kind() == TypeKind.MAP
+            ? null
+            : DictionaryEncoder.encodeParts(parts, rowCount, dictionary);
     if (codes != null) {
-      return FixedColumn.encodeCodes(codes, positions, runStarts);
+      return CodeColumnEncoder.encodeCodes(codes, rows);
     }
-    return switch (VectorParts.concatenate(type, parts, rowCount)
-        .gather(positions, positions.length)) {
-      case LongVector longs -> encodeNumbers(longs, runStarts);
-      case DoubleVector doubles -> {
-        long[] bits = new long[doubles.size()];
-        Arrays.setAll(bits, row -> Double.doubleToRawLongBits(doubles.values()[row]));
-        yield encodeNumbers(new LongVector(bits, doubles.nulls(), bits.length), runStarts);
-      }
-      case ColumnVector text -> VariableColumn.encodeText(Vectors.flatten(text));
-    };
+    if (type.isLongBacked() || type.kind() == TypeKind.DOUBLE) {
+      return NumberColumnEncoder.encodeNumbers(parts, rowCount, rows);
+    }
+    ColumnVector values = VectorParts.gather(type, Lists.newArrayList(parts), rows.listPositions());
+    return values instanceof MapVector maps
+        ? VariableColumn.encodeMaps(maps, mapKeyDictionary, dictionary)
+        : VariableColumn.encodeText(Vectors.flatten(values));
   }
 
   /**
@@ -92,12 +83,7 @@ public final class ColumnCodec {
 
   /** Encodes one value per run: the values at {@code positions} of {@code values}. */
   public Block encodeRunValues(ColumnVector values, int[] positions) {
-    int[] rows = IntStream.rangeClosed(0, positions.length).toArray();
-    return encodeColumn(
-        List.of(values.gather(positions, positions.length)),
-        positions.length,
-        Arrays.copyOf(rows, positions.length),
-        rows);
+    return encodeColumn(List.of(values), values.size(), RowMapping.ofSingleRows(positions));
   }
 
   /** Returns a view of a block of {@link #encodeRunValues}. */
@@ -133,30 +119,5 @@ public final class ColumnCodec {
       }
     }
     return rows;
-  }
-
-  /** Encodes integers without codes. Overwrites the values of {@code numbers}. */
-  public static Block encodeNumbers(LongVector numbers, int[] runStarts) {
-    long[] values = numbers.values();
-    long min = Long.MAX_VALUE;
-    for (int row = 0; row < values.length; row++) {
-      min = numbers.isNull(row) ? min : Math.min(min, values[row]);
-    }
-    // The base stands for NULL, so it must not occur. Subtraction wraps around.
-    long base = min - 1;
-    if (min == Long.MIN_VALUE) {
-      Set<Long> present =
-          Arrays.stream(values)
-              .filter(value -> value >= Long.MAX_VALUE - values.length)
-              .boxed()
-              .collect(Collectors.toSet());
-      while (present.contains(base)) {
-        base--;
-      }
-    }
-    for (int row = 0; row < values.length; row++) {
-      values[row] = numbers.isNull(row) ? 0 : values[row] - base;
-    }
-    return FixedColumn.encode(values, base, runStarts);
   }
 }

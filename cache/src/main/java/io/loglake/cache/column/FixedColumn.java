@@ -18,8 +18,6 @@ import java.util.Arrays;
  * other runs store one entry per row or, in a mostly NULL column, per non-NULL row.
  */
 public final class FixedColumn implements CachedColumn {
-  private static final int SPARSE_DENSITY_DIVISOR = 4;
-
   private final DataType type;
   private final ValueDictionary dictionary;
   private final boolean isCoded;
@@ -46,87 +44,32 @@ public final class FixedColumn implements CachedColumn {
     entryOffsets = block.getSection(3);
   }
 
-  /** Encodes {@code stored}, the unsigned integers of all rows. Overwrites {@code stored}. */
-  static Block encode(long[] stored, long base, int[] runStarts) {
-    int runCount = runStarts.length - 1;
-    long allBits = 0;
-    int nonNullCount = 0;
-    for (long value : stored) {
-      allBits |= value;
-      nonNullCount += value == 0 ? 0 : 1;
-    }
-    boolean isSparse = nonNullCount < stored.length / SPARSE_DENSITY_DIVISOR;
-    long[] runValues = new long[runCount];
-    int[] firstEntries = new int[runCount + 1];
-    char[] entryOffsets = new char[isSparse ? nonNullCount : 0];
-    int entryCount = 0;
-    for (int run = 0; run < runCount; run++) {
-      int start = runStarts[run];
-      int end = runStarts[run + 1];
-      int row = start + 1;
-      while (row < end && stored[row] == stored[start]) {
-        row++;
-      }
-      if (row == end) {
-        runValues[run] = stored[start];
-      } else if (isSparse) {
-        for (row = start; row < end; row++) {
-          if (stored[row] != 0) {
-            entryOffsets[entryCount] = (char) (row - start);
-            stored[entryCount++] = stored[row];
-          }
-        }
-      } else {
-        System.arraycopy(stored, start, stored, entryCount, end - start);
-        entryCount += end - start;
-      }
-      firstEntries[run + 1] = entryCount;
-    }
-    int width = allBits >>> 8 == 0 ? 1 : allBits >>> 16 == 0 ? 2 : allBits >>> 32 == 0 ? 4 : 8;
-    return Block.create(
-        new long[] {ColumnCodec.FIXED, 0, isSparse ? 1 : 0, width, base, entryCount},
-        narrowValues(runValues, runCount, width),
-        MemorySegment.ofArray(entryCount == 0 ? new int[0] : firstEntries),
-        narrowValues(stored, entryCount, width),
-        MemorySegment.ofArray(entryOffsets));
-  }
+  /** How the integers of a block are stored. */
+  record Layout(boolean isCoded, boolean isSparse, int width, long base) {}
 
-  /** Encodes the dictionary codes at {@code positions} of {@code codes}. */
-  static Block encodeCodes(char[] codes, int[] positions, int[] runStarts) {
-    int runCount = runStarts.length - 1;
-    long[] runValues = new long[runCount];
-    int[] firstEntries = new int[runCount + 1];
-    char[] entries = new char[positions.length];
-    int entryCount = 0;
-    int allBits = 0;
-    for (int run = 0; run < runCount; run++) {
-      int start = runStarts[run];
-      int length = runStarts[run + 1] - start;
-      int first = codes[positions[start]];
-      int differences = 0;
-      for (int offset = 0; offset < length; offset++) {
-        char code = codes[positions[start + offset]];
-        entries[entryCount + offset] = code;
-        differences |= code ^ first;
-      }
-      allBits |= first | differences;
-      runValues[run] = differences == 0 ? first : 0;
-      entryCount += differences == 0 ? 0 : length;
-      firstEntries[run + 1] = entryCount;
-    }
-    int width = allBits >>> 8 == 0 ? 1 : 2;
-    byte[] bytes = new byte[width == 1 ? entryCount : 0];
-    for (int index = 0; index < bytes.length; index++) {
-      bytes[index] = (byte) entries[index];
-    }
+  /** {@code firstEntries} has an index for each run, followed by the number of {@code entries}. */
+  static Block createBlock(
+      Layout layout,
+      long[] runValues,
+      int[] firstEntries,
+      MemorySegment entries,
+      char[] entryOffsets) {
+    int entryCount = firstEntries[runValues.length];
+    PackedIntegers packedRunValues = new PackedIntegers(layout.width, runValues.length);
+    packedRunValues.addValues(runValues, runValues.length);
     return Block.create(
-        new long[] {ColumnCodec.FIXED, 1, 0, width, 0, entryCount},
-        narrowValues(runValues, runCount, width),
+        new long[] {
+          ColumnCodec.FIXED,
+          layout.isCoded ? 1 : 0,
+          layout.isSparse ? 1 : 0,
+          layout.width,
+          layout.base,
+          entryCount
+        },
+        packedRunValues.toSegment(),
         MemorySegment.ofArray(entryCount == 0 ? new int[0] : firstEntries),
-        width == 1
-            ? MemorySegment.ofArray(bytes)
-            : MemorySegment.ofArray(entries).asSlice(0, 2L * entryCount),
-        MemorySegment.ofArray(new char[0]));
+        entries,
+        MemorySegment.ofArray(entryOffsets));
   }
 
   /**
@@ -293,32 +236,5 @@ public final class FixedColumn implements CachedColumn {
     double[] doubles = new double[rowCount];
     Arrays.setAll(doubles, position -> Double.longBitsToDouble(values[position]));
     return new DoubleVector(doubles, hasNull ? nulls : null, rowCount);
-  }
-
-  private static MemorySegment narrowValues(long[] values, int count, int width) {
-    switch (width) {
-      case 1 -> {
-        byte[] result = new byte[count];
-        for (int index = 0; index < count; index++) {
-          result[index] = (byte) values[index];
-        }
-        return MemorySegment.ofArray(result);
-      }
-      case 2 -> {
-        char[] result = new char[count];
-        for (int index = 0; index < count; index++) {
-          result[index] = (char) values[index];
-        }
-        return MemorySegment.ofArray(result);
-      }
-      case 4 -> {
-        int[] result = new int[count];
-        Arrays.setAll(result, index -> (int) values[index]);
-        return MemorySegment.ofArray(result);
-      }
-      default -> {
-        return MemorySegment.ofArray(values).asSlice(0, 8L * count);
-      }
-    }
   }
 }

@@ -5,6 +5,7 @@ import io.loglake.cache.block.CodeMatcher;
 import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.block.Prefetcher;
 import io.loglake.core.table.TimeRange;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
@@ -44,50 +45,6 @@ public final class Runs {
     quantiles = block.getSection(1);
     minRanks = block.getSection(2);
     maxRanks = block.getSection(3);
-  }
-
-  /**
-   * Encodes runs from their first rows, which end with the row count, and the times of all rows.
-   */
-  public static Block encode(int[] runStarts, long[] times) {
-    int runCount = runStarts.length - 1;
-    long[] records = new long[2 * runCount + 2];
-    records[2 * runCount + 1] = runStarts[runCount];
-    long minTime = Long.MAX_VALUE;
-    long maxTime = Long.MIN_VALUE;
-    for (int run = 0; run < runCount; run++) {
-      int start = runStarts[run];
-      int last = runStarts[run + 1] - 1;
-      boolean hasTies = false;
-      for (int row = start; row < last; row++) {
-        hasTies |= times[row] == times[row + 1];
-      }
-      records[2 * run] = times[start];
-      records[2 * run + 1] =
-          (hasTies ? Long.MIN_VALUE : 0) | (times[last] - times[start]) << 32 | start;
-      minTime = Math.min(minTime, times[start]);
-      maxTime = Math.max(maxTime, times[last]);
-    }
-    long[] quantiles = new long[RANK_LIMIT - 1];
-    Arrays.setAll(
-        quantiles,
-        index ->
-            runCount == 0
-                ? 0
-                : times[runStarts[(int) ((long) index * runCount / quantiles.length)]]);
-    Arrays.sort(quantiles);
-    byte[] minRanks = new byte[runCount];
-    byte[] maxRanks = new byte[runCount];
-    for (int run = 0; run < runCount; run++) {
-      minRanks[run] = (byte) findRank(index -> quantiles[index], times[runStarts[run]]);
-      maxRanks[run] = (byte) findRank(index -> quantiles[index], times[runStarts[run + 1] - 1]);
-    }
-    return Block.create(
-        new long[] {runCount, runStarts[runCount], minTime, maxTime},
-        MemorySegment.ofArray(records),
-        MemorySegment.ofArray(quantiles),
-        MemorySegment.ofArray(minRanks),
-        MemorySegment.ofArray(maxRanks));
   }
 
   public int findRank(long timeMillis) {
@@ -174,5 +131,55 @@ public final class Runs {
       ranges.addRange(run, 0, getLength(run));
     }
     return ranges;
+  }
+
+  /** Collects the runs of a segment in order. */
+  public static final class Builder {
+    private final LongArrayList records = new LongArrayList();
+    private int rowCount;
+    private long minTime = Long.MAX_VALUE;
+    private long maxTime = Long.MIN_VALUE;
+
+    public int getRowCount() {
+      return rowCount;
+    }
+
+    /** Adds a run of the ascending {@code times[start..end)}. */
+    public void addRun(long[] times, int start, int end) {
+      long tieSigns = 0;
+      for (int row = start + 1; row < end; row++) {
+        tieSigns |= times[row] - times[row - 1] - 1;
+      }
+      records.add(times[start]);
+      records.add((tieSigns & Long.MIN_VALUE) | (times[end - 1] - times[start]) << 32 | rowCount);
+      rowCount += end - start;
+      minTime = Math.min(minTime, times[start]);
+      maxTime = Math.max(maxTime, times[end - 1]);
+    }
+
+    public Block build() {
+      int runCount = records.size() / 2;
+      long[] words = Arrays.copyOf(records.elements(), 2 * runCount + 2);
+      words[2 * runCount] = 0;
+      words[2 * runCount + 1] = rowCount;
+      long[] quantiles = new long[RANK_LIMIT - 1];
+      Arrays.setAll(
+          quantiles, index -> words[2 * (int) ((long) index * runCount / quantiles.length)]);
+      Arrays.sort(quantiles);
+      IntToLongFunction quantileByIndex = index -> quantiles[index];
+      byte[] minRanks = new byte[runCount];
+      byte[] maxRanks = new byte[runCount];
+      for (int run = 0; run < runCount; run++) {
+        long spanMillis = words[2 * run + 1] << 1 >>> 33;
+        minRanks[run] = (byte) findRank(quantileByIndex, words[2 * run]);
+        maxRanks[run] = (byte) findRank(quantileByIndex, words[2 * run] + spanMillis);
+      }
+      return Block.create(
+          new long[] {runCount, rowCount, minTime, maxTime},
+          MemorySegment.ofArray(words),
+          MemorySegment.ofArray(quantiles),
+          MemorySegment.ofArray(minRanks),
+          MemorySegment.ofArray(maxRanks));
+    }
   }
 }

@@ -28,14 +28,23 @@ public record StoredDictionary(long[] numbers, byte[] text, int[] textOffsets, b
             dictionary.isFull());
   }
 
-  /** Fills the empty {@code dictionary}, so that each value has its former code. */
-  public void copyTo(ValueDictionary dictionary) {
-    dictionary.addValues(
+  /**
+   * Fills the empty {@code dictionary}, so that each value has its former code. Returns false if
+   * the node's budget has no room for all values.
+   */
+  public boolean tryCopyTo(ValueDictionary dictionary) {
+    ColumnVector values =
         textOffsets.length > 0
             ? new BytesVector(text, textOffsets, null, textOffsets.length - 1)
-            : new LongVector(numbers, null, numbers.length));
+            : new LongVector(numbers, null, numbers.length);
+    for (int position = 0; position < values.size(); position++) {
+      if (dictionary.addValue(values, position) != position + 1) {
+        return false;
+      }
+    }
     if (isFull) {
       dictionary.markFull();
     }
+    return true;
   }
 }

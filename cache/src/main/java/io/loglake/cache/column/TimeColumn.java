@@ -5,10 +5,8 @@ import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.block.Prefetcher;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.LongVector;
-import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** The time column, as 24-bit or 32-bit offsets from the first time of each run. */
 public final class TimeColumn implements CachedColumn {
@@ -24,21 +22,37 @@ public final class TimeColumn implements CachedColumn {
     mask = -1 >>> (Integer.SIZE - Byte.SIZE * width);
   }
 
-  public static Block encode(int[] runStarts, long[] times) {
-    long maxSpan = 0;
-    for (int run = 0; run < runStarts.length - 1; run++) {
-      maxSpan = Math.max(maxSpan, times[runStarts[run + 1] - 1] - times[runStarts[run]]);
+  /** Encodes the times at the positions of {@code rows} again, for existing {@code runs}. */
+  public static Block encode(
+      Iterable<ColumnVector> parts, int inputRowCount, RowMapping rows, Runs runs) {
+    // An offset has at most 32 bits, so the low bits of the times determine it.
+    int[] lowBits = new int[inputRowCount];
+    int start = 0;
+    for (ColumnVector part : parts) {
+      copyLowBits((LongVector) part, lowBits, start);
+      start += part.size();
     }
-    int width = maxSpan < 1 << 24 ? 3 : 4;
-    ByteBuffer offsets =
-        ByteBuffer.allocate(Math.multiplyExact(width, times.length) + 1)
-            .order(ByteOrder.LITTLE_ENDIAN);
-    for (int run = 0; run < runStarts.length - 1; run++) {
-      for (int row = runStarts[run]; row < runStarts[run + 1]; row++) {
-        offsets.putInt(width * row, (int) (times[row] - times[runStarts[run]]));
+    Builder builder =
+        new Builder(
+            runs.getRowCount(),
+            IntStream.range(0, rows.runCount).map(runs::getSpan).max().orElse(0));
+    int[] positions = new int[Runs.MAX_RUN_LENGTH];
+    long[] offsets = new long[Runs.MAX_RUN_LENGTH];
+    for (int run = 0; run < rows.runCount; run++) {
+      rows.copyPositions(run, positions, 0);
+      int length = rows.getLength(run);
+      for (int row = 0; row < length; row++) {
+        offsets[row] = lowBits[positions[row]] - lowBits[positions[0]];
       }
+      builder.addRun(offsets, 0, length);
     }
-    return Block.create(new long[] {width}, MemorySegment.ofBuffer(offsets));
+    return builder.build();
+  }
+
+  private static void copyLowBits(LongVector times, int[] target, int start) {
+    for (int position = 0; position < times.size(); position++) {
+      target[start + position] = times.isNull(position) ? 0 : (int) times.values()[position];
+    }
   }
 
   /** Returns the milliseconds between the first row of the run and {@code row}. */
@@ -87,5 +101,25 @@ public final class TimeColumn implements CachedColumn {
       position += length;
     }
     return new LongVector(values, nulls, values.length);
+  }
+
+  /** Collects the times of the runs of a segment in order. */
+  public static final class Builder {
+    private final int width;
+    private final PackedIntegers offsets;
+
+    public Builder(int maxRowCount, long maxSpanMillis) {
+      width = maxSpanMillis < 1 << 24 ? 3 : 4;
+      offsets = new PackedIntegers(width, maxRowCount);
+    }
+
+    /** Adds a run of the ascending {@code times[start..end)}. */
+    public void addRun(long[] times, int start, int end) {
+      offsets.addDifferences(times, start, end, times[start]);
+    }
+
+    public Block build() {
+      return Block.create(new long[] {width}, offsets.toSegment());
+    }
   }
 }
