@@ -15,6 +15,7 @@
     <module>blob</module>
     <module>s3</module>
     <module>catalog</module>
+    <module>slices</module>
     <module>ingest</module>
     <module>compaction</module>
     <module>cache</module>

@@ -11,6 +11,11 @@
   <dependencies>
     <dependency>
       <groupId>io.loglake</groupId>
+      <artifactId>loglake-slices</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.loglake</groupId>
       <artifactId>loglake-format</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -12,7 +12,6 @@ import io.loglake.core.Futures;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Column;
-import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.ColumnVector;
@@ -235,17 +234,11 @@ final class SegmentBuilder {
     ColumnVector keys = segment.keys;
     return keys == null
         ? reader.findRowsByPageTimes(
-            segment.shard.buckets(), times -> overlapsStripe(segment.shard, times), priority)
+            segment.shard.buckets(), segment.shard::overlapsTimes, priority)
         : SourceRows.uniteRows(
             IntStream.range(0, keys.size())
                 .mapToObj(position -> reader.findKeyRows(keys, position, TimeRange.ALL, priority))
                 .toList());
-  }
-
-  private static boolean overlapsStripe(Shard shard, TimeRange times) {
-    long first = Math.floorDiv(times.minMillis(), Shard.STRIPE_MILLIS);
-    long last = Math.floorDiv(times.maxMillis(), Shard.STRIPE_MILLIS);
-    return Math.floorMod(shard.stripeIndex() - first, shard.stripeCount()) <= last - first;
   }
 
   private List<RowRange> selectPart(List<RowRange> ranges) {

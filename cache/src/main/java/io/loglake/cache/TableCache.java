@@ -85,6 +85,26 @@ public final class TableCache {
                 column.type(), fieldId != getSchema().bucketFieldId(), dictionaryBudget));
   }
 
+  /** Returns the columns that this node reads from every new file; none if no column is in use. */
+  public List<Column> listPrefetchedColumns() {
+    List<Column> columns = columnUsage.getColumnsInUse(clock.millis());
+    TableSchema schema = getSchema();
+    Column clusterColumn = clusterColumns.findColumn(schema, List.of());
+    return schema.columns().stream()
+        .filter(
+            column ->
+                !columns.isEmpty()
+                    && (columns.contains(column)
+                        || column.equals(clusterColumn)
+                        || column.fieldId() == schema.bucketFieldId()
+                        || column.fieldId() == schema.timeFieldId()))
+        .toList();
+  }
+
+  public Set<Shard> getOwnedShards() {
+    return ownedShards;
+  }
+
   public int getSegmentRows() {
     return segmentRows;
   }

@@ -3,6 +3,7 @@ package io.loglake.cli;
 import io.loglake.bench.catalog.NodesCommand;
 import io.loglake.bench.fanout.FanOutCommand;
 import io.loglake.bench.faults.FaultsCommand;
+import io.loglake.bench.fresh.FreshFilesCommand;
 import io.loglake.bench.ingest.IngestCommand;
 import io.loglake.bench.peak.PeakCommand;
 import io.loglake.bench.peers.PeersCommand;
@@ -16,6 +17,7 @@ import picocli.CommandLine.Command;
       // One subcommand a line.
       FanOutCommand.class,
       FaultsCommand.class,
+      FreshFilesCommand.class,
       IngestCommand.class,
       NodesCommand.class,
       PeakCommand.class,

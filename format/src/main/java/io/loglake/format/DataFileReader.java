@@ -8,6 +8,7 @@ import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Buckets;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
+import io.loglake.core.table.Shard;
 import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
@@ -46,20 +47,13 @@ public final class DataFileReader {
     segments = new RangeCache<>(id -> directory.segments().get(id).location(), this::decodeSegment);
     dictionaries =
         new RangeCache<>(
-            id ->
-                new ByteRange(
-                    directory.chunks().get(id).offset(),
-                    directory.chunks().get(id).dictionaryBytes()),
-            (_, page) -> Suppliers.memoize(() -> decodeDictionary(page)));
+            this::locateDictionary, (_, page) -> Suppliers.memoize(() -> decodeDictionary(page)));
   }
 
   public static CompletableFuture<DataFileReader> open(
       ObjectStore store, DataFile file, ReadPriority priority) {
     return store
-        .readRanges(
-            file.path(),
-            List.of(new ByteRange(file.sizeBytes() - file.footerBytes(), file.footerBytes())),
-            priority)
+        .readRanges(file.path(), List.of(locateTail(file)), priority)
         .thenApply(
             parts ->
                 new DataFileReader(
@@ -190,14 +184,7 @@ public final class DataFileReader {
       }
       previousEnd = range.end();
     }
-    List<Integer> chunkIds =
-        columns.stream()
-            .flatMap(column -> ParquetSchema.getLeaves(column).stream())
-            .map(leaf -> directory.findChunk(leaf.fieldId()))
-            .filter(id -> id >= 0)
-            .distinct()
-            .sorted()
-            .toList();
+    List<Integer> chunkIds = listChunkIds(columns);
     return loadSegments(segment -> rows.stream().anyMatch(segment.rows()::overlaps), priority)
         .thenCompose(
             loaded -> {
@@ -238,6 +225,50 @@ public final class DataFileReader {
                             ranges.stream().mapToLong(ByteRange::length).sum());
                       });
             });
+  }
+
+  /**
+   * Returns the parts of the file that a new reader reads to fetch {@code columns} of {@code
+   * shard}.
+   */
+  public CompletableFuture<List<ByteRange>> locateShard(
+      List<Column> columns, Shard shard, ReadPriority priority) {
+    Predicate<FileDirectory.Segment> filter =
+        segment -> segment.buckets().overlaps(shard.buckets());
+    return loadSegments(filter, priority)
+        .thenCombine(
+            findRowsByPageTimes(shard.buckets(), shard::overlapsTimes, priority),
+            (loaded, rows) -> {
+              List<ByteRange> ranges = new ArrayList<>(List.of(locateTail(file)));
+              loaded.keySet().forEach(id -> ranges.add(directory.segments().get(id).location()));
+              PageSelection selection = new PageSelection(loaded, rows);
+              for (int id : listChunkIds(columns)) {
+                ranges.addAll(selection.getByteRanges(id));
+                if (selection.startsBefore(directory.chunks().get(id).dictionaryPageCount())) {
+                  ranges.add(locateDictionary(id));
+                }
+              }
+              return ranges;
+            });
+  }
+
+  private static ByteRange locateTail(DataFile file) {
+    return new ByteRange(file.sizeBytes() - file.footerBytes(), file.footerBytes());
+  }
+
+  private ByteRange locateDictionary(int chunkId) {
+    FileDirectory.Chunk chunk = directory.chunks().get(chunkId);
+    return new ByteRange(chunk.offset(), chunk.dictionaryBytes());
+  }
+
+  private List<Integer> listChunkIds(List<Column> columns) {
+    return columns.stream()
+        .flatMap(column -> ParquetSchema.getLeaves(column).stream())
+        .map(leaf -> directory.findChunk(leaf.fieldId()))
+        .filter(id -> id >= 0)
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   private CompletableFuture<List<byte[]>> readRanges(

@@ -18,6 +18,9 @@ import io.loglake.format.EncodedFile;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -32,12 +35,26 @@ public final class CheckpointWriter {
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(100);
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(3);
 
+  /** How long an uploaded file waits for its slices to reach the query nodes. */
+  private static final Duration MAX_PUSH_DELAY = Duration.ofSeconds(1);
+
   private final Catalog catalog;
   private final ObjectStore objectStore;
   private final long targetFileBytes;
+  private final BiFunction<Long, EncodedFile, CompletableFuture<Void>> slicePusher;
 
   /** A checkpoint whose file would exceed twice {@code targetFileBytes} gets several files. */
   public CheckpointWriter(Catalog catalog, ObjectStore objectStore, long targetFileBytes) {
+    this(catalog, objectStore, targetFileBytes, (_, _) -> CompletableFuture.completedFuture(null));
+  }
+
+  /** {@code slicePusher} receives the table id and each data file; its future never fails. */
+  public CheckpointWriter(
+      Catalog catalog,
+      ObjectStore objectStore,
+      long targetFileBytes,
+      BiFunction<Long, EncodedFile, CompletableFuture<Void>> slicePusher) {
+    this.slicePusher = slicePusher;
     this.targetFileBytes = targetFileBytes;
     this.catalog = catalog;
     this.objectStore = objectStore;
@@ -121,10 +138,16 @@ public final class CheckpointWriter {
           .flatMap(part -> writeFile(tableId, schema, part).stream())
           .toList();
     }
+    CompletableFuture<Void> push =
+        schema.equals(TableSchema.REJECTED_RECORDS)
+            ? CompletableFuture.completedFuture(null)
+            : slicePusher.apply(tableId, encoded);
     return retryWhileUnavailable(
         "file upload",
         () -> {
           Futures.await(objectStore.writeObject(path, encoded.content()));
+          Futures.await(
+              push.completeOnTimeout(null, MAX_PUSH_DELAY.toMillis(), TimeUnit.MILLISECONDS));
           return List.of(encoded.file());
         });
   }

@@ -41,10 +41,11 @@ class ArchitectureTest {
       catalog:    core rpc
       cache:      core format
       scan:       core format cache engine
-      ingest:     core rpc format catalog
+      slices:     core rpc format
+          ingest:     core rpc format catalog slices
       compaction: core rpc blob format catalog
       iceberg:    core format catalog
-      query:      core rpc catalog engine scan
+      query:      core rpc catalog engine scan slices
       sql:        core format catalog engine
       server:     core rpc blob catalog ingest compaction engine query sql iceberg s3
       """)

@@ -19,6 +19,8 @@ import io.loglake.query.worker.Worker;
 import io.loglake.rpc.RpcClient;
 import io.loglake.rpc.RpcServer;
 import io.loglake.scan.ScanService;
+import io.loglake.slices.SliceSubscriber;
+import io.loglake.slices.Subscription;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -106,7 +108,11 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
 
   public static QueryService start(
       NodeContext node, Catalog catalog, ObjectStore store, RpcServer server, RpcClient rpc) {
-    return start(node, catalog, new ScanService(node, store), server, rpc);
+    SliceSubscriber slices = new SliceSubscriber(node, store, catalog, server, rpc);
+    QueryService service = start(node, catalog, new ScanService(node, slices), server, rpc);
+    service.schedule(
+        () -> slices.renewSubscriptions(service.listSubscriptions()), MAINTENANCE_INTERVAL);
+    return service;
   }
 
   /** Starts a service that reads its rows from {@code scans}, and closes it when it stops. */
@@ -149,6 +155,19 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
             .filter(entry -> entry.standby().equals(nodeId))
             .map(ShardLayout.Entry::shard)
             .toList());
+  }
+
+  private List<Subscription> listSubscriptions() {
+    try (CatalogSnapshot snapshot = catalog.openLocalSnapshot()) {
+      return snapshot.getTables().stream()
+          .map(
+              table ->
+                  new Subscription(
+                      table.getDefinition().tableId(),
+                      scans.getPrefetchedShards(table),
+                      scans.listPrefetchedColumns(table)))
+          .toList();
+    }
   }
 
   private void schedule(Runnable action, Duration interval) {

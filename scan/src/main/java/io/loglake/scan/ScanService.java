@@ -5,6 +5,7 @@ import io.loglake.cache.SegmentCache;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.config.Setting;
 import io.loglake.core.storage.ObjectStore;
+import io.loglake.core.table.Column;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TableSnapshot;
@@ -13,6 +14,7 @@ import io.loglake.engine.QueryContext;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Answers table scans of one query node from its cache. Thread-safe. */
@@ -60,6 +62,16 @@ public class ScanService implements AutoCloseable {
   /** Sets the shards of one table that this node keeps warm. Does not block. */
   public void setOwnedShards(TableSnapshot latest, List<Shard> owned, List<Shard> standby) {
     cache.setOwnedShards(latest, owned, standby);
+  }
+
+  /** Returns the columns that this node reads from every new file of a table. */
+  public List<Column> listPrefetchedColumns(TableSnapshot latest) {
+    return cache.getTable(latest).listPrefetchedColumns();
+  }
+
+  /** Returns the shards whose rows this node reads from every new file of a table. */
+  public Set<Shard> getPrefetchedShards(TableSnapshot latest) {
+    return cache.getTable(latest).getOwnedShards();
   }
 
   /** Returns whether the columns in use of all owned shards have been prefetched. */

@@ -22,4 +22,11 @@ public record Shard(BucketRange buckets, int stripeIndex, int stripeCount) {
   public boolean containsTime(long timeMillis) {
     return Math.floorMod(Math.floorDiv(timeMillis, STRIPE_MILLIS), stripeCount) == stripeIndex;
   }
+
+  /** Returns whether {@link #containsTime} holds for any time in {@code times}. */
+  public boolean overlapsTimes(TimeRange times) {
+    long first = Math.floorDiv(times.minMillis(), STRIPE_MILLIS);
+    long last = Math.floorDiv(times.maxMillis(), STRIPE_MILLIS);
+    return Math.floorMod(stripeIndex - first, stripeCount) <= last - first;
+  }
 }

@@ -16,6 +16,7 @@ import io.loglake.ingest.SourceTopics;
 import io.loglake.ingest.VersionedProperty;
 import io.loglake.rpc.RpcClient;
 import io.loglake.rpc.RpcServer;
+import io.loglake.slices.SlicePublisher;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -54,10 +55,7 @@ public final class WriterService implements AutoCloseable {
     coordinator = new IngestCoordinator(context);
   }
 
-  /**
-   * Starts the service without blocking. Writers talk only to Kafka, the object store and the
-   * catalog.
-   */
+  /** Starts the service without blocking. */
   public static WriterService start(
       NodeContext node,
       Catalog catalog,
@@ -71,7 +69,11 @@ public final class WriterService implements AutoCloseable {
             node,
             catalog,
             new SourceTopics(settings, catalog),
-            new CheckpointWriter(catalog, objectStore, settings.get(FileSettings.TARGET_FILE_SIZE)),
+            new CheckpointWriter(
+                catalog,
+                objectStore,
+                settings.get(FileSettings.TARGET_FILE_SIZE),
+                new SlicePublisher(node, catalog, rpcServer, rpcClient)::pushSlices),
             Executors.newFixedThreadPool(
                 node.coreCount() + 1,
                 Thread.ofPlatform().daemon().name("ingest-encoder-", 0).factory()),

@@ -1,0 +1,33 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.loglake</groupId>
+    <artifactId>loglake</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>loglake-slices</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.loglake</groupId>
+      <artifactId>loglake-format</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.loglake</groupId>
+      <artifactId>loglake-rpc</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.github.ben-manes.caffeine</groupId>
+      <artifactId>caffeine</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.loglake</groupId>
+      <artifactId>loglake-workload</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>
