@@ -37,6 +37,9 @@ abstract class AbstractCatalog implements Catalog {
   /** Returns once the local replica holds every commit acknowledged before this call. */
   abstract void synchronizeReplica();
 
+  /** Waits briefly for a snapshot that is on its way to the local replica. */
+  void awaitDelivery(long snapshotId) {}
+
   /** Returns a retained snapshot that is older than the local replica's history. */
   abstract SnapshotState fetchSnapshot(long snapshotId);
 
@@ -62,6 +65,9 @@ abstract class AbstractCatalog implements Catalog {
 
   @Override
   public CatalogSnapshot openSnapshot(long snapshotId) {
+    if (snapshotId > state.getLatestSnapshot().snapshotId()) {
+      awaitDelivery(snapshotId);
+    }
     if (snapshotId > state.getLatestSnapshot().snapshotId()) {
       synchronizeReplica();
       long latestId = state.getLatestSnapshot().snapshotId();

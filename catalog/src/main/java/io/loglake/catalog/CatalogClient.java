@@ -13,9 +13,11 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.Membership;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.cluster.Role;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.rpc.RpcClient;
 import io.loglake.rpc.RpcMethod;
+import io.loglake.rpc.RpcServer;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -34,14 +36,21 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's connection to the replicated catalog. It long-polls one member for deltas, sends
- * heartbeats to the leader, and combines concurrent linearizable reads. Every reply carries the
- * deltas that the local replica lacks, so a failed poll delays it by one heartbeat at most.
+ * A node's connection to the replicated catalog. It long-polls one member for deltas and sends
+ * heartbeats to the leader, in a large cluster through a {@link Relay}, and combines concurrent
+ * linearizable reads. Every reply carries the deltas that the local replica lacks, so a failed poll
+ * delays it by one heartbeat at most.
  */
 public final class CatalogClient extends AbstractCatalog implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(CatalogClient.class);
   private static final int HEARTBEATS_PER_NODE_TIMEOUT = 6;
   private static final Duration SUBMIT_TIMEOUT = Duration.ofSeconds(4);
+  private static final Duration POLL_TIMEOUT =
+      CatalogProtocol.MAX_POLL_DURATION.plus(SUBMIT_TIMEOUT);
+
+  /** How long a snapshot that another node has opened may take to arrive before it is requested. */
+  private static final Duration DELIVERY_TIMEOUT = Duration.ofMillis(10);
+
   private static final Duration BULK_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(500);
   private static final Duration MAX_POLL_RETRY_DELAY = Duration.ofSeconds(3);
@@ -55,6 +64,8 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
   private final Supplier<ObjectStore> objectStore;
   private final PeriodicTasks tasks = new PeriodicTasks();
   private final LoadingCache<Long, SnapshotState> fetchedSnapshots;
+  private final RelaySelector relaySelector;
+  private final Relay relay;
   private final Semaphore readSignal = new Semaphore(0);
   private final AtomicReference<@Nullable CompletableFuture<Void>> nextRead =
       new AtomicReference<>();
@@ -76,6 +87,8 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
         new SecureRandom());
     this.addresses = CatalogSettings.getMemberAddresses(context.settings());
     this.self = self;
+    this.relaySelector = new RelaySelector(nodeId);
+    this.relay = new Relay(state);
     this.rpcClient = rpcClient;
     this.objectStore = objectStore;
     this.quorumReader = new QuorumReader(addresses, rpcClient);
@@ -117,9 +130,22 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
     var client = new CatalogClient(context, self, rpcClient, store::join);
     store.complete(objectStoreFactory.apply(client));
     client.tasks.startTask("catalog-read", Duration.ZERO, client::serveNextRead);
-    client.tasks.startTask("catalog-poll", Duration.ZERO, MAX_POLL_RETRY_DELAY, client::pollMember);
+    client.tasks.startTask("catalog-poll", Duration.ZERO, MAX_POLL_RETRY_DELAY, client::pollDeltas);
     client.tasks.startTask("catalog-heartbeat", client.heartbeatInterval, client::sendHeartbeat);
     return client;
+  }
+
+  /** Lets other clients use this node as their relay. Every node calls it once. */
+  public void startRelay(RpcServer rpcServer) {
+    relay.registerHandlers(rpcServer);
+    tasks.startTask(
+        "catalog-relay-heartbeat",
+        heartbeatInterval,
+        () -> relay.forwardHeartbeats(this::sendHeartbeatBatch));
+    tasks.startTask(
+        "catalog-relay-timeout",
+        CatalogProtocol.MAX_POLL_DURATION,
+        () -> relay.publisher.completePolls(true));
   }
 
   public ObjectStore getObjectStore() {
@@ -197,6 +223,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
   public void close() {
     isClosed = true;
     tasks.close();
+    relay.close();
     String leader = leaderAddress;
     NodeInfo node = self;
     if (leader != null) {
@@ -239,6 +266,23 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
     long deadlineNanos = System.nanoTime() + requestTimeout.toNanos();
     retryUntilTimeout(
         requestTimeout, () -> awaitRead(Duration.ofNanos(deadlineNanos - System.nanoTime())));
+  }
+
+  /** Otherwise each worker that a scan reaches before the delta would call all members. */
+  @Override
+  void awaitDelivery(long snapshotId) {
+    long deadlineNanos = System.nanoTime() + DELIVERY_TIMEOUT.toNanos();
+    synchronized (state) {
+      try {
+        while (state.getLatestSnapshot().snapshotId() < snapshotId
+            && deadlineNanos - System.nanoTime() > 0) {
+          TimeUnit.NANOSECONDS.timedWait(state, deadlineNanos - System.nanoTime());
+        }
+      } catch (InterruptedException exception) {
+        Thread.currentThread().interrupt();
+        throw LogLakeException.from(exception);
+      }
+    }
   }
 
   @Override
@@ -321,6 +365,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
           && (acceptsOlderImage
               || !Position.of(state)
                   .includes(new Position(image.header().catalogId(), image.sequence())))) {
+        relay.deltaLog.clear();
         state.loadImage(image);
       }
       if (!acceptsOlderImage && Position.of(state).equals(start)) {
@@ -339,17 +384,46 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
       long sequence = update.start().sequence();
       for (byte[] delta : update.deltas()) {
         if (Position.of(state).equals(new Position(update.start().catalogId(), sequence++))) {
+          relay.deltaLog.appendDelta(sequence, delta);
           state.applyDelta(CatalogCodec.decode(delta, Delta.class), delta.length);
+          state.notifyAll();
+          relay.notifyChange();
         }
       }
       return Position.of(state).includes(update.latest());
     }
   }
 
-  private void pollMember() {
+  private void pollDeltas() {
     if (!state.getHeader().isInitialized()) {
       awaitRead(BULK_TIMEOUT);
     }
+    Update update = tryCallRelay(CatalogProtocol.RELAY_POLL, Position.of(state), POLL_TIMEOUT);
+    if (update == null) {
+      pollMember();
+    } else if (!applyUpdate(update)) {
+      // The relay lacks the next delta or follows another catalog.
+      relaySelector.recordFailure();
+    }
+  }
+
+  /** Returns null if this client has no relay or the call fails. */
+  private @Nullable Update tryCallRelay(RpcMethod method, Object request, Duration timeout) {
+    NodeInfo node = self;
+    String address =
+        node != null && node.roles().contains(Role.CATALOG)
+            ? null
+            : relaySelector.findRelayAddress(state.getNodes());
+    try {
+      return address == null ? null : call(address, method, request, timeout, Update.class);
+    } catch (LogLakeException exception) {
+      LOGGER.debug("The relay failed: address={}, method={}", address, method.name(), exception);
+      relaySelector.recordFailure();
+      return null;
+    }
+  }
+
+  private void pollMember() {
     int index = pollIndex;
     pollIndex = (index + 1) % addresses.size();
     Update update =
@@ -357,7 +431,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
             addresses.get(index),
             CatalogProtocol.POLL,
             Position.of(state),
-            CatalogProtocol.MAX_POLL_DURATION.plus(SUBMIT_TIMEOUT),
+            POLL_TIMEOUT,
             Update.class);
     if (!update.latest().catalogId().equals(update.start().catalogId())) {
       throw new LogLakeException(
@@ -375,18 +449,35 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
   }
 
   private void sendHeartbeat() {
-    Duration timeout = heartbeatInterval.multipliedBy(2);
     Update update =
+        isReady()
+            ? tryCallRelay(
+                CatalogProtocol.RELAY_HEARTBEAT,
+                createHeartbeat(),
+                heartbeatInterval.multipliedBy(2))
+            : null;
+    if (update == null) {
+      reportToLeader(CatalogProtocol.HEARTBEAT, this::createHeartbeat);
+    } else if (!applyUpdate(update)) {
+      var _ = requestRead();
+    }
+  }
+
+  private Heartbeat createHeartbeat() {
+    return new Heartbeat(Position.of(state), nodeId, self, openSnapshots.getUsage());
+  }
+
+  private void sendHeartbeatBatch(List<Heartbeat> heartbeats) {
+    reportToLeader(
+        CatalogProtocol.HEARTBEAT_BATCH,
+        () -> new CatalogProtocol.HeartbeatBatch(Position.of(state), heartbeats));
+  }
+
+  private void reportToLeader(RpcMethod method, Supplier<Object> request) {
+    Duration timeout = heartbeatInterval.multipliedBy(2);
+    if (!applyUpdate(
         callLeader(
-            timeout,
-            leader ->
-                call(
-                    leader,
-                    CatalogProtocol.HEARTBEAT,
-                    new Heartbeat(Position.of(state), nodeId, self, openSnapshots.getUsage()),
-                    timeout,
-                    Update.class));
-    if (!applyUpdate(update)) {
+            timeout, leader -> call(leader, method, request.get(), timeout, Update.class)))) {
       var _ = requestRead();
     }
   }

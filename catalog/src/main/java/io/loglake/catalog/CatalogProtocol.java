@@ -20,6 +20,15 @@ final class CatalogProtocol {
   /** {@link Position} to {@link Update}, on any member. It waits for a change. */
   static final RpcMethod POLL = new RpcMethod("catalog.poll", false);
 
+  /** {@link HeartbeatBatch} to {@link Update}, from a relay to the leader. */
+  static final RpcMethod HEARTBEAT_BATCH = new RpcMethod("catalog.heartbeat_batch", false);
+
+  /** As {@link #HEARTBEAT}, on a relay. It waits until the leader has the heartbeat. */
+  static final RpcMethod RELAY_HEARTBEAT = new RpcMethod("catalog.relay_heartbeat", false);
+
+  /** As {@link #POLL}, on a relay. */
+  static final RpcMethod RELAY_POLL = new RpcMethod("catalog.relay_poll", false);
+
   /** {@link Position} to {@link CatchUpReply}. */
   static final RpcMethod CATCH_UP = new RpcMethod("catalog.catch_up", true);
 
@@ -58,6 +67,9 @@ final class CatalogProtocol {
   /** {@code node} is null for a tool, and DOWN for a node that shuts down. */
   record Heartbeat(
       Position position, String nodeId, @Nullable NodeInfo node, OpenSnapshots.Usage usage) {}
+
+  /** {@code position} is the relay's. */
+  record HeartbeatBatch(Position position, List<Heartbeat> heartbeats) {}
 
   /** Deltas, or an image if the member no longer has the deltas. */
   record CatchUpReply(@Nullable Update update, CatalogState.@Nullable Image image) {}

@@ -70,7 +70,8 @@ public final class CatalogService implements AutoCloseable {
     this.objectStore = objectStore;
     this.stateMachine =
         new CatalogStateMachine(new ManifestStore(() -> objectStore, context.heapBytes() / 8));
-    this.publisher = new DeltaPublisher(stateMachine, requestExecutor);
+    this.publisher =
+        new DeltaPublisher(stateMachine.getState(), stateMachine.getDeltaLog(), requestExecutor);
     this.replicationTimer = context.meterRegistry().timer("loglake.catalog.replication");
     this.batcher =
         new CommandBatcher(settings.get(CatalogSettings.COMMIT_INTERVAL), this::replicateRequests);
@@ -127,6 +128,14 @@ public final class CatalogService implements AutoCloseable {
           Heartbeat heartbeat = CatalogCodec.decode(request, Heartbeat.class);
           getLeadership().recordHeartbeat(heartbeat);
           return encodeReply(publisher.createUpdate(heartbeat.position()));
+        });
+    registerHandler(
+        rpcServer,
+        CatalogProtocol.HEARTBEAT_BATCH,
+        request -> {
+          var batch = CatalogCodec.decode(request, CatalogProtocol.HeartbeatBatch.class);
+          batch.heartbeats().forEach(getLeadership()::recordRelayedHeartbeat);
+          return encodeReply(publisher.createUpdate(batch.position()));
         });
     registerHandler(
         rpcServer,

@@ -28,13 +28,14 @@ final class CatalogStateMachine {
   static final long RESULT_RETENTION_MILLIS = 600_000;
 
   private static final int MAX_PROPERTY_LENGTH = 1 << 20;
+  private static final long MAX_DELTA_LOG_BYTES = 16 << 20;
   private static final int MAX_TABLE_COUNT = 10_000;
 
   /** A restore skips this many ids, so that none from the lost history is used again. */
   private static final long RESTORE_ID_GAP = 1_000_000_000;
 
   private final CatalogState state;
-  private final DeltaLog deltaLog = new DeltaLog();
+  private final DeltaLog deltaLog = new DeltaLog(MAX_DELTA_LOG_BYTES);
   private final Map<String, Lease> leases = new TreeMap<>();
   private final Set<String> drainingNodeIds = new TreeSet<>();
   private final Map<String, RecentResult> recentResults = new LinkedHashMap<>();

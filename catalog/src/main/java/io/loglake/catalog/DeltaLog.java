@@ -7,16 +7,21 @@ import java.util.TreeMap;
 
 /** The most recent encoded deltas, for replicas that follow. Thread-safe. */
 final class DeltaLog {
-  private static final long MAX_BUFFERED_BYTES = 16 << 20;
+
   private static final int MAX_BUFFERED_COUNT = 20_000;
 
   private final NavigableMap<Long, byte[]> deltas = new TreeMap<>();
+  private final long maxBufferedBytes;
   private long bufferedBytes;
+
+  DeltaLog(long maxBufferedBytes) {
+    this.maxBufferedBytes = maxBufferedBytes;
+  }
 
   synchronized void appendDelta(long sequence, byte[] delta) {
     deltas.put(sequence, delta);
     bufferedBytes += delta.length;
-    while (bufferedBytes > MAX_BUFFERED_BYTES || deltas.size() > MAX_BUFFERED_COUNT) {
+    while (bufferedBytes > maxBufferedBytes || deltas.size() > MAX_BUFFERED_COUNT) {
       bufferedBytes -= deltas.pollFirstEntry().getValue().length;
     }
   }

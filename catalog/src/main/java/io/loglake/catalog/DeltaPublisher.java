@@ -10,13 +10,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
-/** Serves a member's deltas and images to replicas. Thread-safe. */
+/** Serves the deltas and images of a member or a relay to replicas. Thread-safe. */
 final class DeltaPublisher {
   private static final int MAX_INLINE_BYTES = 256 << 10;
   private static final int MAX_CATCH_UP_BYTES = 16 << 20;
   private static final long IMAGE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  private final CatalogStateMachine stateMachine;
+  private final CatalogState state;
+  private final DeltaLog deltaLog;
   private final Executor executor;
   private final Map<Position, CompletableFuture<byte[]>> pollsByPosition = new HashMap<>();
   private final Object imageLock = new Object();
@@ -24,8 +25,9 @@ final class DeltaPublisher {
   private Position cachedImagePosition = new Position("", -1);
   private long cachedImageNanos;
 
-  DeltaPublisher(CatalogStateMachine stateMachine, Executor executor) {
-    this.stateMachine = stateMachine;
+  DeltaPublisher(CatalogState state, DeltaLog deltaLog, Executor executor) {
+    this.state = state;
+    this.deltaLog = deltaLog;
     this.executor = executor;
   }
 
@@ -35,7 +37,7 @@ final class DeltaPublisher {
 
   /** Completes at the next change. Replicas at the same position share one encoded reply. */
   synchronized CompletableFuture<byte[]> awaitUpdate(Position start) {
-    Position latest = Position.of(stateMachine.getState());
+    Position latest = Position.of(state);
     return start.includes(latest)
         ? pollsByPosition.computeIfAbsent(start, _ -> new CompletableFuture<>()).copy()
         : CompletableFuture.supplyAsync(() -> CatalogCodec.encode(createUpdate(start)), executor);
@@ -43,7 +45,7 @@ final class DeltaPublisher {
 
   /** Answers the polls that have something new, or all polls. */
   synchronized void completePolls(boolean includesUnchanged) {
-    Position latest = Position.of(stateMachine.getState());
+    Position latest = Position.of(state);
     pollsByPosition
         .entrySet()
         .removeIf(
@@ -71,7 +73,7 @@ final class DeltaPublisher {
               && (cachedImagePosition.equals(update.latest())
                   || !createUpdate(cachedImagePosition).deltas().isEmpty());
       if (!isUsable) {
-        CatalogState.Image image = stateMachine.getState().createImage(false);
+        CatalogState.Image image = state.createImage(false);
         cachedImage = CatalogCodec.encode(new CatchUpReply(null, image));
         cachedImagePosition = new Position(image.header().catalogId(), image.sequence());
         cachedImageNanos = System.nanoTime();
@@ -81,12 +83,10 @@ final class DeltaPublisher {
   }
 
   private Update createUpdate(Position start, int maxBytes) {
-    Position latest = Position.of(stateMachine.getState());
+    Position latest = Position.of(state);
     return new Update(
         latest,
         start,
-        latest.includes(start)
-            ? stateMachine.getDeltaLog().readDeltas(start.sequence(), maxBytes)
-            : List.of());
+        latest.includes(start) ? deltaLog.readDeltas(start.sequence(), maxBytes) : List.of());
   }
 }

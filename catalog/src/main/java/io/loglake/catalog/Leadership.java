@@ -93,6 +93,11 @@ final class Leadership {
         heartbeat.nodeId(), heartbeat.node(), heartbeat.usage(), getCatalogTimeMillis());
   }
 
+  void recordRelayedHeartbeat(CatalogProtocol.Heartbeat heartbeat) {
+    nodeTracker.recordRelayedHeartbeat(
+        heartbeat.nodeId(), heartbeat.node(), heartbeat.usage(), getCatalogTimeMillis());
+  }
+
   /** Commits what depends only on time and heartbeats. It never waits for the object store. */
   void updateNodesAndEpoch() {
     if (!state.getHeader().isInitialized()) {

@@ -5,6 +5,7 @@ import io.loglake.core.cluster.NodeInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,18 @@ final class NodeTracker {
   synchronized void recordHeartbeat(
       String nodeId, @Nullable NodeInfo node, Usage usage, long nowMillis) {
     reports.put(nodeId, new Report(node, usage, nowMillis));
+  }
+
+  /**
+   * Ignores a heartbeat that a later, direct one has overtaken. A client reports each change of its
+   * registration, and its shutdown, directly.
+   */
+  synchronized void recordRelayedHeartbeat(
+      String nodeId, @Nullable NodeInfo node, Usage usage, long nowMillis) {
+    Report last = reports.get(nodeId);
+    if (last == null || (Objects.equals(last.node(), node) && !last.usage().equals(Usage.NONE))) {
+      recordHeartbeat(nodeId, node, usage, nowMillis);
+    }
   }
 
   /**

@@ -56,6 +56,8 @@ final class TestCluster implements AutoCloseable {
       new ArrayList<>();
   private final Map<Integer, CatalogService> members = new ConcurrentHashMap<>();
   private final List<CatalogClient> clients = new ArrayList<>();
+  private final Map<String, Function<byte[], CompletableFuture<byte[]>>> relayHandlers =
+      new ConcurrentHashMap<>();
   private final Set<String> cutLinks = ConcurrentHashMap.newKeySet();
   final AtomicInteger submitRepliesToLose = new AtomicInteger();
 
@@ -222,6 +224,39 @@ final class TestCluster implements AutoCloseable {
     return client;
   }
 
+  /** Starts a client that can be a relay. Calls to it reach its handlers without a socket. */
+  CatalogClient startRelayingClient(String nodeId) {
+    String address = nodeId + ":1";
+    CatalogClient client =
+        CatalogClient.start(
+            createContext(nodeId, Map.of()),
+            new NodeInfo(
+                nodeId, Set.of(Role.QUERY), "zone", address, 1, NodeInfo.State.UP, Map.of()),
+            createRpcClient(nodeId),
+            _ -> objectStore);
+    client.startRelay(
+        new RpcServer() {
+          @Override
+          public void registerHandler(
+              RpcMethod method, Function<byte[], CompletableFuture<byte[]>> handler) {
+            relayHandlers.put(address + method.name(), handler);
+          }
+
+          @Override
+          public String getAddress() {
+            return address;
+          }
+        });
+    clients.add(client);
+    return client;
+  }
+
+  /** Makes the relay {@code nodeId} accept calls and never answer. */
+  void silenceRelay(String nodeId) {
+    relayHandlers.replaceAll(
+        (key, handler) -> key.startsWith(nodeId + ":") ? _ -> new CompletableFuture<>() : handler);
+  }
+
   @Override
   public void close() {
     clients.forEach(CatalogClient::close);
@@ -232,6 +267,12 @@ final class TestCluster implements AutoCloseable {
 
   private RpcClient createRpcClient(String sourceName) {
     return (address, method, request, timeout) -> {
+      if (address.endsWith(":1")) {
+        return relayHandlers
+            .getOrDefault(address + method.name(), _ -> new CompletableFuture<>())
+            .apply(request)
+            .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
+      }
       boolean isStopped =
           IntStream.range(0, servers.size())
               .anyMatch(

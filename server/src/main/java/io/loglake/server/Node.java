@@ -170,6 +170,7 @@ public final class Node implements AutoCloseable {
                     settings.get(ServerSettings.HTTP_PORT).toString())));
     CatalogClient catalogClient = connection.getCatalog();
     catalog = catalogClient;
+    catalogClient.startRelay(rpcServer);
     RpcClient rpcClient = connection.getRpcClient();
     ObjectStore objectStore = connection.getObjectStore();
     addService(connection);

@@ -4,8 +4,10 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.math.Quantiles;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.loglake.catalog.Catalog;
 import io.loglake.catalog.Catalog.ColumnDefinition;
 import io.loglake.catalog.CatalogClient;
+import io.loglake.catalog.CatalogSettings;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.Checkpoint;
 import io.loglake.catalog.Checkpoint.SourceRange;
@@ -24,6 +26,7 @@ import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TimeRange;
 import io.loglake.core.type.DataType;
 import io.loglake.rpc.NettyRpcClient;
+import io.loglake.rpc.NettyRpcServer;
 import io.loglake.rpc.RpcClient;
 import io.loglake.rpc.RpcOptions;
 import io.loglake.server.local.ClusterOptions;
@@ -37,6 +40,7 @@ import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -72,6 +76,9 @@ public final class NodesCommand implements Callable<Integer> {
   private static final int NODES_PER_WRITER = 10;
   private static final int READS_PER_SECOND = 500;
 
+  /** The compressed size of a layout of 3,400 shards, which changes every ten seconds. */
+  private static final int LAYOUT_BYTES = 32 << 10;
+
   @Spec private @Nullable CommandSpec specification;
 
   @Option(
@@ -84,6 +91,8 @@ public final class NodesCommand implements Callable<Integer> {
 
   private final List<CatalogClient> clients = new ArrayList<>();
   private final List<NettyRpcClient> rpcClients = new ArrayList<>();
+  private final List<NettyRpcServer> rpcServers = new ArrayList<>();
+  private final LongAdder callCount = new LongAdder();
   private final LongAdder receivedBytes = new LongAdder();
   private final Map<Long, Long> firstDeliveryNanos = new ConcurrentHashMap<>();
   private final Map<String, Queue<Double>> millisByMeasure = new ConcurrentHashMap<>();
@@ -134,6 +143,7 @@ public final class NodesCommand implements Callable<Integer> {
     } finally {
       clients.parallelStream().forEach(CatalogClient::close);
       rpcClients.parallelStream().forEach(NettyRpcClient::close);
+      rpcServers.parallelStream().forEach(NettyRpcServer::close);
       if (cluster.exists()) {
         cluster.killAllNodes();
       }
@@ -143,16 +153,20 @@ public final class NodesCommand implements Callable<Integer> {
 
   private void startClient(String nodeId, Settings settings) {
     var meters = new CompositeMeterRegistry();
-    var rpcClient =
-        new NettyRpcClient(
-            RpcOptions.create(settings.get(NodeSettings.CLUSTER_SECRET), settings, 1, meters));
+    var options = RpcOptions.create(settings.get(NodeSettings.CLUSTER_SECRET), settings, 1, meters);
+    var rpcClient = new NettyRpcClient(options);
+    var rpcServer = new NettyRpcServer(options);
+    List<String> members = settings.get(CatalogSettings.ADDRESSES);
     RpcClient countingClient =
         (address, method, request, timeout) ->
             rpcClient
                 .call(address, method, request, timeout)
                 .thenApply(
                     reply -> {
-                      receivedBytes.add(reply.length);
+                      if (members.contains(address)) {
+                        callCount.increment();
+                        receivedBytes.add(reply.length);
+                      }
                       return reply;
                     });
     CatalogClient client =
@@ -162,7 +176,7 @@ public final class NodesCommand implements Callable<Integer> {
                 nodeId,
                 Set.of(Role.QUERY),
                 "default",
-                "127.0.0.1:1",
+                rpcServer.getAddress(),
                 1,
                 NodeInfo.State.UP,
                 Map.of()),
@@ -173,6 +187,8 @@ public final class NodesCommand implements Callable<Integer> {
             recordSince(
                 "delivery after the first node",
                 firstDeliveryNanos.computeIfAbsent(change.snapshotId(), _ -> System.nanoTime())));
+    client.startRelay(rpcServer);
+    rpcServers.add(rpcServer);
     rpcClients.add(rpcClient);
     clients.add(client);
   }
@@ -186,6 +202,7 @@ public final class NodesCommand implements Callable<Integer> {
       PrintWriter output) {
     millisByMeasure.clear();
     receivedBytes.reset();
+    callCount.reset();
     Map<String, Duration> cpuBefore = readCpuTimes(cluster);
     runPhase(executor, tableId);
     Map<String, Long> cpuPercents = new TreeMap<>();
@@ -200,9 +217,10 @@ public final class NodesCommand implements Callable<Integer> {
                         .dividedBy(duration)));
     output.printf(
         Locale.ROOT,
-        "%s: core_percent=%s sent_MB_per_s=%.2f down_nodes=%s%n",
+        "%s: core_percent=%s calls_per_s=%d sent_MB_per_s=%.2f down_nodes=%s%n",
         name,
         cpuPercents,
+        callCount.sum() / duration.toSeconds(),
         receivedBytes.sum() / 1e3 / duration.toMillis(),
         downNodeIds);
     new TreeMap<>(millisByMeasure)
@@ -241,6 +259,9 @@ public final class NodesCommand implements Callable<Integer> {
       if (checkpointCount * CHECKPOINT_INTERVAL.toNanos() <= dueNanos * writerCount) {
         int writerIndex = (int) (checkpointCount++ % writerCount);
         operations.add(executor.submit(() -> commitCheckpoint(writerIndex, tableId)));
+        if (writerIndex == 0) {
+          operations.add(executor.submit(this::replaceLayout));
+        }
       }
     }
     operations.forEach(Futures::await);
@@ -281,6 +302,17 @@ public final class NodesCommand implements Callable<Integer> {
           writer.commitCheckpoint(new Checkpoint(tableId, ranges, List.of(file), List.of()));
       recordSince(result instanceof CommitResult.Committed ? "commit" : "conflict", startNanos);
     }
+  }
+
+  private void replaceLayout() {
+    byte[] layout = new byte[LAYOUT_BYTES];
+    ThreadLocalRandom.current().nextBytes(layout);
+    CatalogClient planner = clients.getLast();
+    Catalog.Property current = planner.getProperties("layout").get("layout");
+    planner.compareAndSetProperty(
+        "layout",
+        current == null ? 0 : current.version(),
+        Base64.getEncoder().encodeToString(layout));
   }
 
   private void recordSince(String measure, long startNanos) {

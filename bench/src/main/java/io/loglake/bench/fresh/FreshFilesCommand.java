@@ -54,7 +54,7 @@ public final class FreshFilesCommand implements Callable<Integer> {
   @Spec private @Nullable CommandSpec specification;
 
   @Option(names = "--count", description = "Number of query nodes. Default: ${DEFAULT-VALUE}.")
-  private int nodeCount = 1000;
+  private int nodeCount = 850;
 
   @Option(
       names = "--cache-duration",
