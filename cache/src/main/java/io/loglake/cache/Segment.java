@@ -72,7 +72,7 @@ final class Segment {
     this.keys = keys;
     blocks =
         new BlockGroup(
-            () -> table.isStandbyOnly(shard), REBUILD_COST_BYTES_PER_ROW * estimatedRowCount);
+            () -> table.getRetention(shard), REBUILD_COST_BYTES_PER_ROW * estimatedRowCount);
     this.table = table;
     this.shard = shard;
     this.files = files;

@@ -28,6 +28,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -246,6 +247,22 @@ public final class SegmentCache implements AutoCloseable {
                             (double) table.getShard(shard).measureSizeBytes()
                                 / blocks.getMemoryCapacityBytes())
                     .summaryStatistics()));
+  }
+
+  /** Returns the total time that loads and disk reads for scans have taken. */
+  public long getMissNanos() {
+    return loader.missNanos.sum();
+  }
+
+  /** Has the blocks of {@code shard} evicted last until the returned action runs. */
+  public Runnable retainShard(long tableId, Shard shard) {
+    TableCache table = tables.get(tableId);
+    if (table == null) {
+      return () -> {};
+    }
+    AtomicInteger retentionCount = table.getShard(shard).retentionCount;
+    retentionCount.incrementAndGet();
+    return retentionCount::decrementAndGet;
   }
 
   public long getMemoryBytes() {

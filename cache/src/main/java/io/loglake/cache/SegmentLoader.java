@@ -5,6 +5,8 @@ import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.Column;
 import io.micrometer.core.instrument.Counter;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +16,7 @@ import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /**
@@ -24,6 +27,7 @@ import java.util.function.Consumer;
  */
 final class SegmentLoader implements AutoCloseable {
   static final int SMALL_SEGMENT_ROWS = 100_000;
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final int HEAP_BYTES_PER_LOADED_ROW = 170;
 
   /** With the request that follows, a block still counts as requested once. */
@@ -34,6 +38,9 @@ final class SegmentLoader implements AutoCloseable {
   private final ThreadPoolExecutor largeLoads;
   private final AtomicLong nextSequence = new AtomicLong();
   private final Counter remoteBytes;
+
+  /** The CPU time of large loads for scans, and the time of their disk reads. */
+  final LongAdder missNanos = new LongAdder();
 
   /** Referenced blocks, which the receiver must release, and the bytes fetched to build them. */
   record Result(Map<Object, Block> blocks, long fetchedBytes) {
@@ -67,6 +74,9 @@ final class SegmentLoader implements AutoCloseable {
                 node.heapBytes() / ((long) HEAP_BYTES_PER_LOADED_ROW * segmentRows),
                 1,
                 2 * node.coreCount() + 1));
+    node.meterRegistry()
+        .more()
+        .counter("loglake.cache.miss.seconds", List.of(), missNanos, nanos -> nanos.sum() / 1e9);
     remoteBytes = node.meterRegistry().counter("loglake.cache.loaded.bytes");
     node.meterRegistry()
         .gauge("loglake.cache.queued.loads", largeLoads, executor -> executor.getQueue().size());
@@ -101,7 +111,11 @@ final class SegmentLoader implements AutoCloseable {
           try {
             segment.table.blocks.checkPinnedBytes();
             SegmentBuilder builder = new SegmentBuilder(segment, blocks, score);
+            long startCpuNanos = THREADS.getCurrentThreadCpuTime();
             action.accept(builder);
+            if (priority == ReadPriority.SCAN && !isSmall(segment)) {
+              missNanos.add(THREADS.getCurrentThreadCpuTime() - startCpuNanos);
+            }
             remoteBytes.increment((double) builder.getFetchedBytes());
             result.complete(new Result(blocks, builder.getFetchedBytes()));
           } catch (RuntimeException | Error failure) {

@@ -8,6 +8,7 @@ import io.loglake.cache.column.RowRanges;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.column.TimeColumn;
 import io.loglake.cache.column.VectorParts;
+import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableSchema;
@@ -110,11 +111,16 @@ public final class SegmentReader implements AutoCloseable {
     return block;
   }
 
+  /** Returns false if cache pressure is likely to evict a new index before it repays its cost. */
+  public boolean isIndexWorthBuilding() {
+    return table.blocks.isLikelyToKeep(segment.blocks);
+  }
+
   /** Returns the block {@code name} if it is cached. */
   public @Nullable Block findBlock(Object name) {
     Block block = blocks.get(name);
     if (block == null) {
-      block = table.blocks.tryAcquire(segment.blocks, name);
+      block = tryAcquire(name);
       if (block != null) {
         blocks.put(name, block);
         context.recordHit();
@@ -179,6 +185,18 @@ public final class SegmentReader implements AutoCloseable {
   Segment.Origin getOrigin() {
     getRuns();
     return Objects.requireNonNull(segment.origin);
+  }
+
+  private @Nullable Block tryAcquire(Object name) {
+    if (segment.blocks.isInMemory(name) || context.getPriority() != ReadPriority.SCAN) {
+      return table.blocks.tryAcquire(segment.blocks, name);
+    }
+    long startNanos = System.nanoTime();
+    Block block = table.blocks.tryAcquire(segment.blocks, name);
+    if (block != null) {
+      table.loader.missNanos.add(System.nanoTime() - startNanos);
+    }
+    return block;
   }
 
   private Block getBlock(Object name, @Nullable Column column) {

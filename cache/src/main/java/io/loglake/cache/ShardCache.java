@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,10 @@ final class ShardCache {
   final TableCache table;
   final Shard shard;
   final AtomicBoolean isUnderMaintenance = new AtomicBoolean();
+
+  /** The number of running shared scans of this shard. */
+  final AtomicInteger retentionCount = new AtomicInteger();
+
   volatile long lastQueryMillis;
 
   final long creationMillis;

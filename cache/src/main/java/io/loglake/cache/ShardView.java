@@ -119,6 +119,7 @@ public final class ShardView {
         // In a full cache, blocks that are read ahead would be evicted before their use.
         boolean isKept =
             segment.keys != null
+                || segment.table.blocks.isAwaitedBySharedScan(segment.blocks, name)
                 || segment.table.blocks.hasFreeMemory()
                 || segment.table.blocks.hasFreeDisk();
         if (isKept && requested.add(segment)) {

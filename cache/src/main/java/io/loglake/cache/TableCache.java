@@ -2,6 +2,7 @@ package io.loglake.cache;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import io.loglake.cache.block.BlockCache;
+import io.loglake.cache.block.BlockGroup;
 import io.loglake.cache.column.ColumnCodec;
 import io.loglake.cache.column.DictionaryBudget;
 import io.loglake.cache.column.ValueDictionary;
@@ -113,13 +114,19 @@ public final class TableCache {
     return latest.getDefinition().schema();
   }
 
-  /** Returns whether this node keeps {@code shard} only in case its owner fails. */
-  boolean isStandbyOnly(Shard shard) {
+  BlockGroup.Retention getRetention(Shard shard) {
     ShardCache shardCache = shards.get(shard);
-    return shardCache != null
-        && standbyShards.contains(shard)
-        && !ownedShards.contains(shard)
-        && !shardCache.hasRecentQuery();
+    if (shardCache == null) {
+      return BlockGroup.Retention.NORMAL;
+    }
+    if (shardCache.retentionCount.get() > 0) {
+      return BlockGroup.Retention.SHARED_SCAN;
+    }
+    return standbyShards.contains(shard)
+            && !ownedShards.contains(shard)
+            && !shardCache.hasRecentQuery()
+        ? BlockGroup.Retention.STANDBY
+        : BlockGroup.Retention.NORMAL;
   }
 
   /** Returns the buckets of the owned shards, except those of time stripes. */

@@ -94,6 +94,16 @@ public class ScanService implements AutoCloseable {
     return cache.measureShardMemoryShares();
   }
 
+  /** Returns the total time that loads and disk reads for scans have taken. */
+  public long getMissNanos() {
+    return cache.getMissNanos();
+  }
+
+  /** Has the blocks of {@code shard} evicted last until the returned action runs. */
+  public Runnable retainShard(long tableId, Shard shard) {
+    return cache.retainShard(tableId, shard);
+  }
+
   SegmentCache getCache() {
     return cache;
   }

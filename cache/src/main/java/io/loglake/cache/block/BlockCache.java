@@ -1,5 +1,7 @@
 package io.loglake.cache.block;
 
+import com.google.common.collect.Lists;
+import io.loglake.cache.block.BlockGroup.Retention;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.micrometer.core.instrument.Counter;
@@ -41,6 +43,15 @@ public final class BlockCache implements AutoCloseable {
   private static final float MIN_REMEMBERED_SCORE = 0.25f;
   private static final float MIN_REUSED_SCORE = 2;
 
+  /**
+   * The blocks of shared scans displace others from at most this share of the memory tier. The rest
+   * of them use the reserve for blocks that queries still read.
+   */
+  private static final double MAX_SHARED_SCAN_SHARE = 0.8;
+
+  /** How long after an eviction the other blocks of its group are expected to be evicted too. */
+  private static final long EVICTION_MEMORY_MILLIS = 60_000;
+
   private final Limits limits;
   private final Tier memory;
   private final Tier disk;
@@ -54,6 +65,12 @@ public final class BlockCache implements AutoCloseable {
   private final Counter evictedBytes;
   private final Counter corruptFiles;
   private boolean isClosed;
+
+  /** The sum of the durations that {@link #decayScores} has received. */
+  private volatile long ageMillis;
+
+  /** The native memory that readers leave beyond the capacity of the memory tier. */
+  private long reserveBytes;
 
   /**
    * The sizes of a cache.
@@ -123,7 +140,7 @@ public final class BlockCache implements AutoCloseable {
             entry.block = block;
             removedBlocks.remove(block);
             memory.usedBytes += getMemoryCharge(block);
-            if (group.isStandby.getAsBoolean()) {
+            if (group.retention.get() == Retention.STANDBY) {
               evictBlock(entry, cleanup);
             } else {
               evictFromMemory(cleanup);
@@ -201,6 +218,7 @@ public final class BlockCache implements AutoCloseable {
 
   /** Ages the scores and forgets evicted blocks that have not been requested for a while. */
   public synchronized void decayScores(Duration elapsed) {
+    ageMillis += elapsed.toMillis();
     float factor = (float) Math.pow(0.5, elapsed.toMillis() / 1000.0 / SCORE_HALF_LIFE_SECONDS);
     for (Iterator<CacheEntry> iterator = entries.iterator(); iterator.hasNext(); ) {
       CacheEntry entry = iterator.next();
@@ -232,6 +250,19 @@ public final class BlockCache implements AutoCloseable {
   /** Returns whether speculative loads would stay in memory without displacing other blocks. */
   public boolean hasFreeMemory() {
     return memory.usedBytes < FREE_SPACE_THRESHOLD * memory.capacityBytes;
+  }
+
+  /** Returns whether a block that is added to {@code group} is likely to stay in either tier. */
+  public boolean isLikelyToKeep(BlockGroup group) {
+    return group.lastEvictionMillis < ageMillis - EVICTION_MEMORY_MILLIS
+        || hasFreeMemory()
+        || hasFreeDisk();
+  }
+
+  /** Returns whether the block would be kept for a shared scan if it were loaded now. */
+  public boolean isAwaitedBySharedScan(BlockGroup group, Object name) {
+    CacheEntry entry = group.entries.get(name);
+    return entry != null && getRetention(entry) == Retention.SHARED_SCAN;
   }
 
   public boolean hasFreeDisk() {
@@ -287,6 +318,7 @@ public final class BlockCache implements AutoCloseable {
     removedBlocks.removeIf(Block::isFreed);
     long pinnedBytes = removedBlocks.stream().mapToLong(Block::getSizeBytes).sum();
     memory.capacityBytes = Math.clamp(limits.nativeBytes - pinnedBytes, 0, limits.memoryBytes);
+    reserveBytes = Math.max(0, limits.nativeBytes - pinnedBytes - memory.capacityBytes);
     return pinnedBytes;
   }
 
@@ -321,13 +353,26 @@ public final class BlockCache implements AutoCloseable {
     if (memory.usedBytes <= memory.capacityBytes) {
       return;
     }
-    for (CacheEntry entry :
-        listVictims(candidate -> candidate.block != null, disk.capacityBytes > 0)) {
-      if (memory.usedBytes <= EVICTION_TARGET * memory.capacityBytes) {
+    List<Victim> victims =
+        listVictims(candidate -> candidate.block != null, disk.capacityBytes > 0);
+    long sharedBytes =
+        victims.stream()
+            .filter(victim -> victim.retention == Retention.SHARED_SCAN)
+            .mapToLong(victim -> victim.entry.sizeBytes)
+            .sum();
+    double targetBytes =
+        EVICTION_TARGET * memory.capacityBytes
+            + Math.clamp(
+                sharedBytes - MAX_SHARED_SCAN_SHARE * memory.capacityBytes,
+                0,
+                (double) reserveBytes);
+    for (Victim victim : victims) {
+      if (memory.usedBytes <= targetBytes) {
         return;
       }
-      evictedBytes.increment((double) entry.sizeBytes);
-      evictBlock(entry, cleanup);
+      evictedBytes.increment((double) victim.entry.sizeBytes);
+      victim.entry.group.lastEvictionMillis = ageMillis;
+      evictBlock(victim.entry, cleanup);
     }
   }
 
@@ -362,7 +407,9 @@ public final class BlockCache implements AutoCloseable {
       return;
     }
     // Copies of blocks that are also in memory go first, so the two tiers add up.
-    List<CacheEntry> victims = new ArrayList<>(listVictims(entry -> entry.diskCopy != null, false));
+    List<CacheEntry> victims =
+        new ArrayList<>(
+            Lists.transform(listVictims(entry -> entry.diskCopy != null, false), Victim::entry));
     victims.sort(Comparator.comparing(entry -> entry.block == null));
     for (CacheEntry entry : victims) {
       if (disk.usedBytes > EVICTION_TARGET * disk.capacityBytes) {
@@ -375,8 +422,7 @@ public final class BlockCache implements AutoCloseable {
    * Lists entries in eviction order. {@code movesToDisk} says whether a miss would read a file or
    * build the block again.
    */
-  private List<CacheEntry> listVictims(Predicate<CacheEntry> filter, boolean movesToDisk) {
-    record Victim(CacheEntry entry, boolean isActive, double value) {}
+  private List<Victim> listVictims(Predicate<CacheEntry> filter, boolean movesToDisk) {
     return entries.stream()
         .filter(filter)
         .map(
@@ -386,14 +432,21 @@ public final class BlockCache implements AutoCloseable {
                   (double) (movesToDisk ? DISK_READ_COST_BYTES : entry.group.rebuildCostBytes);
               return new Victim(
                   entry,
-                  !entry.group.isStandby.getAsBoolean(),
+                  getRetention(entry),
                   score < MIN_REUSED_SCORE
                       ? score
                       : score * (1 + fixedCostBytes / (entry.sizeBytes + ENTRY_OVERHEAD_BYTES)));
             })
-        .sorted(Comparator.comparing(Victim::isActive).thenComparingDouble(Victim::value))
-        .map(Victim::entry)
+        .sorted(Comparator.comparing(Victim::retention).thenComparingDouble(Victim::value))
         .toList();
+  }
+
+  /** A block that was requested once belongs to a one-off scan, whatever else reads its shard. */
+  private static Retention getRetention(CacheEntry entry) {
+    Retention retention = entry.group.retention.get();
+    return retention == Retention.SHARED_SCAN && entry.score < MIN_REUSED_SCORE
+        ? Retention.NORMAL
+        : retention;
   }
 
   private void removeBlock(CacheEntry entry, List<Runnable> cleanup) {
@@ -422,6 +475,8 @@ public final class BlockCache implements AutoCloseable {
   private static long getDiskCharge(long sizeBytes) {
     return sizeBytes + DISK_PAGE_BYTES;
   }
+
+  private record Victim(CacheEntry entry, Retention retention, double value) {}
 
   /** The size of one tier. Writers lock the cache. */
   private static final class Tier {

@@ -1,30 +1,42 @@
 package io.loglake.cache.block;
 
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** A namespace of a {@link BlockCache} whose blocks are dropped together. */
 public final class BlockGroup {
   private static final int MAX_QUICK_FILE_BYTES = 1 << 20;
 
   final ConcurrentHashMap<Object, CacheEntry> entries = new ConcurrentHashMap<>();
-  final BooleanSupplier isStandby;
+  final Supplier<Retention> retention;
   final long rebuildCostBytes;
   volatile boolean isDropped;
 
+  /** The cache's age when one of its blocks last left memory. */
+  volatile long lastEvictionMillis = Long.MIN_VALUE;
+
+  /** Why the blocks of a group are cached, in the order of eviction. */
+  public enum Retention {
+    /** Only for a failover. The blocks go straight to disk. */
+    STANDBY,
+    NORMAL,
+    /** Several waiting scans are about to read them. */
+    SHARED_SCAN
+  }
+
   /**
-   * @param isStandby whether the blocks are kept only for a failover: then they go to disk, and are
-   *     evicted before all others
+   * Creates an empty group.
+   *
    * @param rebuildCostBytes the cost of building a block again that does not depend on its size, as
    *     an equivalent size
    */
-  public BlockGroup(BooleanSupplier isStandby, long rebuildCostBytes) {
-    this.isStandby = isStandby;
+  public BlockGroup(Supplier<Retention> retention, long rebuildCostBytes) {
+    this.retention = retention;
     this.rebuildCostBytes = rebuildCostBytes;
   }
 
   public BlockGroup() {
-    this(() -> false, 0);
+    this(() -> Retention.NORMAL, 0);
   }
 
   /** Returns whether the block is in memory or on disk. */

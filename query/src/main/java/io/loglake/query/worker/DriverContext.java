@@ -3,10 +3,13 @@ package io.loglake.query.worker;
 import io.loglake.engine.QueryContext;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** The context of one thread of a task. It measures CPU time and yields to the scheduler. */
+/**
+ * The context of a task for one thread at a time. It measures CPU time and yields to the scheduler.
+ */
 final class DriverContext implements QueryContext {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
@@ -15,9 +18,10 @@ final class DriverContext implements QueryContext {
   private final CpuScheduler scheduler;
   private final long operatorShareBytes;
 
-  private final Thread thread = Thread.currentThread();
-  private long sliceStartNanos = System.nanoTime();
-  private long sliceStartCpuNanos = THREADS.getCurrentThreadCpuTime();
+  private volatile Thread thread = Thread.currentThread();
+  private OptionalLong passDeadlineNanos = OptionalLong.empty();
+  private long sliceStartNanos;
+  private long sliceStartCpuNanos;
   private long busyNanos;
 
   DriverContext(
@@ -28,13 +32,25 @@ final class DriverContext implements QueryContext {
     scheduler = schedule.getScheduler();
   }
 
+  /** Binds this context to the calling thread, with the deadline of a {@link ShardPass}, if any. */
+  void startStep(OptionalLong deadlineNanos) {
+    thread = Thread.currentThread();
+    passDeadlineNanos = deadlineNanos;
+    sliceStartNanos = System.nanoTime();
+    sliceStartCpuNanos = THREADS.getCurrentThreadCpuTime();
+  }
+
   @Override
   public void checkCanceled() {
     account.checkCanceled();
     if (thread.equals(Thread.currentThread())
         && System.nanoTime() - sliceStartNanos > SchedulingPolicy.TIME_SLICE_NANOS) {
       finishSlice();
-      if (scheduler.hasEarlierDeadline(schedule.getDeadlineNanos())) {
+      if (schedule.isLong()) {
+        // A long task starts with its pass, but must not hold up the other members.
+        passDeadlineNanos = OptionalLong.empty();
+      }
+      if (scheduler.hasEarlierDeadline(getDeadlineNanos())) {
         suspend(false, () -> true);
       }
     }
@@ -96,12 +112,16 @@ final class DriverContext implements QueryContext {
     sliceStartCpuNanos = cpuNanos;
   }
 
+  private long getDeadlineNanos() {
+    return passDeadlineNanos.orElse(schedule.getDeadlineNanos());
+  }
+
   private <T> T suspend(boolean waitsForIo, Supplier<T> wait) {
     scheduler.releaseCore(waitsForIo);
     try {
       return wait.get();
     } finally {
-      scheduler.acquireCore(schedule.getDeadlineNanos(), waitsForIo);
+      scheduler.acquireCore(getDeadlineNanos(), waitsForIo);
       sliceStartNanos = System.nanoTime();
     }
   }

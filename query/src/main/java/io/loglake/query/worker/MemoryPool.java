@@ -15,6 +15,10 @@ public final class MemoryPool {
     this.queryLimitBytes = queryLimitBytes;
   }
 
+  long getCapacityBytes() {
+    return capacityBytes;
+  }
+
   long getQueryLimitBytes() {
     return queryLimitBytes;
   }

@@ -31,6 +31,10 @@ public final class QueryAccount implements QueryContext, AutoCloseable {
     var _ = cancellation.thenRun(action);
   }
 
+  synchronized long getReservedBytes() {
+    return reservedBytes;
+  }
+
   boolean isCanceled() {
     return cancellation.isDone();
   }

@@ -37,23 +37,42 @@ final class SchedulingPolicy {
   /** Registers a task whose query arrived at {@code arrivalNanos}. */
   TaskSchedule openSchedule(long arrivalNanos, boolean isLookup) {
     taskCount.incrementAndGet();
-    return new TaskSchedule(isLookup ? lookupScheduler : scanScheduler, arrivalNanos);
+    return new TaskSchedule(isLookup, arrivalNanos);
   }
 
   /** The position of one task in the order. Thread-safe. */
   final class TaskSchedule implements AutoCloseable {
-    private final CpuScheduler scheduler;
+    private final boolean isLookup;
+    private final long arrivalNanos;
     private volatile long deadlineNanos;
+    private volatile boolean isLong;
     private long usedCpuNanos;
-    private boolean isLong;
 
-    private TaskSchedule(CpuScheduler scheduler, long arrivalNanos) {
-      this.scheduler = scheduler;
+    private TaskSchedule(boolean isLookup, long arrivalNanos) {
+      this.isLookup = isLookup;
+      this.arrivalNanos = arrivalNanos;
       deadlineNanos = arrivalNanos;
     }
 
     CpuScheduler getScheduler() {
-      return scheduler;
+      return isLookup ? lookupScheduler : scanScheduler;
+    }
+
+    boolean isLookup() {
+      return isLookup;
+    }
+
+    boolean isLong() {
+      return isLong;
+    }
+
+    long getArrivalNanos() {
+      return arrivalNanos;
+    }
+
+    /** Returns the deadline at which the task starts on further shards. */
+    long getStepDeadlineNanos() {
+      return isLong ? deadlineNanos : arrivalNanos;
     }
 
     long getDeadlineNanos() {

@@ -20,23 +20,26 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One fragment over the shards of one worker. Up to one driver per core takes shards from a shared
- * queue.
+ * One fragment over the shards of one worker. It runs in steps over groups of shards, up to one per
+ * core at a time, in the order of its {@link ShardQueue}.
  */
 final class Task implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Task.class);
@@ -47,11 +50,10 @@ final class Task implements AutoCloseable {
   private final QueryAccount account;
   private final OutputBuffer output;
   private final long arrivalNanos;
-  private final AtomicInteger nextGroupIndex = new AtomicInteger();
+  private final AtomicInteger stepCount = new AtomicInteger();
   private final AtomicLong outputRowCount = new AtomicLong();
   private final Map<Integer, List<Batch>> inlineRows = new HashMap<>();
-  private final List<PartialResults> driverResults = new CopyOnWriteArrayList<>();
-  private final AtomicInteger runningDriverCount = new AtomicInteger();
+  private final Deque<Driver> idleDrivers = new ConcurrentLinkedDeque<>();
 
   /** The services of the worker. */
   record Resources(
@@ -59,16 +61,20 @@ final class Task implements AutoCloseable {
       ScanService scans,
       RpcClient rpc,
       SchedulingPolicy policy,
+      SharedScans sharedScans,
       MemoryPool memory,
       Map<Long, Long> busyNanosByTable) {}
 
-  /** What the drivers share once the task has started. */
+  /** What the steps share once the task has started. */
   private record Work(
       Fragment fragment,
-      List<List<Shard>> shardGroups,
       CatalogSnapshot snapshot,
       SharedJoinTables joinTables,
-      SchedulingPolicy.TaskSchedule schedule) {}
+      SchedulingPolicy.TaskSchedule schedule,
+      long operatorShareBytes) {}
+
+  /** The state of one step, which a later step takes over. */
+  private record Driver(DriverContext context, @Nullable PartialResults results) {}
 
   Task(TaskRequest request, Resources resources) {
     this.request = request;
@@ -90,9 +96,7 @@ final class Task implements AutoCloseable {
     return output;
   }
 
-  /**
-   * Reads the frames after the request header and queues the drivers. May wait for the snapshot.
-   */
+  /** Reads the frames after the request header and queues the steps. May wait for the snapshot. */
   void start(ByteBuffer frames) {
     Fragment fragment = Protocol.readJson(frames, Fragment.class);
     Set<Integer> broadcastInputIds = new HashSet<>();
@@ -104,43 +108,41 @@ final class Task implements AutoCloseable {
         broadcastInputIds.add(input.inputId());
       }
     }
+    int driverCount = Math.clamp(request.shards().size(), 1, resources.policy().getCoreCount());
     Work work =
         new Work(
             fragment,
-            ShardGroups.groupShards(request.shards(), fragment, resources.policy()),
             resources.catalog().openSnapshot(request.snapshotId()),
             new SharedJoinTables(broadcastInputIds, account),
-            resources.policy().openSchedule(arrivalNanos, request.isLookup()));
-    int driverCount = Math.min(work.shardGroups().size(), resources.policy().getCoreCount());
-    runningDriverCount.set(driverCount);
-    long operatorShareBytes = resources.memory().getQueryLimitBytes() / (driverCount + 1);
-
-    for (int index = 0; index < driverCount; index++) {
-      work.schedule()
-          .getScheduler()
-          .submit(
-              arrivalNanos,
-              () ->
-                  runDriver(work, new DriverContext(account, work.schedule(), operatorShareBytes)));
-    }
+            resources.policy().openSchedule(arrivalNanos, request.isLookup()),
+            resources.memory().getQueryLimitBytes() / (driverCount + 1));
+    new ShardQueue(
+            resources.sharedScans(),
+            work.schedule(),
+            request.tableId(),
+            ShardGroups.groupShards(request.shards(), fragment, resources.policy()),
+            driverCount,
+            new StepRunner(work))
+        .start();
   }
 
-  private void runDriver(Work work, DriverContext context) {
-    runStep(context, () -> runShards(work, context));
-    if (runningDriverCount.decrementAndGet() == 0) {
-      runStep(context, () -> finishOutput(work, context));
-      work.schedule().close();
-      work.joinTables().close();
-      work.snapshot().close();
-      if (!account.isCanceled()) {
-        output.finish();
-      }
+  private Driver takeDriver(Work work, OptionalLong deadlineNanos) {
+    Driver driver = idleDrivers.poll();
+    if (driver == null) {
+      PlanNode combinePlan = work.fragment().combinePlan();
+      driver =
+          new Driver(
+              new DriverContext(account, work.schedule(), work.operatorShareBytes()),
+              combinePlan == null ? null : new PartialResults(combinePlan));
     }
+    driver.context().startStep(deadlineNanos);
+    return driver;
   }
 
-  private void runStep(DriverContext context, Runnable step) {
+  /** Cancels the task if {@code action} fails, and returns how long it held a core. */
+  private long runAction(DriverContext context, Runnable action) {
     try {
-      step.run();
+      action.run();
     } catch (RuntimeException | Error failure) {
       LogLakeException cause = LogLakeException.from(failure);
       if (cause.getErrorCode() == ErrorCode.INTERNAL_ERROR) {
@@ -149,49 +151,51 @@ final class Task implements AutoCloseable {
       account.cancel(cause);
     }
     context.finishSlice();
-    resources.busyNanosByTable().merge(request.tableId(), context.takeBusyNanos(), Long::sum);
+    long busyNanos = context.takeBusyNanos();
+    resources.busyNanosByTable().merge(request.tableId(), busyNanos, Long::sum);
+    return busyNanos;
   }
 
-  private void runShards(Work work, DriverContext context) {
-    PlanNode combinePlan = work.fragment().combinePlan();
-    PartialResults results = combinePlan == null ? null : new PartialResults(combinePlan);
-    if (results != null) {
-      driverResults.add(results);
+  private boolean needsMoreRows(Work work) {
+    return !account.isCanceled() && outputRowCount.get() < work.fragment().rowLimit();
+  }
+
+  private void runShards(Work work, List<Shard> shards, Driver driver) {
+    if (!needsMoreRows(work)) {
+      return;
     }
-
-    for (int index = nextGroupIndex.getAndIncrement();
-        index < work.shardGroups().size() && outputRowCount.get() < work.fragment().rowLimit();
-        index = nextGroupIndex.getAndIncrement()) {
-      context.checkCanceled();
-
-      try (BatchStream rows =
-          Engine.execute(
-              work.fragment().plan(),
-              createSource(work, work.shardGroups().get(index), context),
-              context,
-              work.joinTables())) {
-        for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
-          if (results == null) {
-            outputRowCount.addAndGet(batch.rowCount());
-            context.awaitConsumer(output.addBatch(batch));
-          } else {
-            results.addBatch(batch, context);
-          }
+    stepCount.incrementAndGet();
+    DriverContext context = driver.context();
+    PartialResults results = driver.results();
+    try (BatchStream rows =
+        Engine.execute(
+            work.fragment().plan(),
+            createSource(work, shards, context),
+            context,
+            work.joinTables())) {
+      for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
+        if (results == null) {
+          outputRowCount.addAndGet(batch.rowCount());
+          context.awaitConsumer(output.addBatch(batch));
+        } else {
+          results.addBatch(batch, context);
         }
       }
-      if (results != null) {
-        results.combineIfLarge(context);
-      }
+    }
+    if (results != null) {
+      results.combineIfLarge(context);
     }
   }
 
-  private void finishOutput(Work work, DriverContext context) {
+  private void finishOutput(Driver driver) {
     account.checkCanceled();
-    if (!driverResults.isEmpty()) {
-      PartialResults results = driverResults.getFirst();
-      driverResults.stream().skip(1).forEach(results::addAll);
-      driverResults.clear();
-      if (work.shardGroups().size() > 1) {
+    DriverContext context = driver.context();
+    PartialResults results = driver.results();
+    if (results != null) {
+      while (!idleDrivers.isEmpty()) {
+        results.addAll(Objects.requireNonNull(idleDrivers.remove().results()));
+      }
+      if (stepCount.get() > 1) {
         results.combine(context);
       }
       results.drainBatches(context, batch -> context.awaitConsumer(output.addBatch(batch)));
@@ -247,5 +251,33 @@ final class Task implements AutoCloseable {
   @Override
   public void close() {
     account.close();
+  }
+
+  private final class StepRunner implements ShardQueue.Runner {
+    private final Work work;
+
+    StepRunner(Work work) {
+      this.work = work;
+    }
+
+    @Override
+    public ShardQueue.StepResult runStep(List<Shard> shards, OptionalLong deadlineNanos) {
+      Driver driver = takeDriver(work, deadlineNanos);
+      long busyNanos = runAction(driver.context(), () -> runShards(work, shards, driver));
+      idleDrivers.push(driver);
+      return new ShardQueue.StepResult(needsMoreRows(work), busyNanos, account.getReservedBytes());
+    }
+
+    @Override
+    public void finishTask() {
+      Driver driver = takeDriver(work, OptionalLong.empty());
+      runAction(driver.context(), () -> finishOutput(driver));
+      work.schedule().close();
+      work.joinTables().close();
+      work.snapshot().close();
+      if (!account.isCanceled()) {
+        output.finish();
+      }
+    }
   }
 }

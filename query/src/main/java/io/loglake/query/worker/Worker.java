@@ -73,10 +73,20 @@ public final class Worker implements AutoCloseable {
             scans,
             rpc,
             new SchedulingPolicy(node.coreCount(), scanThreads, driverThreads),
+            new SharedScans(
+                node.coreCount(),
+                memory.getCapacityBytes() / 2,
+                scans::getMissNanos,
+                scans::retainShard),
             memory,
             new ConcurrentHashMap<>());
     node.meterRegistry()
         .gauge("loglake.query.tasks", resources.policy(), SchedulingPolicy::getTaskCount);
+    node.meterRegistry()
+        .gauge(
+            "loglake.query.sharing.scans",
+            resources.sharedScans(),
+            shared -> shared.isSharing() ? 1 : 0);
     server.registerHandler(
         Protocol.CHECK_STALL,
         _ ->

@@ -145,7 +145,7 @@ public final class Condition {
             ? CodeFilters.createFilter(
                 reader, columns.getFirst(), this::findCodes, values == null ? null : findCodes())
             : null;
-    return filter == null || !isFrequent
+    return filter == null || !isFrequent || !reader.isIndexWorthBuilding()
         ? filter
         : new BitmapFilter(
             reader.getDerivedBlock(name, () -> BitmapFilter.buildBlock(reader.getRuns(), filter)),
