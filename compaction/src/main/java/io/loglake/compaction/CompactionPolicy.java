@@ -5,6 +5,7 @@ import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TimeRange;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,7 +37,15 @@ final class CompactionPolicy {
    * Level-1 files merge only within a group, which keeps the bucket and time ranges of the output
    * narrow.
    */
-  private record GroupKey(BucketRange node, boolean isWide, long day) {}
+  private record GroupKey(BucketRange node, boolean isWide, long day) {
+    /** A node of one bucket is a hot bucket, of which the nodes above it have no rows. */
+    boolean encloses(GroupKey other) {
+      return isWide == other.isWide
+          && day == other.day
+          && other.node.getBucketCount() > 1
+          && node.overlaps(other.node);
+    }
+  }
 
   CompactionPolicy(CompactionSettings settings) {
     this.settings = settings;
@@ -81,19 +90,14 @@ final class CompactionPolicy {
                 .filter(candidate -> candidate.file.level() == FINAL_LEVEL)
                 .toList());
     for (List<Candidate> group : groups.values()) {
-      if (group.size() < settings.mergeFactor()
-          && !isIdle
-          && !isOverdue(group, settings.level1Delay())) {
-        continue;
+      if (group.size() >= settings.mergeFactor()) {
+        return Optional.of(createFinalMerge(group));
       }
+    }
+    groups.values().removeIf(group -> !isIdle && !isOverdue(group, settings.level1Delay()));
+    for (List<Candidate> group : joinNestedGroups(groups)) {
       if (group.size() > 1) {
-        return Optional.of(
-            JobPlan.createMerge(
-                selectOldest(
-                    group,
-                    Math.min(settings.getMaxInputCount(), settings.mergeFactor()),
-                    Long.MAX_VALUE),
-                FINAL_LEVEL));
+        return Optional.of(createFinalMerge(group));
       }
       group.stream().filter(candidate -> settings.isSmall(candidate.file)).forEach(smallFiles::add);
     }
@@ -112,6 +116,35 @@ final class CompactionPolicy {
                 JobPlan.createMerge(
                     selectOldest(files, settings.getMaxInputCount(), settings.targetFileBytes()),
                     FINAL_LEVEL));
+  }
+
+  private JobPlan createFinalMerge(List<Candidate> group) {
+    return JobPlan.createMerge(
+        selectOldest(
+            group, Math.min(settings.getMaxInputCount(), settings.mergeFactor()), Long.MAX_VALUE),
+        FINAL_LEVEL);
+  }
+
+  /**
+   * Joins each group with those of the nodes below it, if one job can take them all. Level-0 merges
+   * of different sizes write nodes of different depths, whose files would otherwise never merge.
+   */
+  private List<List<Candidate>> joinNestedGroups(Map<GroupKey, List<Candidate>> groups) {
+    Map<GroupKey, List<Candidate>> remaining = new LinkedHashMap<>(groups);
+    List<List<Candidate>> joined = new ArrayList<>();
+    while (!remaining.isEmpty()) {
+      GroupKey widest =
+          Collections.max(
+              remaining.keySet(), Comparator.comparingInt(key -> key.node.getBucketCount()));
+      List<Candidate> group = new ArrayList<>(remaining.remove(widest));
+      List<GroupKey> nested = remaining.keySet().stream().filter(widest::encloses).toList();
+      if (group.size() + nested.stream().mapToInt(key -> groups.get(key).size()).sum()
+          <= Math.min(settings.getMaxInputCount(), settings.mergeFactor())) {
+        nested.forEach(key -> group.addAll(remaining.remove(key)));
+      }
+      joined.add(group);
+    }
+    return joined;
   }
 
   private GroupKey createGroupKey(DataFile file) {

@@ -21,7 +21,9 @@ import io.loglake.workload.EventStream;
 import io.loglake.workload.Session;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Prints the single-thread CPU cost and the output size of both merges on the reference workload.
@@ -36,18 +38,17 @@ final class CompactionBenchmark {
   private CompactionBenchmark() {}
 
   /**
-   * Arguments: records per second, minutes of traffic, and the inverse share of the buckets to
-   * generate.
+   * Arguments: records per second, the inverse share of the buckets to generate, the number of
+   * writers, the 10-second checkpoints of each writer in a level-0 merge, and the number of those
+   * merges.
    */
   public static void main(String[] arguments) {
-    new CompactionBenchmark()
-        .run(
-            Double.parseDouble(arguments[0]),
-            Integer.parseInt(arguments[1]),
-            Integer.parseInt(arguments[2]));
+    int[] values = Arrays.stream(arguments).mapToInt(Integer::parseInt).toArray();
+    new CompactionBenchmark().run(values[0], values[1], values[2], values[3], values[4]);
   }
 
-  private void run(double recordsPerSecond, int minutes, int shareDivisor) {
+  private void run(
+      int recordsPerSecond, int shareDivisor, int writerCount, int checkpointCount, int jobCount) {
     long millis = 1_800_000_000_000L;
     BucketRange buckets = new BucketRange(0, Buckets.BUCKET_COUNT / shareDivisor);
     EventStream stream =
@@ -59,13 +60,13 @@ final class CompactionBenchmark {
                     session.getUserId() == Session.NULL || session.isBot()
                         ? Math.floorMod(session.getSessionId(), Buckets.BUCKET_COUNT)
                         : Buckets.computeBucket(session.getUserId())));
-    long[] nextOffsets = new long[16];
+    long[] nextOffsets = new long[16 * writerCount];
     List<DataFile> level1Files = new ArrayList<>();
-    for (int minute = 0; minute < minutes; minute++) {
+    for (int job = 0; job < jobCount; job++) {
       List<DataFile> level0Files = new ArrayList<>();
-      for (int checkpoint = 0; checkpoint < 6; checkpoint++) {
-        List<Batch> batches = new ArrayList<>();
-        EventBatchBuilder[] builder = {new EventBatchBuilder(BATCH_ROWS)};
+      for (int checkpoint = 0; checkpoint < checkpointCount; checkpoint++) {
+        List<List<EventBatchBuilder>> buildersByWriter =
+            Stream.<List<EventBatchBuilder>>generate(ArrayList::new).limit(writerCount).toList();
         millis += 10_000;
         stream.advanceTo(
             millis,
@@ -74,16 +75,18 @@ final class CompactionBenchmark {
               // The rows of the buckets that are not generated take the offsets in between.
               nextOffsets[partition] +=
                   1 + Math.floorMod(event.getEventId() * 31 >> 3, 2 * shareDivisor - 1);
-              builder[0].appendEvent(event, partition, nextOffsets[partition]);
-              if (builder[0].getRowCount() == BATCH_ROWS) {
-                batches.add(builder[0].build());
-                builder[0] = new EventBatchBuilder(BATCH_ROWS);
+              List<EventBatchBuilder> builders = buildersByWriter.get(partition % writerCount);
+              if (builders.isEmpty() || builders.getLast().getRowCount() == BATCH_ROWS) {
+                builders.add(new EventBatchBuilder(BATCH_ROWS));
               }
+              builders.getLast().appendEvent(event, partition, nextOffsets[partition]);
             });
-        batches.add(builder[0].build());
-        EncodedFile encoded = DataFileWriter.writeFile(SCHEMA, 0, "file-" + fileCount++, batches);
-        await(store.writeObject(encoded.file().path(), encoded.content()));
-        level0Files.add(encoded.file());
+        for (List<EventBatchBuilder> builders : buildersByWriter) {
+          List<Batch> batches = builders.stream().map(EventBatchBuilder::build).toList();
+          EncodedFile encoded = DataFileWriter.writeFile(SCHEMA, 0, "file-" + fileCount++, batches);
+          await(store.writeObject(encoded.file().path(), encoded.content()));
+          level0Files.add(encoded.file());
+        }
       }
       level1Files.addAll(
           mergeFiles(level0Files, 1, TimeSampler.estimateMainTimes(store, SCHEMA, level0Files)));

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -65,6 +66,22 @@ class CompactionPolicyTest {
     assertThat(rewriteCount).isLessThan(2.01);
     assertThat(meanBytes).isGreaterThan(SETTINGS.targetFileBytes() / 2.0);
     assertThat(files).filteredOn(SETTINGS::isSmall).hasSizeLessThan(2);
+  }
+
+  @Test
+  void mergesNodesOfDifferentDepthsOnceIdle() {
+    TimeRange times = new TimeRange(0, 60_000);
+    int middle = Buckets.BUCKET_COUNT / 2;
+    addFile(1, 3_000_000, List.of(BucketRange.ALL), times);
+    addFile(1, 2_000_000, List.of(new BucketRange(0, middle)), times);
+    addFile(1, 2_000_000, List.of(new BucketRange(middle, Buckets.BUCKET_COUNT)), times);
+
+    runJobs(0);
+    assertThat(rewrittenRowCount).isZero();
+    runJobs(Duration.ofMinutes(10).toMillis());
+
+    assertThat(rewrittenRowCount).isEqualTo(7_000_000);
+    assertThat(creationMillisByFile.keySet()).allMatch(file -> file.level() == 2);
   }
 
   private void runJobs(long idleMillis) {

@@ -29,33 +29,35 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes the pages of one leaf column and keeps them until the file is assembled. */
 final class ColumnChunkWriter {
-  /** Every encoding is tried on one page in this many; the pages between use the best. */
-  private static final int TRIAL_INTERVAL_PAGES = 32;
-
-  /** An encoding that is slower to decode must be smaller by this factor to be chosen. */
-  private static final double MIN_SIZE_RATIO = 0.97;
-
   private static final int MIN_LEVEL_SECTION_BYTES = 256;
+  private static final int MIN_REPETITION_SECTION_BYTES = 1024;
+  private static final List<ValueLayout> CODE_LAYOUTS =
+      List.of(ValueLayout.PACKED_CODES, ValueLayout.CODE_RUNS);
+
   private final Leaf leaf;
   private final DictionaryBuilder dictionary;
   private final ValueBounds bounds;
+  private final EncodingSelector selector;
   private final List<byte[]> pages = new ArrayList<>();
   private final List<DataPageHeader> pageHeaders = new ArrayList<>();
   private final Set<Encoding> usedEncodings = EnumSet.of(Encoding.RLE);
   private final ByteSink levels = new ByteSink();
   private byte[] dictionaryPage = new byte[0];
   private int dictionaryPageCount;
+
+  /** The length of the repetition levels at the start of {@link #levels}. */
+  private int repetitionBytes;
+
   private int[] lastPageByCode = new int[0];
   private int[] scratch = new int[0];
-  private ValueLayout layout = ValueLayout.PLAIN;
-  private int nextTrialPage;
   private long levelCount;
   private long uncompressedBytes;
   private long sizeBytes;
 
-  ColumnChunkWriter(Leaf leaf, int maxDictionaryBytes) {
+  ColumnChunkWriter(Leaf leaf, int level, int maxDictionaryBytes) {
+    selector = new EncodingSelector(level);
     this.leaf = leaf;
-    dictionary = new DictionaryBuilder(maxDictionaryBytes);
+    dictionary = new DictionaryBuilder(maxDictionaryBytes, level > 0);
     bounds = new ValueBounds(leaf.type());
   }
 
@@ -139,6 +141,7 @@ final class ColumnChunkWriter {
     }
     levels.setSize(0);
     writeLevels(repetitionLevels, count, 1);
+    repetitionBytes = levels.size();
     writeLevels(definitionLevels, count, ParquetSchema.getLevelBits(maxLevel));
     writeValues(entries, valueCount, count, codec);
   }
@@ -186,7 +189,7 @@ final class ColumnChunkWriter {
               TextCodec.LAYOUTS,
               valueCount,
               codec,
-              (candidate, sink) -> TextCodec.encode(candidate.getEncoding(), present, sink));
+              (candidate, sink) -> TextCodec.encode(candidate, present, sink));
     } else {
       long[] numbers = ((LongVector) values).values();
       if (nullCount > 0) {
@@ -246,12 +249,19 @@ final class ColumnChunkWriter {
     bounds.addText(values.dictionary(), distinctCodes, distinctCount, nullCount);
     // Codes that are aligned with bytes let zstd find repeats and entropy-code them.
     int bitWidth = entryCount <= 4 ? 2 : entryCount <= 16 ? 4 : entryCount <= 256 ? 8 : 16;
-    ByteSink body = startBody(codec);
-    body.write(bitWidth);
-    RleHybrid.encode(codes, valueCount, bitWidth, body);
-    codec.compressBody();
+    selector.compressPage(
+        CODE_LAYOUTS,
+        codec,
+        layout -> {
+          ByteSink body = startBody(codec);
+          body.write(bitWidth);
+          if (layout == ValueLayout.CODE_RUNS) {
+            RleHybrid.encodeRuns(codes, valueCount, bitWidth, body);
+          } else {
+            RleHybrid.encode(codes, valueCount, bitWidth, body);
+          }
+        });
     dictionaryPageCount = pageNumber;
-    nextTrialPage = 0;
   }
 
   private Encoding compressWithBestLayout(
@@ -259,26 +269,23 @@ final class ColumnChunkWriter {
       int valueCount,
       PageCodec codec,
       BiConsumer<ValueLayout, ByteSink> encoder) {
-    if (pages.size() >= nextTrialPage || valueCount == 0) {
-      int bestBytes = Integer.MAX_VALUE;
-      for (ValueLayout candidate : valueCount == 0 ? List.of(ValueLayout.PLAIN) : candidates) {
-        encoder.accept(candidate, startBody(codec));
-        int compressedBytes = codec.compressBody();
-        if (compressedBytes < bestBytes * MIN_SIZE_RATIO) {
-          bestBytes = compressedBytes;
-          layout = candidate;
-        }
-      }
-      nextTrialPage = valueCount == 0 ? 0 : pages.size() + TRIAL_INTERVAL_PAGES;
+    if (valueCount == 0) {
+      startBody(codec);
+      codec.compressBody(MatchSearch.DEFAULT);
+      return Encoding.PLAIN;
     }
-    encoder.accept(layout, startBody(codec));
-    codec.compressBody();
-    return layout.getEncoding();
+    return selector
+        .compressPage(candidates, codec, layout -> encoder.accept(layout, startBody(codec)))
+        .getEncoding();
   }
 
   private ByteSink startBody(PageCodec codec) {
     ByteSink body = codec.startBody();
-    body.write(levels.getArray(), 0, levels.size());
+    body.write(levels.getArray(), 0, repetitionBytes);
+    if (repetitionBytes >= MIN_REPETITION_SECTION_BYTES) {
+      body.endSection();
+    }
+    body.write(levels.getArray(), repetitionBytes, levels.size() - repetitionBytes);
     if (levels.size() >= MIN_LEVEL_SECTION_BYTES) {
       body.endSection();
     }
@@ -299,8 +306,8 @@ final class ColumnChunkWriter {
    */
   FileDirectory.Chunk finishChunk(long offset, List<byte[]> parts, PageCodec codec) {
     if (dictionaryPageCount > 0) {
-      TextCodec.encode(Encoding.PLAIN, dictionary.getEntries(), codec.startBody());
-      codec.compressBody();
+      TextCodec.encode(ValueLayout.PLAIN, dictionary.getEntries(), codec.startBody());
+      codec.compressBody(MatchSearch.DEFAULT);
       dictionaryPage =
           finishPage(
               codec

@@ -62,7 +62,7 @@ public final class DataFileWriter {
             .map(
                 column ->
                     ParquetSchema.getLeaves(column).stream()
-                        .map(leaf -> new ColumnChunkWriter(leaf, dictionaryBytes))
+                        .map(leaf -> new ColumnChunkWriter(leaf, level, dictionaryBytes))
                         .toList())
             .toList();
     textBytesByColumn = new long[writersByColumn.size()];

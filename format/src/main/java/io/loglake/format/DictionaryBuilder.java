@@ -5,6 +5,7 @@ import io.loglake.core.vector.DictionaryVector;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,7 @@ final class DictionaryBuilder {
   private static final int MAX_UNCONDITIONAL_ENTRY_COUNT = 64;
 
   private final int maxBytes;
+  private final boolean ordersByFrequency;
   private final ByteSink bytes = new ByteSink();
 
   /**
@@ -34,7 +36,12 @@ final class DictionaryBuilder {
   private boolean isFull;
   private BytesVector acceptedEntries = new BytesVector(new byte[0], new int[1], null, 0);
 
-  DictionaryBuilder(int maxBytes) {
+  /**
+   * With {@code ordersByFrequency}, the most frequent values of the first call of {@link #encode}
+   * get the lowest codes. The bytes of two-byte codes then compress better.
+   */
+  DictionaryBuilder(int maxBytes, boolean ordersByFrequency) {
+    this.ordersByFrequency = ordersByFrequency;
     this.maxBytes = maxBytes;
   }
 
@@ -47,6 +54,9 @@ final class DictionaryBuilder {
    * Returns the values of {@code slices} as codes, or null if they or earlier values did not fit.
    */
   @Nullable DictionaryVector encode(List<VectorSlice> slices) {
+    if (ordersByFrequency && entryCount == 0 && !isFull) {
+      addEntriesByFrequency(slices);
+    }
     if (isFull) {
       return null;
     }
@@ -71,6 +81,25 @@ final class DictionaryBuilder {
     }
     acceptedEntries = new BytesVector(bytes.getArray(), offsets, null, entryCount);
     return new DictionaryVector(codes, acceptedEntries, codes.length);
+  }
+
+  private void addEntriesByFrequency(List<VectorSlice> slices) {
+    DictionaryVector sample = new DictionaryBuilder(maxBytes, false).encode(slices);
+    if (sample == null) {
+      isFull = true;
+      return;
+    }
+    // The upper half is the negated count, and the lower half is the code.
+    long[] entries = LongStream.range(0, sample.dictionary().size()).toArray();
+    for (int code : sample.codes()) {
+      if (code >= 0) {
+        entries[code] -= 1L << Integer.SIZE;
+      }
+    }
+    Arrays.sort(entries);
+    for (long entry : entries) {
+      findOrAdd(sample.dictionary(), (int) entry);
+    }
   }
 
   private void translateCodes(

@@ -22,17 +22,10 @@ import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
 /** Compresses and checksums pages. Instances are pooled, because they hold native zstd contexts. */
 final class PageCodec implements AutoCloseable {
   private static final Deque<PageCodec> POOL = new ConcurrentLinkedDeque<>();
-  // Higher levels and shorter matches cost time and gain nothing on pages this small; see
-  // journal/file-format.md.
+  // Higher levels cost time and gain little on pages this small; see journal/file-format.md.
   private static final int COMPRESSION_LEVEL = 1;
-  private static final int MIN_MATCH_BYTES = 6;
-  private static final int HASH_TABLE_BITS = 11;
   private static final int MAX_POOLED_BUFFER_BYTES = 4 << 20;
-  private final ZstdCompressCtx compressor =
-      new ZstdCompressCtx()
-          .setLevel(COMPRESSION_LEVEL)
-          .setMinMatch(MIN_MATCH_BYTES)
-          .setHashLog(HASH_TABLE_BITS);
+  private final ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL);
   private final ZstdDecompressCtx decompressor = new ZstdDecompressCtx();
   private ByteSink body = new ByteSink();
   private ByteSink compressed = new ByteSink();
@@ -60,7 +53,8 @@ final class PageCodec implements AutoCloseable {
    * Compresses each section of the body as one zstd frame, with its own entropy tables, and returns
    * the compressed length.
    */
-  int compressBody() {
+  int compressBody(MatchSearch search) {
+    compressor.setMinMatch(search.minMatchBytes).setHashLog(search.hashTableBits);
     compressed.clear();
     int start = 0;
     for (int end : body.getSectionEnds()) {
@@ -141,7 +135,7 @@ final class PageCodec implements AutoCloseable {
 
   /** Returns the compressed body as an index block: a CRC-32 and a zstd frame. */
   byte[] finishBlock() {
-    compressBody();
+    compressBody(MatchSearch.DEFAULT);
     ByteSink block = startBody();
     block.writeInt(computeCrc(compressed.getArray(), 0, compressed.size()));
     block.write(compressed.getArray(), 0, compressed.size());

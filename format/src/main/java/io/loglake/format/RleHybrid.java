@@ -45,6 +45,16 @@ final class RleHybrid {
     writeLiterals(values, literalStart, count, bitWidth, sink);
   }
 
+  /** Encodes all values as runs, however short. */
+  static void encodeRuns(int[] values, int count, int bitWidth, ByteSink sink) {
+    for (int start = 0, end = 1; start < count; start = end++) {
+      while (end < count && values[end] == values[start]) {
+        end++;
+      }
+      writeRun(values[start], end - start, bitWidth, sink);
+    }
+  }
+
   static void writeRun(int value, int length, int bitWidth, ByteSink sink) {
     sink.writeVarLong((long) length << 1);
     sink.write(value);

@@ -9,17 +9,17 @@ import org.apache.parquet.format.Encoding;
 final class TextCodec {
   /** The layouts of data pages without a dictionary, the fastest to decode first. */
   static final List<ValueLayout> LAYOUTS =
-      List.of(ValueLayout.DELTA_LENGTH, ValueLayout.SHARED_PREFIX);
+      List.of(ValueLayout.DELTA_LENGTH, ValueLayout.COMMON_PREFIX, ValueLayout.SHARED_PREFIX);
 
   private static final int MIN_LENGTH_SECTION_COUNT = 256;
 
   private TextCodec() {}
 
-  static void encode(Encoding encoding, BytesVector values, ByteSink sink) {
+  static void encode(ValueLayout layout, BytesVector values, ByteSink sink) {
     int count = values.size();
     byte[] bytes = values.bytes();
     int[] offsets = values.offsets();
-    if (encoding == Encoding.PLAIN) {
+    if (layout == ValueLayout.PLAIN) {
       for (int index = 0; index < count; index++) {
         sink.writeInt(values.getLength(index));
         sink.write(bytes, offsets[index], values.getLength(index));
@@ -30,18 +30,18 @@ final class TextCodec {
     for (int index = 0; index < count; index++) {
       lengths[index] = values.getLength(index);
     }
-    if (encoding == Encoding.DELTA_LENGTH_BYTE_ARRAY) {
+    if (layout == ValueLayout.DELTA_LENGTH) {
       DeltaBinaryPacked.encode(lengths, count, Integer.BYTES, true, sink);
       endLengths(count, sink);
       sink.write(bytes, offsets[0], offsets[count] - offsets[0]);
       return;
     }
     long[] prefixLengths = new long[count];
+    boolean isCommon = layout == ValueLayout.COMMON_PREFIX;
+    int commonLength = isCommon ? findCommonPrefixLength(values) : 0;
     for (int index = 1; index < count; index++) {
-      int mismatch =
-          Arrays.mismatch(
-              bytes, offsets[index - 1], offsets[index], bytes, offsets[index], offsets[index + 1]);
-      prefixLengths[index] = mismatch < 0 ? lengths[index] : mismatch;
+      prefixLengths[index] =
+          isCommon ? commonLength : countSharedBytes(values, index, values.getLength(index - 1));
       lengths[index] -= prefixLengths[index];
     }
     DeltaBinaryPacked.encode(prefixLengths, count, Integer.BYTES, true, sink);
@@ -50,6 +50,25 @@ final class TextCodec {
     for (int index = 0; index < count; index++) {
       sink.write(bytes, offsets[index] + (int) prefixLengths[index], (int) lengths[index]);
     }
+  }
+
+  private static int findCommonPrefixLength(BytesVector values) {
+    int length = values.size() == 0 ? 0 : values.getLength(0);
+    for (int index = 1; index < values.size() && length > 0; index++) {
+      length = countSharedBytes(values, index, length);
+    }
+    return length;
+  }
+
+  /** Compares a value with the first {@code maxLength} bytes of the previous one. */
+  private static int countSharedBytes(BytesVector values, int index, int maxLength) {
+    int length = Math.min(maxLength, values.getLength(index));
+    int previous = values.offsets()[index - 1];
+    int start = values.offsets()[index];
+    int mismatch =
+        Arrays.mismatch(
+            values.bytes(), previous, previous + length, values.bytes(), start, start + length);
+    return mismatch < 0 ? length : mismatch;
   }
 
   private static void endLengths(int count, ByteSink sink) {

@@ -2,7 +2,7 @@ package io.loglake.format;
 
 import org.apache.parquet.format.Encoding;
 
-/** The ways in which the writer can encode a page without a dictionary. */
+/** The ways in which the writer can encode the values of a page. */
 enum ValueLayout {
   PLAIN(Encoding.PLAIN),
   BYTE_STREAM_SPLIT(Encoding.BYTE_STREAM_SPLIT),
@@ -11,7 +11,14 @@ enum ValueLayout {
   /** Differences in whole bytes, which zstd entropy-codes, for small steps between rare jumps. */
   ALIGNED_DELTA(Encoding.DELTA_BINARY_PACKED),
   DELTA_LENGTH(Encoding.DELTA_LENGTH_BYTE_ARRAY),
-  SHARED_PREFIX(Encoding.DELTA_BYTE_ARRAY);
+  /** Omits the prefix that all values of the page have, whose constant length costs nothing. */
+  COMMON_PREFIX(Encoding.DELTA_BYTE_ARRAY),
+  /** Omits the prefix that each value shares with the previous one. */
+  SHARED_PREFIX(Encoding.DELTA_BYTE_ARRAY),
+  /** Bit-packed codes, with a run only where a code repeats many times. */
+  PACKED_CODES(Encoding.RLE_DICTIONARY),
+  /** Every code as a run, for values that change every few rows. */
+  CODE_RUNS(Encoding.RLE_DICTIONARY);
 
   private final Encoding encoding;
 

@@ -1,0 +1,73 @@
+package io.loglake.format;
+
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Chooses the layout and the match search for the pages of one leaf column. A trial compresses one
+ * page in several ways, and the pages until the next trial use the best.
+ */
+final class EncodingSelector {
+  /** Every layout is tried on one page in this many. */
+  private static final int LAYOUT_TRIAL_INTERVAL_PAGES = 32;
+
+  /** Every combination is tried on one page in this many, and whenever the best layout changes. */
+  private static final int FULL_TRIAL_INTERVAL_PAGES = 256;
+
+  /** A layout that is slower to decode must be smaller by this factor to be chosen. */
+  private static final double MIN_SIZE_RATIO = 0.97;
+
+  private final List<MatchSearch> searches;
+  private ValueLayout layout = ValueLayout.PLAIN;
+  private MatchSearch search = MatchSearch.DEFAULT;
+  private int pageCount;
+
+  /** Rows stay in a level-0 file for a minute, so its size does not repay a wider search. */
+  EncodingSelector(int level) {
+    searches = level == 0 ? List.of(MatchSearch.DEFAULT) : List.of(MatchSearch.values());
+  }
+
+  /**
+   * Compresses the body that {@code encoder} starts in {@code codec} for one of {@code candidates},
+   * which are ordered from the fastest to decode, and returns that layout.
+   */
+  ValueLayout compressPage(
+      List<ValueLayout> candidates, PageCodec codec, Consumer<ValueLayout> encoder) {
+    if (pageCount % FULL_TRIAL_INTERVAL_PAGES == 0 || !candidates.contains(layout)) {
+      runTrial(candidates, searches, codec, encoder);
+    } else if (pageCount % LAYOUT_TRIAL_INTERVAL_PAGES == 0) {
+      ValueLayout previous = layout;
+      runTrial(candidates, List.of(search), codec, encoder);
+      if (layout != previous && searches.size() > 1) {
+        runTrial(candidates, searches, codec, encoder);
+      }
+    }
+    pageCount++;
+    encoder.accept(layout);
+    codec.compressBody(search);
+    return layout;
+  }
+
+  private void runTrial(
+      List<ValueLayout> layouts,
+      List<MatchSearch> candidateSearches,
+      PageCodec codec,
+      Consumer<ValueLayout> encoder) {
+    layout = layouts.getFirst();
+    if (layouts.size() * candidateSearches.size() == 1) {
+      return;
+    }
+    int bestBytes = Integer.MAX_VALUE;
+    for (ValueLayout candidate : layouts) {
+      encoder.accept(candidate);
+      for (MatchSearch candidateSearch : candidateSearches) {
+        int sizeBytes = codec.compressBody(candidateSearch);
+        if (sizeBytes < bestBytes * (candidate == layout ? 1 : MIN_SIZE_RATIO)) {
+          bestBytes = sizeBytes;
+          layout = candidate;
+          search = candidateSearch;
+        }
+      }
+    }
+  }
+}
