@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import io.loglake.blob.BlobProtocol.ReplicaState;
 import io.loglake.blob.BlobProtocol.StatRequest;
 import io.loglake.blob.BlobProtocol.StatResponse;
+import io.loglake.core.BackgroundThreads;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeContext;
@@ -59,8 +60,7 @@ final class RepairCoordinator implements AutoCloseable {
   private final Duration repairDelay;
   private final RateLimiter scrubLimiter;
   private final ScheduledExecutorService executor =
-      Executors.newScheduledThreadPool(
-          2, Thread.ofPlatform().name("blob-repair-", 0).daemon().factory());
+      Executors.newScheduledThreadPool(2, BackgroundThreads.createFactory("blob-repair-"));
   private final AtomicBoolean isPassRequested = new AtomicBoolean(true);
   private final AtomicLong unsettledObjectCount = new AtomicLong();
   private final Map<String, Long> absentSinceNanos = new HashMap<>();

@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import io.loglake.blob.BlobProtocol.ReadRequest;
 import io.loglake.blob.BlobProtocol.ReplicaState;
 import io.loglake.blob.BlobProtocol.WritePart;
+import io.loglake.core.BackgroundThreads;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeContext;
@@ -32,8 +33,7 @@ final class ReplicaFetcher implements AutoCloseable {
   private final RateLimiter rateLimiter;
   private final Set<String> queuedPaths = ConcurrentHashMap.newKeySet();
   private final ExecutorService executor =
-      Executors.newFixedThreadPool(
-          2, Thread.ofPlatform().name("blob-fetch-", 0).daemon().factory());
+      Executors.newFixedThreadPool(2, BackgroundThreads.createFactory("blob-fetch-"));
 
   ReplicaFetcher(NodeContext context, ReplicaStore store, BlobObjectStore source) {
     this.store = store;

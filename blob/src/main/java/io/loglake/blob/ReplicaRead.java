@@ -25,7 +25,8 @@ import java.util.concurrent.TimeUnit;
  * when its node has answered nothing for the hedge delay.
  */
 final class ReplicaRead {
-  private static final int SMALL_READ_BYTES = 128 * 1024;
+  /** Lookups up to this size, about two pages of a wide row, avoid the bulk connection. */
+  private static final int SMALL_READ_BYTES = 512 * 1024;
 
   /** A read from a node that still answers other calls is hedged after this many hedge delays. */
   private static final int BUSY_HEDGE_DELAYS = 8;

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Maps;
 import io.loglake.cache.block.BlockCache;
 import io.loglake.cache.column.DictionaryBudget;
+import io.loglake.core.BackgroundThreads;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.config.Settings;
 import io.loglake.core.storage.ObjectStore;
@@ -108,8 +109,7 @@ public final class SegmentCache implements AutoCloseable {
             .build();
     // A shard has one round at a time, which mostly waits for the loader.
     maintenanceThreads =
-        Executors.newCachedThreadPool(
-            Thread.ofPlatform().daemon().name("cache-maintenance-", 0).factory());
+        Executors.newCachedThreadPool(BackgroundThreads.createFactory("cache-maintenance-"));
     scheduler =
         Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("cache-scheduler").factory());

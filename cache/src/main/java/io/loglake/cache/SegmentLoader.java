@@ -1,6 +1,7 @@
 package io.loglake.cache;
 
 import io.loglake.cache.block.Block;
+import io.loglake.core.BackgroundThreads;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.Column;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -65,11 +67,11 @@ final class SegmentLoader implements AutoCloseable {
   }
 
   SegmentLoader(NodeContext node, int segmentRows) {
-    lookupLoads = createExecutor("cache-lookup-load-", 4 * node.coreCount() + 12);
-    smallLoads = createExecutor("cache-small-load-", 2 * node.coreCount() + 4);
+    lookupLoads = createUrgentExecutor("cache-lookup-load-", 4 * node.coreCount() + 12);
+    smallLoads = createUrgentExecutor("cache-small-load-", 2 * node.coreCount() + 4);
     largeLoads =
         createExecutor(
-            "cache-large-load-",
+            BackgroundThreads.createFactory("cache-large-load-"),
             Math.clamp(
                 node.heapBytes() / ((long) HEAP_BYTES_PER_LOADED_ROW * segmentRows),
                 1,
@@ -160,17 +162,22 @@ final class SegmentLoader implements AutoCloseable {
                 segment.estimatedRowCount * FileSet.computeRowWeight(file) < SMALL_SEGMENT_ROWS);
   }
 
-  private static ThreadPoolExecutor createExecutor(String namePrefix, int threadCount) {
+  /** Starts all threads now, as one that a scan started would inherit the scan's low priority. */
+  private static ThreadPoolExecutor createUrgentExecutor(String namePrefix, int threadCount) {
     ThreadPoolExecutor executor =
-        new ThreadPoolExecutor(
-            threadCount,
-            threadCount,
-            1,
-            TimeUnit.MINUTES,
-            new PriorityBlockingQueue<>(),
-            Thread.ofPlatform().daemon().name(namePrefix, 0).factory(),
-            (task, _) -> task.run());
-    executor.allowCoreThreadTimeOut(true);
+        createExecutor(Thread.ofPlatform().daemon().name(namePrefix, 0).factory(), threadCount);
+    executor.prestartAllCoreThreads();
     return executor;
+  }
+
+  private static ThreadPoolExecutor createExecutor(ThreadFactory threads, int threadCount) {
+    return new ThreadPoolExecutor(
+        threadCount,
+        threadCount,
+        0,
+        TimeUnit.SECONDS,
+        new PriorityBlockingQueue<>(),
+        threads,
+        (task, _) -> task.run());
   }
 }

@@ -43,6 +43,8 @@ public final class NettyRpcClient implements RpcClient, AutoCloseable {
             new DefaultThreadFactory("rpc-client", true),
             NioIoHandler.newFactory());
     eventLoops = Stream.generate(eventLoopGroup::next).limit(options.threadCount()).toList();
+    // A thread that the first caller started would inherit that caller's priority.
+    eventLoops.forEach(eventLoop -> eventLoop.execute(() -> {}));
   }
 
   @Override

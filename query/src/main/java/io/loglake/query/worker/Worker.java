@@ -1,6 +1,7 @@
 package io.loglake.query.worker;
 
 import io.loglake.catalog.Catalog;
+import io.loglake.core.BackgroundThreads;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
@@ -47,7 +48,7 @@ public final class Worker implements AutoCloseable {
       Executors.newCachedThreadPool(
           Thread.ofPlatform().name("query-driver-", 0).daemon().factory());
   private final ExecutorService scanThreads =
-      Executors.newCachedThreadPool(Thread.ofPlatform().name("query-scan-", 0).daemon().factory());
+      Executors.newCachedThreadPool(BackgroundThreads.createFactory("query-scan-"));
   private final ExecutorService requestThreads = Executors.newVirtualThreadPerTaskExecutor();
   private final Map<String, HeldOutput> heldOutputs = new ConcurrentHashMap<>();
 

@@ -1,0 +1,44 @@
+package io.loglake.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+
+class BackgroundThreadsTest {
+  /** The index of the nice value among the fields of proc_pid_stat(5) that follow the name. */
+  private static final int NICE_FIELD_INDEX = 16;
+
+  @Test
+  void lowersOnlyThePriorityOfItsOwnThreads() throws IOException {
+    int callerNice = readNiceValue();
+
+    int backgroundNice = runInBackground(BackgroundThreadsTest::readNiceValue);
+
+    assertThat(backgroundNice).isEqualTo(Math.min(19, callerNice + 10));
+    assertThat(readNiceValue()).isEqualTo(callerNice);
+  }
+
+  @Test
+  void givesNestedThreadsTheSamePriority() {
+    int nestedNice = runInBackground(() -> runInBackground(BackgroundThreadsTest::readNiceValue));
+
+    assertThat(nestedNice).isEqualTo(runInBackground(BackgroundThreadsTest::readNiceValue));
+  }
+
+  private static int runInBackground(Callable<Integer> action) {
+    FutureTask<Integer> task = new FutureTask<>(action);
+    BackgroundThreads.createFactory("test-").newThread(task).start();
+    return Futures.await(task);
+  }
+
+  private static int readNiceValue() throws IOException {
+    String stat = Files.readString(Path.of("/proc/thread-self/stat"));
+    return Integer.parseInt(
+        stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[NICE_FIELD_INDEX]);
+  }
+}
