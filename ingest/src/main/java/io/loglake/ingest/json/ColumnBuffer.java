@@ -10,6 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The values of one column in the batch being built. A row is NULL until it is set. */
 final class ColumnBuffer {
+  static final int MAX_ROW_CAPACITY = 4096;
+
+  private static final boolean[] NO_NULLS = new boolean[MAX_ROW_CAPACITY];
+
   final Column column;
   final TypeKind kind;
 
@@ -29,11 +33,16 @@ final class ColumnBuffer {
   /** Why the current record's value does not convert. A later duplicate key clears it. */
   @Nullable String error;
 
-  private final boolean[] isSet;
-  private final long[] numbers;
-  private final TextBuffer texts = new TextBuffer();
+  /** The range of unsigned integer literals that are stored unchanged. Empty for other types. */
+  final long minLiteral;
 
-  ColumnBuffer(Column column, int rowCapacity) {
+  final long maxLiteral;
+
+  final boolean[] isNull;
+  private final long[] numbers;
+  final TextBuffer texts = new TextBuffer();
+
+  ColumnBuffer(Column column, int rowCapacity, EpochUnit epochUnit) {
     this.column = column;
     kind = column.type().kind();
     maxMagnitude =
@@ -42,19 +51,34 @@ final class ColumnBuffer {
           case DECIMAL -> Math.powExact(10L, column.type().precision()) - 1;
           default -> Long.MAX_VALUE;
         };
-    isSet = new boolean[rowCapacity];
+    boolean isEpochMillis = kind == TypeKind.TIMESTAMP && epochUnit == EpochUnit.MS;
+    minLiteral = isEpochMillis ? EpochUnit.MIN_MILLIS : 0;
+    maxLiteral =
+        isEpochMillis
+            ? EpochUnit.MAX_MILLIS
+            : kind == TypeKind.INTEGER || kind == TypeKind.BIGINT ? maxMagnitude : -1;
+    isNull = new boolean[rowCapacity];
+    Arrays.fill(isNull, true);
     numbers = new long[kind == TypeKind.VARCHAR || kind == TypeKind.MAP ? 0 : rowCapacity];
     entries = new MapBuffer(kind == TypeKind.MAP ? rowCapacity : 0);
   }
 
-  boolean isNull(int row) {
-    return !isSet[row];
+  /** Returns the first NULL row from {@code start} to {@code end}, or {@code end}. */
+  int findNull(int start, int end) {
+    int index = Arrays.mismatch(isNull, start, end, NO_NULLS, start, end);
+    return index < 0 ? end : start + index;
+  }
+
+  /** Sets the rows from {@code firstRow} to {@code values[start..end)}. */
+  void setNumbers(int firstRow, long[] values, int start, int end) {
+    System.arraycopy(values, start, numbers, firstRow, end - start);
+    Arrays.fill(isNull, firstRow, firstRow + end - start, false);
   }
 
   /** Sets a long-backed value or the bits of a double. */
   void setNumber(int row, long value) {
     numbers[row] = value;
-    isSet[row] = true;
+    isNull[row] = false;
   }
 
   void setText(int row, byte[] source, int start, int length) {
@@ -62,17 +86,26 @@ final class ColumnBuffer {
       texts.setSize(row);
     }
     texts.appendValue(source, start, length);
-    isSet[row] = true;
+    isNull[row] = false;
+  }
+
+  /** Sets the JSON string whose opening quote is at {@code start}, and returns its end. */
+  int readString(int row, JsonScanner scanner, byte[] bytes, int start) {
+    if (texts.size() != row) {
+      texts.setSize(row);
+    }
+    isNull[row] = false;
+    return texts.readString(scanner, bytes, start);
   }
 
   void finishMap(int row) {
     entries.finishRow();
-    isSet[row] = true;
+    isNull[row] = false;
   }
 
-  /** Makes the last row NULL again. */
-  void clearRow(int row) {
-    isSet[row] = false;
+  /** Makes the last rows, from {@code row} to {@code endRow}, NULL again. */
+  void clearRows(int row, int endRow) {
+    Arrays.fill(isNull, row, endRow, true);
     error = null;
     if (kind == TypeKind.VARCHAR) {
       texts.setSize(row);
@@ -100,18 +133,8 @@ final class ColumnBuffer {
   }
 
   private boolean @Nullable [] takeNullFlags(int rowCount) {
-    int firstNull = 0;
-    while (firstNull < rowCount && isSet[firstNull]) {
-      firstNull++;
-    }
-    boolean[] nulls = null;
-    if (firstNull < rowCount) {
-      nulls = new boolean[rowCount];
-      for (int row = 0; row < rowCount; row++) {
-        nulls[row] = !isSet[row];
-      }
-    }
-    Arrays.fill(isSet, 0, rowCount, false);
+    boolean[] nulls = findNull(0, rowCount) == rowCount ? null : Arrays.copyOf(isNull, rowCount);
+    Arrays.fill(isNull, 0, rowCount, true);
     return nulls;
   }
 }

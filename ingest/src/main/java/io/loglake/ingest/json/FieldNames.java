@@ -56,6 +56,17 @@ final class FieldNames {
       mask1 = JsonScanner.readWord(masks, 8);
     }
 
+    /** Returns this field with the text that it has after another field. */
+    Field replaceBraceWithComma() {
+      byte[] newText = text.clone();
+      newText[0] = ',';
+      return new Field(newText, column, isExactName);
+    }
+
+    boolean hasSameText(Field other) {
+      return Arrays.equals(text, other.text);
+    }
+
     /** The text has no zero byte, so it never matches across the end of a record. */
     boolean matches(byte[] bytes, int position) {
       long difference =

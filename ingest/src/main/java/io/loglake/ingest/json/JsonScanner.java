@@ -20,8 +20,8 @@ final class JsonScanner {
   static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  private static final long LOW_BITS = 0x0101010101010101L;
-  private static final long HIGH_BITS = 0x8080808080808080L;
+  static final long LOW_BITS = 0x0101010101010101L;
+  static final long HIGH_BITS = 0x8080808080808080L;
   private static final byte[] TRUE = {'t', 'r', 'u', 'e'};
   private static final byte[] FALSE = {'f', 'a', 'l', 's', 'e'};
   private static final byte[] NULL = {'n', 'u', 'l', 'l'};
@@ -77,6 +77,10 @@ final class JsonScanner {
   }
 
   int skipWhitespace(int start) {
+    return bytes[start] > ' ' ? start : scanWhitespace(start);
+  }
+
+  private int scanWhitespace(int start) {
     int position = start;
     for (byte next = bytes[position];
         next <= ' ' && (next == ' ' || next == '\n' || next == '\r' || next == '\t');

@@ -19,6 +19,9 @@ final class MapBuffer {
   private final int[] offsets;
   private int rowCount;
 
+  /** One bit per dictionary code, modulo 64, of the current row's keys. */
+  private long keyBits;
+
   MapBuffer(int rowCapacity) {
     offsets = new int[rowCapacity + 1];
   }
@@ -29,13 +32,23 @@ final class MapBuffer {
       offsets[index + 1] = offsets[index];
     }
     rowCount = row;
+    keyBits = 0;
     if (keys.size() > offsets[row]) {
       truncateEntries(offsets[row]);
     }
   }
 
-  void appendKey(byte[] source, int start, int length) {
-    keys.appendValue(source, start, length);
+  /** Appends the key whose opening quote is at {@code start}, and returns its end. */
+  int readKey(JsonScanner scanner, byte[] bytes, int start) {
+    int end = keys.readString(scanner, bytes, start);
+    int code = keys.getLastCode();
+    keyBits |= code < 0 ? 0 : 1L << code;
+    return end;
+  }
+
+  /** Appends the value whose opening quote is at {@code start}, and returns its end. */
+  int readValue(JsonScanner scanner, byte[] bytes, int start) {
+    return values.readString(scanner, bytes, start);
   }
 
   void appendValue(byte[] source, int start, int length) {
@@ -49,7 +62,7 @@ final class MapBuffer {
 
   void finishRow() {
     int firstEntry = offsets[rowCount];
-    if (mayHaveEqualKeys(firstEntry)) {
+    if (Long.bitCount(keyBits) != keys.size() - firstEntry && mayHaveEqualKeys(firstEntry)) {
       removeEqualKeys(firstEntry);
     }
     offsets[++rowCount] = keys.size();
@@ -95,7 +108,7 @@ final class MapBuffer {
     truncateEntries(firstEntry);
     entries.forEach(
         (key, value) -> {
-          appendKey(
+          keys.appendValue(
               Arrays.copyOf(key.array(), key.capacity() + JsonScanner.PADDING_BYTES),
               0,
               key.capacity());

@@ -17,8 +17,8 @@ public final class RecordConverter {
   public static final int MAX_RECORD_BYTES = 1 << 20;
 
   private static final int MAX_BATCH_INPUT_BYTES = 4 << 20;
-  private static final int MAX_BATCH_ROWS = 4096;
   private static final int MAX_BATCH_VALUES = 1 << 18;
+  private static final int BACKOFF_RECORD_COUNT = 256;
   private static final int BYTE_ORDER_MARK = 0xbfbbef;
 
   private final JsonScanner scanner = new JsonScanner();
@@ -31,6 +31,19 @@ public final class RecordConverter {
   private final ColumnBuffer offsetColumn;
   private final ColumnBuffer arrivalColumn;
   private final List<List<@Nullable Object>> rejectedRows = new ArrayList<>();
+  private final FieldOrder fieldOrder = new FieldOrder();
+  private final List<FieldNames.Field> recordFields = new ArrayList<>();
+  private final RecordGroup group;
+  private final long[] groupPartitions = new long[RecordGroup.MAX_RECORD_COUNT];
+  private final long[] groupOffsets = new long[RecordGroup.MAX_RECORD_COUNT];
+  private final long[] groupArrivals = new long[RecordGroup.MAX_RECORD_COUNT];
+
+  /** The records to parse together. It halves when one fails, which wastes the work on the rest. */
+  private int attemptSize = 1;
+
+  /** The records to parse alone before the next attempt, after attempts of one record failed. */
+  private int backoffCount;
+
   private int rowCount;
   private long inputBytes;
   private long recordNumber;
@@ -43,9 +56,12 @@ public final class RecordConverter {
   }
 
   public RecordConverter(TableSchema schema, EpochUnit epochUnit) {
-    rowCapacity = Math.clamp(MAX_BATCH_VALUES / schema.columns().size(), 1, MAX_BATCH_ROWS);
+    rowCapacity =
+        Math.clamp(MAX_BATCH_VALUES / schema.columns().size(), 1, ColumnBuffer.MAX_ROW_CAPACITY);
     columns =
-        schema.columns().stream().map(column -> new ColumnBuffer(column, rowCapacity)).toList();
+        schema.columns().stream()
+            .map(column -> new ColumnBuffer(column, rowCapacity, epochUnit))
+            .toList();
     List<ColumnBuffer> userColumns =
         columns.stream().filter(buffer -> !buffer.column.isHidden()).toList();
     requiredColumns =
@@ -56,12 +72,14 @@ public final class RecordConverter {
     offsetColumn = columns.get(schema.getColumnIndex(Column.SOURCE_OFFSET.fieldId()));
     arrivalColumn = columns.get(schema.getColumnIndex(Column.ARRIVAL_TIME.fieldId()));
     fieldNames = new FieldNames(userColumns);
+    group = new RecordGroup(epochUnit);
     valueReader = new ValueReader(scanner, epochUnit);
   }
 
   /** Returns whether {@link #takeBatches} must be called before the next record is added. */
   public boolean isFull() {
-    return rowCount + rejectedRows.size() >= rowCapacity || inputBytes >= MAX_BATCH_INPUT_BYTES;
+    return rowCount + group.size() + rejectedRows.size() >= rowCapacity
+        || inputBytes >= MAX_BATCH_INPUT_BYTES;
   }
 
   /** Adds the record whose value is {@code bytes[start..start + length)}, or null. */
@@ -73,6 +91,85 @@ public final class RecordConverter {
       long offset,
       long arrivalMillis) {
     inputBytes += length;
+    if (!group.hasCapacity(length)) {
+      convertGroup();
+    }
+    if (backoffCount == 0
+        && bytes != null
+        && length > 0
+        && bytes[start] == '{'
+        && group.hasCapacity(length)) {
+      groupPartitions[group.size()] = partition;
+      groupOffsets[group.size()] = offset;
+      groupArrivals[group.size()] = arrivalMillis;
+      group.appendRecord(bytes, start, length);
+      return;
+    }
+    convertGroup();
+    backoffCount = Math.max(0, backoffCount - 1);
+    convertRecord(bytes, start, length, partition, offset, arrivalMillis);
+  }
+
+  /** Converts the records of the group in order; one that fails there is converted alone. */
+  private void convertGroup() {
+    for (int start = 0; start < group.size(); ) {
+      int end = Math.min(group.size(), start + attemptSize);
+      int validEnd = backoffCount > 0 ? start : convertTogether(start, end);
+      if (validEnd == end) {
+        attemptSize = Math.min(2 * attemptSize, RecordGroup.MAX_RECORD_COUNT);
+        start = end;
+        continue;
+      }
+      byte[] record = group.copyRecord(validEnd);
+      boolean isRow =
+          convertRecord(
+              record,
+              0,
+              record.length,
+              (int) groupPartitions[validEnd],
+              groupOffsets[validEnd],
+              groupArrivals[validEnd]);
+      if (backoffCount == 0) {
+        if (isRow && !recordFields.isEmpty()) {
+          recordFields.set(0, recordFields.getFirst().replaceBraceWithComma());
+          fieldOrder.addRecord(recordFields);
+        }
+        backoffCount = attemptSize == 1 ? BACKOFF_RECORD_COUNT : 0;
+        attemptSize = Math.max(1, attemptSize / 2);
+      }
+      start = validEnd + 1;
+    }
+    group.clear();
+  }
+
+  /** Returns the index in the group of the first record that did not become a row. */
+  private int convertTogether(int start, int end) {
+    int endRow =
+        rowCount + group.parseRecords(fieldOrder.getFields(), start, end, rowCount) - start;
+    for (ColumnBuffer column : requiredColumns) {
+      endRow = column.findNull(rowCount, endRow);
+    }
+    int validEnd = start + endRow - rowCount;
+    if (validEnd < end) {
+      for (ColumnBuffer column : columns) {
+        column.clearRows(endRow, rowCount + end - start);
+      }
+    }
+    partitionColumn.setNumbers(rowCount, groupPartitions, start, validEnd);
+    offsetColumn.setNumbers(rowCount, groupOffsets, start, validEnd);
+    arrivalColumn.setNumbers(rowCount, groupArrivals, start, validEnd);
+    rowCount = endRow;
+    return validEnd;
+  }
+
+  /** Returns whether the record became a row, and not a rejected record. */
+  private boolean convertRecord(
+      byte @Nullable [] bytes,
+      int start,
+      int length,
+      int partition,
+      long offset,
+      long arrivalMillis) {
     try {
       if (bytes == null || length == 0) {
         throw new InvalidRecordException(
@@ -85,7 +182,7 @@ public final class RecordConverter {
       parseRecord(length);
       checkValues();
     } catch (InvalidRecordException exception) {
-      columns.forEach(column -> column.clearRow(rowCount));
+      columns.forEach(column -> column.clearRows(rowCount, rowCount + 1));
       rejectedRows.add(
           Arrays.asList(
               exception.getMessage(),
@@ -93,15 +190,17 @@ public final class RecordConverter {
               (long) partition,
               offset,
               arrivalMillis));
-      return;
+      return false;
     }
     partitionColumn.setNumber(rowCount, partition);
     offsetColumn.setNumber(rowCount, offset);
     arrivalColumn.setNumber(rowCount, arrivalMillis);
     rowCount++;
+    return true;
   }
 
   public Batches takeBatches() {
+    convertGroup();
     Batches batches =
         new Batches(
             new Batch(
@@ -120,6 +219,7 @@ public final class RecordConverter {
     long record = ++recordNumber;
     int position = bytes[0] == '{' ? 0 : findObjectStart();
     FieldNames.Field previous = fieldNames.recordStart;
+    recordFields.clear();
     while (true) {
       // The text of a first field starts with the brace, and that of any other with the comma.
       FieldNames.Field field = previous.next;
@@ -135,8 +235,9 @@ public final class RecordConverter {
           field = scanField(previous, position, isFirst ? '{' : ',');
         }
       }
-      position = readField(field, record, scanner.skipWhitespace(position + field.length));
+      position = readField(field, record, bytes, position + field.length);
       previous = field;
+      recordFields.add(field);
     }
     if (position != length) {
       throw scanner.createError(position, "text after the object");
@@ -159,24 +260,26 @@ public final class RecordConverter {
     if (scanner.bytes[colonPosition] != ':') {
       throw scanner.createError(colonPosition, "expected ':'");
     }
-    return fieldNames.resolveField(previous, scanner, start, colonPosition + 1);
+    // With the usual space after the colon in the field's text, the value starts right after it.
+    int end = colonPosition + (scanner.bytes[colonPosition + 1] == ' ' ? 2 : 1);
+    return fieldNames.resolveField(previous, scanner, start, end);
   }
 
-  private int readField(FieldNames.Field field, long record, int position) {
+  private int readField(FieldNames.Field field, long record, byte[] bytes, int position) {
     ColumnBuffer column = field.column;
     if (column == null) {
-      return scanner.skipValue(position);
+      return scanner.skipValue(scanner.skipWhitespace(position));
     }
     if (column.lastRecord == record || !field.isExactName) {
       boolean hasExactValue = column.lastRecord == record && column.lastInexactRecord != record;
       if (hasExactValue && !field.isExactName) {
-        return scanner.skipValue(position);
+        return scanner.skipValue(scanner.skipWhitespace(position));
       }
       column.lastInexactRecord = field.isExactName ? -1 : record;
-      column.clearRow(rowCount);
+      column.clearRows(rowCount, rowCount + 1);
     }
     column.lastRecord = record;
-    return valueReader.readValue(column, rowCount, position);
+    return valueReader.readValue(column, rowCount, bytes, position);
   }
 
   private void checkValues() {
@@ -189,7 +292,7 @@ public final class RecordConverter {
       }
     }
     for (ColumnBuffer column : requiredColumns) {
-      if (column.isNull(rowCount)) {
+      if (column.isNull[rowCount]) {
         throw new InvalidRecordException(
             "Column %s is NOT NULL, but its field is missing or null"
                 .formatted(column.column.name()));

@@ -32,6 +32,44 @@ final class TextBuffer {
     return size;
   }
 
+  /** Returns the cache of the dictionary, or null if values are stored flat. */
+  @Nullable ShortStringCache getCache() {
+    return dictionary == null ? null : dictionary.shortStrings;
+  }
+
+  /** Appends NULL values until there are {@code newSize}, and returns the codes to be set. */
+  int[] reserveCodes(int newSize) {
+    setSize(newSize);
+    return codes;
+  }
+
+  /** Appends the JSON string whose opening quote is at {@code start}, and returns its end. */
+  int readString(JsonScanner scanner, byte[] bytes, int start) {
+    if (dictionary != null) {
+      ShortStringCache cache = dictionary.shortStrings;
+      int code = cache.findCode(bytes, start + 1);
+      if (code != ShortStringCache.MISSING && size < codes.length) {
+        codes[size++] = code;
+        return cache.endPosition;
+      }
+    }
+    return readUncachedString(scanner, start);
+  }
+
+  private int readUncachedString(JsonScanner scanner, int start) {
+    int end = scanner.scanString(start);
+    appendValue(scanner.stringBytes, scanner.stringStart, scanner.stringLength);
+    if (dictionary != null) {
+      dictionary.shortStrings.addCode(scanner.bytes, start + 1, end, codes[size - 1]);
+    }
+    return end;
+  }
+
+  /** Returns the dictionary code of the last value, or -1 if values are stored flat. */
+  int getLastCode() {
+    return dictionary == null ? NULL_CODE : codes[size - 1];
+  }
+
   /** Appends a value from a padded array. */
   void appendValue(byte[] source, int start, int length) {
     if (dictionary != null) {

@@ -23,6 +23,7 @@ final class TextDictionary {
           .toArray();
 
   final ByteStrings values = new ByteStrings();
+  final ShortStringCache shortStrings = new ShortStringCache();
 
   /**
    * Each entry's first two words, then its hash in the high half and its length in the low half.

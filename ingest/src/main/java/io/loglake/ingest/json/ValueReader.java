@@ -2,6 +2,7 @@ package io.loglake.ingest.json;
 
 import io.loglake.core.type.TypeKind;
 import java.nio.charset.StandardCharsets;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** Reads one JSON value into a row of a column. */
@@ -9,12 +10,28 @@ final class ValueReader {
   private static final long[] POWERS_OF_TEN =
       LongStream.iterate(1, power -> 10 * power).limit(19).toArray();
   private static final int MAX_DIGITS = 19;
+
+  /**
+   * By digit count, the number below the least one without a leading zero. No number is above it
+   * for no digits or too many, and 19 digits that overflow are negative.
+   */
+  private static final long[] EXCLUSIVE_MINIMUMS =
+      IntStream.rangeClosed(0, 3 * Long.BYTES)
+          .mapToLong(
+              count ->
+                  count == 0 || count > MAX_DIGITS
+                      ? Long.MAX_VALUE
+                      : count == 1 ? -1 : POWERS_OF_TEN[count - 1] - 1)
+          .toArray();
+
+  private static final long ZERO_DIGITS = '0' * JsonScanner.LOW_BITS;
+  static final int NULL_WORD = 'n' | 'u' << 8 | 'l' << 16 | 'l' << 24;
   private static final int MAX_DECIMAL_DIGITS = 18;
   private static final long MAX_EXACT_DOUBLE = 1L << 53;
   private static final int MAX_QUOTED_VALUE_LENGTH = 80;
 
   /** The result of a fast path that leaves the value to the general conversion. */
-  private static final int NOT_HANDLED = -1;
+  static final int NOT_HANDLED = -1;
 
   private final JsonScanner scanner;
   private final EpochUnit epochUnit;
@@ -30,9 +47,57 @@ final class ValueReader {
     this.epochUnit = epochUnit;
   }
 
-  /** Returns the position after the value at {@code start}. */
-  int readValue(ColumnBuffer column, int row, int start) {
-    byte[] bytes = scanner.bytes;
+  /** Returns the position after the value that follows any whitespace at {@code valueStart}. */
+  int readValue(ColumnBuffer column, int row, byte[] bytes, int valueStart) {
+    int start = scanner.skipWhitespace(valueStart);
+    long word = JsonScanner.readWord(bytes, start);
+    if ((int) word == NULL_WORD) {
+      return start + Integer.BYTES;
+    }
+    if (column.maxLiteral >= 0) {
+      int end = readUnsignedInteger(column, row, bytes, start, word);
+      if (end != NOT_HANDLED) {
+        return end;
+      }
+    } else if (column.kind == TypeKind.VARCHAR && (byte) word == '"') {
+      return column.readString(row, scanner, bytes, start);
+    }
+    return readOtherValue(column, row, bytes, start);
+  }
+
+  /** Handles up to 19 digits within the column's literal range; {@code word} is the first eight. */
+  static int readUnsignedInteger(ColumnBuffer column, int row, byte[] bytes, int start, long word) {
+    long digits = word ^ ZERO_DIGITS;
+    long value = 0;
+    int end = start;
+    if (flagNonDigits(digits) == 0) {
+      value = combineDigits(digits);
+      end += Long.BYTES;
+      digits = JsonScanner.readWord(bytes, end) ^ ZERO_DIGITS;
+      if (flagNonDigits(digits) == 0) {
+        value = value * 100_000_000 + combineDigits(digits);
+        end += Long.BYTES;
+        digits = JsonScanner.readWord(bytes, end) ^ ZERO_DIGITS;
+      }
+    }
+    int digitBits = Long.numberOfTrailingZeros(flagNonDigits(digits)) & -Byte.SIZE;
+    value = value * POWERS_OF_TEN[digitBits >>> 3] + combineDigits(digits << (56 - digitBits) << 8);
+    end += digitBits >>> 3;
+    if (value <= EXCLUSIVE_MINIMUMS[end - start]
+        || value < column.minLiteral
+        || value > column.maxLiteral
+        || continuesNumber((byte) ((digits >>> digitBits) ^ '0'))) {
+      return NOT_HANDLED;
+    }
+    column.setNumber(row, value);
+    return end;
+  }
+
+  private static long flagNonDigits(long digits) {
+    return ((digits + 0x7676767676767676L) | digits) & JsonScanner.HIGH_BITS;
+  }
+
+  private int readOtherValue(ColumnBuffer column, int row, byte[] bytes, int start) {
     TypeKind kind = column.kind;
     int end;
     if (kind == TypeKind.VARCHAR) {
@@ -55,16 +120,6 @@ final class ValueReader {
   }
 
   private int readText(ColumnBuffer column, int row, byte[] bytes, int start) {
-    if (bytes[start] == '"') {
-      int end = JsonScanner.skipPlainText(bytes, start + 1);
-      if (bytes[end] == '"') {
-        column.setText(row, bytes, start + 1, end - start - 1);
-        return end + 1;
-      }
-      end = scanner.scanString(start);
-      column.setText(row, scanner.stringBytes, scanner.stringStart, scanner.stringLength);
-      return end;
-    }
     int end = scanner.skipValue(start);
     if (bytes[start] != 'n') {
       column.setText(row, bytes, start, end - start);
@@ -163,12 +218,13 @@ final class ValueReader {
     int position = scanner.skipWhitespace(start + 1);
     boolean hasEntry = bytes[position] != '}';
     while (hasEntry) {
-      position = scanner.scanString(position);
-      entries.appendKey(scanner.stringBytes, scanner.stringStart, scanner.stringLength);
+      if (bytes[position] != '"') {
+        throw scanner.createError(position, "expected a string");
+      }
+      position = entries.readKey(scanner, bytes, position);
       int valueStart = scanner.skipPunctuation(position, ':');
       if (bytes[valueStart] == '"') {
-        position = scanner.scanString(valueStart);
-        entries.appendValue(scanner.stringBytes, scanner.stringStart, scanner.stringLength);
+        position = entries.readValue(scanner, bytes, valueStart);
       } else {
         position = scanner.skipValue(valueStart);
         if (bytes[valueStart] == 'n') {
@@ -227,8 +283,8 @@ final class ValueReader {
   private int scanDigits(byte[] bytes, int start) {
     long value = 0;
     for (int position = start; ; position += Long.BYTES) {
-      long digits = JsonScanner.readWord(bytes, position) ^ 0x3030303030303030L;
-      long nonDigitFlags = ((digits + 0x7676767676767676L) | digits) & 0x8080808080808080L;
+      long digits = JsonScanner.readWord(bytes, position) ^ ZERO_DIGITS;
+      long nonDigitFlags = flagNonDigits(digits);
       if (nonDigitFlags != 0) {
         int digitCount = Long.numberOfTrailingZeros(nonDigitFlags) >>> 3;
         // Two shifts, because one shift by 64 would not clear the word.

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,14 +56,62 @@ class RecordConverterFuzzTest {
   @ValueSource(longs = {1, 2, 3})
   void agreesWithJackson(long seed) {
     random = new SplittableRandom(seed);
+    int acceptedCount =
+        compareRecords(
+            () -> {
+              byte[] record = generateRecord().getBytes(StandardCharsets.UTF_8);
+              while (random.nextInt(3) == 0) {
+                record = mutateRecord(record);
+              }
+              return record;
+            });
+
+    assertThat(acceptedCount).isBetween(RECORD_COUNT / 5, RECORD_COUNT * 4 / 5);
+  }
+
+  /** Records with one field order and few faults are parsed in groups. */
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2, 3})
+  void agreesWithJacksonOnRecordsWithOneFieldOrder(long seed) {
+    random = new SplittableRandom(seed);
+    String space = seed % 2 == 0 ? " " : "";
+    int acceptedCount =
+        compareRecords(
+            () -> {
+              byte[] record;
+              do {
+                record = generateOrderedRecord(space).getBytes(StandardCharsets.UTF_8);
+              } while (JacksonReference.convertRecord(SCHEMA, record) == null
+                  && random.nextInt(50) > 0);
+              return switch (random.nextInt(60)) {
+                case 0 -> generateRecord().getBytes(StandardCharsets.UTF_8);
+                case 1, 2, 3, 4 -> mutateRecord(record);
+                default -> record;
+              };
+            });
+
+    assertThat(acceptedCount).isBetween(RECORD_COUNT * 4 / 5, RECORD_COUNT * 49 / 50);
+  }
+
+  private String generateOrderedRecord(String space) {
+    List<String> fields = new ArrayList<>();
+    for (Column column : SCHEMA.columns()) {
+      if (fields.isEmpty() || random.nextInt(5) > 0) {
+        String value =
+            random.nextInt(20) == 0 ? generateValue(1) : generateTypedValue(column.type());
+        fields.add('"' + column.name() + "\":" + space + value);
+      }
+    }
+    return '{' + String.join(',' + space, fields) + '}';
+  }
+
+  /** Returns the number of records that became rows. */
+  private int compareRecords(Supplier<byte[]> generator) {
     RecordConverter converter = new RecordConverter(SCHEMA, EpochUnit.MS);
     List<byte[]> records = new ArrayList<>();
     int acceptedCount = 0;
     for (int index = 0; index < RECORD_COUNT; index++) {
-      byte[] record = generateRecord().getBytes(StandardCharsets.UTF_8);
-      while (random.nextInt(3) == 0) {
-        record = mutateRecord(record);
-      }
+      byte[] record = generator.get();
       converter.addRecord(record, 0, record.length, 0, records.size(), 0);
       records.add(record);
       if (converter.isFull() || random.nextInt(3000) == 0 || index == RECORD_COUNT - 1) {
@@ -70,7 +119,7 @@ class RecordConverterFuzzTest {
         records.clear();
       }
     }
-    assertThat(acceptedCount).isBetween(RECORD_COUNT / 5, RECORD_COUNT * 4 / 5);
+    return acceptedCount;
   }
 
   private static int compareBatches(List<byte[]> records, RecordConverter.Batches batches) {
