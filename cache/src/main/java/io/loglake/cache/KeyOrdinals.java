@@ -2,14 +2,19 @@ package io.loglake.cache;
 
 import io.loglake.cache.block.Block;
 import io.loglake.cache.column.RowRanges;
+import io.loglake.core.type.DataType;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.LongVector;
+import io.loglake.core.vector.VectorBuilder;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Numbers the bucket keys of one shard densely, so that kernels index arrays by key across
@@ -17,7 +22,7 @@ import java.util.Arrays;
  */
 public final class KeyOrdinals {
   public static final int NULL_ORDINAL = 0;
-  private static final int LONG_KEY_BYTES = 24;
+  private static final int LONG_KEY_BYTES = 32;
   private static final int TEXT_KEY_BYTES = 128;
 
   /** Names this numbering's blocks without keeping its maps reachable. */
@@ -25,6 +30,11 @@ public final class KeyOrdinals {
 
   private final Long2IntOpenHashMap ordinalByLong = new Long2IntOpenHashMap();
   private final Object2IntOpenHashMap<ByteBuffer> ordinalByText = new Object2IntOpenHashMap<>();
+
+  /** The key of each ordinal from 1, in the list of its type. */
+  private final LongArrayList longKeys = new LongArrayList();
+
+  private final List<byte[]> textKeys = new ArrayList<>();
   private volatile int limit = 1;
 
   KeyOrdinals() {}
@@ -32,6 +42,26 @@ public final class KeyOrdinals {
   /** Returns the address of an int array with the ordinal of each run of {@code reader}. */
   public long getRunOrdinals(SegmentReader reader) {
     return reader.getDerivedBlock(blockName, () -> buildBlock(reader)).getSection(0);
+  }
+
+  /** Returns what the name of a block that holds ordinals must include. */
+  public Object getBlockName() {
+    return blockName;
+  }
+
+  /** Returns the keys of {@code ordinals}. */
+  public synchronized ColumnVector decodeKeys(DataType type, int[] ordinals) {
+    VectorBuilder keys = new VectorBuilder(type);
+    for (int ordinal : ordinals) {
+      if (ordinal == NULL_ORDINAL) {
+        keys.appendNull();
+      } else if (type.isLongBacked()) {
+        keys.appendLong(longKeys.getLong(ordinal - 1));
+      } else {
+        keys.appendBytes(textKeys.get(ordinal - 1), 0, textKeys.get(ordinal - 1).length);
+      }
+    }
+    return keys.build();
   }
 
   /** Returns one more than the largest ordinal so far. */
@@ -57,22 +87,35 @@ public final class KeyOrdinals {
 
   private synchronized int[] assignOrdinals(ColumnVector keys) {
     int[] ordinals = new int[keys.size()];
-    int next = limit;
     for (int position = 0; position < ordinals.length; position++) {
-      if (keys.isNull(position)) {
-        continue;
+      if (!keys.isNull(position)) {
+        ordinals[position] =
+            keys instanceof BytesVector text
+                ? assignOrdinal(
+                    Arrays.copyOfRange(
+                        text.bytes(), text.offsets()[position], text.offsets()[position + 1]))
+                : assignOrdinal(((LongVector) keys).values()[position]);
       }
-      int ordinal =
-          keys instanceof BytesVector text
-              ? ordinalByText.putIfAbsent(
-                  ByteBuffer.wrap(
-                      Arrays.copyOfRange(
-                          text.bytes(), text.offsets()[position], text.offsets()[position + 1])),
-                  next)
-              : ordinalByLong.putIfAbsent(((LongVector) keys).values()[position], next);
-      ordinals[position] = ordinal == 0 ? next++ : ordinal;
     }
-    limit = next;
+    limit = 1 + longKeys.size() + textKeys.size();
     return ordinals;
+  }
+
+  private int assignOrdinal(long key) {
+    int ordinal = ordinalByLong.putIfAbsent(key, longKeys.size() + 1);
+    if (ordinal != NULL_ORDINAL) {
+      return ordinal;
+    }
+    longKeys.add(key);
+    return longKeys.size();
+  }
+
+  private int assignOrdinal(byte[] key) {
+    int ordinal = ordinalByText.putIfAbsent(ByteBuffer.wrap(key), textKeys.size() + 1);
+    if (ordinal != NULL_ORDINAL) {
+      return ordinal;
+    }
+    textKeys.add(key);
+    return textKeys.size();
   }
 }

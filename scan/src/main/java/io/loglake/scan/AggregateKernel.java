@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -128,29 +127,14 @@ final class AggregateKernel {
   }
 
   private Accumulator findAccumulator(AggregateCall call, Map<Object, Accumulator> accumulators) {
-    boolean isCount = call.function().equals("count");
-    Column column =
-        call.arguments().size() == 1
-            ? task.pipeline.findColumn(task.pipeline.outputs().get(call.arguments().getFirst()))
-            : null;
-    if (isCount
-        && !call.distinct()
-        && (call.arguments().isEmpty() || (column != null && !column.nullable()))) {
-      return accumulators.computeIfAbsent(
-          Accumulator.RowCount.class, _ -> new Accumulator.RowCount());
-    }
-    if (isCount
-        && call.distinct()
-        && column != null
-        && column.fieldId() == task.schema.bucketFieldId()) {
-      return accumulators.computeIfAbsent(
-          DistinctKeyCount.class, _ -> new DistinctKeyCount(task.resources));
-    }
-    if (column == null
-        || !column.type().isLongBacked()
-        || call.distinct()
-        || !Set.of("count", "sum", "min", "max").contains(call.function())) {
-      throw new KernelDeclinedException("unsupported call of " + call.function());
+    KernelCall kernelCall = KernelCall.match(task, call);
+    Column column = kernelCall.column();
+    if (column == null) {
+      return kernelCall.kind() == KernelCall.Kind.ROW_COUNT
+          ? accumulators.computeIfAbsent(
+              Accumulator.RowCount.class, _ -> new Accumulator.RowCount())
+          : accumulators.computeIfAbsent(
+              DistinctKeyCount.class, _ -> new DistinctKeyCount(task.resources));
     }
     ColumnStatistics statistics =
         (ColumnStatistics) accumulators.computeIfAbsent(column, _ -> new ColumnStatistics(column));

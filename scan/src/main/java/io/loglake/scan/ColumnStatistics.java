@@ -38,6 +38,10 @@ final class ColumnStatistics implements Accumulator {
     stride = needsExtremes ? MAX + 1 : stride;
   }
 
+  void reserveGroups(int groupLimit) {
+    state = Accumulator.ensureCapacity(state, Math.multiplyExact(stride, groupLimit));
+  }
+
   @Override
   public Stream<Column> getColumns() {
     return Stream.of(column);
@@ -46,7 +50,7 @@ final class ColumnStatistics implements Accumulator {
   @Override
   public void addBatch(
       KeyOrdinals ordinals, SegmentReader reader, RangeGroups batch, int groupLimit) {
-    state = Accumulator.ensureCapacity(state, Math.multiplyExact(stride, groupLimit));
+    reserveGroups(groupLimit);
     CachedColumn values = reader.getColumn(column);
     if (values instanceof FixedColumn fixed && fixed.isSparse()) {
       addSparseValues(fixed, batch);
@@ -163,7 +167,7 @@ final class ColumnStatistics implements Accumulator {
   }
 
   /** A sum beyond 64 bits throws ArithmeticException, and the engine's wider sum takes over. */
-  private void addValue(int group, long value) {
+  void addValue(int group, long value) {
     int start = stride * group;
     boolean isFirst = state[start + COUNT]++ == 0;
     if (needsSum) {

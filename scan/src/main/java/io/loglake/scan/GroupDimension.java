@@ -29,6 +29,9 @@ sealed interface GroupDimension {
 
   int getCodeLimit();
 
+  /** Returns a value that is equal for equal dimensions of any query. */
+  Object describe();
+
   default Stream<Column> getColumns() {
     return Stream.empty();
   }
@@ -51,8 +54,8 @@ sealed interface GroupDimension {
 
   /** A column with dictionary codes. */
   final class Coded implements GroupDimension {
-    private final Column column;
-    private final ValueDictionary dictionary;
+    final Column column;
+    final ValueDictionary dictionary;
     private @Nullable FixedColumn values;
 
     Coded(Column column, ValueDictionary dictionary) {
@@ -68,6 +71,11 @@ sealed interface GroupDimension {
     @Override
     public int getCodeLimit() {
       return dictionary.getCodeLimit();
+    }
+
+    @Override
+    public Object describe() {
+      return column.fieldId();
     }
 
     @Override
@@ -117,8 +125,8 @@ sealed interface GroupDimension {
     private static final int CODE_BITS = 24;
     private static final int RECENT_BIN_COUNT = 512;
 
-    private final long widthMillis;
-    private final long originMillis;
+    final long widthMillis;
+    final long originMillis;
     private final BlockName blockName;
     private final Long2IntOpenHashMap codeByBin = new Long2IntOpenHashMap();
 
@@ -144,6 +152,11 @@ sealed interface GroupDimension {
     @Override
     public int getCodeLimit() {
       return starts.size();
+    }
+
+    @Override
+    public Object describe() {
+      return blockName;
     }
 
     @Override
@@ -253,6 +266,11 @@ sealed interface GroupDimension {
     @Override
     public int getCodeLimit() {
       return keyCount;
+    }
+
+    @Override
+    public Object describe() {
+      return Key.class;
     }
 
     @Override

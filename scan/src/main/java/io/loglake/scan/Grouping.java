@@ -31,7 +31,7 @@ final class Grouping {
   /** The result of {@link #getRunGroup} for a run whose rows may be in different groups. */
   static final int MIXED = -1;
 
-  private static final int BYTES_PER_GROUP = 48;
+  static final int BYTES_PER_GROUP = 48;
   private static final int MIN_LONG_RUN_ROWS = 256;
 
   private final GroupDimension[] dimensions;
@@ -268,7 +268,7 @@ final class Grouping {
     return codesByGroup.size() - 1;
   }
 
-  private static GroupDimension createDimension(ScanTask task, Expression expression) {
+  static GroupDimension createDimension(ScanTask task, Expression expression) {
     Column column = task.pipeline.findColumn(expression);
     if (column != null && column.fieldId() == task.schema.bucketFieldId()) {
       return new GroupDimension.Key(column.type());

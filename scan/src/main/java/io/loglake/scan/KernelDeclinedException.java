@@ -1,10 +1,10 @@
 package io.loglake.scan;
 
 /** Abandons a kernel that has produced no output yet, so that the engine runs its operator. */
-final class KernelDeclinedException extends RuntimeException {
+public final class KernelDeclinedException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
-  KernelDeclinedException(String reason) {
+  public KernelDeclinedException(String reason) {
     super(reason, null, false, false);
   }
 }

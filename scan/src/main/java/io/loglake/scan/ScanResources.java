@@ -1,6 +1,7 @@
 package io.loglake.scan;
 
 import io.loglake.core.cluster.NodeContext;
+import io.loglake.scan.covering.CoveringScan;
 import io.loglake.scan.filter.UsageTracker;
 import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -15,11 +16,13 @@ final class ScanResources {
   final UsageTracker usage;
   private final BlockingQueue<FunnelState> funnelStates;
   private final BlockingQueue<DistinctKeyCount.Buffers> distinctBuffers;
+  private final BlockingQueue<CoveringScan> coveringScans;
 
   ScanResources(NodeContext node) {
     usesKernels = node.settings().get(ScanService.KERNELS);
     usage = new UsageTracker(node.settings().get(ScanService.ADAPTIVE_INDEXES));
     funnelStates = new ArrayBlockingQueue<>(node.coreCount());
+    coveringScans = new ArrayBlockingQueue<>(node.coreCount());
     distinctBuffers = new ArrayBlockingQueue<>(node.coreCount());
   }
 
@@ -30,6 +33,14 @@ final class ScanResources {
   /** Only a kernel that succeeds returns its memory, which is then in a consistent state. */
   void returnFunnelState(FunnelState state) {
     var _ = state.getSizeBytes() < MAX_POOLED_BYTES && funnelStates.offer(state);
+  }
+
+  CoveringScan takeCoveringScan() {
+    return Objects.requireNonNullElseGet(coveringScans.poll(), CoveringScan::new);
+  }
+
+  void returnCoveringScan(CoveringScan scan) {
+    var _ = scan.getSizeBytes() < MAX_POOLED_BYTES && coveringScans.offer(scan);
   }
 
   DistinctKeyCount.Buffers takeDistinctBuffers() {

@@ -153,7 +153,7 @@ final class ShardSource implements PlanSource {
                   () ->
                       FunnelKernel.isFunnel(aggregate)
                           ? new FunnelKernel(task, aggregate).computeRows()
-                          : new AggregateKernel(task, aggregate).computeRows());
+                          : computeAggregate(task, aggregate));
       return result == null
           ? null
           : BatchStream.of(result.rowCount() == 0 ? List.of() : List.of(result));
@@ -171,6 +171,11 @@ final class ShardSource implements PlanSource {
     return counts == null
         ? null
         : executeOver(histogram.createWeightedPlan(), BatchStream.of(List.of(counts)));
+  }
+
+  private static Batch computeAggregate(ScanTask task, PlanNode.Aggregate aggregate) {
+    Batch result = CoveringKernel.tryComputeRows(task, aggregate);
+    return result != null ? result : new AggregateKernel(task, aggregate).computeRows();
   }
 
   /**

@@ -126,22 +126,45 @@ final class RandomWorkload {
     for (int count = random.nextInt(3); count > 0; count--) {
       conjuncts.add(createPredicate());
     }
-    if (random.nextBoolean()) {
+    addTimeBounds(conjuncts);
+    return switch (random.nextInt(8)) {
+      case 0 -> plans.scan(conjuncts);
+      case 1 ->
+          plans.latestRows(conjuncts, random.nextBoolean(), random.nextBoolean(), pick(1, 10, 100));
+      case 2, 3, 4 -> createAggregate(conjuncts, true);
+      default -> createFunnel(conjuncts);
+    };
+  }
+
+  /** Returns an aggregate with one condition on a coded column, as covering indexes serve. */
+  PlanNode createFilteredAggregate() {
+    List<Expression> conjuncts = new ArrayList<>();
+    conjuncts.add(
+        pick(
+            plans.compare("device", pick("=", "<>"), "device" + random.nextInt(5)),
+            plans.compare(
+                "campaign", "in", random.nextLong(32), random.nextLong(32), random.nextLong(40)),
+            plans.compare("category", pick("=", "<", ">"), random.nextLong(1500)),
+            plans.compare("kind", pick("=", "<>"), pick("view", "buy", "absent")),
+            Plans.call(pick("is_null", "is_not_null"), plans.column(pick("campaign", "kind"))),
+            Plans.call(
+                "or",
+                Plans.call("is_null", plans.column("device")),
+                plans.compare("device", "=", "device1"))));
+    addTimeBounds(conjuncts);
+    return createAggregate(conjuncts, false);
+  }
+
+  private void addTimeBounds(List<Expression> conjuncts) {
+    if (random.nextInt(3) > 0) {
       conjuncts.add(plans.compare("event_time", pick(">=", ">"), createTime()));
     }
     if (random.nextInt(4) == 0) {
       conjuncts.add(plans.compare("event_time", pick("<=", "<"), createTime()));
     }
-    return switch (random.nextInt(8)) {
-      case 0 -> plans.scan(conjuncts);
-      case 1 ->
-          plans.latestRows(conjuncts, random.nextBoolean(), random.nextBoolean(), pick(1, 10, 100));
-      case 2, 3, 4 -> createAggregate(conjuncts);
-      default -> createFunnel(conjuncts);
-    };
   }
 
-  private PlanNode createAggregate(List<Expression> conjuncts) {
+  private PlanNode createAggregate(List<Expression> conjuncts, boolean allowsFilters) {
     List<Measure> measures = new ArrayList<>();
     for (int count = 1 + random.nextInt(3); count > 0; count--) {
       Measure measure =
@@ -157,11 +180,11 @@ final class RandomWorkload {
               measure.function(),
               measure.distinct(),
               measure.arguments(),
-              random.nextInt(5) == 0 ? createPredicate() : null));
+              allowsFilters && random.nextInt(5) == 0 ? createPredicate() : null));
     }
     List<Expression> groups = createGroups();
-    if (random.nextInt(6) == 0) {
-      groups.add(plans.column("user_id"));
+    if (random.nextInt(4) == 0) {
+      groups.add(random.nextInt(groups.size() + 1), plans.column("user_id"));
     }
     return Plans.aggregate(plans.scan(conjuncts), groups, measures);
   }

@@ -81,8 +81,8 @@ class ScanDifferentialTest {
       TestTable table, RandomWorkload workload, TestTable.Snapshot snapshot, List<Shard> shards) {
     List<Batch> rows =
         shards.stream().flatMap(shard -> table.readRows(snapshot.files(), shard).stream()).toList();
-    for (int index = 0; index < 6; index++) {
-      PlanNode plan = workload.createPlan();
+    for (int index = 0; index < 10; index++) {
+      PlanNode plan = index < 6 ? workload.createPlan() : workload.createFilteredAggregate();
       Map<List<Object>, Long> expected = TestTable.countRows(TestTable.executeGeneric(plan, rows));
       // The third use of a predicate or a funnel builds its index, and the fourth finds it.
       for (int repetition = 0; repetition < 4; repetition++) {

@@ -51,6 +51,14 @@ public final class CodeMatcher {
     return ~bits;
   }
 
+  /** Copies the {@code count} shorts at {@code address}, rounded up to whole vectors. */
+  public static void copyShorts(long address, int count, char[] target, int position) {
+    for (int index = 0; index < count; index += SHORTS.length()) {
+      ShortVector.fromMemorySegment(SHORTS, MEMORY, address + 2L * index, ByteOrder.nativeOrder())
+          .intoCharArray(target, position + index);
+    }
+  }
+
   /** Returns a bit for each of the 64 shorts at {@code address} that equals {@code code}. */
   public static long matchShorts(long address, int code) {
     long bits = 0;

@@ -165,6 +165,21 @@ public final class FixedColumn implements CachedColumn {
     prefetcher.loadLines();
   }
 
+  public void prefetchEntries(int firstEntry, int count, Prefetcher prefetcher) {
+    prefetcher.addRange(entries + (long) width * firstEntry, width * count);
+  }
+
+  /** Copies {@code count} entries of a coded column. May overwrite up to 64 more elements. */
+  public void copyCodes(int firstEntry, int count, char[] target, int position) {
+    if (width == 2) {
+      CodeMatcher.copyShorts(entries + 2L * firstEntry, count, target, position);
+      return;
+    }
+    for (int index = 0; index < count; index++) {
+      target[position + index] = (char) NativeMemory.getUnsignedByte(entries, firstEntry + index);
+    }
+  }
+
   /** Copies the codes of {@code length} rows from {@code offset} of {@code run}. */
   public void readCodes(int run, int offset, int length, int[] target, int position) {
     if (isConstant(run)) {

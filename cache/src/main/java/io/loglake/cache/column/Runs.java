@@ -86,6 +86,15 @@ public final class Runs {
     return (int) NativeMemory.getLong(records, 2L * run + 1);
   }
 
+  /** Returns the run that has {@code row}. */
+  public int findRun(int row) {
+    int low = 0;
+    for (int length = runCount; length > 1; length -= length >>> 1) {
+      low += ~(row - getStart(low + (length >>> 1))) >> 31 & length >>> 1;
+    }
+    return low;
+  }
+
   public int getLength(int run) {
     return getStart(run + 1) - getStart(run);
   }

@@ -29,10 +29,29 @@ final class CodeFilters {
     private final int[] codes;
     private final int codeLimit;
     private long @Nullable [] bitmap;
+    private int @Nullable [] ranges;
 
     CodeSet(int[] codes, int codeLimit) {
       this.codes = codes;
       this.codeLimit = codeLimit;
+    }
+
+    int[] getRanges() {
+      if (ranges == null) {
+        int[] sorted = codes.clone();
+        Arrays.sort(sorted);
+        int[] bounds = new int[2 * sorted.length];
+        int count = 0;
+        for (int code : sorted) {
+          if (count == 0 || bounds[count - 1] < code) {
+            bounds[count] = code;
+            count += 2;
+          }
+          bounds[count - 1] = code + 1;
+        }
+        ranges = Arrays.copyOf(bounds, count);
+      }
+      return ranges;
     }
 
     private long[] getBitmap() {

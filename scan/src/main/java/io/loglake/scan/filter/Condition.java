@@ -134,6 +134,20 @@ public final class Condition {
         && isDeterministic;
   }
 
+  /**
+   * Returns the matching codes so far of a condition that {@link #isOnCodes}, as ascending pairs of
+   * a first code and the code after the last. Returns null if a value raises an error.
+   */
+  public int @Nullable [] findCodeRanges() {
+    if (predicate instanceof Call call
+        && call.function().equals("is_not_null")
+        && isColumn(call.arguments().getFirst(), 0)) {
+      return new int[] {ValueDictionary.NULL_CODE + 1, getDictionary().getCodeLimit()};
+    }
+    CodeFilters.CodeSet codeSet = findCodes();
+    return codeSet == null ? null : codeSet.getRanges();
+  }
+
   /** Returns a filter on dictionary codes, which never fails, or null if there is none. */
   public @Nullable RowFilter tryBindCodes(SegmentReader reader) {
     Block bitmap = isFrequent ? reader.findBlock(name) : null;

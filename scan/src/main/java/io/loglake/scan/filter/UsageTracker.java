@@ -8,6 +8,7 @@ import java.time.Duration;
 /** Tells which predicates and funnels recur often enough to be worth an index. Thread-safe. */
 public final class UsageTracker {
   private static final int MIN_QUERY_COUNT = 3;
+  private static final int SUSPENDED_QUERY_COUNT = 30;
   private static final int MAX_ENTRY_COUNT = 20_000;
 
   private final boolean isEnabled;
@@ -22,6 +23,11 @@ public final class UsageTracker {
   /** If {@code isEnabled} is false, nothing is ever frequent. */
   public UsageTracker(boolean isEnabled) {
     this.isEnabled = isEnabled;
+  }
+
+  /** Makes {@code item} infrequent for its next uses, because its index did not serve a query. */
+  public void suspendIndexing(Object item) {
+    usageByHash.put(item.hashCode(), new Usage(-SUSPENDED_QUERY_COUNT, 0));
   }
 
   /**

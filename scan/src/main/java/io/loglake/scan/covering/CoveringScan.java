@@ -1,0 +1,128 @@
+package io.loglake.scan.covering;
+
+import io.loglake.cache.KeyOrdinals;
+import io.loglake.cache.block.Prefetcher;
+import io.loglake.core.table.Column;
+import io.loglake.core.table.TimeRange;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Collects the rows that some codes have in the {@link CoveringIndex covering indexes} of a shard,
+ * and counts them by group. It is working memory that tasks reuse. Not thread-safe.
+ */
+public final class CoveringScan {
+  private final EntryBatch batch = new EntryBatch();
+  private final Slices slices = new Slices();
+  private final GroupCounter counter = new GroupCounter();
+
+  /**
+   * What to collect.
+   *
+   * @param valueColumns the long-backed columns whose values are aggregated
+   * @param isByKey whether the bucket key is a group column too
+   */
+  public record Query(
+      TimeRange times, EntryGroups groups, List<Column> valueColumns, boolean isByKey) {}
+
+  /** Receives a non-NULL value of one of the {@link Query#valueColumns}. */
+  public interface ValueConsumer {
+    void acceptValue(int column, int group, long value);
+  }
+
+  /**
+   * Collects the entries whose code is in one of {@code codeRanges}, which are pairs of a first
+   * code and the code after the last.
+   */
+  public void addSegment(Query query, CoveringIndex index, int[] codeRanges) {
+    // The loops are apart so that the cache misses of the ranges overlap.
+    int[] lists = new int[codeRanges.length];
+    int listCount = 0;
+    for (int bound = 0; bound < codeRanges.length; bound += 2) {
+      lists[listCount] = index.countLists(codeRanges[bound]);
+      lists[listCount + 1] = index.countLists(codeRanges[bound + 1]);
+      listCount += (lists[listCount] - lists[listCount + 1]) >> 31 & 2;
+    }
+    if (listCount == 0) {
+      return;
+    }
+    EntryGroups.Reader groups = query.groups.bind(index);
+    EntryValues[] values = new EntryValues[query.valueColumns.size()];
+    Arrays.setAll(values, column -> new EntryValues(index, query.valueColumns.get(column)));
+    int sum = 0;
+    for (int bound = 0; bound < listCount; bound += 2) {
+      int entry = index.getFirstEntry(lists[bound]);
+      sum += index.getLength(entry) + groups.loadEntry(entry);
+      for (EntryValues column : values) {
+        sum += column.getEntry(column.getFirstValue(lists[bound]));
+      }
+    }
+    Prefetcher.keepLoads(sum);
+    batch.bind(index, query.times);
+    int[] nextValues = new int[values.length];
+    for (int bound = 0; bound < listCount; bound += 2) {
+      for (int column = 0; column < values.length; column++) {
+        nextValues[column] = values[column].getFirstValue(lists[bound]);
+      }
+      for (int from = index.getFirstEntry(lists[bound]),
+              end = index.getFirstEntry(lists[bound + 1]);
+          from < end;
+          from += EntryBatch.CAPACITY) {
+        batch.clipEntries(index, from, Math.min(end, from + EntryBatch.CAPACITY));
+        groups.describeEntries(batch, slices);
+        slices.addBatch(batch);
+        for (int column = 0; column < values.length; column++) {
+          nextValues[column] =
+              values[column].addValues(nextValues[column], batch, column, slices, query.isByKey);
+        }
+      }
+    }
+  }
+
+  /** Adds the collected rows to the groups. Without {@code countsKeys}, they need no sort. */
+  public void countRows(Query query, KeyOrdinals ordinals, boolean countsKeys) {
+    prepareSlices(query, ordinals, countsKeys);
+    counter.countSlices(slices, ordinals.getLimit());
+    slices.count = 0;
+    slices.groupCount = 0;
+  }
+
+  /**
+   * Adds a row per key and group of the collected rows to {@code result}, and returns the ordinals
+   * of their keys. The group of a value becomes its row in {@code result}.
+   */
+  public int[] drainKeyGroups(Query query, KeyOrdinals ordinals, GroupCounts result) {
+    prepareSlices(query, ordinals, true);
+    IntArrayList rowOrdinals = new IntArrayList();
+    counter.drainKeyGroups(slices, result, rowOrdinals);
+    slices.count = 0;
+    slices.groupCount = 0;
+    return rowOrdinals.toIntArray();
+  }
+
+  /** Moves the groups of {@link #countRows} to {@code result}. */
+  public void drainGroups(Query query, GroupCounts result) {
+    counter.reserveGroups(query.groups.getGroupLimit());
+    counter.drainGroups(query.groups.getGroupLimit(), result);
+  }
+
+  public void drainValues(ValueConsumer consumer) {
+    for (int value = 0; value < slices.valueCount; value++) {
+      consumer.acceptValue(
+          slices.valueColumns[value], slices.valueGroups[value], slices.values[value]);
+    }
+    slices.valueCount = 0;
+  }
+
+  public long getSizeBytes() {
+    return slices.getSizeBytes() + counter.getSizeBytes();
+  }
+
+  private void prepareSlices(Query query, KeyOrdinals ordinals, boolean sortsByKey) {
+    counter.reserveGroups(query.groups.getGroupLimit());
+    if (sortsByKey) {
+      slices.sortByKey(ordinals.getLimit());
+    }
+  }
+}

@@ -1,0 +1,147 @@
+package io.loglake.scan.covering;
+
+import io.loglake.cache.block.Prefetcher;
+import io.loglake.cache.column.Runs;
+import io.loglake.cache.column.TimeColumn;
+import io.loglake.core.table.TimeRange;
+
+/**
+ * Consecutive entries of a {@link CoveringIndex}, each clipped to a time range. The marks of an
+ * entry decide it unless a bound falls after its third row; only then is the time column read.
+ */
+final class EntryBatch {
+  static final int CAPACITY = 512;
+
+  /** Per entry: the offset of its first row in the time range, and how many rows are in it. */
+  final int[] starts = new int[CAPACITY];
+
+  final int[] lengths = new int[CAPACITY];
+
+  /** Per entry, its {@link Slices slice}. */
+  final long[] slices = new long[CAPACITY];
+
+  int firstEntry;
+  int count;
+
+  /** Room for a list of positions in the batch. */
+  final int[] positions = new int[CAPACITY];
+
+  final Prefetcher prefetcher = new Prefetcher();
+
+  private final int[] sources = new int[CAPACITY];
+  private TimeRange range = TimeRange.ALL;
+  private int lowMark;
+  private int highMark;
+
+  /** Per chain: one more than its first row in the time range, and than the row after the last. */
+  private int[] chainBounds = new int[0];
+
+  void bind(CoveringIndex index, TimeRange times) {
+    range = times;
+    TimeRange bounds = index.reader.getTimeBounds();
+    lowMark =
+        times.minMillis() <= bounds.minMillis()
+            ? TimeMarks.MIN_MARK
+            : TimeMarks.computeMark(times.minMillis(), index.referenceMillis);
+    highMark =
+        times.maxMillis() >= bounds.maxMillis()
+            ? TimeMarks.MAX_MARK
+            : TimeMarks.computeMark(times.maxMillis(), index.referenceMillis);
+    chainBounds = new int[2 * index.chainCount];
+  }
+
+  void clipEntries(CoveringIndex index, int from, int to) {
+    firstEntry = from;
+    count = to - from;
+    int low = lowMark;
+    int high = highMark;
+    int undecidedCount = 0;
+    for (int position = 0; position < to - from; position++) {
+      long marks = index.getMarks(from + position);
+      int earlyCount = TimeMarks.countBelow(marks, low);
+      int isOverlapping = (earlyCount - 4 & (char) marks - high - 1) >> 31;
+      starts[position] = earlyCount;
+      lengths[position] = (index.getLength(from + position) - earlyCount) & isOverlapping;
+      positions[undecidedCount] = position;
+      undecidedCount +=
+          ((earlyCount - TimeMarks.countBelow(marks, low + 1)
+                      | 2 - earlyCount
+                      | high - 1 - (int) (marks >>> 48))
+                  & isOverlapping)
+              >>> 31;
+    }
+    if (undecidedCount > 0) {
+      searchTimes(index, undecidedCount);
+    }
+  }
+
+  private void searchTimes(CoveringIndex index, int undecidedCount) {
+    Runs runs = index.reader.getRuns();
+    TimeColumn times = index.reader.getTimes();
+    int runCount = 0;
+    for (int item = 0; item < undecidedCount; item++) {
+      int position = positions[item];
+      int source = index.getSource(firstEntry + position);
+      if (source < 0) {
+        clipListedRows(index, position, ~source);
+      } else {
+        positions[runCount] = position;
+        sources[runCount++] = source;
+      }
+    }
+    runs.prefetchRuns(sources, 0, runCount, prefetcher);
+    for (int item = 0; item < runCount; item++) {
+      times.prefetchRows(runs.getStart(sources[item]), runs.getLength(sources[item]), prefetcher);
+    }
+    prefetcher.loadLines();
+    for (int item = 0; item < runCount; item++) {
+      int run = sources[item];
+      int start = countEarlierRows(runs, times, run, range.minMillis());
+      starts[positions[item]] = start;
+      lengths[positions[item]] =
+          (highMark == TimeMarks.MAX_MARK
+                  ? runs.getLength(run)
+                  : countEarlierRows(runs, times, run, range.maxMillis() + 1))
+              - start;
+    }
+  }
+
+  private void clipListedRows(CoveringIndex index, int position, int firstListed) {
+    int chain = index.findChain(index.getListedRow(firstListed));
+    if (chainBounds[2 * chain] == 0) {
+      chainBounds[2 * chain] = 1 + findRow(index, chain, range.minMillis());
+      chainBounds[2 * chain + 1] =
+          highMark == TimeMarks.MAX_MARK ? 0 : 1 + findRow(index, chain, range.maxMillis() + 1);
+    }
+    int length = index.getLength(firstEntry + position);
+    starts[position] = index.countRowsBefore(firstListed, length, chainBounds[2 * chain] - 1);
+    lengths[position] =
+        (highMark == TimeMarks.MAX_MARK
+                ? length
+                : index.countRowsBefore(firstListed, length, chainBounds[2 * chain + 1] - 1))
+            - starts[position];
+  }
+
+  /** Returns the first row of {@code chain} at or after {@code timeMillis}, or its end. */
+  private static int findRow(CoveringIndex index, int chain, long timeMillis) {
+    Runs runs = index.reader.getRuns();
+    int low = index.getFirstRun(chain);
+    for (int high = index.getEndRun(chain) - 1; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (runs.getMaxTime(middle) < timeMillis) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return runs.getStart(low) + countEarlierRows(runs, index.reader.getTimes(), low, timeMillis);
+  }
+
+  private static int countEarlierRows(Runs runs, TimeColumn times, int run, long timeMillis) {
+    return timeMillis <= runs.getMinTime(run)
+        ? 0
+        : timeMillis > runs.getMaxTime(run)
+            ? runs.getLength(run)
+            : times.findOffset(run, timeMillis);
+  }
+}

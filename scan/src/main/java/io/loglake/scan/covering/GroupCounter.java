@@ -1,0 +1,159 @@
+package io.loglake.scan.covering;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+
+/**
+ * Counts the rows and the distinct keys of each group from {@link Slices} that are sorted by key: a
+ * group counts a key when it last saw another one.
+ */
+final class GroupCounter {
+  /** Per group: its keys in the high half and its rows in the low half. All zero between tasks. */
+  private long[] totals = new long[0];
+
+  /** Per group: {@link #stampBase} plus the ordinal of its last key. */
+  private int[] stamps = new int[0];
+
+  private int stampBase = 1;
+  private int[] keyGroups = new int[1];
+
+  void reserveGroups(int groupLimit) {
+    if (totals.length < groupLimit) {
+      totals = Arrays.copyOf(totals, groupLimit + groupLimit / 8);
+      stamps = Arrays.copyOf(stamps, totals.length);
+      keyGroups = new int[totals.length + 1];
+    }
+  }
+
+  /** Adds the slices of one shard. The key counts are right only if they are sorted. */
+  void countSlices(Slices slices, int ordinalLimit) {
+    if (stampBase > Integer.MAX_VALUE - ordinalLimit) {
+      Arrays.fill(stamps, 0);
+      stampBase = 1;
+    }
+    long[] items = slices.items;
+    for (int index = 0; index < slices.count; index++) {
+      long slice = items[index];
+      int ordinal = Slices.getOrdinal(slice);
+      int stamp = stampBase + ordinal;
+      // The NULL key, whose ordinal is 0, is not counted.
+      long keyUnit = (long) (-ordinal >>> 31) << Integer.SIZE;
+      int target = Slices.getTarget(slice);
+      int length = Slices.getLength(slice);
+      if (Slices.getKind(slice) == Slices.ONE_GROUP) {
+        addRows(totals, stamps, target, length, stamp, keyUnit);
+      } else if (Slices.getKind(slice) == Slices.ROW_GROUPS) {
+        countRowGroups(slices.groups, target, target + length, stamp, keyUnit);
+      } else {
+        countPairs(slices.groups, target, target + 2 * length, stamp, keyUnit);
+      }
+    }
+    stampBase += ordinalLimit;
+  }
+
+  private void countRowGroups(char[] groups, int from, int to, int stamp, long keyUnit) {
+    long[] groupTotals = totals;
+    int[] groupStamps = stamps;
+    for (int position = from; position < to; position++) {
+      addRows(groupTotals, groupStamps, groups[position], 1, stamp, keyUnit);
+    }
+  }
+
+  private void countPairs(char[] pairs, int from, int to, int stamp, long keyUnit) {
+    long[] groupTotals = totals;
+    int[] groupStamps = stamps;
+    for (int position = from; position < to; position += 2) {
+      addRows(groupTotals, groupStamps, pairs[position], pairs[position + 1], stamp, keyUnit);
+    }
+  }
+
+  private static void addRows(
+      long[] totals, int[] stamps, int group, int rowCount, int stamp, long keyUnit) {
+    totals[group] += rowCount + (-(long) (stamps[group] ^ stamp) >> 63 & keyUnit);
+    stamps[group] = stamp;
+  }
+
+  /** Moves the groups that have rows to {@code result}. */
+  void drainGroups(int groupLimit, GroupCounts result) {
+    int count = 0;
+    for (int group = 0; group < groupLimit; group++) {
+      keyGroups[count] = group;
+      count += (int) (-totals[group] >>> 63);
+    }
+    moveTotals(count, result);
+  }
+
+  /**
+   * Adds a row to {@code result} for each key and group of the sorted slices, and its key to {@code
+   * ordinals}. The group of each value becomes its row in {@code result}.
+   */
+  void drainKeyGroups(Slices slices, GroupCounts result, IntArrayList ordinals) {
+    long[] items = slices.items;
+    for (int index = 0; index < slices.count; ) {
+      int ordinal = Slices.getOrdinal(items[index]);
+      int firstSlice = index;
+      int count = 0;
+      for (; index < slices.count && Slices.getOrdinal(items[index]) == ordinal; index++) {
+        count = addKeySlice(slices, items[index], count);
+      }
+      // Until they are cleared below, the stamps hold the result row of each group.
+      for (int item = 0; item < count; item++) {
+        stamps[keyGroups[item]] = result.groups.size() + item;
+        ordinals.add(ordinal);
+      }
+      for (int item = firstSlice; item < index; item++) {
+        if (Slices.getKind(items[item]) == Slices.VALUE) {
+          slices.valueGroups[Slices.getTarget(items[item])] = stamps[Slices.getLength(items[item])];
+        }
+      }
+      for (int item = 0; item < count; item++) {
+        stamps[keyGroups[item]] = 0;
+      }
+      moveTotals(count, result);
+    }
+  }
+
+  /** Adds the rows of {@code slice}, and lists its new groups after the first {@code count}. */
+  private int addKeySlice(Slices slices, long slice, int count) {
+    int target = Slices.getTarget(slice);
+    int length = Slices.getLength(slice);
+    char[] groups = slices.groups;
+    switch (Slices.getKind(slice)) {
+      case Slices.ONE_GROUP -> count = addKeyRows(target, length, count);
+      case Slices.ROW_GROUPS -> {
+        for (int position = target; position < target + length; position++) {
+          count = addKeyRows(groups[position], 1, count);
+        }
+      }
+      case Slices.COUNTED_GROUPS -> {
+        for (int position = target; position < target + 2 * length; position += 2) {
+          count = addKeyRows(groups[position], groups[position + 1], count);
+        }
+      }
+      default -> {}
+    }
+    return count;
+  }
+
+  private int addKeyRows(int group, int rowCount, int count) {
+    long total = totals[group];
+    totals[group] = total + rowCount;
+    keyGroups[count] = group;
+    return count + (int) ((total - 1) >>> 63);
+  }
+
+  private void moveTotals(int count, GroupCounts result) {
+    result.groups.addElements(result.groups.size(), keyGroups, 0, count);
+    int first = result.totals.size();
+    result.totals.size(first + count);
+    long[] target = result.totals.elements();
+    for (int item = 0; item < count; item++) {
+      target[first + item] = totals[keyGroups[item]];
+      totals[keyGroups[item]] = 0;
+    }
+  }
+
+  long getSizeBytes() {
+    return 16L * totals.length;
+  }
+}

@@ -1,0 +1,170 @@
+package io.loglake.scan.covering;
+
+import io.loglake.scan.KernelDeclinedException;
+import java.util.Arrays;
+
+/**
+ * The selected rows of one shard, as slices. A slice is rows of one key, or one value to aggregate,
+ * packed into a word: its kind, key ordinal, target and length. Sorting the slices by key makes all
+ * rows of a key adjacent, whichever segments they are from.
+ */
+final class Slices {
+  /** All rows are in the group {@code target}. */
+  static final int ONE_GROUP = 0;
+
+  /** The group of each row is in {@link #groups}, from {@code target}. */
+  static final int ROW_GROUPS = 1;
+
+  /** {@link #groups} has {@code length} pairs of a group and its row count, from {@code target}. */
+  static final int COUNTED_GROUPS = 2;
+
+  /** Value number {@code target}, whose group is in the place of the length. */
+  static final int VALUE = 3;
+
+  static final int ORDINAL_LIMIT = 1 << 22;
+  private static final int TARGET_LIMIT = 1 << 24;
+
+  /** Vector copies write past the groups that they add. */
+  private static final int PADDING = 64;
+
+  long[] items = new long[1024];
+  int count;
+  char[] groups = new char[1024];
+  int groupCount;
+
+  /** Per value: the index of its column among the aggregated ones, its group and itself. */
+  int[] valueColumns = new int[64];
+
+  int[] valueGroups = new int[64];
+  long[] values = new long[64];
+  int valueCount;
+
+  private long[] sortedItems = new long[0];
+  private int[] presentOrdinals = new int[0];
+
+  /** All zero between sorts. */
+  private int[] positionByOrdinal = new int[0];
+
+  static long createSlice(int kind, int ordinal, int target, int length) {
+    return (long) kind << 62 | (long) ordinal << 40 | (long) target << 16 | length;
+  }
+
+  static int getKind(long slice) {
+    return (int) (slice >>> 62);
+  }
+
+  static int getOrdinal(long slice) {
+    return (int) (slice >>> 40) & (ORDINAL_LIMIT - 1);
+  }
+
+  static int getTarget(long slice) {
+    return (int) (slice >>> 16) & (TARGET_LIMIT - 1);
+  }
+
+  static int getLength(long slice) {
+    return (char) slice;
+  }
+
+  /** Adds the slices of {@code batch} that have rows. */
+  void addBatch(EntryBatch batch) {
+    reserveItems(batch.count);
+    long[] target = items;
+    int position = count;
+    for (int index = 0; index < batch.count; index++) {
+      target[position] = batch.slices[index];
+      position += -batch.lengths[index] >>> 31;
+    }
+    count = position;
+  }
+
+  /** Makes room for {@code additionCount} more elements of {@link #groups}. */
+  void reserveGroups(int additionCount) {
+    if (groups.length - groupCount - PADDING < additionCount) {
+      groups = Arrays.copyOf(groups, computeCapacity(groupCount + additionCount + PADDING));
+    }
+  }
+
+  void addValue(int column, int group, long value) {
+    if (valueCount == values.length) {
+      values = Arrays.copyOf(values, computeCapacity(valueCount + 1));
+      valueColumns = Arrays.copyOf(valueColumns, values.length);
+      valueGroups = Arrays.copyOf(valueGroups, values.length);
+    }
+    valueColumns[valueCount] = column;
+    valueGroups[valueCount] = group;
+    values[valueCount++] = value;
+  }
+
+  /** Adds a slice for the last value, which belongs to the key of {@code slice}. */
+  void addValueSlice(long slice) {
+    reserveItems(1);
+    items[count++] =
+        createSlice(VALUE, getOrdinal(slice), valueCount - 1, valueGroups[valueCount - 1]);
+  }
+
+  /** Returns the group of the row at {@code offset} of {@code slice}. */
+  int findGroup(long slice, int offset) {
+    int position = getTarget(slice);
+    if (getKind(slice) != COUNTED_GROUPS) {
+      return getKind(slice) == ONE_GROUP ? position : groups[position + offset];
+    }
+    while (offset >= groups[position + 1]) {
+      offset -= groups[position + 1];
+      position += 2;
+    }
+    return groups[position];
+  }
+
+  /** Makes the slices of each key adjacent, and keeps their order within a key. */
+  void sortByKey(int ordinalLimit) {
+    if (positionByOrdinal.length < ordinalLimit) {
+      positionByOrdinal = new int[ordinalLimit + ordinalLimit / 4];
+      presentOrdinals = new int[positionByOrdinal.length + 1];
+    }
+    if (sortedItems.length < count) {
+      sortedItems = new long[items.length];
+    }
+    int[] positions = positionByOrdinal;
+    int[] present = presentOrdinals;
+    long[] source = items;
+    long[] target = sortedItems;
+    int keyCount = 0;
+    for (int index = 0; index < count; index++) {
+      int ordinal = getOrdinal(source[index]);
+      present[keyCount] = ordinal;
+      keyCount += (positions[ordinal]++ - 1) >>> 31;
+    }
+    for (int index = 0, position = 0; index < keyCount; index++) {
+      int sliceCount = positions[present[index]];
+      positions[present[index]] = position;
+      position += sliceCount;
+    }
+    for (int index = 0; index < count; index++) {
+      target[positions[getOrdinal(source[index])]++] = source[index];
+    }
+    for (int index = 0; index < keyCount; index++) {
+      positions[present[index]] = 0;
+    }
+    items = target;
+    sortedItems = source;
+  }
+
+  long getSizeBytes() {
+    return 8L * (items.length + sortedItems.length + positionByOrdinal.length)
+        + 2L * groups.length
+        + 16L * values.length;
+  }
+
+  private void reserveItems(int additionCount) {
+    if (items.length - count < additionCount) {
+      items = Arrays.copyOf(items, computeCapacity(count + additionCount));
+    }
+  }
+
+  private static int computeCapacity(int minCapacity) {
+    if (minCapacity > TARGET_LIMIT) {
+      throw new KernelDeclinedException("too many selected rows in one shard");
+    }
+    return Math.min(TARGET_LIMIT, minCapacity + minCapacity / 2);
+  }
+}
