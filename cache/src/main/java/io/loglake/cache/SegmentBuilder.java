@@ -283,8 +283,7 @@ final class SegmentBuilder {
                   part.getFetchedBytes() == 0 ? List.of(part) : part.splitByPage();
               return new Source(
                   part.getRowCount(),
-                  column ->
-                      Lists.transform(pages, page -> page.decodeColumn(columns.indexOf(column))));
+                  column -> () -> new PageIterator(pages.iterator(), columns.indexOf(column)));
             })
         .toList();
   }

@@ -42,8 +42,12 @@ record FetchedChunk(
   }
 
   /** Decodes a fixed-width column; a double is its bits. */
-  LongVector decodeNumbers(int valueBytes, int rowCount, PageCodec codec) {
-    long[] values = new long[rowCount];
+  LongVector decodeNumbers(
+      int valueBytes, int rowCount, @Nullable ColumnVector unused, PageCodec codec) {
+    long[] values =
+        unused instanceof LongVector numbers && numbers.values().length >= rowCount
+            ? numbers.values()
+            : new long[rowCount];
     boolean[] nulls = null;
     int position = 0;
     for (Page page : pages) {
@@ -74,9 +78,9 @@ record FetchedChunk(
     return maxDefinitionLevel == 0 ? null : PresenceBitmap.read(body, page.rowCount);
   }
 
-  ColumnVector decodeText(int rowCount, PageCodec codec) {
+  ColumnVector decodeText(int rowCount, @Nullable ColumnVector unused, PageCodec codec) {
     if (pages.stream().allMatch(page -> page.getEncoding() == Encoding.RLE_DICTIONARY)) {
-      return decodeCodes(rowCount, codec);
+      return decodeCodes(rowCount, unused, codec);
     }
     List<VectorSlice> slices = new ArrayList<>();
     for (Page page : pages) {
@@ -99,8 +103,12 @@ record FetchedChunk(
     return VectorSlice.concatenate(slices);
   }
 
-  private DictionaryVector decodeCodes(int rowCount, PageCodec codec) {
-    int[] codes = new int[rowCount];
+  private DictionaryVector decodeCodes(
+      int rowCount, @Nullable ColumnVector unused, PageCodec codec) {
+    int[] codes =
+        unused instanceof DictionaryVector text && text.codes().length >= rowCount
+            ? text.codes()
+            : new int[rowCount];
     int position = 0;
     for (Page page : pages) {
       ByteSource body = page.decompress(codec).body();

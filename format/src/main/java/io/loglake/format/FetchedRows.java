@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The compressed pages of some rows. Decoding is CPU work on the calling thread. Thread-safe. */
 public final class FetchedRows {
@@ -73,6 +74,14 @@ public final class FetchedRows {
    * column.
    */
   public ColumnVector decodeColumn(int columnIndex) {
+    return decodeColumn(columnIndex, null);
+  }
+
+  /**
+   * As {@link #decodeColumn(int)}, but may overwrite the arrays of {@code unused}, so that a reader
+   * of many pages works within the CPU cache. The values of NULL rows are then arbitrary.
+   */
+  public ColumnVector decodeColumn(int columnIndex, @Nullable ColumnVector unused) {
     DataType type = columns.get(columnIndex).type();
     List<ParquetSchema.Leaf> leaves = ParquetSchema.getLeaves(columns.get(columnIndex));
     FetchedChunk chunk = chunksByFieldId.get(leaves.getFirst().fieldId());
@@ -83,18 +92,19 @@ public final class FetchedRows {
         path,
         codec ->
             switch (type.kind()) {
-              case VARCHAR, BINARY -> chunk.decodeText(rowCount, codec);
+              case VARCHAR, BINARY -> chunk.decodeText(rowCount, unused, codec);
               case MAP ->
                   chunk.decodeMaps(
                       Objects.requireNonNull(chunksByFieldId.get(leaves.getLast().fieldId())),
                       codec);
               case DOUBLE -> {
-                LongVector bits = chunk.decodeNumbers(Long.BYTES, rowCount, codec);
+                LongVector bits = chunk.decodeNumbers(Long.BYTES, rowCount, null, codec);
                 double[] values = new double[rowCount];
                 Arrays.setAll(values, row -> Double.longBitsToDouble(bits.values()[row]));
                 yield new DoubleVector(values, bits.nulls(), rowCount);
               }
-              default -> chunk.decodeNumbers(NumberCodec.getValueBytes(type), rowCount, codec);
+              default ->
+                  chunk.decodeNumbers(NumberCodec.getValueBytes(type), rowCount, unused, codec);
             });
   }
 

@@ -1,6 +1,6 @@
 package io.loglake.cache.column;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import io.loglake.cache.block.Block;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
@@ -46,7 +46,7 @@ public final class ColumnCodec {
   /**
    * Encodes the values at the positions of {@code rows} in the concatenation of {@code parts}.
    *
-   * @param rowCount the total size of {@code parts}, which may decode each part on access
+   * @param rowCount the total size of {@code parts}, each of which is valid until the next is read
    */
   public Block encodeColumn(Iterable<ColumnVector> parts, int rowCount, RowMapping rows) {
     char[] codes =
@@ -59,7 +59,9 @@ public final class ColumnCodec {
     if (type.isLongBacked() || type.kind() == TypeKind.DOUBLE) {
       return NumberColumnEncoder.encodeNumbers(parts, rowCount, rows);
     }
-    ColumnVector values = VectorParts.gather(type, Lists.newArrayList(parts), rows.listPositions());
+    ColumnVector values =
+        VectorParts.gather(
+            type, Streams.stream(parts).map(ColumnCodec::copyCodes).toList(), rows.listPositions());
     return values instanceof MapVector maps
         ? VariableColumn.encodeMaps(maps, mapKeyDictionary, dictionary)
         : VariableColumn.encodeText(Vectors.flatten(values));
@@ -119,5 +121,12 @@ public final class ColumnCodec {
       }
     }
     return rows;
+  }
+
+  private static ColumnVector copyCodes(ColumnVector part) {
+    return part instanceof DictionaryVector text
+        ? new DictionaryVector(
+            Arrays.copyOf(text.codes(), text.size()), text.dictionary(), text.size())
+        : part;
   }
 }
