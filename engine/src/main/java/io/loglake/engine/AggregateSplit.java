@@ -4,6 +4,7 @@ import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.engine.plan.PlanNode.Aggregate;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -17,6 +18,14 @@ public final class AggregateSplit {
   private final UnaryOperator<PlanNode> regrouping;
   private final boolean isFinishRowWise;
   private final UnaryOperator<PlanNode> projection;
+  private final Map<Integer, Measure> measureByOutputColumn;
+
+  /**
+   * A column of the partial rows whose sum over a group's rows is a result of the aggregation. If
+   * {@code countsValues}, the number of its non-NULL values is instead an upper bound of the
+   * result.
+   */
+  public record Measure(int column, boolean countsValues) {}
 
   AggregateSplit(
       PlanNode partial,
@@ -24,7 +33,9 @@ public final class AggregateSplit {
       List<AggregateCall> combineCalls,
       UnaryOperator<PlanNode> regrouping,
       boolean isFinishRowWise,
-      UnaryOperator<PlanNode> projection) {
+      UnaryOperator<PlanNode> projection,
+      Map<Integer, Measure> measureByOutputColumn) {
+    this.measureByOutputColumn = measureByOutputColumn;
     this.partial = partial;
     this.groupColumnCount = groupColumnCount;
     this.combineCalls = combineCalls;
@@ -56,6 +67,11 @@ public final class AggregateSplit {
     return projection.apply(regrouping.apply(combinedRows));
   }
 
+  /** Returns the measure behind an output column of the aggregation, if it is a count or a sum. */
+  public Optional<Measure> findMeasure(int outputColumn) {
+    return Optional.ofNullable(measureByOutputColumn.get(outputColumn));
+  }
+
   /** Returns whether the finishing step may run separately on each hash partition. */
   public boolean isFinishRowWise() {
     return isFinishRowWise;
@@ -77,6 +93,7 @@ public final class AggregateSplit {
                     inner.combineCalls,
                     inner.regrouping,
                     inner.isFinishRowWise,
-                    rows -> projection.apply(inner.projection.apply(rows))));
+                    rows -> projection.apply(inner.projection.apply(rows)),
+                    Map.of()));
   }
 }

@@ -36,6 +36,7 @@ import java.util.stream.Stream;
  */
 public final class AggregateSplitter {
   private final Aggregate aggregate;
+  private final Set<Integer> lowCardinalityColumns;
   private final List<DataType> inputTypes;
   private final int groupCount;
   private final List<DistinctInput> distinctInputs = new ArrayList<>();
@@ -46,12 +47,14 @@ public final class AggregateSplitter {
   private final List<AggregateCall> regroupingCalls = new ArrayList<>();
 
   private final List<Expression> results = new ArrayList<>();
+  private final Map<Integer, AggregateSplit.Measure> measureByOutputColumn = new HashMap<>();
   private int keyCount;
   private boolean needsRegrouping;
 
   private record DistinctInput(List<Integer> arguments, int filterColumn) {}
 
-  private AggregateSplitter(Aggregate aggregate) {
+  private AggregateSplitter(Aggregate aggregate, Set<Integer> lowCardinalityColumns) {
+    this.lowCardinalityColumns = lowCardinalityColumns;
     this.aggregate = aggregate;
     inputTypes = aggregate.input().getOutputTypes();
     groupCount = aggregate.groupColumns().size();
@@ -64,11 +67,20 @@ public final class AggregateSplitter {
    * @param disjointColumns input columns of which each value occurs in only one shard
    */
   public static Optional<AggregateSplit> split(Aggregate aggregate, Set<Integer> disjointColumns) {
+    return split(aggregate, disjointColumns, Set.of());
+  }
+
+  /**
+   * Like {@link #split(Aggregate, Set)}. If all DISTINCT calls have one argument of {@code
+   * lowCardinalityColumns}, it becomes a group column of all calls, and the input is read once.
+   */
+  public static Optional<AggregateSplit> split(
+      Aggregate aggregate, Set<Integer> disjointColumns, Set<Integer> lowCardinalityColumns) {
     if (!aggregate.calls().stream().allMatch(AggregateSplitter::isSplittable)) {
       return Optional.empty();
     }
     return Optional.of(
-        new AggregateSplitter(aggregate)
+        new AggregateSplitter(aggregate, lowCardinalityColumns)
             .createSplit(
                 call ->
                     call.distinct()
@@ -113,6 +125,9 @@ public final class AggregateSplitter {
         int firstColumn =
             requireNonNull(
                 firstColumns.get(new DistinctInput(call.arguments(), call.filterColumn())));
+        if (call.function().equals("count")) {
+          measureByOutputColumn.put(results.size(), new AggregateSplit.Measure(firstColumn, true));
+        }
         results.add(
             addRegroupingCall(
                 new AggregateCall(
@@ -127,6 +142,13 @@ public final class AggregateSplitter {
                     call.type())));
       } else {
         results.add(splitCall(call));
+        if (call.function().equals("count") || call.function().equals("sum")) {
+          int partialIndex =
+              partialCalls.indexOf(
+                  deriveCall(call, call.function(), call.constants(), call.type()));
+          measureByOutputColumn.put(
+              results.size() - 1, new AggregateSplit.Measure(keyCount + partialIndex, false));
+        }
       }
     }
     List<Integer> groupColumns = IntStream.range(0, groupCount).boxed().toList();
@@ -136,7 +158,8 @@ public final class AggregateSplitter {
         combineCalls,
         rows -> needsRegrouping ? new Aggregate(rows, groupColumns, regroupingCalls) : rows,
         distinctInputs.isEmpty(),
-        rows -> new Project(rows, results));
+        rows -> new Project(rows, results),
+        measureByOutputColumn);
   }
 
   /** Adds the partial results that {@code call} needs and returns the expression for its value. */
@@ -252,6 +275,12 @@ public final class AggregateSplitter {
     if (distinctInputs.isEmpty()) {
       return plainBranch;
     }
+    DistinctInput firstInput = distinctInputs.getFirst();
+    if (distinctInputs.size() == 1
+        && firstInput.filterColumn() < 0
+        && lowCardinalityColumns.containsAll(firstInput.arguments())) {
+      return new Aggregate(aggregate.input(), listGroupColumns(firstInput), partialCalls);
+    }
     List<DataType> types =
         Stream.concat(
                 Stream.concat(
@@ -269,14 +298,7 @@ public final class AggregateSplitter {
               : new Filter(
                   aggregate.input(), new ColumnReference(input.filterColumn(), DataType.BOOLEAN));
       branches.add(
-          padBranch(
-              new Aggregate(
-                  rows,
-                  Stream.concat(aggregate.groupColumns().stream(), input.arguments().stream())
-                      .toList(),
-                  List.of()),
-              firstColumn,
-              types));
+          padBranch(new Aggregate(rows, listGroupColumns(input), List.of()), firstColumn, types));
       firstColumn += input.arguments().size();
     }
     // A group must appear even if every FILTER clause rejects all its rows.
@@ -286,6 +308,10 @@ public final class AggregateSplitter {
       branches.add(padBranch(plainBranch, keyCount, types));
     }
     return branches.size() == 1 ? branches.getFirst() : new UnionAll(branches);
+  }
+
+  private List<Integer> listGroupColumns(DistinctInput input) {
+    return Stream.concat(aggregate.groupColumns().stream(), input.arguments().stream()).toList();
   }
 
   /**

@@ -9,11 +9,14 @@ import io.loglake.core.config.Setting;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.engine.PlanExecutor;
+import io.loglake.query.coordinator.Combiner;
+import io.loglake.query.coordinator.CombinerRouter;
 import io.loglake.query.coordinator.Coordinator;
 import io.loglake.query.coordinator.WorkerRouter;
 import io.loglake.query.layout.LayoutService;
 import io.loglake.query.layout.ShardLayout;
 import io.loglake.query.worker.MemoryPool;
+import io.loglake.query.worker.Protocol;
 import io.loglake.query.worker.ShardOwnership;
 import io.loglake.query.worker.Worker;
 import io.loglake.rpc.RpcClient;
@@ -45,6 +48,11 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
           "query.max_memory",
           "0",
           "Heap memory that one task of a query may use on a node. 0: three quarters of the node's query memory.");
+  static final Setting<Integer> MAX_FAN_OUT =
+      Setting.ofInteger(
+          "query.max_fan_out",
+          "96",
+          "With more query nodes than this, a coordinator reaches workers through one combiner in each group of at most about half as many nodes.");
   static final Setting<Boolean> WARM_STANDBYS =
       Setting.ofBoolean(
           "query.warm_standbys",
@@ -52,7 +60,12 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
           "Whether spare cache memory holds standby shards, which then take scans from owners with longer queues.");
   public static final List<Setting<?>> SETTINGS =
       Stream.<Setting<?>>concat(
-              Stream.of(MAX_CONCURRENCY, MAX_MEMORY, WARM_STANDBYS, LayoutService.MIN_SHARD_ROWS),
+              Stream.of(
+                  MAX_CONCURRENCY,
+                  MAX_MEMORY,
+                  MAX_FAN_OUT,
+                  WARM_STANDBYS,
+                  LayoutService.MIN_SHARD_ROWS),
               ScanService.SETTINGS.stream())
           .toList();
 
@@ -68,6 +81,7 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
   private final Worker worker;
   private final LayoutService layouts;
   private final Coordinator coordinator;
+  private final Combiner combiner;
   private final ScheduledExecutorService timers =
       Executors.newScheduledThreadPool(
           2, Thread.ofPlatform().name("query-timer-", 0).daemon().factory());
@@ -93,14 +107,18 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
             node.coreCount(),
             NodeInfo.State.UP,
             Map.of());
+    WorkerRouter router = new WorkerRouter(self, catalog, worker, rpc);
     coordinator =
         new Coordinator(
             catalog,
             layouts,
-            new WorkerRouter(self, catalog, worker, rpc),
+            router,
+            new CombinerRouter(router, node.settings().get(MAX_FAN_OUT)),
             rpc,
             memory,
             node.settings().get(MAX_CONCURRENCY));
+    combiner = coordinator.createCombiner(worker);
+    server.registerHandler(Protocol.RUN_GROUP_TASK, combiner::runGroupTask);
     node.meterRegistry()
         .gauge("loglake.query.running", coordinator, Coordinator::getRunningQueryCount);
     node.meterRegistry().gauge("loglake.query.memory.bytes", memory, MemoryPool::getReservedBytes);
@@ -122,7 +140,7 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
     catalog.addChangeListener(service.scans::applyChange);
     service.schedule(service.layouts::runRound, LayoutService.ROUND_INTERVAL);
     service.schedule(service::publishOwnership, MAINTENANCE_INTERVAL);
-    service.schedule(service.worker::releaseAbandonedOutputs, MAINTENANCE_INTERVAL);
+    service.schedule(service.worker.getOutputs()::releaseAbandoned, MAINTENANCE_INTERVAL);
     return service;
   }
 
@@ -191,7 +209,7 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
     timers.shutdownNow();
     worker.startDraining();
     long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
-    while (!worker.isIdle() && System.nanoTime() < deadlineNanos) {
+    while (!(worker.isIdle() && combiner.isIdle()) && System.nanoTime() < deadlineNanos) {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
     }
     worker.close();

@@ -3,18 +3,23 @@ package io.loglake.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.query.layout.LayoutService;
 import io.loglake.query.worker.Protocol;
 import io.loglake.rpc.NettyRpcServer;
+import io.loglake.rpc.RpcMethod;
+import io.loglake.sql.SqlSession;
 import io.loglake.workload.EventBatchBuilder;
 import io.loglake.workload.EventGenerator;
 import io.loglake.workload.EventSchema;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -30,20 +35,32 @@ class DistributedQueryTest {
   private static final long START_MILLIS = 1_700_000_000_000L;
   private static final String HIGH_CARDINALITY_QUERY =
       "SELECT count(*), sum(n) FROM (SELECT url, count(*) AS n FROM events GROUP BY url) AS urls";
+  private static final String PAGE_QUERY =
+      "SELECT page, count(*), count(DISTINCT user_id) FROM events GROUP BY page";
+  private static final String TOP_ITEMS_QUERY =
+      "SELECT item_id, count(*) AS n, count(DISTINCT user_id), sum(amount) FROM events GROUP BY 1 ORDER BY n DESC, 1 LIMIT 20";
+  private static final int TREE_NODE_COUNT = 7;
+  private static final Map<String, String> TREE_SETTINGS = Map.of("query.max_fan_out", "6");
+
   private static TestCluster cluster;
+
+  /** Has more nodes than its {@code query.max_fan_out}. */
+  private static TestCluster treeCluster;
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws InterruptedException {
-    cluster = createCluster(directory, Map.of());
+    cluster = createCluster(directory.resolve("direct"), 3, Map.of());
+    treeCluster = createCluster(directory.resolve("tree"), TREE_NODE_COUNT, TREE_SETTINGS);
   }
 
   @AfterAll
   static void stopCluster() {
     cluster.close();
+    treeCluster.close();
   }
 
-  private static TestCluster createCluster(Path directory, Map<String, String> settings)
-      throws InterruptedException {
+  private static TestCluster createCluster(
+      Path directory, int nodeCount, Map<String, String> settings) throws InterruptedException {
     TestCluster result = new TestCluster();
     EventGenerator generator = new EventGenerator(3, 1000, 5000, true, 0);
     for (String table : List.of("events", "recent", "empty")) {
@@ -70,7 +87,7 @@ class DistributedQueryTest {
         _ -> true,
         event -> builder.appendEvent(event, 0, builder.getRowCount()));
     result.appendFile("recent", builder.build());
-    result.startNodes(directory, 3, settings);
+    result.startNodes(directory, nodeCount, settings);
     LayoutService layouts = new LayoutService(null, result.catalog, null);
     long tableId =
         result
@@ -97,6 +114,17 @@ class DistributedQueryTest {
         "SELECT campaign_id, count(DISTINCT user_id) AS n FROM events GROUP BY 1 ORDER BY n DESC, 1 LIMIT 20",
         "SELECT region, count(DISTINCT session_id), count(DISTINCT user_id), count(DISTINCT item_id) FROM events GROUP BY region",
         "SELECT count(DISTINCT url) FROM events",
+        "SELECT count(*), count(DISTINCT user_id) FROM events WHERE event_time >= TIMESTAMP '2023-11-14 22:22:59.999'",
+        "SELECT count(*), count(DISTINCT user_id) FROM events WHERE event_time >= TIMESTAMP '2023-11-15 00:00:00'",
+        "SELECT platform, count(*), count(DISTINCT user_id) FROM events WHERE event_time BETWEEN TIMESTAMP '2023-11-14 22:15:10' AND TIMESTAMP '2023-11-14 22:15:30' GROUP BY 1",
+        "SELECT item_id, sum(amount) AS n, count(DISTINCT user_id) FROM events GROUP BY 1 ORDER BY n DESC, 1 LIMIT 20",
+        "SELECT item_id, sum(duration_ms - 700) AS n FROM events GROUP BY 1 ORDER BY n DESC, 1 LIMIT 20",
+        "SELECT item_id, sum(-duration_ms) AS n FROM events GROUP BY 1 ORDER BY n DESC, 1 LIMIT 20",
+        "SELECT item_id, count(*) AS n FROM events GROUP BY 1 HAVING count(*) < 40 ORDER BY n DESC, 1 LIMIT 20",
+        "SELECT item_id, sum(DISTINCT user_id) AS n FROM events GROUP BY 1 ORDER BY n DESC NULLS LAST, 1 LIMIT 20",
+        "SELECT url, count(DISTINCT user_id) AS n FROM events GROUP BY 1 ORDER BY n DESC, 1 DESC LIMIT 20",
+        "SELECT item_id, count(*) AS n FROM (SELECT DISTINCT user_id, item_id FROM events) AS u GROUP BY 1 ORDER BY n DESC, 1 LIMIT 20",
+        "SELECT item_id, count(*) AS n FROM (SELECT DISTINCT session_id, item_id FROM events) AS u GROUP BY 1 ORDER BY n DESC, 1 LIMIT 20",
         HIGH_CARDINALITY_QUERY,
         "SELECT level, count(*) FROM (SELECT user_id, window_funnel(INTERVAL '1' MINUTE, event_time, event_type = 'item_view', event_type = 'add_to_cart', event_type = 'purchase') AS level FROM events GROUP BY user_id) AS u GROUP BY level",
         "SELECT region, level, count(*) FROM (SELECT region, window_funnel(INTERVAL '15' SECOND, event_time, event_type = 'search', event_type = 'click', event_type = 'search', event_type = 'checkout') AS level FROM events GROUP BY user_id, region) AS u GROUP BY 1, 2",
@@ -118,13 +146,71 @@ class DistributedQueryTest {
         "SELECT count(DISTINCT id) FROM (SELECT user_id AS id FROM events UNION ALL SELECT item_id FROM recent UNION ALL SELECT 1) AS u"
       })
   void returnsTheSingleNodeResult(String sql) {
-    assertMatchesReference(cluster, sql);
+    List<String> expectedRows = assertMatchesReference(cluster, sql);
+    assertThat(TestCluster.runStatement(treeCluster.openSession(), sql)).isEqualTo(expectedRows);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        TOP_ITEMS_QUERY,
+        "SELECT item_id, count(DISTINCT user_id) AS n, avg(duration_ms) FROM events GROUP BY 1 ORDER BY n DESC, 1 LIMIT 5 OFFSET 3",
+        "SELECT item_id, sum(amount) AS n, count(DISTINCT user_id) FROM events GROUP BY 1 ORDER BY n DESC NULLS LAST, 1 LIMIT 5",
+        "SELECT page, category_id, sum(CAST(duration_ms AS DOUBLE PRECISION)) AS n FROM events GROUP BY 1, 2 ORDER BY n DESC, 1, 2 LIMIT 10"
+      })
+  void readsOnlyTheCandidatesOfASkewedTopList(String sql) throws InterruptedException {
+    for (TestCluster target : List.of(cluster, treeCluster)) {
+      Set<RpcMethod> methods = ConcurrentHashMap.newKeySet();
+      target.callObserver = (_, method) -> methods.add(method);
+
+      assertMatchesReference(target, sql);
+
+      assertThat(methods).contains(Protocol.SELECT_GROUPS).doesNotContain(Protocol.FETCH_OUTPUT);
+      target.waitUntilMemoryIsFree();
+    }
+  }
+
+  @Test
+  void survivesTheLossOfACombinerAWorkerAndAHolderOfPartialRows(@TempDir Path directory)
+      throws InterruptedException {
+    try (TestCluster faultyCluster =
+        createCluster(directory, 8, Map.of("query.max_fan_out", "4"))) {
+      for (RpcMethod method :
+          List.of(Protocol.RUN_GROUP_TASK, Protocol.RUN_TASK, Protocol.SELECT_GROUPS)) {
+        AtomicBoolean isStopped = faultyCluster.stopReceiverDuringCall(method);
+
+        assertMatchesReference(faultyCluster, TOP_ITEMS_QUERY);
+
+        assertThat(isStopped).isTrue();
+        assertMatchesReference(faultyCluster, PAGE_QUERY);
+        faultyCluster.waitUntilMemoryIsFree();
+      }
+      faultyCluster.releaseOutputsOfStoppedNodes();
+    }
+  }
+
+  @Test
+  void cancelsTheTasksOfWorkersThroughCombiners() throws InterruptedException {
+    SqlSession session = treeCluster.openSession();
+    treeCluster.callObserver =
+        (_, method) -> {
+          if (method.equals(Protocol.RUN_TASK)) {
+            session.cancelStatement();
+          }
+        };
+
+    assertThatThrownBy(() -> TestCluster.runStatement(session, HIGH_CARDINALITY_QUERY))
+        .isInstanceOfSatisfying(
+            LogLakeException.class,
+            failure -> assertThat(failure.getErrorCode()).isEqualTo(ErrorCode.QUERY_CANCELED));
+
+    treeCluster.waitUntilMemoryIsFree();
   }
 
   @Test
   void survivesTheLossOfAWorkerThatHoldsAnIntermediateResult(@TempDir Path directory)
       throws InterruptedException {
-    try (TestCluster faultyCluster = createCluster(directory, Map.of())) {
+    try (TestCluster faultyCluster = createCluster(directory, 3, Map.of())) {
       NettyRpcServer victim = faultyCluster.servers.getLast();
       AtomicBoolean isStopped = new AtomicBoolean();
       faultyCluster.callObserver =
@@ -141,6 +227,7 @@ class DistributedQueryTest {
       assertThat(isStopped).isTrue();
       assertMatchesReference(
           faultyCluster, "SELECT page, count(DISTINCT user_id) FROM events GROUP BY page");
+      faultyCluster.releaseOutputsOfStoppedNodes();
     }
   }
 
@@ -149,7 +236,7 @@ class DistributedQueryTest {
       throws InterruptedException {
     try (TestCluster smallCluster =
         createCluster(
-            directory, Map.of("query.max_memory", "4MiB", "query.max_concurrency", "1"))) {
+            directory, 3, Map.of("query.max_memory", "4MiB", "query.max_concurrency", "1"))) {
       assertThatThrownBy(
               () -> TestCluster.runStatement(smallCluster.openSession(), HIGH_CARDINALITY_QUERY))
           .isInstanceOfSatisfying(
@@ -171,16 +258,15 @@ class DistributedQueryTest {
       }
 
       assertMatchesReference(smallCluster, "SELECT count(*) FROM events");
-      while (smallCluster.registries.stream()
-          .anyMatch(registry -> registry.get("loglake.query.memory.bytes").gauge().value() > 0)) {
-        Thread.sleep(20);
-      }
+      smallCluster.waitUntilMemoryIsFree();
     }
   }
 
-  private static void assertMatchesReference(TestCluster target, String sql) {
+  @CanIgnoreReturnValue
+  private static List<String> assertMatchesReference(TestCluster target, String sql) {
     List<String> expectedRows = TestCluster.runStatement(target.openReferenceSession(), sql);
     assertThat(expectedRows).isNotEmpty();
     assertThat(TestCluster.runStatement(target.openSession(), sql)).isEqualTo(expectedRows);
+    return expectedRows;
   }
 }

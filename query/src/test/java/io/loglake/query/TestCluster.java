@@ -29,6 +29,7 @@ import io.loglake.rpc.NettyRpcServer;
 import io.loglake.rpc.RpcClient;
 import io.loglake.rpc.RpcMethod;
 import io.loglake.rpc.RpcOptions;
+import io.loglake.rpc.RpcServer;
 import io.loglake.sql.SqlService;
 import io.loglake.sql.SqlSession;
 import io.loglake.workload.EventSchema;
@@ -40,7 +41,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Query nodes in one process, over real sockets, with a single-node executor as the reference. */
@@ -56,19 +62,14 @@ final class TestCluster implements AutoCloseable {
   /** Runs before each call between nodes, with the address and the method. */
   volatile BiConsumer<String, RpcMethod> callObserver = (_, _) -> {};
 
+  private final Set<NettyRpcServer> stoppedServers = ConcurrentHashMap.newKeySet();
+  private volatile Predicate<RpcMethod> isFatalCall = _ -> false;
+
   void startNodes(Path directory, int nodeCount, Map<String, String> settings) {
     for (int index = 0; index < nodeCount; index++) {
       servers.add(new NettyRpcServer(RpcOptions.create("secret")));
       registries.add(new SimpleMeterRegistry());
-      catalog.updateNode(
-          new NodeInfo(
-              "query-" + index,
-              Set.of(Role.QUERY),
-              "zone",
-              servers.get(index).getAddress(),
-              2,
-              NodeInfo.State.UP,
-              Map.of()));
+      catalog.updateNode(createNodeInfo(index, NodeInfo.State.UP));
     }
     RpcClient observedRpc =
         (address, method, request, timeout) -> {
@@ -89,7 +90,11 @@ final class TestCluster implements AutoCloseable {
               registries.get(index));
       services.add(
           QueryService.start(
-              node, catalog.createClient(nodeId), store, servers.get(index), observedRpc));
+              node,
+              catalog.createClient(nodeId),
+              store,
+              createStoppableServer(servers.get(index)),
+              observedRpc));
     }
   }
 
@@ -118,6 +123,69 @@ final class TestCluster implements AutoCloseable {
 
   SqlSession openSession() {
     return openSession(services.isEmpty() ? new ReferenceExecutor() : services.getFirst());
+  }
+
+  /**
+   * Closes the listener of the next node, other than the first, that receives {@code fatalMethod},
+   * once it has started the call and before it replies. Returns whether that has happened.
+   */
+  AtomicBoolean stopReceiverDuringCall(RpcMethod fatalMethod) {
+    AtomicBoolean isStopped = new AtomicBoolean();
+    isFatalCall = method -> method.equals(fatalMethod) && !isStopped.getAndSet(true);
+    return isStopped;
+  }
+
+  private RpcServer createStoppableServer(NettyRpcServer server) {
+    return new RpcServer() {
+      @Override
+      public void registerHandler(
+          RpcMethod method, Function<byte[], CompletableFuture<byte[]>> handler) {
+        server.registerHandler(
+            method,
+            request -> {
+              CompletableFuture<byte[]> reply = handler.apply(request);
+              if (server.equals(servers.getFirst()) || !isFatalCall.test(method)) {
+                return reply;
+              }
+              stoppedServers.add(server);
+              Thread.startVirtualThread(server::close);
+              return new CompletableFuture<>();
+            });
+      }
+
+      @Override
+      public String getAddress() {
+        return server.getAddress();
+      }
+    };
+  }
+
+  /** Blocks until no reachable node has reserved query memory, which includes held outputs. */
+  void waitUntilMemoryIsFree() throws InterruptedException {
+    for (int index = 0; index < servers.size(); index++) {
+      while (!stoppedServers.contains(servers.get(index))
+          && registries.get(index).get("loglake.query.memory.bytes").gauge().value() > 0) {
+        Thread.sleep(20);
+      }
+    }
+  }
+
+  /** Marks the coordinator as down, and blocks until unreachable nodes have dropped its outputs. */
+  void releaseOutputsOfStoppedNodes() throws InterruptedException {
+    catalog.updateNode(createNodeInfo(0, NodeInfo.State.DOWN));
+    stoppedServers.clear();
+    waitUntilMemoryIsFree();
+  }
+
+  private NodeInfo createNodeInfo(int index, NodeInfo.State state) {
+    return new NodeInfo(
+        "query-" + index,
+        Set.of(Role.QUERY),
+        "zone",
+        servers.get(index).getAddress(),
+        2,
+        state,
+        Map.of());
   }
 
   SqlSession openReferenceSession() {

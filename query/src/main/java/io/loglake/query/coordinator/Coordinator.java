@@ -11,6 +11,7 @@ import io.loglake.query.plan.Fragmenter;
 import io.loglake.query.plan.StageEvaluator;
 import io.loglake.query.plan.StagePrinter;
 import io.loglake.query.worker.MemoryPool;
+import io.loglake.query.worker.Worker;
 import io.loglake.rpc.RpcClient;
 import java.time.Duration;
 import java.util.List;
@@ -35,6 +36,7 @@ public final class Coordinator implements PlanExecutor {
       Catalog catalog,
       LayoutService layouts,
       WorkerRouter router,
+      CombinerRouter combiners,
       RpcClient rpc,
       MemoryPool memory,
       Executor threads,
@@ -44,6 +46,7 @@ public final class Coordinator implements PlanExecutor {
       Catalog catalog,
       LayoutService layouts,
       WorkerRouter router,
+      CombinerRouter combiners,
       RpcClient rpc,
       MemoryPool memory,
       int maxQueryCount) {
@@ -52,6 +55,7 @@ public final class Coordinator implements PlanExecutor {
             catalog,
             layouts,
             router,
+            combiners,
             rpc,
             memory,
             Executors.newVirtualThreadPerTaskExecutor(),
@@ -61,23 +65,29 @@ public final class Coordinator implements PlanExecutor {
     lookupPermits = new Semaphore(maxQueryCount, true);
   }
 
+  /** Returns the combiner of this node, which shares this coordinator's view of the workers. */
+  public Combiner createCombiner(Worker localWorker) {
+    return new Combiner(services, localWorker);
+  }
+
   public int getRunningQueryCount() {
     return 2 * maxQueryCount - scanPermits.availablePermits() - lookupPermits.availablePermits();
   }
 
   @Override
   public Execution startQuery(Request request) {
-    Semaphore permits;
+    boolean isLookup;
     try (CatalogSnapshot snapshot = services.catalog().openSnapshot(request.snapshotId())) {
-      permits = Fragmenter.isLookup(request.plan(), snapshot) ? lookupPermits : scanPermits;
+      isLookup = Fragmenter.isLookup(request.plan(), snapshot);
     }
+    Semaphore permits = isLookup ? lookupPermits : scanPermits;
     if (!Uninterruptibles.tryAcquireUninterruptibly(permits, ADMISSION_TIMEOUT)) {
       throw new LogLakeException(
           ErrorCode.OVERLOADED,
           "Too many queries are running on this node; retry later: query.max_concurrency="
               + maxQueryCount);
     }
-    return new QueryExecution(request, services, permits::release);
+    return new QueryExecution(request, services, isLookup, permits::release);
   }
 
   @Override

@@ -3,7 +3,6 @@ package io.loglake.query.coordinator;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
-import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.PlanExecutor;
@@ -12,6 +11,7 @@ import io.loglake.query.layout.ShardLayout;
 import io.loglake.query.plan.Fragmenter;
 import io.loglake.query.plan.Stage;
 import io.loglake.query.worker.ConcatenatedStream;
+import io.loglake.query.worker.Protocol;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ final class QueryExecution implements PlanExecutor.Execution {
 
   private final PlanExecutor.Request request;
   private final Coordinator.Services services;
+  private final Executor stageThreads;
   private final Runnable onClose;
   private final Duration timeout;
   private final long startNanos = System.nanoTime();
@@ -49,10 +51,13 @@ final class QueryExecution implements PlanExecutor.Execution {
   private final Map<Long, ShardLayout> layoutByTable = new ConcurrentHashMap<>();
   private final AtomicBoolean isClosed = new AtomicBoolean();
   private @Nullable BatchStream rows;
-  private String slowestNodeId = "none";
-  private long slowestTaskNanos;
 
-  QueryExecution(PlanExecutor.Request request, Coordinator.Services services, Runnable onClose) {
+  QueryExecution(
+      PlanExecutor.Request request,
+      Coordinator.Services services,
+      boolean isLookup,
+      Runnable onClose) {
+    stageThreads = isLookup ? Runnable::run : services.threads();
     this.request = request;
     this.services = services;
     this.onClose = onClose;
@@ -133,16 +138,16 @@ final class QueryExecution implements PlanExecutor.Execution {
         .plus(CALL_TIMEOUT_MARGIN);
   }
 
-  synchronized void recordTask(NodeInfo node, long durationNanos) {
-    if (durationNanos > slowestTaskNanos) {
-      slowestTaskNanos = durationNanos;
-      slowestNodeId = node.nodeId();
-    }
+  /** Returns where stages run. Those of a lookup run on the thread that needs their rows. */
+  Executor getStageThreads() {
+    return stageThreads;
   }
 
   @Override
-  public synchronized String describeSlowestTask() {
-    return "%s, %.1f ms".formatted(slowestNodeId, slowestTaskNanos / 1e6);
+  public String describeSlowestTask() {
+    Protocol.TaskTime task =
+        attempts.isEmpty() ? TaskSender.NO_TASK : attempts.getLast().getSlowestTask();
+    return "%s, %.1f ms".formatted(task.nodeId(), task.durationNanos() / 1e6);
   }
 
   @Override

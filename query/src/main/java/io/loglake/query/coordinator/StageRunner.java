@@ -1,5 +1,6 @@
 package io.loglake.query.coordinator;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
@@ -13,6 +14,7 @@ import io.loglake.engine.plan.PlanNode;
 import io.loglake.query.layout.ShardLayout;
 import io.loglake.query.plan.Fragmenter;
 import io.loglake.query.plan.Placement;
+import io.loglake.query.plan.Ranking;
 import io.loglake.query.plan.Stage;
 import io.loglake.query.plan.StageEvaluator;
 import io.loglake.query.plan.StageInput;
@@ -23,6 +25,7 @@ import io.loglake.query.worker.Protocol.OutputLocation;
 import io.loglake.query.worker.Protocol.TaskInput;
 import io.loglake.query.worker.QueryAccount;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,7 +36,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the stages of one attempt of a query, independent stages concurrently. */
@@ -52,6 +54,7 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
   private final QueryExecution query;
   private final Coordinator.Services services;
   private final QueryAccount account;
+  private final String attemptId;
   private final TaskSender sender;
   private final Map<Stage, CompletableFuture<List<TaskResult>>> resultsByStage =
       new ConcurrentHashMap<>();
@@ -60,7 +63,23 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
     this.query = query;
     this.services = services;
     account = new QueryAccount(services.memory());
-    sender = new TaskSender(query, services, account);
+    attemptId = Long.toHexString(ThreadLocalRandom.current().nextLong());
+    sender = new TaskSender(services, account);
+  }
+
+  /** Creates a runner in the attempt of {@code parent} that has the results of some stages. */
+  private StageRunner(StageRunner parent, Map<Stage, List<TaskResult>> results) {
+    query = parent.query;
+    services = parent.services;
+    account = parent.account;
+    attemptId = parent.attemptId;
+    sender = parent.sender;
+    results.forEach(
+        (stage, rows) -> resultsByStage.put(stage, CompletableFuture.completedFuture(rows)));
+  }
+
+  Protocol.TaskTime getSlowestTask() {
+    return sender.getSlowestTask();
   }
 
   QueryAccount getAccount() {
@@ -97,64 +116,83 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
     if (input instanceof StageInput.Constant constant) {
       return BatchStream.of(constant.batches());
     }
-    return new ConcatenatedStream(
-        awaitResults(input.producers()).stream()
-            .<Supplier<BatchStream>>map(
-                result ->
-                    () -> {
-                      OutputLocation location = result.location();
-                      return location == null
-                          ? BatchStream.of(result.rows())
-                          : new OutputReader(
-                              services.rpc(), location, null, query.getRemainingTimeout(), account);
-                    })
-            .toList(),
-        MAX_PARALLEL_FETCH_COUNT);
+    List<Supplier<BatchStream>> streams = new ArrayList<>();
+    List<TaskResult> results = awaitResults(input.producers());
+    streams.add(() -> BatchStream.of(TaskResult.listRows(results)));
+    for (OutputLocation location : TaskResult.listLocations(results)) {
+      streams.add(
+          () ->
+              new OutputReader(
+                  services.rpc(), location, null, query.getRemainingTimeout(), account));
+    }
+    return new ConcatenatedStream(streams, MAX_PARALLEL_FETCH_COUNT);
   }
 
   private void startProducers(Stage stage, boolean isStreamed) {
-    stage.getInputs().values().forEach(input -> startStages(input.producers(), isStreamed));
+    stage
+        .getInputs()
+        .values()
+        .forEach(
+            input -> input.producers().forEach(producer -> startStage(producer, isStreamed, null)));
   }
 
-  /**
-   * Starts the stages that have not run yet. A streamed output can be read once, by the
-   * coordinator.
-   */
-  private List<CompletableFuture<List<TaskResult>>> startStages(
-      List<Stage> stages, boolean isStreamed) {
-    return stages.stream()
-        .map(
-            stage ->
-                resultsByStage.computeIfAbsent(
-                    stage,
-                    _ ->
-                        CompletableFuture.supplyAsync(
-                                () -> runStage(stage, isStreamed), services.threads())
-                            .whenComplete(
-                                (_, failure) -> {
-                                  if (failure != null) {
-                                    account.cancel(LogLakeException.from(failure));
-                                  }
-                                })))
-        .toList();
+  /** Starts a stage unless it has run. A streamed output can be read once, by the coordinator. */
+  @CanIgnoreReturnValue
+  private CompletableFuture<List<TaskResult>> startStage(
+      Stage stage, boolean isStreamed, @Nullable Ranking ranking) {
+    CompletableFuture<List<TaskResult>> results = new CompletableFuture<>();
+    CompletableFuture<List<TaskResult>> earlierResults = resultsByStage.putIfAbsent(stage, results);
+    if (earlierResults != null) {
+      return earlierResults;
+    }
+    var _ =
+        results
+            .completeAsync(() -> runStage(stage, isStreamed, ranking), query.getStageThreads())
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure != null) {
+                    account.cancel(LogLakeException.from(failure));
+                  }
+                });
+    return results;
   }
 
   private List<TaskResult> awaitResults(List<Stage> stages) {
-    return startStages(stages, false).stream()
-        .flatMap(results -> account.await(results).stream())
+    stages.forEach(stage -> startStage(stage, false, null));
+    return stages.stream()
+        .flatMap(stage -> account.await(startStage(stage, false, null)).stream())
         .toList();
   }
 
-  private List<TaskResult> runStage(Stage stage, boolean isStreamed) {
+  private List<TaskResult> runStage(Stage stage, boolean isStreamed, @Nullable Ranking ranking) {
     return switch (stage.getPlacement()) {
       case Placement.Coordinator _ -> runLocally(stage);
-      case Placement.Shards shards -> runOnShards(stage, shards, isStreamed);
-      case Placement.HashPartitions _ -> runOnPartitions(stage, isStreamed);
+      case Placement.TopGroups top -> runOnTopGroups(stage, top);
+      case Placement.Shards shards -> runOnShards(stage, shards, isStreamed, ranking);
+      case Placement.HashPartitions _ -> runOnPartitions(stage, isStreamed, ranking);
     };
   }
 
   private List<TaskResult> runLocally(Stage stage) {
-    return List.of(new TaskResult(readAccounted(openLocally(stage)), null));
+    return List.of(TaskResult.of(readAccounted(openLocally(stage))));
+  }
+
+  /**
+   * Runs the stage on the candidate groups, and on all groups if that does not decide its result.
+   */
+  private List<TaskResult> runOnTopGroups(Stage stage, Placement.TopGroups top) {
+    top.sources().forEach(source -> startStage(source.stage(), false, source.ranking()));
+    CandidateGroups candidates =
+        CandidateGroups.trySelect(top, source -> awaitResults(List.of(source)), account);
+    if (candidates != null) {
+      List<TaskResult> results =
+          new StageRunner(this, candidates.fetchRows(services.rpc(), query.getRemainingTimeout()))
+              .runLocally(stage);
+      if (candidates.isFinal(TaskResult.listRows(results))) {
+        return results;
+      }
+    }
+    return runLocally(stage);
   }
 
   private List<Batch> readAccounted(BatchStream stream) {
@@ -170,7 +208,7 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
   }
 
   private List<TaskResult> runOnShards(
-      Stage stage, Placement.Shards placement, boolean isStreamed) {
+      Stage stage, Placement.Shards placement, boolean isStreamed, @Nullable Ranking ranking) {
     long tableId = placement.getTableId();
     List<ShardLayout.Entry> entries = query.getLayout(tableId).selectEntries(placement);
     Set<Integer> buckets = placement.buckets();
@@ -180,35 +218,14 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
     if (entries.isEmpty()) {
       return List.of();
     }
-    TaskSender.Template template =
-        createTemplates(stage, tableId, 1, Fragmenter.isLookup(buckets), isStreamed).getFirst();
-    return new TaskGroup<>(
-            new TaskGroup.Transport<ShardLayout.Entry>() {
-              @Override
-              public @Nullable NodeInfo selectNode(
-                  ShardLayout.Entry entry, Set<String> excludedNodeIds) {
-                return template.isLookup()
-                    ? services.router().selectNode(entry, excludedNodeIds)
-                    : services.router().selectNodeByLoad(tableId, entry, excludedNodeIds);
-              }
-
-              @Override
-              public CompletableFuture<TaskResult> runTask(
-                  NodeInfo node, List<ShardLayout.Entry> units, int taskCount) {
-                return sender.sendTask(
-                    node,
-                    template,
-                    units.stream().map(ShardLayout.Entry::shard).toList(),
-                    taskCount);
-              }
-            },
-            account,
-            services.hedgePermits(),
-            services.router()::isStalled)
-        .runUnits(entries);
+    return sender.runOnShards(
+        createTemplates(stage, tableId, 1, Fragmenter.isLookup(buckets), isStreamed, ranking)
+            .getFirst(),
+        entries);
   }
 
-  private List<TaskResult> runOnPartitions(Stage stage, boolean isStreamed) {
+  private List<TaskResult> runOnPartitions(
+      Stage stage, boolean isStreamed, @Nullable Ranking ranking) {
     startProducers(stage, false);
     List<TaskResult> inputs =
         stage.getInputs().values().stream()
@@ -216,8 +233,8 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
             .flatMap(input -> awaitResults(input.producers()).stream())
             .toList();
     long sizeBytes = inputs.stream().mapToLong(TaskResult::getSizeBytes).sum();
-    if (sizeBytes <= MIN_PARTITION_BYTES
-        || inputs.stream().allMatch(result -> result.location() == null)) {
+    int heldOutputCount = TaskResult.listLocations(inputs).size();
+    if (sizeBytes <= MIN_PARTITION_BYTES || heldOutputCount == 0) {
       return runLocally(stage);
     }
     List<NodeInfo> workers = services.router().findCandidates(Set.of());
@@ -226,100 +243,85 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
             workers.stream().mapToInt(NodeInfo::coreCount).sum(),
             Math.ceilDiv(
                 sizeBytes,
-                Math.max(MIN_PARTITION_BYTES, PARTITION_BYTES_PER_PRODUCER * inputs.size())));
+                Math.max(MIN_PARTITION_BYTES, PARTITION_BYTES_PER_PRODUCER * heldOutputCount)));
     int partitionCount = (int) Math.max(parallelCount, sizeBytes / MAX_PARTITION_BYTES + 1);
-    List<TaskSender.Template> templates =
-        createTemplates(stage, 0, partitionCount, false, isStreamed);
-    int firstWorkerIndex = ThreadLocalRandom.current().nextInt(workers.size());
-    return new TaskGroup<>(
-            new TaskGroup.Transport<Integer>() {
-              @Override
-              public @Nullable NodeInfo selectNode(Integer partition, Set<String> excludedNodeIds) {
-                List<NodeInfo> candidates =
-                    excludedNodeIds.isEmpty()
-                        ? workers
-                        : services.router().findCandidates(excludedNodeIds);
-                return candidates.isEmpty()
-                    ? null
-                    : candidates.get((firstWorkerIndex + partition) % candidates.size());
-              }
-
-              @Override
-              public boolean canShareTask() {
-                return false;
-              }
-
-              @Override
-              public CompletableFuture<TaskResult> runTask(
-                  NodeInfo node, List<Integer> partitions, int taskCount) {
-                return sender.sendTask(
-                    node, templates.get(partitions.getFirst()), List.of(), taskCount);
-              }
-            },
-            account,
-            services.hedgePermits(),
-            services.router()::isStalled)
-        .runUnits(IntStream.range(0, partitionCount).boxed().toList());
+    return sender.runOnPartitions(
+        createTemplates(stage, 0, partitionCount, false, isStreamed, ranking), workers);
   }
 
   /** Encodes the fragment and the inputs of {@code stage} for each of its hash partitions. */
   private List<TaskSender.Template> createTemplates(
-      Stage stage, long tableId, int partitionCount, boolean isLookup, boolean isStreamed) {
+      Stage stage,
+      long tableId,
+      int partitionCount,
+      boolean isLookup,
+      boolean isStreamed,
+      @Nullable Ranking ranking) {
     startProducers(stage, false);
-    byte[] fragment = Json.encode(stage.getFragment());
-    List<TaskSender.Template> templates =
-        Stream.generate(
-                () ->
-                    new TaskSender.Template(
-                        tableId,
-                        new ArrayList<>(),
-                        new ArrayList<>(List.of(fragment)),
-                        isLookup,
-                        isStreamed))
-            .limit(partitionCount)
+    byte[] fragment = Protocol.compressFrame(Json.encode(stage.getFragment()));
+    List<List<EncodedInput>> inputs =
+        stage.getInputs().entrySet().stream()
+            .map(input -> encodeInput(input.getKey(), input.getValue(), partitionCount))
             .toList();
-    stage
-        .getInputs()
-        .forEach(
-            (inputId, input) -> {
-              if (input
-                  instanceof
-                  StageInput.Partitioned(List<Stage> producers, List<Integer> keyColumns)) {
-                List<TaskResult> results = awaitResults(producers);
-                List<OutputLocation> locations =
-                    results.stream()
-                        .flatMap(result -> Stream.ofNullable(result.location()))
-                        .toList();
-                List<List<Batch>> partitions =
-                    Protocol.partitionRows(
-                        results.stream().flatMap(result -> result.rows().stream()).toList(),
-                        keyColumns,
-                        partitionCount);
-                for (int index = 0; index < partitionCount; index++) {
-                  templates
-                      .get(index)
-                      .inputs()
-                      .add(
-                          new TaskInput(
-                              inputId,
-                              locations,
-                              new Protocol.Partition(keyColumns, index, partitionCount)));
-                  templates.get(index).frames().add(BatchCodec.encode(partitions.get(index)));
-                }
-              } else {
-                byte[] rows = BatchCodec.encode(readAccounted(openInput(input)));
-                for (TaskSender.Template template : templates) {
-                  template.inputs().add(new TaskInput(inputId, List.of(), null));
-                  template.frames().add(rows);
-                }
-              }
-            });
+    List<TaskSender.Template> templates = new ArrayList<>();
+    for (int index = 0; index < partitionCount; index++) {
+      List<TaskInput> taskInputs = new ArrayList<>();
+      List<byte[]> frames = new ArrayList<>(List.of(fragment));
+      for (List<EncodedInput> partitions : inputs) {
+        taskInputs.add(partitions.get(index).input);
+        frames.add(partitions.get(index).rows);
+      }
+      Protocol.TaskRequest request =
+          new Protocol.TaskRequest(
+              attemptId,
+              services.router().getLocalNodeId(),
+              query.getSnapshotId(),
+              tableId,
+              List.of(),
+              taskInputs,
+              query.getAgeMillis(),
+              query.getRemainingTimeout().toMillis(),
+              0,
+              isLookup,
+              isStreamed,
+              ranking);
+      templates.add(new TaskSender.Template(request, frames, System.nanoTime()));
+    }
     return templates;
   }
+
+  /** Returns {@code input} as each hash partition reads it. */
+  private List<EncodedInput> encodeInput(int inputId, StageInput input, int partitionCount) {
+    if (!(input
+        instanceof StageInput.Partitioned(List<Stage> producers, List<Integer> keyColumns))) {
+      return Collections.nCopies(
+          partitionCount,
+          new EncodedInput(
+              new TaskInput(inputId, List.of(), null),
+              BatchCodec.encode(readAccounted(openInput(input)))));
+    }
+    List<TaskResult> results = awaitResults(producers);
+    List<OutputLocation> locations = TaskResult.listLocations(results);
+    List<List<Batch>> partitions =
+        Protocol.partitionRows(TaskResult.listRows(results), keyColumns, partitionCount);
+    return IntStream.range(0, partitionCount)
+        .mapToObj(
+            index ->
+                new EncodedInput(
+                    new TaskInput(
+                        inputId,
+                        locations,
+                        new Protocol.Partition(keyColumns, index, partitionCount)),
+                    BatchCodec.encode(partitions.get(index))))
+        .toList();
+  }
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record EncodedInput(TaskInput input, byte[] rows) {}
 
   @Override
   public void close() {
     account.close();
-    sender.releaseOutputs();
+    sender.releaseOutputs(attemptId);
   }
 }

@@ -5,100 +5,265 @@ import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.table.Shard;
+import io.loglake.core.vector.Batch;
 import io.loglake.engine.QueryContext;
+import io.loglake.query.layout.ShardLayout;
+import io.loglake.query.worker.HeldOutputs;
 import io.loglake.query.worker.Protocol;
-import io.loglake.query.worker.Protocol.TaskInput;
+import io.loglake.query.worker.Protocol.TaskRequest;
 import io.loglake.query.worker.Protocol.TaskResponse;
+import io.loglake.query.worker.Protocol.TaskTime;
 import io.loglake.query.worker.QueryAccount;
+import io.loglake.query.worker.TaskOutput;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BinaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the tasks of one query attempt, accounts for their replies and releases their outputs.
  * Thread-safe.
  */
 final class TaskSender {
-  private static final int MIN_INLINE_BYTES = 48 << 10;
-  private static final int INLINE_BYTES_PER_STAGE = 2 << 20;
-  private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(30);
+  static final TaskTime NO_TASK = new TaskTime("none", 0);
 
-  private final QueryExecution query;
+  /** What a combiner receives in replies, and a coordinator from all combiners. */
+  static final int INLINE_BYTES_PER_LEVEL = 8 << 20;
+
+  private static final int INLINE_BYTES_PER_STAGE = 2 << 20;
+  private static final int MIN_INLINE_BYTES = 48 << 10;
+
   private final Coordinator.Services services;
   private final QueryAccount account;
-  private final String attemptId = Long.toHexString(ThreadLocalRandom.current().nextLong());
-  private final Set<String> outputAddresses = ConcurrentHashMap.newKeySet();
+  private final AtomicReference<TaskTime> slowestTask = new AtomicReference<>(NO_TASK);
+
+  /** For each node that must release outputs, the other nodes that it passes the request on to. */
+  private final Map<String, Set<String>> holdersByAddress = new ConcurrentHashMap<>();
 
   /**
-   * What the tasks of a stage have in common. {@code frames} are the fragment and the rows of
-   * {@code inputs}.
+   * What the tasks of a stage have in common.
+   *
+   * @param request the request at {@code createdNanos}, without shards
+   * @param frames the fragment and the rows of the request's inputs
    */
-  record Template(
-      long tableId,
-      List<TaskInput> inputs,
-      List<byte[]> frames,
-      boolean isLookup,
-      boolean isStreamed) {}
+  record Template(TaskRequest request, List<byte[]> frames, long createdNanos) {
+    TaskRequest createRequest(List<Shard> shards, int inlineBytes) {
+      return request.assignShards(
+          shards,
+          TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - createdNanos),
+          Math.max(MIN_INLINE_BYTES, inlineBytes));
+    }
+  }
 
-  TaskSender(QueryExecution query, Coordinator.Services services, QueryAccount account) {
-    this.query = query;
+  TaskSender(Coordinator.Services services, QueryAccount account) {
     this.services = services;
     this.account = account;
   }
 
-  CompletableFuture<TaskResult> sendTask(
-      NodeInfo node, Template template, List<Shard> shards, int taskCount) {
+  TaskTime getSlowestTask() {
+    return Objects.requireNonNull(slowestTask.get());
+  }
+
+  /**
+   * Runs a stage once for each of {@code entries}, in a large cluster through combiners. Blocks.
+   */
+  List<TaskResult> runOnShards(Template template, List<ShardLayout.Entry> entries) {
+    List<CombinerRouter.Group> groups = services.combiners().groupEntries(entries);
+    if (groups.isEmpty()) {
+      return runOnWorkers(template, entries, INLINE_BYTES_PER_STAGE);
+    }
+    return runUnits(
+        groups,
+        new TaskGroup.Transport<>() {
+          @Override
+          public @Nullable NodeInfo selectNode(
+              CombinerRouter.Group group, Set<String> excludedNodeIds) {
+            return services.combiners().selectCombiner(group, excludedNodeIds);
+          }
+
+          @Override
+          public boolean canShareTask() {
+            return false;
+          }
+
+          @Override
+          public CompletableFuture<TaskResult> runTask(
+              NodeInfo node, List<CombinerRouter.Group> units, int taskCount) {
+            return sendGroupTask(
+                node, template, units.getFirst(), INLINE_BYTES_PER_LEVEL / groups.size());
+          }
+        });
+  }
+
+  /** Sends each worker one task for its share of {@code entries}. Blocks. */
+  List<TaskResult> runOnWorkers(
+      Template template, List<ShardLayout.Entry> entries, int inlineBytes) {
+    return runUnits(
+        entries,
+        new TaskGroup.Transport<>() {
+          @Override
+          public @Nullable NodeInfo selectNode(
+              ShardLayout.Entry entry, Set<String> excludedNodeIds) {
+            return template.request.isLookup()
+                ? services.router().selectNode(entry, excludedNodeIds)
+                : services
+                    .router()
+                    .selectNodeByLoad(template.request.tableId(), entry, excludedNodeIds);
+          }
+
+          @Override
+          public CompletableFuture<TaskResult> runTask(
+              NodeInfo node, List<ShardLayout.Entry> units, int taskCount) {
+            return sendTask(
+                node,
+                template,
+                units.stream().map(ShardLayout.Entry::shard).toList(),
+                inlineBytes / taskCount);
+          }
+        });
+  }
+
+  /** Runs one task for each of {@code partitions}, on {@code workers} in turn. Blocks. */
+  List<TaskResult> runOnPartitions(List<Template> partitions, List<NodeInfo> workers) {
+    int firstWorkerIndex = ThreadLocalRandom.current().nextInt(workers.size());
+    return runUnits(
+        IntStream.range(0, partitions.size()).boxed().toList(),
+        new TaskGroup.Transport<>() {
+          @Override
+          public @Nullable NodeInfo selectNode(Integer partition, Set<String> excludedNodeIds) {
+            List<NodeInfo> candidates =
+                excludedNodeIds.isEmpty()
+                    ? workers
+                    : services.router().findCandidates(excludedNodeIds);
+            return candidates.isEmpty()
+                ? null
+                : candidates.get((firstWorkerIndex + partition) % candidates.size());
+          }
+
+          @Override
+          public boolean canShareTask() {
+            return false;
+          }
+
+          @Override
+          public CompletableFuture<TaskResult> runTask(
+              NodeInfo node, List<Integer> units, int taskCount) {
+            return sendTask(
+                node,
+                partitions.get(units.getFirst()),
+                List.of(),
+                INLINE_BYTES_PER_STAGE / taskCount);
+          }
+        });
+  }
+
+  /** Tells all nodes that may hold outputs of {@code queryId} to drop them. */
+  void releaseOutputs(String queryId) {
+    holdersByAddress.forEach(
+        (address, holders) ->
+            HeldOutputs.sendRelease(
+                services.rpc(), address, new Protocol.ReleaseRequest(queryId, holders)));
+  }
+
+  private <U> List<TaskResult> runUnits(List<U> units, TaskGroup.Transport<U> transport) {
+    return new TaskGroup<>(
+            transport, account, services.hedgePermits(), services.router()::isStalled)
+        .runUnits(units);
+  }
+
+  private CompletableFuture<TaskResult> sendTask(
+      NodeInfo worker, Template template, List<Shard> shards, int inlineBytes) {
     long startNanos = System.nanoTime();
-    Duration timeout = query.getRemainingTimeout();
-    Protocol.TaskRequest request =
-        new Protocol.TaskRequest(
-            attemptId,
-            services.router().getLocalNodeId(),
-            query.getSnapshotId(),
-            template.tableId,
-            shards,
-            template.inputs,
-            query.getAgeMillis(),
-            timeout.toMillis(),
-            Math.max(MIN_INLINE_BYTES, INLINE_BYTES_PER_STAGE / taskCount),
-            template.isLookup,
-            template.isStreamed);
-    CompletableFuture<byte[]> call =
-        services.router().sendTask(node, Protocol.encodeMessage(request, template.frames), timeout);
+    TaskRequest request = template.createRequest(shards, inlineBytes);
+    return receiveResult(
+        worker,
+        List.of(),
+        request,
+        startNanos,
+        services
+            .router()
+            .sendTask(
+                worker,
+                Protocol.encodeMessage(request, template.frames),
+                Duration.ofMillis(request.timeoutMillis())));
+  }
+
+  private CompletableFuture<TaskResult> sendGroupTask(
+      NodeInfo combiner, Template template, CombinerRouter.Group group, int inlineBytes) {
+    long startNanos = System.nanoTime();
+    TaskRequest request = template.createRequest(List.of(), inlineBytes);
+    byte[] header =
+        Protocol.compressFrame(
+            Json.encode(new Protocol.GroupTaskRequest(request, group.entries())));
+    return receiveResult(
+        combiner,
+        group.members(),
+        request,
+        startNanos,
+        services
+            .rpc()
+            .call(
+                combiner.rpcAddress(),
+                Protocol.RUN_GROUP_TASK,
+                Protocol.joinFrames(header, template.frames),
+                Duration.ofMillis(request.timeoutMillis())));
+  }
+
+  /** {@code members} are the workers that {@code node} passes the task on to. */
+  private CompletableFuture<TaskResult> receiveResult(
+      NodeInfo node,
+      List<NodeInfo> members,
+      TaskRequest request,
+      long startNanos,
+      CompletableFuture<byte[]> call) {
     CompletableFuture<TaskResult> result =
         call.handle(
             (reply, failure) -> {
-              if (failure != null) {
-                outputAddresses.add(node.rpcAddress());
-                LogLakeException cause = LogLakeException.from(failure);
-                if (cause.getErrorCode() == ErrorCode.UNAVAILABLE) {
-                  services.router().recordFailure(node);
-                }
-                throw cause;
+              if (failure == null) {
+                return readReply(
+                    node,
+                    request.tableId(),
+                    ByteBuffer.wrap(reply),
+                    System.nanoTime() - startNanos);
               }
-
-              query.recordTask(node, System.nanoTime() - startNanos);
-              return readReply(node, template.tableId, ByteBuffer.wrap(reply));
+              LogLakeException cause = LogLakeException.from(failure);
+              if (cause.getErrorCode() == ErrorCode.UNAVAILABLE) {
+                services.router().recordFailure(node);
+              }
+              throw cause;
             });
     var _ =
         result.whenComplete(
-            (_, _) -> {
-              if (!call.isDone()) {
-                outputAddresses.add(node.rpcAddress());
+            (_, failure) -> {
+              if (failure != null) {
+                // The task may have left outputs that no reply has named.
+                addHolders(node.rpcAddress(), members.stream().map(NodeInfo::rpcAddress));
                 call.cancel(false);
               }
             });
     return result;
   }
 
-  private TaskResult readReply(NodeInfo node, long tableId, ByteBuffer reply) {
+  private TaskResult readReply(NodeInfo node, long tableId, ByteBuffer reply, long durationNanos) {
     account.addCount(QueryContext.Counter.EXCHANGE_BYTES, reply.remaining());
     TaskResponse response = Protocol.readJson(reply, TaskResponse.class);
     services.router().recordLoad(node, tableId, response.load());
+    slowestTask.accumulateAndGet(
+        Objects.requireNonNullElse(
+            response.slowestTask(), new TaskTime(node.nodeId(), durationNanos)),
+        BinaryOperator.maxBy(Comparator.comparingLong(TaskTime::durationNanos)));
     for (QueryContext.Counter counter : QueryContext.Counter.values()) {
       account.addCount(counter, response.counts().get(counter.ordinal()));
     }
@@ -106,27 +271,18 @@ final class TaskSender {
     if (failure != null) {
       throw new LogLakeException(failure.errorCode(), failure.message());
     }
-    Protocol.OutputLocation location = response.output();
-    if (location != null) {
-      outputAddresses.add(location.address());
-      return new TaskResult(List.of(), location);
+    if (!response.outputs().isEmpty()) {
+      addHolders(
+          node.rpcAddress(), response.outputs().stream().map(Protocol.OutputLocation::address));
     }
-    TaskResult result = new TaskResult(Protocol.readRows(reply), null);
-    account.reserveMemory(result.getSizeBytes());
-    return result;
+    List<Batch> rows = Protocol.readRows(reply);
+    account.reserveMemory(Protocol.computeSizeBytes(rows));
+    return new TaskResult(
+        rows, response.outputs(), node.rpcAddress(), TaskOutput.readBounds(reply));
   }
 
-  /**
-   * Tells workers to drop their outputs. A worker that misses the message drops them after a
-   * timeout.
-   */
-  void releaseOutputs() {
-    outputAddresses.forEach(
-        address -> {
-          var _ =
-              services
-                  .rpc()
-                  .call(address, Protocol.RELEASE_QUERY, Json.encode(attemptId), RELEASE_TIMEOUT);
-        });
+  private void addHolders(String address, Stream<String> holders) {
+    holders.forEach(
+        holdersByAddress.computeIfAbsent(address, _ -> ConcurrentHashMap.newKeySet())::add);
   }
 }

@@ -14,7 +14,12 @@ public final class NodeGroups {
 
   /** Returns the index of the group of {@code nodeId} among {@code nodeCount} query nodes. */
   public static int findGroupIndex(String nodeId, int nodeCount) {
-    int groupCount = IntMath.ceilingPowerOfTwo(Math.ceilDiv(nodeCount, MAX_MEAN_GROUP_SIZE));
+    return findGroupIndex(nodeId, nodeCount, MAX_MEAN_GROUP_SIZE);
+  }
+
+  /** Like {@link #findGroupIndex(String, int)}, for groups of another size. */
+  public static int findGroupIndex(String nodeId, int nodeCount, int maxMeanGroupSize) {
+    int groupCount = IntMath.ceilingPowerOfTwo(Math.ceilDiv(nodeCount, maxMeanGroupSize));
     return HashCommon.murmurHash3(nodeId.hashCode()) & (groupCount - 1);
   }
 }

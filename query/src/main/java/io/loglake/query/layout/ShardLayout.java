@@ -4,12 +4,16 @@ import com.github.luben.zstd.Zstd;
 import io.loglake.core.Json;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Shard;
+import io.loglake.core.table.TimeRange;
 import io.loglake.query.plan.Placement;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * The shards of one table and the query nodes that cache them. Any node can answer for any shard,
@@ -36,6 +40,11 @@ public record ShardLayout(List<Entry> entries, boolean isInUse) {
   public List<Entry> selectEntries(Placement.Shards placement) {
     Set<Integer> buckets = placement.buckets();
     TreeSet<Integer> sortedBuckets = buckets == null ? null : new TreeSet<>(buckets);
+    Map<BucketRange, TimeRange> timesByHotBucket = new HashMap<>();
+    Predicate<Shard> hasMatchingTimes =
+        stripe ->
+            stripe.overlapsTimes(
+                timesByHotBucket.computeIfAbsent(stripe.buckets(), placement::findTimes));
     List<Entry> selected = new ArrayList<>();
     for (Entry entry : entries) {
       Shard shard = entry.shard();
@@ -47,9 +56,9 @@ public record ShardLayout(List<Entry> entries, boolean isInUse) {
       if (bucket != null
           && bucket < shard.buckets().end()
           && switch (placement.selection()) {
-            case ALL -> true;
+            case ALL -> !isStripe || hasMatchingTimes.test(shard);
             case WITHOUT_STRIPES -> !isStripe;
-            case ONLY_STRIPES -> isStripe;
+            case ONLY_STRIPES -> isStripe && hasMatchingTimes.test(shard);
             case WHOLE_BUCKETS -> shard.stripeIndex() == 0;
           }) {
         selected.add(

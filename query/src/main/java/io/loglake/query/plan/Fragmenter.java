@@ -4,6 +4,7 @@ import com.google.common.math.LongMath;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TableSnapshot;
+import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.Batch;
 import io.loglake.engine.AggregateSplit;
 import io.loglake.engine.AggregateSplitter;
@@ -35,6 +36,7 @@ public final class Fragmenter {
   private final List<List<Batch>> constantInputs;
   private final StageBuilder builder;
   private final JoinFragmenter joinFragmenter;
+  private final TopGroupsMatcher topGroups = new TopGroupsMatcher();
 
   private Fragmenter(
       CatalogSnapshot snapshot,
@@ -100,7 +102,7 @@ public final class Fragmenter {
       case PlanNode.Project project -> distribute(project.input()).append(node);
       case PlanNode.Aggregate aggregate ->
           distributeAggregate(aggregate, distribute(aggregate.input()));
-      case PlanNode.Sort sort -> distributeSort(sort, distribute(sort.input()));
+      case PlanNode.Sort sort -> pruneGroups(sort, distributeSort(sort, distribute(sort.input())));
       case PlanNode.Window window ->
           partitionBy(distribute(window.input()), window.partitionColumns()).append(node);
       case PlanNode.Join join ->
@@ -113,10 +115,11 @@ public final class Fragmenter {
   private Relation distributeScan(PlanNode.TableScan scan, @Nullable Expression predicate) {
     TableSnapshot table = snapshot.findTable(scan.tableId()).orElseThrow();
     TableSchema schema = table.getDefinition().schema();
-    Set<Integer> buckets = ScanPredicates.extract(schema, scan.columns(), predicate).getBuckets();
+    ScanPredicates predicates = ScanPredicates.extract(schema, scan.columns(), predicate);
     return new Relation(
         scan,
-        new Placement.Shards(table, buckets, Placement.Selection.ALL),
+        new Placement.Shards(
+            table, predicates.getBuckets(), predicates.times(), Placement.Selection.ALL),
         Map.of(),
         List.of(StageBuilder.findKeyColumns(scan, schema)),
         false);
@@ -144,19 +147,23 @@ public final class Fragmenter {
                 call ->
                     call.distinct()
                         && !Collections.disjoint(call.arguments(), input.getDisjointColumns()));
-    return distributeSplit(split.get(), countsDistinctKeys ? input.requireWholeKeys() : input);
+    List<Stage> partialStages =
+        createPartialStages(split.get(), countsDistinctKeys ? input.requireWholeKeys() : input);
+    topGroups.addAggregate(aggregate, split.get(), partialStages);
+    return distributeSplit(split.get(), partialStages);
   }
 
-  private Relation distributeSplit(AggregateSplit split, Relation input) {
-    Relation partialRows =
-        builder.repartition(
-            builder.createStages(input, StageBuilder.createPartialFragment(split)),
-            split.getGroupColumns());
+  private List<Stage> createPartialStages(AggregateSplit split, Relation input) {
+    return builder.createStages(input, StageBuilder.createPartialFragment(split));
+  }
+
+  private Relation distributeSplit(AggregateSplit split, List<Stage> partialStages) {
+    Relation partialRows = builder.repartition(partialStages, split.getGroupColumns());
     Relation combined = partialRows.replacePlan(split.createCombine(partialRows.plan()));
     if (!split.isFinishRowWise() && !combined.isOnCoordinator()) {
       Optional<AggregateSplit> finishSplit = split.splitFinish(combined.plan());
       if (finishSplit.isPresent()) {
-        return distributeSplit(finishSplit.get(), combined);
+        return distributeSplit(finishSplit.get(), createPartialStages(finishSplit.get(), combined));
       }
       combined = builder.gather(combined);
     }
@@ -177,6 +184,15 @@ public final class Fragmenter {
                 plan.withChildren(List.of(Fragment.createCombineInput(plan))),
                 Long.MAX_VALUE);
     return builder.gather(builder.createStages(input, fragment)).append(sort);
+  }
+
+  /** Lets a top-N of groups skip the groups that cannot be in its result. */
+  private Relation pruneGroups(PlanNode.Sort sort, Relation sorted) {
+    Placement.TopGroups placement = topGroups.tryMatch(sort);
+    return placement == null
+        ? sorted
+        : builder.gather(
+            List.of(new Stage(Fragment.of(sorted.plan()), placement, sorted.inputs())));
   }
 
   private Relation distributeUnion(List<Relation> branches) {
@@ -220,6 +236,7 @@ public final class Fragmenter {
             ? first.table()
             : second.table(),
         buckets,
+        TimeRange.ALL,
         Placement.Selection.ALL);
   }
 }

@@ -1,6 +1,9 @@
 package io.loglake.query.plan;
 
+import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.TableSnapshot;
+import io.loglake.core.table.TimeRange;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +12,18 @@ public sealed interface Placement {
   /** Once, on the coordinator. */
   record Coordinator() implements Placement {}
 
+  /**
+   * Once, on the coordinator, for a plan that ends by keeping {@code limit} rows in descending
+   * order of {@code sortColumn}, a count or sum. It may read only the groups that can be among
+   * those rows.
+   *
+   * @param sources the stages that compute the partial results of all groups
+   */
+  record TopGroups(List<RankedStage> sources, int sortColumn, long limit) implements Placement {}
+
+  /** A stage and the measure in its output rows. */
+  record RankedStage(Stage stage, Ranking ranking) {}
+
   /** Once per hash partition of its inputs. Their size decides the partition count at run time. */
   record HashPartitions() implements Placement {}
 
@@ -16,11 +31,28 @@ public sealed interface Placement {
    * Once per shard of a table's layout.
    *
    * @param buckets the only buckets that can hold a matching row, or null for all
+   * @param times contains the time of every matching row
    */
-  record Shards(TableSnapshot table, @Nullable Set<Integer> buckets, Selection selection)
+  record Shards(
+      TableSnapshot table, @Nullable Set<Integer> buckets, TimeRange times, Selection selection)
       implements Placement {
     public long getTableId() {
       return table.getDefinition().tableId();
+    }
+
+    /**
+     * Narrows an open-ended {@code times} to end with the newest row that {@code range} may have.
+     */
+    public TimeRange findTimes(BucketRange range) {
+      if (times.minMillis() == Long.MIN_VALUE || times.maxMillis() != Long.MAX_VALUE) {
+        return times;
+      }
+      return new TimeRange(
+          times.minMillis(),
+          table.findFiles(range, times).stream()
+              .mapToLong(file -> file.times().maxMillis())
+              .max()
+              .orElse(Long.MIN_VALUE));
     }
   }
 

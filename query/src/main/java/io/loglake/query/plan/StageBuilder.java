@@ -69,12 +69,21 @@ final class StageBuilder {
    */
   private Relation mergeStripes(
       PlanNode.Aggregate aggregate, Placement.Shards stripes, boolean canPartition) {
-    AggregateSplit split = AggregateSplitter.split(aggregate, Set.of()).orElseThrow();
+    AggregateSplit split = splitForStripes(aggregate, stripes);
     Relation partialRows =
         repartition(
             List.of(new Stage(createPartialFragment(split), stripes, Map.of())),
             split.getGroupColumns().subList(0, canPartition ? aggregate.groupColumns().size() : 0));
     return partialRows.replacePlan(split.createFinish(split.createCombine(partialRows.plan())));
+  }
+
+  /** Splits an aggregate over a scan of {@code shards}, whose stripes have few keys each. */
+  static AggregateSplit splitForStripes(PlanNode.Aggregate aggregate, Placement.Shards shards) {
+    return AggregateSplitter.split(
+            aggregate,
+            Set.of(),
+            findKeyColumns(aggregate.input(), shards.table().getDefinition().schema()))
+        .orElseThrow();
   }
 
   private Relation mergeFunnels(FunnelBounds bounds, Placement.Shards stripes) {
@@ -144,7 +153,7 @@ final class StageBuilder {
   }
 
   private static Placement.Shards select(Placement.Shards shards, Selection selection) {
-    return new Placement.Shards(shards.table(), shards.buckets(), selection);
+    return new Placement.Shards(shards.table(), shards.buckets(), shards.times(), selection);
   }
 
   /**

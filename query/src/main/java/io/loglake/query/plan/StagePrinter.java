@@ -42,10 +42,13 @@ public final class StagePrinter {
   private static String formatPlacement(Placement placement) {
     return switch (placement) {
       case Placement.Coordinator _ -> "on the coordinator";
+      case Placement.TopGroups _ ->
+          "on the coordinator, for the groups that can be in the top rows";
       case Placement.HashPartitions _ -> "per hash partition";
       case Placement.Shards(
               TableSnapshot table,
               Set<Integer> buckets,
+              _,
               Placement.Selection selection) ->
           (selection == Placement.Selection.ONLY_STRIPES
                   ? "per hot bucket stripe of "

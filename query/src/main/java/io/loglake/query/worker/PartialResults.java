@@ -15,7 +15,7 @@ import java.util.function.Consumer;
  * Collects the outputs of a fragment and applies its combine plan whenever they have doubled. Not
  * thread-safe.
  */
-final class PartialResults {
+public final class PartialResults {
   private static final int MIN_COMBINE_ROW_COUNT = 1 << 17;
 
   private final PlanNode combinePlan;
@@ -25,6 +25,15 @@ final class PartialResults {
 
   PartialResults(PlanNode combinePlan) {
     this.combinePlan = combinePlan;
+  }
+
+  /** Applies {@code combinePlan} to {@code batches}, and reserves memory for the result. */
+  public static List<Batch> combineBatches(
+      PlanNode combinePlan, List<Batch> batches, QueryContext context) {
+    PartialResults results = new PartialResults(combinePlan);
+    batches.forEach(batch -> results.addBatch(batch, context));
+    results.combine(context);
+    return results.batches;
   }
 
   void addBatch(Batch batch, QueryContext context) {

@@ -1,34 +1,52 @@
 package io.loglake.query.worker;
 
+import com.github.luben.zstd.Zstd;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.table.Shard;
+import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.engine.BatchCodec;
 import io.loglake.engine.HashPartitioner;
+import io.loglake.engine.plan.PlanNode;
+import io.loglake.query.layout.ShardLayout;
+import io.loglake.query.plan.Ranking;
 import io.loglake.rpc.RpcMethod;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The messages between coordinators and workers. Each is a JSON header followed by binary frames.
+ * The messages between coordinators, combiners and workers. Each is a JSON header followed by
+ * frames. Any frame may be compressed.
  */
 public final class Protocol {
   /** Frames: the {@code Fragment}, then the rows of each of {@link TaskRequest#inputs}. */
-  public static final RpcMethod RUN_TASK = new RpcMethod("query.run_task", false);
+  public static final RpcMethod RUN_TASK = new RpcMethod("query.run_task.v2", false);
+
+  /** A {@link GroupTaskRequest} for a combiner. Frames and reply are those of {@link #RUN_TASK}. */
+  public static final RpcMethod RUN_GROUP_TASK = new RpcMethod("query.run_group_task", false);
+
+  /** A {@link SelectRequest} and a frame of group keys. The reply is a frame of rows. */
+  public static final RpcMethod SELECT_GROUPS = new RpcMethod("query.select_groups", false);
 
   /** The reply is a JSON boolean, true for the last page, and a frame of rows. */
   public static final RpcMethod FETCH_OUTPUT = new RpcMethod("query.fetch_output", true);
 
-  public static final RpcMethod RELEASE_QUERY = new RpcMethod("query.release", false);
+  public static final RpcMethod RELEASE_QUERY = new RpcMethod("query.release.v2", false);
   public static final RpcMethod TAKE_LOAD = new RpcMethod("query.take_load", false);
 
   /** The reply is a JSON boolean: whether the worker has lately finished no scan task. */
   public static final RpcMethod CHECK_STALL = new RpcMethod("query.check_stall", false);
+
+  private static final int MIN_COMPRESSED_FRAME_BYTES = 512;
+
+  /** The first byte of Zstandard data, with which neither JSON nor encoded rows start. */
+  private static final byte ZSTD_MAGIC_BYTE = 0x28;
 
   private Protocol() {}
 
@@ -39,6 +57,7 @@ public final class Protocol {
    * @param ageMillis how long ago the query started, which orders tasks without comparing clocks
    * @param maxInlineBytes the largest encoded output that the reply may carry
    * @param isStreamed whether the consumer reads the output once, while the task produces it
+   * @param ranking if present, an output with many groups is held and its bounds are returned
    */
   public record TaskRequest(
       String queryId,
@@ -51,7 +70,42 @@ public final class Protocol {
       long timeoutMillis,
       int maxInlineBytes,
       boolean isLookup,
-      boolean isStreamed) {}
+      boolean isStreamed,
+      @Nullable Ranking ranking) {
+
+    /** Returns the request for some shards, {@code elapsedMillis} after this one was created. */
+    public TaskRequest assignShards(List<Shard> taskShards, long elapsedMillis, int inlineBytes) {
+      return new TaskRequest(
+          queryId,
+          coordinatorId,
+          snapshotId,
+          tableId,
+          taskShards,
+          inputs,
+          ageMillis + elapsedMillis,
+          Math.max(1, timeoutMillis - elapsedMillis),
+          inlineBytes,
+          isLookup,
+          isStreamed,
+          ranking);
+    }
+  }
+
+  /** Runs {@code task} for {@code entries} on their workers, and combines the outputs. */
+  public record GroupTaskRequest(TaskRequest task, List<ShardLayout.Entry> entries) {}
+
+  /**
+   * Requests the rows of {@code outputs} that belong to some groups, reduced by any {@code
+   * combinePlan}.
+   */
+  public record SelectRequest(
+      List<OutputLocation> outputs,
+      List<DataType> keyTypes,
+      @Nullable PlanNode combinePlan,
+      long timeoutMillis) {}
+
+  /** Drops the outputs of a query on the receiver, which passes it on to {@code otherAddresses}. */
+  public record ReleaseRequest(String queryId, Set<String> otherAddresses) {}
 
   /** An input of a task: its frame of rows, and {@code partition} of each of {@code outputs}. */
   public record TaskInput(
@@ -64,14 +118,20 @@ public final class Protocol {
   public record OutputLocation(String address, String outputId, long sizeBytes) {}
 
   /**
-   * The reply to {@link #RUN_TASK}. Without {@code failure} and {@code output}, a frame holds the
-   * rows.
+   * The reply to {@link #RUN_TASK}. Without {@code failure}, the frames are a {@link TaskOutput}
+   * whose other rows are in {@code outputs}.
+   *
+   * @param slowestTask the slowest task of a combiner's group
    */
   public record TaskResponse(
       @Nullable Failure failure,
-      @Nullable OutputLocation output,
+      List<OutputLocation> outputs,
       List<Long> counts,
-      WorkerLoad load) {}
+      WorkerLoad load,
+      @Nullable TaskTime slowestTask) {}
+
+  /** The time from sending a task to its reply. */
+  public record TaskTime(String nodeId, long durationNanos) {}
 
   /** An error of the task itself; a failed call instead means that the worker is unreachable. */
   public record Failure(ErrorCode errorCode, String message) {}
@@ -89,17 +149,40 @@ public final class Protocol {
   public record LoadRequest(Map<Long, List<Integer>> fieldIdsInUseByTable) {}
 
   public static byte[] encodeMessage(Object header, List<byte[]> frames) {
-    List<byte[]> parts = Stream.concat(Stream.of(Json.encode(header)), frames.stream()).toList();
+    return joinFrames(Json.encode(header), frames);
+  }
+
+  /** Returns the frame compressed, unless it is too small to gain from that. */
+  public static byte[] compressFrame(byte[] frame) {
+    return frame.length < MIN_COMPRESSED_FRAME_BYTES ? frame : Zstd.compress(frame, 1);
+  }
+
+  public static byte[] joinFrames(byte[] header, List<byte[]> frames) {
+    List<byte[]> parts = Stream.concat(Stream.of(header), frames.stream()).toList();
     ByteBuffer buffer =
         ByteBuffer.allocate(parts.stream().mapToInt(part -> Integer.BYTES + part.length).sum());
     parts.forEach(part -> buffer.putInt(part.length).put(part));
     return buffer.array();
   }
 
-  public static byte[] readFrame(ByteBuffer message) {
+  /** Returns the remaining frames as they were sent, to pass them on. */
+  public static List<byte[]> readRawFrames(ByteBuffer message) {
+    List<byte[]> frames = new ArrayList<>();
+    while (message.hasRemaining()) {
+      frames.add(readRawFrame(message));
+    }
+    return frames;
+  }
+
+  private static byte[] readRawFrame(ByteBuffer message) {
     byte[] frame = new byte[message.getInt()];
     message.get(frame);
     return frame;
+  }
+
+  private static byte[] readFrame(ByteBuffer message) {
+    byte[] frame = readRawFrame(message);
+    return frame[0] == ZSTD_MAGIC_BYTE ? Zstd.decompress(frame) : frame;
   }
 
   public static <T> T readJson(ByteBuffer message, Class<T> type) {

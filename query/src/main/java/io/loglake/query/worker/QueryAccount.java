@@ -6,6 +6,7 @@ import io.loglake.core.LogLakeException;
 import io.loglake.engine.QueryContext;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.Stream;
 
@@ -33,6 +34,11 @@ public final class QueryAccount implements QueryContext, AutoCloseable {
 
   synchronized long getReservedBytes() {
     return reservedBytes;
+  }
+
+  /** Returns a stage that completes with the cause once this account is canceled or closed. */
+  CompletionStage<LogLakeException> getCancellation() {
+    return cancellation;
   }
 
   boolean isCanceled() {

@@ -6,9 +6,6 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeContext;
-import io.loglake.core.cluster.NodeInfo;
-import io.loglake.engine.BatchCodec;
-import io.loglake.query.worker.Protocol.FetchRequest;
 import io.loglake.query.worker.Protocol.TaskRequest;
 import io.loglake.query.worker.Protocol.TaskResponse;
 import io.loglake.rpc.RpcClient;
@@ -17,31 +14,21 @@ import io.loglake.scan.ScanService;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the tasks that coordinators send to this node and holds their large outputs. */
 public final class Worker implements AutoCloseable {
   private static final int MAX_TASK_COUNT = 4096;
-  private static final long MAX_IDLE_OUTPUT_NANOS = TimeUnit.MINUTES.toNanos(10);
-
-  /** An output larger than this many times its inline limit is not encoded just to measure it. */
-  private static final int MAX_ENCODING_RATIO = 16;
-
   private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private volatile long lastScanNanos = System.nanoTime();
-  private final String address;
+
   private final ShardOwnership ownership;
   private final Task.Resources resources;
   private final ExecutorService driverThreads =
@@ -50,10 +37,7 @@ public final class Worker implements AutoCloseable {
   private final ExecutorService scanThreads =
       Executors.newCachedThreadPool(BackgroundThreads.createFactory("query-scan-"));
   private final ExecutorService requestThreads = Executors.newVirtualThreadPerTaskExecutor();
-  private final Map<String, HeldOutput> heldOutputs = new ConcurrentHashMap<>();
-
-  /** Encoding a page takes several times its size in heap that no query has reserved. */
-  private final Semaphore encodingPermits;
+  private final HeldOutputs outputs;
 
   private volatile boolean isDraining;
 
@@ -65,9 +49,9 @@ public final class Worker implements AutoCloseable {
       MemoryPool memory,
       RpcServer server,
       RpcClient rpc) {
-    address = server.getAddress();
+
     this.ownership = ownership;
-    encodingPermits = new Semaphore(node.coreCount());
+    outputs = new HeldOutputs(node, catalog, memory, server, rpc, driverThreads);
     resources =
         new Task.Resources(
             catalog,
@@ -95,22 +79,10 @@ public final class Worker implements AutoCloseable {
                 Json.encode(System.nanoTime() - lastScanNanos > STALL_NANOS)));
     server.registerHandler(Protocol.RUN_TASK, this::runTask);
     server.registerHandler(
-        Protocol.FETCH_OUTPUT,
-        request ->
-            CompletableFuture.supplyAsync(
-                () -> fetchOutput(Json.decode(request, FetchRequest.class)), driverThreads));
-    server.registerHandler(
         Protocol.TAKE_LOAD,
         request ->
             CompletableFuture.completedFuture(
                 Json.encode(takeLoadReport(Json.decode(request, Protocol.LoadRequest.class)))));
-    server.registerHandler(
-        Protocol.RELEASE_QUERY,
-        request -> {
-          String queryId = Json.decode(request, String.class);
-          releaseOutputs(held -> held.task.getRequest().queryId().equals(queryId));
-          return CompletableFuture.completedFuture(new byte[0]);
-        });
   }
 
   /** Handles {@link Protocol#RUN_TASK}. Canceling the future cancels the task. */
@@ -121,63 +93,51 @@ public final class Worker implements AutoCloseable {
     }
     ByteBuffer frames = ByteBuffer.wrap(message);
     Task task = new Task(Protocol.readJson(frames, TaskRequest.class), resources);
-    CompletableFuture<byte[]> response = new CompletableFuture<>();
+    // The thread that completes the output or cancels the task also encodes the reply.
+    CompletableFuture<Boolean> isComplete = task.getOutput().getReadableSignal();
+    var _ = task.getAccount().getCancellation().thenAccept(isComplete::completeExceptionally);
+    CompletableFuture<byte[]> response =
+        isComplete
+            .thenApply(hasAllRows -> encodeOutput(task, hasAllRows))
+            .exceptionally(failure -> encodeFailure(task.getRequest(), task.getAccount(), failure));
     var _ =
         response.exceptionally(
             _ -> {
               task.close();
               return new byte[0];
             });
-    requestThreads.execute(
-        () -> {
-          try {
-            if (resources.policy().getTaskCount() >= MAX_TASK_COUNT
-                && !task.getRequest().isLookup()) {
-              throw new LogLakeException(
-                  ErrorCode.OVERLOADED,
-                  "Task queue of a worker is full; retry later: maxTaskCount=" + MAX_TASK_COUNT);
-            }
-            task.start(frames);
-            response.complete(
-                createResponse(
-                    task, task.getAccount().await(task.getOutput().getReadableSignal())));
-          } catch (RuntimeException | Error failure) {
-            LogLakeException cause = LogLakeException.from(failure);
-            task.close();
-            response.complete(
-                encodeResponse(
-                    task,
-                    new Protocol.Failure(cause.getErrorCode(), String.valueOf(cause.getMessage())),
-                    null,
-                    List.of()));
-          }
-        });
+    getRequestThreads(task.getRequest()).execute(() -> startTask(task, frames));
     return response;
   }
 
-  /**
-   * Drops the outputs that no coordinator will release: its node is down or its query has timed
-   * out.
-   */
-  public void releaseAbandonedOutputs() {
-    Set<String> downNodeIds =
-        heldOutputs.isEmpty()
-            ? Set.of()
-            : resources.catalog().getNodes().stream()
-                .filter(node -> node.state() == NodeInfo.State.DOWN)
-                .map(NodeInfo::nodeId)
-                .collect(Collectors.toSet());
-    releaseOutputs(
-        held ->
-            downNodeIds.contains(held.task.getRequest().coordinatorId())
-                || System.nanoTime() - held.lastAccessNanos.get()
-                    > Math.min(
-                        MAX_IDLE_OUTPUT_NANOS,
-                        TimeUnit.MILLISECONDS.toNanos(held.task.getRequest().timeoutMillis())));
+  /** Lookups get platform threads, because virtual threads do not preempt each other. */
+  public Executor getRequestThreads(TaskRequest request) {
+    return request.isLookup() ? driverThreads : requestThreads;
+  }
+
+  public HeldOutputs getOutputs() {
+    return outputs;
+  }
+
+  public boolean isDraining() {
+    return isDraining;
   }
 
   public boolean isIdle() {
-    return heldOutputs.isEmpty() && resources.policy().getTaskCount() == 0;
+    return outputs.isEmpty() && resources.policy().getTaskCount() == 0;
+  }
+
+  private void startTask(Task task, ByteBuffer frames) {
+    try {
+      if (resources.policy().getTaskCount() >= MAX_TASK_COUNT && !task.getRequest().isLookup()) {
+        throw new LogLakeException(
+            ErrorCode.OVERLOADED,
+            "Task queue of a worker is full; retry later: maxTaskCount=" + MAX_TASK_COUNT);
+      }
+      task.start(frames);
+    } catch (RuntimeException | Error failure) {
+      task.getAccount().cancel(LogLakeException.from(failure));
+    }
   }
 
   private Protocol.LoadReport takeLoadReport(Protocol.LoadRequest request) {
@@ -194,77 +154,49 @@ public final class Worker implements AutoCloseable {
         report, resources.scans().isWarm(), resources.scans().getColumnsInUse());
   }
 
-  private byte[] createResponse(Task task, boolean isComplete) {
+  private byte[] encodeOutput(Task task, boolean isComplete) {
     if (!task.getRequest().isLookup()) {
       lastScanNanos = System.nanoTime();
     }
-    long sizeBytes = task.getOutput().getSizeBytes();
-    int maxInlineBytes = task.getRequest().maxInlineBytes();
-    if (isComplete && sizeBytes <= (long) MAX_ENCODING_RATIO * maxInlineBytes) {
-      byte[] rows = BatchCodec.encode(task.getOutput().getAllRows());
-      if (rows.length <= maxInlineBytes) {
-        task.close();
-        return encodeResponse(task, null, null, List.of(rows));
-      }
-    }
-    String outputId = UUID.randomUUID().toString();
-    heldOutputs.put(outputId, new HeldOutput(task, new AtomicLong(System.nanoTime())));
-    return encodeResponse(
-        task, null, new Protocol.OutputLocation(address, outputId, sizeBytes), List.of());
+    TaskOutput output =
+        outputs.publishBuffer(task.getRequest(), task.getAccount(), task.getOutput(), isComplete);
+    return encodeResponse(task.getRequest(), task.getAccount(), output, null);
   }
 
-  private byte[] encodeResponse(
-      Task task,
-      Protocol.@Nullable Failure failure,
-      Protocol.@Nullable OutputLocation output,
-      List<byte[]> frames) {
-    WorkerLoad load =
-        new WorkerLoad(
-            resources.policy().getTaskCount(),
-            ownership.getWarmStandbyIds(task.getRequest().tableId()));
+  /** Encodes the reply to {@code request}, with the counters of {@code account}. */
+  public byte[] encodeResponse(
+      TaskRequest request,
+      QueryAccount account,
+      TaskOutput output,
+      Protocol.@Nullable TaskTime slowestTask) {
     return Protocol.encodeMessage(
-        new TaskResponse(failure, output, task.getAccount().getCounts(), load), frames);
+        new TaskResponse(
+            null, output.locations(), account.getCounts(), measureLoad(request), slowestTask),
+        output.encodeFrames());
   }
 
-  private byte[] fetchOutput(FetchRequest request) {
-    HeldOutput held = heldOutputs.get(request.outputId());
-    if (held == null) {
-      throw new LogLakeException(
-          ErrorCode.UNAVAILABLE, "Worker no longer holds a task output: address=" + address);
-    }
-    held.lastAccessNanos.set(System.nanoTime());
-    Protocol.Partition partition = request.partition();
-    OutputBuffer.Page page =
-        partition == null
-            ? held.task.getOutput().readPage(request.pageIndex())
-            : held.task.getOutput().readPartition(partition);
-    encodingPermits.acquireUninterruptibly();
-    try {
-      return Protocol.encodeMessage(page.isLast(), List.of(BatchCodec.encode(page.rows())));
-    } finally {
-      encodingPermits.release();
-    }
+  /** Closes {@code account} and encodes the reply to a request that has failed. */
+  public byte[] encodeFailure(TaskRequest request, QueryAccount account, Throwable failure) {
+    account.close();
+    LogLakeException cause = LogLakeException.from(failure);
+    return Protocol.encodeMessage(
+        new TaskResponse(
+            new Protocol.Failure(cause.getErrorCode(), String.valueOf(cause.getMessage())),
+            List.of(),
+            account.getCounts(),
+            measureLoad(request),
+            null),
+        List.of());
   }
 
-  private void releaseOutputs(Predicate<HeldOutput> predicate) {
-    heldOutputs.forEach(
-        (outputId, held) -> {
-          if (predicate.test(held)) {
-            heldOutputs.remove(outputId);
-            held.task
-                .getAccount()
-                .cancel(
-                    new LogLakeException(
-                        ErrorCode.UNAVAILABLE,
-                        "Worker released a task output: address=" + address));
-            held.task.close();
-          }
-        });
+  private WorkerLoad measureLoad(TaskRequest request) {
+    return new WorkerLoad(
+        resources.policy().getTaskCount(), ownership.getWarmStandbyIds(request.tableId()));
   }
 
   @Override
   public void close() {
-    releaseOutputs(_ -> true);
+    outputs.releaseAll();
     driverThreads.shutdown();
     scanThreads.shutdown();
   }
@@ -273,6 +205,4 @@ public final class Worker implements AutoCloseable {
   public void startDraining() {
     isDraining = true;
   }
-
-  private record HeldOutput(Task task, AtomicLong lastAccessNanos) {}
 }

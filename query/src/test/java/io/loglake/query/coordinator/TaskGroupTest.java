@@ -93,8 +93,7 @@ class TaskGroupTest {
               NodeInfo node, List<Integer> units, int taskCount) {
             return respond.apply(
                 node.nodeId(),
-                new TaskResult(
-                    units.stream().map(unit -> new Batch(List.of(), unit)).toList(), null));
+                TaskResult.of(units.stream().map(unit -> new Batch(List.of(), unit)).toList()));
           }
         };
     return new TaskGroup<>(

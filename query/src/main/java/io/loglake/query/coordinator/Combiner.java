@@ -1,0 +1,116 @@
+package io.loglake.query.coordinator;
+
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.vector.Batch;
+import io.loglake.engine.plan.PlanNode;
+import io.loglake.query.plan.Fragment;
+import io.loglake.query.plan.Ranking;
+import io.loglake.query.worker.GroupBounds;
+import io.loglake.query.worker.PartialResults;
+import io.loglake.query.worker.Protocol;
+import io.loglake.query.worker.QueryAccount;
+import io.loglake.query.worker.TaskOutput;
+import io.loglake.query.worker.Worker;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+
+/**
+ * The middle level of a large cluster: runs a stage on the workers of one group for a coordinator,
+ * retries their failed tasks and combines their outputs. It never waits behind the scans of its own
+ * node. Thread-safe.
+ */
+public final class Combiner {
+  private static final int MAX_TASK_COUNT = 4096;
+
+  private final Coordinator.Services services;
+  private final Worker worker;
+  private final AtomicInteger taskCount = new AtomicInteger();
+
+  Combiner(Coordinator.Services services, Worker worker) {
+    this.services = services;
+    this.worker = worker;
+  }
+
+  /** Handles {@link Protocol#RUN_GROUP_TASK}. Canceling the future cancels the workers' tasks. */
+  public CompletableFuture<byte[]> runGroupTask(byte[] message) {
+    if (worker.isDraining()) {
+      return CompletableFuture.failedFuture(
+          new LogLakeException(ErrorCode.UNAVAILABLE, "The combiner is shutting down"));
+    }
+    long arrivalNanos = System.nanoTime();
+    ByteBuffer frames = ByteBuffer.wrap(message);
+    Protocol.GroupTaskRequest request = Protocol.readJson(frames, Protocol.GroupTaskRequest.class);
+    QueryAccount account = new QueryAccount(services.memory());
+    CompletableFuture<byte[]> response =
+        CompletableFuture.supplyAsync(
+            () -> createResponse(request, frames, arrivalNanos, account),
+            worker.getRequestThreads(request.task()));
+    var _ = response.whenComplete((_, _) -> account.close());
+    return response;
+  }
+
+  public boolean isIdle() {
+    return taskCount.get() == 0;
+  }
+
+  private byte[] createResponse(
+      Protocol.GroupTaskRequest request,
+      ByteBuffer frames,
+      long arrivalNanos,
+      QueryAccount account) {
+    Protocol.TaskRequest task = request.task();
+    try {
+      if (taskCount.incrementAndGet() > MAX_TASK_COUNT && !task.isLookup()) {
+        throw new LogLakeException(
+            ErrorCode.OVERLOADED,
+            "A combiner has too many tasks; retry later: maxTaskCount=" + MAX_TASK_COUNT);
+      }
+      TaskSender sender = new TaskSender(services, account);
+      List<TaskResult> results =
+          sender.runOnWorkers(
+              new TaskSender.Template(
+                  task, Protocol.readRawFrames(frames.duplicate()), arrivalNanos),
+              request.entries(),
+              TaskSender.INLINE_BYTES_PER_LEVEL);
+      return worker.encodeResponse(
+          task, account, combineResults(task, frames, results, account), sender.getSlowestTask());
+    } catch (RuntimeException | Error failure) {
+      return worker.encodeFailure(task, account, failure);
+    } finally {
+      taskCount.decrementAndGet();
+    }
+  }
+
+  private TaskOutput combineResults(
+      Protocol.TaskRequest task,
+      ByteBuffer frames,
+      List<TaskResult> results,
+      QueryAccount account) {
+    List<Batch> rows = TaskResult.listRows(results);
+    PlanNode combinePlan =
+        results.size() == 1 ? null : Protocol.readJson(frames, Fragment.class).combinePlan();
+    TaskOutput local =
+        worker
+            .getOutputs()
+            .publishRows(
+                task,
+                combinePlan == null
+                    ? rows
+                    : PartialResults.combineBatches(combinePlan, rows, account));
+    List<GroupBounds> bounds =
+        Stream.concat(TaskResult.listBounds(results).stream(), Stream.ofNullable(local.bounds()))
+            .toList();
+    Ranking ranking = task.ranking();
+    return new TaskOutput(
+        local.rows(),
+        Stream.concat(TaskResult.listLocations(results).stream(), local.locations().stream())
+            .toList(),
+        ranking == null || bounds.isEmpty()
+            ? null
+            : GroupBounds.addBounds(bounds, ranking.keyTypes(), ranking.getBoundCount(), account));
+  }
+}

@@ -1,0 +1,268 @@
+package io.loglake.query.worker;
+
+import io.loglake.core.ErrorCode;
+import io.loglake.core.Futures;
+import io.loglake.core.Json;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.Membership;
+import io.loglake.core.cluster.NodeContext;
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.vector.Batch;
+import io.loglake.engine.BatchCodec;
+import io.loglake.engine.plan.PlanNode;
+import io.loglake.query.plan.Ranking;
+import io.loglake.query.worker.Protocol.OutputLocation;
+import io.loglake.query.worker.Protocol.TaskRequest;
+import io.loglake.rpc.RpcClient;
+import io.loglake.rpc.RpcServer;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** The task outputs that are too large for a reply, until their query is released. Thread-safe. */
+public final class HeldOutputs {
+  private static final long MAX_IDLE_NANOS = TimeUnit.MINUTES.toNanos(10);
+  private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(30);
+
+  /** An output larger than this many times its inline limit is not encoded just to measure it. */
+  private static final int MAX_ENCODING_RATIO = 16;
+
+  private static final byte[] NO_ROWS = BatchCodec.encode(List.of());
+
+  private final String nodeId;
+  private final String address;
+  private final Membership membership;
+  private final MemoryPool memory;
+  private final RpcClient rpc;
+  private final Map<String, HeldOutput> outputs = new ConcurrentHashMap<>();
+
+  /** Encoding a page takes several times its size in heap that no query has reserved. */
+  private final Semaphore encodingPermits;
+
+  private record HeldOutput(
+      TaskRequest request, QueryAccount account, OutputBuffer buffer, AtomicLong lastAccessNanos) {}
+
+  /** Serves the outputs on {@code threads}, so that no request waits behind a scan. */
+  HeldOutputs(
+      NodeContext node,
+      Membership membership,
+      MemoryPool memory,
+      RpcServer server,
+      RpcClient rpc,
+      Executor threads) {
+    nodeId = node.nodeId();
+    address = server.getAddress();
+    this.membership = membership;
+    this.memory = memory;
+    this.rpc = rpc;
+    encodingPermits = new Semaphore(node.coreCount());
+    server.registerHandler(
+        Protocol.FETCH_OUTPUT,
+        request ->
+            CompletableFuture.supplyAsync(
+                () -> fetchOutput(Json.decode(request, Protocol.FetchRequest.class)), threads));
+    server.registerHandler(
+        Protocol.SELECT_GROUPS,
+        request ->
+            CompletableFuture.supplyAsync(() -> selectGroups(ByteBuffer.wrap(request)), threads));
+    server.registerHandler(
+        Protocol.RELEASE_QUERY,
+        request -> {
+          releaseQuery(Json.decode(request, Protocol.ReleaseRequest.class));
+          return CompletableFuture.completedFuture(new byte[0]);
+        });
+  }
+
+  /**
+   * Sends {@code request} without waiting. A node that misses it drops the outputs after a timeout.
+   */
+  public static void sendRelease(RpcClient rpc, String address, Protocol.ReleaseRequest request) {
+    var _ =
+        rpc.call(address, Protocol.RELEASE_QUERY, Json.encode(request), RELEASE_TIMEOUT)
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure != null) {
+                    forwardRelease(rpc, address, request);
+                  }
+                });
+  }
+
+  /** Does what the node at {@code address} has to do for the other nodes of {@code request}. */
+  private static void forwardRelease(
+      RpcClient rpc, String address, Protocol.ReleaseRequest request) {
+    request.otherAddresses().stream()
+        .filter(otherAddress -> !otherAddress.equals(address))
+        .forEach(
+            otherAddress ->
+                sendRelease(
+                    rpc, otherAddress, new Protocol.ReleaseRequest(request.queryId(), Set.of())));
+  }
+
+  /** Returns {@code rows} as the output of {@code request}, and holds them if they are large. */
+  public TaskOutput publishRows(TaskRequest request, List<Batch> rows) {
+    QueryAccount account = new QueryAccount(memory);
+    try {
+      OutputBuffer buffer = new OutputBuffer(account, false);
+      for (Batch batch : rows) {
+        var _ = buffer.addBatch(batch);
+      }
+      buffer.finish();
+      return publishBuffer(request, account, buffer, true);
+    } catch (RuntimeException | Error failure) {
+      account.close();
+      throw failure;
+    }
+  }
+
+  /** Closes {@code account} if the rows fit the reply, and otherwise when they are released. */
+  TaskOutput publishBuffer(
+      TaskRequest request, QueryAccount account, OutputBuffer buffer, boolean isComplete) {
+    long sizeBytes = buffer.getSizeBytes();
+    Ranking ranking = request.ranking();
+    if (isComplete
+        && sizeBytes <= (long) MAX_ENCODING_RATIO * request.maxInlineBytes()
+        && (ranking == null
+            || buffer.getAllRows().stream().mapToLong(Batch::rowCount).sum()
+                <= ranking.getMaxInlineRowCount())) {
+      byte[] rows = BatchCodec.encode(buffer.getAllRows());
+      if (rows.length <= request.maxInlineBytes()) {
+        account.close();
+        return new TaskOutput(
+            request.coordinatorId().equals(nodeId) ? rows : Protocol.compressFrame(rows),
+            List.of(),
+            null);
+      }
+    }
+    GroupBounds bounds =
+        ranking == null ? null : GroupBounds.summarizeRows(buffer.getAllRows(), ranking, account);
+    String outputId = Long.toHexString(ThreadLocalRandom.current().nextLong());
+    outputs.put(
+        outputId, new HeldOutput(request, account, buffer, new AtomicLong(System.nanoTime())));
+
+    return new TaskOutput(
+        NO_ROWS, List.of(new OutputLocation(address, outputId, sizeBytes)), bounds);
+  }
+
+  /**
+   * Drops the outputs that no coordinator will release: its node is down or its query has timed
+   * out.
+   */
+  public void releaseAbandoned() {
+    Set<String> downNodeIds =
+        outputs.isEmpty()
+            ? Set.of()
+            : membership.getNodes().stream()
+                .filter(node -> node.state() == NodeInfo.State.DOWN)
+                .map(NodeInfo::nodeId)
+                .collect(Collectors.toSet());
+    releaseOutputs(
+        held ->
+            downNodeIds.contains(held.request.coordinatorId())
+                || System.nanoTime() - held.lastAccessNanos.get()
+                    > Math.min(
+                        MAX_IDLE_NANOS,
+                        TimeUnit.MILLISECONDS.toNanos(held.request.timeoutMillis())));
+  }
+
+  boolean isEmpty() {
+    return outputs.isEmpty();
+  }
+
+  void releaseAll() {
+    releaseOutputs(_ -> true);
+  }
+
+  private OutputBuffer getBuffer(String outputId) {
+    HeldOutput held = outputs.get(outputId);
+    if (held == null) {
+      throw new LogLakeException(
+          ErrorCode.UNAVAILABLE, "Worker no longer holds a task output: address=" + address);
+    }
+    held.lastAccessNanos.set(System.nanoTime());
+    return held.buffer;
+  }
+
+  private byte[] fetchOutput(Protocol.FetchRequest request) {
+    OutputBuffer buffer = getBuffer(request.outputId());
+    Protocol.Partition partition = request.partition();
+    OutputBuffer.Page page =
+        partition == null ? buffer.readPage(request.pageIndex()) : buffer.readPartition(partition);
+    encodingPermits.acquireUninterruptibly();
+    try {
+      return Protocol.encodeMessage(page.isLast(), List.of(BatchCodec.encode(page.rows())));
+    } finally {
+      encodingPermits.release();
+    }
+  }
+
+  /** Selects rows from the outputs on this node, and asks the holders of the others for theirs. */
+  private byte[] selectGroups(ByteBuffer message) {
+    Protocol.SelectRequest request = Protocol.readJson(message, Protocol.SelectRequest.class);
+    List<byte[]> keyFrames = Protocol.readRawFrames(message.duplicate());
+    Map<Boolean, List<OutputLocation>> outputsByIsLocal =
+        request.outputs().stream()
+            .collect(Collectors.partitioningBy(output -> output.address().equals(address)));
+    List<CompletableFuture<byte[]>> replies =
+        outputsByIsLocal.getOrDefault(false, List.of()).stream()
+            .map(
+                output ->
+                    rpc.call(
+                        output.address(),
+                        Protocol.SELECT_GROUPS,
+                        Protocol.encodeMessage(
+                            new Protocol.SelectRequest(
+                                List.of(output), request.keyTypes(), null, request.timeoutMillis()),
+                            keyFrames),
+                        Duration.ofMillis(request.timeoutMillis())))
+            .toList();
+    try (QueryAccount account = new QueryAccount(memory)) {
+      List<Batch> localRows =
+          outputsByIsLocal.getOrDefault(true, List.of()).stream()
+              .flatMap(output -> getBuffer(output.outputId()).getAllRows().stream())
+              .toList();
+      List<Batch> rows =
+          new ArrayList<>(
+              GroupBounds.selectRows(
+                  localRows, Protocol.readRows(message).getFirst(), request.keyTypes(), account));
+      replies.forEach(
+          reply -> rows.addAll(Protocol.readRows(ByteBuffer.wrap(Futures.await(reply)))));
+      PlanNode combinePlan = request.combinePlan();
+      byte[] frame =
+          BatchCodec.encode(
+              combinePlan == null
+                  ? rows
+                  : PartialResults.combineBatches(combinePlan, rows, account));
+      return Protocol.joinFrames(Protocol.compressFrame(frame), List.of());
+    }
+  }
+
+  private void releaseQuery(Protocol.ReleaseRequest request) {
+    forwardRelease(rpc, address, request);
+    releaseOutputs(held -> held.request.queryId().equals(request.queryId()));
+  }
+
+  private void releaseOutputs(Predicate<HeldOutput> predicate) {
+    outputs.forEach(
+        (outputId, held) -> {
+          if (predicate.test(held)) {
+            outputs.remove(outputId);
+            held.account.cancel(
+                new LogLakeException(
+                    ErrorCode.UNAVAILABLE, "Worker released a task output: address=" + address));
+            held.account.close();
+          }
+        });
+  }
+}

@@ -1,0 +1,36 @@
+package io.loglake.query.worker;
+
+import io.loglake.core.Json;
+import io.loglake.engine.BatchCodec;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The output of a task as its reply carries it.
+ *
+ * @param rows the frame of the rows that no node holds
+ * @param bounds the bounds of the rows at {@code locations}, if there are any and the task has a
+ *     ranking
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record TaskOutput(
+    byte[] rows, List<Protocol.OutputLocation> locations, @Nullable GroupBounds bounds) {
+  List<byte[]> encodeFrames() {
+    return bounds == null
+        ? List.of(rows)
+        : List.of(
+            rows,
+            Json.encode(bounds.threshold()),
+            Protocol.compressFrame(BatchCodec.encode(List.of(bounds.groups()))));
+  }
+
+  /** Reads the frames that follow the rows in a reply. */
+  public static @Nullable GroupBounds readBounds(ByteBuffer reply) {
+    if (!reply.hasRemaining()) {
+      return null;
+    }
+    double threshold = Protocol.readJson(reply, Double.class);
+    return new GroupBounds(Protocol.readRows(reply).getFirst(), threshold);
+  }
+}
