@@ -15,9 +15,9 @@ import java.util.Arrays;
 public final class Session {
   public static final int NULL = -1;
   public static final long MAX_DURATION_MILLIS = 900_000;
+  public static final int MAX_EVENT_COUNT = 2000;
   static final double MEAN_EVENT_COUNT = 60;
 
-  private static final int MAX_EVENT_COUNT = 2000;
   private static final double EVENT_COUNT_SIGMA = 0.8;
   private static final int MEAN_GAP_MILLIS = 3000;
   private static final int SESSION_INDEX_BITS = 25;

@@ -4,8 +4,7 @@ import io.loglake.bench.query.Answers;
 import io.loglake.bench.query.WorkloadQuery.Campaign;
 import io.loglake.bench.query.WorkloadQuery.Measure;
 import io.loglake.workload.Session;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;
@@ -14,27 +13,47 @@ import java.util.stream.Stream;
 /**
  * Computes campaign reports. A group's counters are its {@link Measure}s, with revenue in cents.
  */
-final class CampaignOracle {
+final class CampaignOracle implements QueryOracle {
   private static final int COUNTER_COUNT = Measure.values().length;
 
-  private CampaignOracle() {}
+  private final Campaign query;
+  private final RowFilter filter;
+  private final PartialAnswer answer;
+  private final Int2LongOpenHashMap lastUserNumberByGroup = new Int2LongOpenHashMap();
+  private long userNumber = 1;
 
-  static void addUser(
-      Campaign query, SnapshotRows rows, IntArrayList sessions, PartialAnswer answer) {
-    IntOpenHashSet userGroups = new IntOpenHashSet();
-    for (int index = 0; index < sessions.size(); index++) {
-      Session event = rows.openSession(sessions.getInt(index));
-      while (rows.advanceToRow(event)) {
-        int group = query.group().getValue(event);
-        long[] counts = answer.getCounts(group, COUNTER_COUNT);
-        counts[Measure.RECORD_COUNT.ordinal()]++;
-        if (event.getUserId() != Session.NULL && userGroups.add(group)) {
+  CampaignOracle(Campaign query, RowFilter filter, PartialAnswer answer) {
+    this.query = query;
+    this.filter = filter;
+    this.answer = answer;
+  }
+
+  @Override
+  public void addSession(SessionEvents events, int candidateCount) {
+    long[] counts = null;
+    int group = 0;
+    for (int event = 0; event < candidateCount; event++) {
+      if (!filter.isRow(events, event)) {
+        continue;
+      }
+      int eventGroup = events.getValues(query.group())[event];
+      if (counts == null || eventGroup != group) {
+        group = eventGroup;
+        counts = answer.getCounts(group, COUNTER_COUNT);
+        if (events.getSession().getUserId() != Session.NULL
+            && lastUserNumberByGroup.put(group, userNumber) != userNumber) {
           counts[Measure.USER_COUNT.ordinal()]++;
         }
-        long cents = event.getAmountCents();
-        counts[Measure.REVENUE.ordinal()] += cents == Session.NULL ? 0 : cents;
       }
+      counts[Measure.RECORD_COUNT.ordinal()]++;
+      long cents = events.getAmountCents(event);
+      counts[Measure.REVENUE.ordinal()] += cents == Session.NULL ? 0 : cents;
     }
+  }
+
+  @Override
+  public void finishUser() {
+    userNumber++;
   }
 
   static List<List<String>> formatRows(Campaign query, PartialAnswer answer) {

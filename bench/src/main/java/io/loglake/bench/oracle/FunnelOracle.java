@@ -2,77 +2,81 @@ package io.loglake.bench.oracle;
 
 import io.loglake.bench.query.Attribute;
 import io.loglake.bench.query.WorkloadQuery.Funnel;
-import io.loglake.workload.EventSchema;
-import io.loglake.workload.Session;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Computes funnels straight from the definition of {@code window_funnel}. A group's counters are
  * its users by level.
  */
-final class FunnelOracle {
-
+final class FunnelOracle implements QueryOracle {
   private final Funnel query;
-  private final SnapshotRows rows;
+  private final RowFilter filter;
   private final PartialAnswer answer;
+  private final int[] stepTypes;
 
-  /** By event type, the step or -1. */
-  private final int[] stepsByType;
+  /** The groups in which the current user has a row. */
+  private final IntArrayList groups = new IntArrayList();
 
-  /** The current user's times, relative to the start of the range. */
-  private final List<TimeSet> timesByStep;
+  /** By position in {@link #groups} and step, the times relative to the start of the range. */
+  private final List<TimeSet[]> timesByGroup = new ArrayList<>();
 
-  FunnelOracle(Funnel query, SnapshotRows rows, PartialAnswer answer) {
+  FunnelOracle(Funnel query, RowFilter filter, PartialAnswer answer) {
     this.query = query;
-    this.rows = rows;
+    this.filter = filter;
     this.answer = answer;
-    stepsByType =
-        IntStream.range(0, EventSchema.EVENT_TYPES.size())
-            .map(type -> query.steps().indexOf(type))
-            .toArray();
-    timesByStep = Stream.generate(TimeSet::new).limit(query.steps().size()).toList();
+    stepTypes = query.steps().stream().mapToInt(Integer::intValue).toArray();
   }
 
-  void addUser(IntArrayList sessions) {
-    Attribute group = query.group();
-    if (group == null) {
-      addGroup(0, sessions);
-    } else {
-      rows.splitSessions(
-          sessions,
-          group::getValue,
-          (value, groupSessions) -> addGroup(value.intValue(), groupSessions));
-    }
-  }
-
-  private void addGroup(int group, IntArrayList sessions) {
-    boolean hasRow = false;
-    for (int index = 0; index < sessions.size(); index++) {
-      Session event = rows.openSession(sessions.getInt(index));
-      while (event.advance()) {
-        int step = stepsByType[event.getEventTypeIndex()];
-        if (step >= 0 && rows.isRow(event)) {
-          hasRow = true;
-          timesByStep
-              .get(step)
-              .addTime(Math.toIntExact(event.getEventTimeMillis() - query.range().startMillis()));
+  @Override
+  public void addSession(SessionEvents events, int candidateCount) {
+    long startMillis = query.range().startMillis();
+    TimeSet[] timesByStep = null;
+    for (int step = 0; step < stepTypes.length; step++) {
+      int[] stepEvents = events.getEventsOfType(stepTypes[step]);
+      for (int index = 0, count = events.countEventsOfType(stepTypes[step]);
+          index < count;
+          index++) {
+        int event = stepEvents[index];
+        if (event < candidateCount && filter.isRow(events, event)) {
+          timesByStep = timesByStep == null ? getGroupTimes(events) : timesByStep;
+          timesByStep[step].addTime(Math.toIntExact(events.getTimeMillis(event) - startMillis));
         }
       }
     }
-    if (hasRow) {
-      List<int[]> sortedTimes = new ArrayList<>(timesByStep.size());
-      timesByStep.forEach(times -> sortedTimes.add(times.removeSortedTimes()));
-      answer
-          .getCounts(group, timesByStep.size() + 1)[
-          computeLevel(sortedTimes, query.windowMinutes() * 60_000L)]++;
+  }
+
+  private TimeSet[] getGroupTimes(SessionEvents events) {
+    Attribute attribute = query.group();
+    int group = attribute == null ? 0 : events.getSessionValue(attribute);
+    int position = groups.indexOf(group);
+    if (position < 0) {
+      position = groups.size();
+      groups.add(group);
     }
+    if (position == timesByGroup.size()) {
+      timesByGroup.add(
+          Stream.generate(TimeSet::new).limit(stepTypes.length).toArray(TimeSet[]::new));
+    }
+    return timesByGroup.get(position);
+  }
+
+  @Override
+  public void finishUser() {
+    for (int position = 0; position < groups.size(); position++) {
+      List<int[]> sortedTimes = new ArrayList<>(stepTypes.length);
+      for (TimeSet times : timesByGroup.get(position)) {
+        sortedTimes.add(times.removeSortedTimes());
+      }
+      int level = computeLevel(sortedTimes, query.windowMinutes() * 60_000L);
+      answer.getCounts(groups.getInt(position), stepTypes.length + 1)[level]++;
+    }
+    groups.clear();
   }
 
   /** From each first step, takes the earliest possible time of every later step. */
@@ -94,7 +98,9 @@ final class FunnelOracle {
         time = times[next];
       }
       bestLevel = Math.max(bestLevel, level);
-      if (bestLevel == timesByStep.size()) {
+      // No later start can pass a step that has no later time.
+      if (bestLevel == timesByStep.size()
+          || (level < timesByStep.size() && positions[level] == timesByStep.get(level).length)) {
         break;
       }
     }
@@ -110,9 +116,13 @@ final class FunnelOracle {
 
     private final IntArrayList list = new IntArrayList();
     private final BitSet bits = new BitSet(0);
+    private boolean isSorted = true;
+    private int lastTime;
 
     void addTime(int time) {
       if (list.size() < MAX_LIST_SIZE) {
+        isSorted &= time >= lastTime;
+        lastTime = time;
         list.add(time);
       } else {
         bits.set(time);
@@ -123,12 +133,16 @@ final class FunnelOracle {
       int[] times;
       if (bits.isEmpty()) {
         times = list.toIntArray();
-        Arrays.sort(times);
+        if (!isSorted) {
+          Arrays.sort(times);
+        }
       } else {
         list.forEach(bits::set);
         times = bits.stream().toArray();
       }
       list.clear();
+      isSorted = true;
+      lastTime = 0;
       bits.clear();
       return times;
     }

@@ -12,22 +12,35 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** Computes lookups. A group's counter is the number of records of one event type. */
-final class LookupOracle {
-  private LookupOracle() {}
+final class LookupOracle implements QueryOracle {
+  private final Lookup query;
+  private final PartialAnswer answer;
 
-  static void addUser(Lookup query, SnapshotRows rows, PartialAnswer answer) {
-    rows.findUserSessions(query.userId())
-        .forEach(
-            number -> {
-              Session event = rows.openSession(number);
-              while (rows.advanceToRow(event)) {
-                if (query.isCountByType()) {
-                  answer.getCounts(event.getEventTypeIndex(), 1)[0]++;
-                } else {
-                  answer.records().add(formatRecord(event));
-                }
-              }
-            });
+  LookupOracle(Lookup query, PartialAnswer answer) {
+    this.query = query;
+    this.answer = answer;
+  }
+
+  @Override
+  public boolean readsUser(long userId) {
+    return userId == query.userId();
+  }
+
+  @Override
+  public void addSession(SessionEvents events, int candidateCount) {
+    events.forEachEvent(
+        candidateCount,
+        (event, _) -> {
+          if (query.isCountByType()) {
+            answer.getCounts(event.getEventTypeIndex(), 1)[0]++;
+          } else {
+            answer.records().add(formatRecord(event));
+          }
+        });
+  }
+
+  @Override
+  public void finishUser() {
     Comparator<List<String>> byTimeAndId =
         Comparator.<List<String>>comparingLong(row -> Long.parseLong(row.get(1)))
             .thenComparingLong(row -> Long.parseLong(row.getFirst()));

@@ -1,31 +1,45 @@
 package io.loglake.bench.oracle;
 
+import com.google.common.collect.Lists;
 import io.loglake.bench.query.Attribute;
 import io.loglake.bench.query.Dataset;
 import io.loglake.bench.query.WorkloadQuery;
 import io.loglake.bench.query.WorkloadQuery.Campaign;
 import io.loglake.bench.query.WorkloadQuery.Funnel;
 import io.loglake.bench.query.WorkloadQuery.Lookup;
-import io.loglake.bench.query.WorkloadQuery.Range;
 import io.loglake.core.Futures;
+import io.loglake.workload.EventGenerator;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Recomputes sampled answers row by row from the generator, without any storage or engine code. A
- * task is one sample and one subset of users; tasks are dealt to machines and run on all cores.
+ * task generates the events of a subset of users once for many samples; tasks are dealt to machines
+ * and run on all cores.
  */
 public final class Oracle {
-  private static final Range ALL_TIME = new Range(0, Range.OPEN, 0);
+  /** Bounds the memory of a task, which lists its sessions. */
+  private static final long SESSIONS_PER_SUBSET = 4_000_000;
 
-  private record Task(double cost, Runnable action) {}
+  private static final int MIN_SUBSET_COUNT = 32;
+  private static final int HOT_SUBSET_COUNT = 8;
+
+  /** A hot user cannot be divided among tasks, so the samples are. */
+  private static final int SAMPLES_PER_HOT_TASK = 24;
+
+  private record Task(UserSubset users, List<Integer> sampleIndexes, @Nullable Attribute group) {}
 
   private Oracle() {}
 
@@ -36,85 +50,93 @@ public final class Oracle {
    */
   public static List<PartialAnswer> computePart(
       Dataset dataset, long endMillis, List<Sample> samples, int part, int partCount) {
-    List<long[]> lastOrders = new SnapshotCuts(dataset, endMillis).findLastOrders(samples);
     List<PartialAnswer> answers =
         Stream.generate(PartialAnswer::createEmpty).limit(samples.size()).toList();
-    List<Task> tasks = new ArrayList<>();
-    for (int index = 0; index < samples.size(); index++) {
-      WorkloadQuery query = samples.get(index).query();
-      PartialAnswer total = answers.get(index);
-      SnapshotRows rows =
-          switch (query) {
-            case Lookup _ ->
-                new SnapshotRows(dataset, lastOrders.get(index), endMillis, ALL_TIME, null);
-            case Campaign campaign ->
-                new SnapshotRows(
-                    dataset,
-                    lastOrders.get(index),
-                    endMillis,
-                    campaign.range(),
-                    campaign.condition());
-            case Funnel funnel ->
-                new SnapshotRows(
-                    dataset, lastOrders.get(index), endMillis, funnel.range(), funnel.condition());
-          };
-      double[] costs =
-          query instanceof Lookup
-              ? new double[] {rows.getSessionCount()}
-              : rows.estimateSubsetCosts();
-      IntStream.range(0, costs.length)
-          .forEach(
-              subset ->
-                  tasks.add(
-                      new Task(
-                          costs[subset],
-                          () ->
-                              total.addAnswer(computeSubset(query, rows, subset, costs.length)))));
+    List<Task> tasks = planTasks(dataset, endMillis, samples);
+    if (part >= tasks.size()) {
+      return answers;
     }
+    List<SnapshotCuts.Cut> cuts = new SnapshotCuts(dataset, endMillis).findCuts(samples);
     try (ExecutorService executor =
         Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
-      selectTasks(tasks, part, partCount).stream()
-          .map(task -> executor.submit(task.action()))
+      IntStream.iterate(part, index -> index < tasks.size(), index -> index + partCount)
+          .mapToObj(
+              index ->
+                  executor.submit(() -> runTask(tasks.get(index), dataset, samples, cuts, answers)))
           .toList()
           .forEach(Futures::await);
     }
     return answers;
   }
 
-  /**
-   * Deals each task, the most costly first, to the part with the least work, and returns those of
-   * {@code part}.
-   */
-  private static List<Task> selectTasks(List<Task> tasks, int part, int partCount) {
-    double[] partCosts = new double[partCount];
-    List<Task> selected = new ArrayList<>();
-    for (Task task :
-        tasks.stream().sorted(Comparator.comparingDouble(Task::cost).reversed()).toList()) {
-      int owner =
-          com.google.common.primitives.Doubles.indexOf(
-              partCosts, com.google.common.primitives.Doubles.min(partCosts));
-      partCosts[owner] += task.cost();
-      if (owner == part) {
-        selected.add(task);
-      }
+  /** Returns the longest tasks first. */
+  private static List<Task> planTasks(Dataset dataset, long endMillis, List<Sample> samples) {
+    List<Task> tasks = new ArrayList<>();
+    if (samples.isEmpty()) {
+      return tasks;
     }
-    return selected;
+    EventGenerator generator = dataset.generator();
+    long endIndex = generator.findSessionIndex(endMillis + 1);
+    ToLongFunction<Integer> getFirstIndex =
+        index ->
+            RowFilter.findFirstSessionIndex(
+                dataset, OracleTask.getRange(samples.get(index).query()));
+    List<Integer> indexes =
+        IntStream.range(0, samples.size())
+            .boxed()
+            .sorted(Comparator.comparingLong(getFirstIndex))
+            .toList();
+    Map<Optional<Attribute>, List<Integer>> indexesByGroup =
+        indexes.stream()
+            .collect(
+                Collectors.groupingBy(
+                    index ->
+                        Optional.ofNullable(
+                            samples.get(index).query() instanceof Funnel funnel
+                                ? funnel.group()
+                                : null),
+                    LinkedHashMap::new,
+                    Collectors.toList()));
+    indexesByGroup.forEach(
+        (group, groupIndexes) -> {
+          for (List<Integer> batch : Lists.partition(groupIndexes, SAMPLES_PER_HOT_TASK)) {
+            long firstIndex = getFirstIndex.applyAsLong(batch.getFirst());
+            for (int subset = 0; subset < HOT_SUBSET_COUNT; subset++) {
+              tasks.add(
+                  new Task(
+                      new UserSubset(
+                          generator, firstIndex, endIndex, true, subset, HOT_SUBSET_COUNT),
+                      batch,
+                      group.orElse(null)));
+            }
+          }
+        });
+    long firstIndex = getFirstIndex.applyAsLong(indexes.getFirst());
+    int subsetCount =
+        (int) Math.max(MIN_SUBSET_COUNT, (endIndex - firstIndex) / SESSIONS_PER_SUBSET);
+    for (int subset = 0; subset < subsetCount; subset++) {
+      tasks.add(
+          new Task(
+              new UserSubset(generator, firstIndex, endIndex, false, subset, subsetCount),
+              indexes,
+              null));
+    }
+    tasks.sort(Comparator.comparingLong(task -> task.users.firstSessionIndex()));
+    return tasks;
   }
 
-  private static PartialAnswer computeSubset(
-      WorkloadQuery query, SnapshotRows rows, int subset, int subsetCount) {
-    PartialAnswer answer = PartialAnswer.createEmpty();
-    switch (query) {
-      case Lookup lookup -> LookupOracle.addUser(lookup, rows, answer);
-      case Campaign campaign ->
-          rows.forEachUser(
-              subset,
-              subsetCount,
-              sessions -> CampaignOracle.addUser(campaign, rows, sessions, answer));
-      case Funnel funnel ->
-          rows.forEachUser(subset, subsetCount, new FunnelOracle(funnel, rows, answer)::addUser);
-    }
-    return answer;
+  private static void runTask(
+      Task task,
+      Dataset dataset,
+      List<Sample> samples,
+      List<SnapshotCuts.Cut> cuts,
+      List<PartialAnswer> totals) {
+    var runner = new OracleTask(dataset, task.users);
+    Map<Integer, PartialAnswer> answers = new HashMap<>();
+    task.sampleIndexes.forEach(
+        index -> answers.put(index, runner.addQuery(samples.get(index).query(), cuts.get(index))));
+    runner.addUsers(task.group);
+    answers.forEach((index, answer) -> totals.get(index).addAnswer(answer));
   }
 
   /** Returns the expected rows of {@code query} from the contributions of all parts. */

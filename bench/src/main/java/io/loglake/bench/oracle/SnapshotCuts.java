@@ -1,5 +1,6 @@
 package io.loglake.bench.oracle;
 
+import com.google.common.primitives.Longs;
 import io.loglake.bench.query.Dataset;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
@@ -31,6 +32,15 @@ final class SnapshotCuts {
   /** The record at {@code rank} among those of one partition and slot. */
   private record Position(int cell, int rank) {}
 
+  /**
+   * The records of one snapshot.
+   *
+   * @param lastOrders by partition, the produce order of the last record, or -1 if there is none
+   * @param lastArrivalMillis no record arrived later
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Cut(long[] lastOrders, long minLastOrder, long lastArrivalMillis) {}
+
   private interface EventConsumer {
     void accept(Session event, int cell);
   }
@@ -50,11 +60,15 @@ final class SnapshotCuts {
                 dataset.generator().findSessionIndex(this.endMillis) - firstSessionIndex)];
   }
 
-  /**
-   * Returns, per sample and partition, the produce order of the last record in the snapshot, or -1
-   * if there is none.
-   */
-  List<long[]> findLastOrders(List<Sample> samples) {
+  List<Cut> findCuts(List<Sample> samples) {
+    return findLastOrders(samples).stream()
+        .map(
+            orders ->
+                new Cut(orders, Longs.min(orders), dataset.getArrivalMillis(Longs.max(orders))))
+        .toList();
+  }
+
+  private List<long[]> findLastOrders(List<Sample> samples) {
     AtomicIntegerArray counts =
         new AtomicIntegerArray(Math.multiplyExact(dataset.partitionCount(), slotCount));
     generateLiveEvents((_, cell) -> counts.incrementAndGet(cell));

@@ -1,5 +1,6 @@
 package io.loglake.bench.peak;
 
+import com.google.common.primitives.Ints;
 import io.loglake.bench.peak.LoadResult.FreshnessProbe;
 import io.loglake.bench.peak.LoadResult.IngestState;
 import io.loglake.bench.query.Dataset;
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class IngestLoad {
   private static final int RECORDS_PER_SECOND_PER_THREAD = 100_000;
+  private static final int SAMPLED_SESSION_COUNT = 200_000;
   private static final long PROBE_INTERVAL_MILLIS = 1000;
   private static final long POLL_INTERVAL_MILLIS = 250;
 
@@ -61,11 +63,7 @@ final class IngestLoad {
     dataset = table.getDataset();
     startOffsets = table.fetchEndOffsets();
     acknowledgedOffsets = new AtomicLongArray(startOffsets);
-    partitions =
-        IntStream.range(0, dataset.partitionCount())
-            .filter(partition -> partition % part.count == part.index)
-            .boxed()
-            .toList();
+    partitions = selectPartitions(dataset, part);
     pendingProbes =
         Stream.<Queue<Acknowledgement>>generate(java.util.concurrent.ConcurrentLinkedQueue::new)
             .limit(dataset.partitionCount())
@@ -88,6 +86,32 @@ final class IngestLoad {
                   .toList()));
     }
     producers.parallelStream().forEach(PartitionProducer::skipProducedRecords);
+  }
+
+  /**
+   * Deals each partition, the busiest first, to the part with the least traffic, and returns those
+   * of {@code part}. A bot's partition alone can fill a core.
+   */
+  static List<Integer> selectPartitions(Dataset dataset, Part part) {
+    int[] sessionCounts = new int[dataset.partitionCount()];
+    long firstIndex = dataset.generator().findSessionIndex(dataset.liveStartMillis());
+    for (int number = 0; number < SAMPLED_SESSION_COUNT; number++) {
+      sessionCounts[dataset.getPartition(dataset.generator().openSession(firstIndex + number))]++;
+    }
+    int[] partCounts = new int[part.count];
+    List<Integer> selected = new ArrayList<>();
+    for (int partition :
+        IntStream.range(0, sessionCounts.length)
+            .boxed()
+            .sorted(Comparator.comparingInt(index -> -sessionCounts[index]))
+            .toList()) {
+      int owner = Ints.indexOf(partCounts, Ints.min(partCounts));
+      partCounts[owner] += sessionCounts[partition];
+      if (owner == part.index) {
+        selected.add(partition);
+      }
+    }
+    return selected;
   }
 
   /** Returns about the arrival time of the newest record in Kafka before this run. */

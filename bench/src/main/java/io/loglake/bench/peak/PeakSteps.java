@@ -102,7 +102,10 @@ final class PeakSteps {
           BenchmarkTable benchmarkTable = BenchmarkTable.open(cluster, table.getName())) {
         RunFiles files = run.openFiles(cluster);
         PeakCommand.requireValid(
-            !files.hasLoad(part), "The run %s exists; choose another --run".formatted(run.name));
+            cluster
+                .getCatalog()
+                .compareAndSetProperty("bench/run/%s/%d".formatted(run.name, part.index), 0, ""),
+            "The run %s exists; choose another --run".formatted(run.name));
         files.writeLoad(LoadRun.runLoad(benchmarkTable, load, part, startSeconds * 1000, _ -> {}));
       }
       return 0;

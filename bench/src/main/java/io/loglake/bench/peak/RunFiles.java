@@ -13,7 +13,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,10 +43,6 @@ final class RunFiles {
   void writeLoad(LoadResult result) throws IOException {
     writeFile("samples", result.part(), result.keepSamplesOnly());
     writeFile("load", result.part(), result);
-  }
-
-  boolean hasLoad(Part part) throws IOException {
-    return readFile(getFileName("samples", part.index)).isPresent();
   }
 
   void writeOracle(Part part, List<PartialAnswer> answers) throws IOException {
@@ -92,43 +91,63 @@ final class RunFiles {
   private <T> List<T> readParts(
       String kind, Class<T> type, java.util.function.ToIntFunction<T> getPartCount)
       throws IOException {
-    List<T> results = new ArrayList<>();
-    for (int part = 0; part == 0 || part < getPartCount.applyAsInt(results.getFirst()); part++) {
-      Optional<byte[]> content = readFile(getFileName(kind, part));
-      if (content.isEmpty() && part == 0) {
-        break;
-      }
-      String name = getFileName(kind, part);
-      results.add(
-          Json.decode(
-              Zstd.decompress(
-                  content.orElseThrow(
-                      () ->
-                          new LogLakeException(
-                              ErrorCode.UNDEFINED_OBJECT,
-                              "The run lacks the result file " + name))),
-              type));
+    Map<String, Path> localFiles = listLocalFiles();
+    Optional<T> first =
+        Futures.await(readFile(getFileName(kind, 0), localFiles))
+            .map(content -> decodeFile(content, type));
+    if (first.isEmpty()) {
+      return List.of();
     }
-    return results;
+    List<CompletableFuture<T>> parts =
+        new ArrayList<>(List.of(CompletableFuture.completedFuture(first.get())));
+    for (int part = 1; part < getPartCount.applyAsInt(first.get()); part++) {
+      String name = getFileName(kind, part);
+      parts.add(
+          readFile(name, localFiles)
+              .thenApplyAsync(
+                  content ->
+                      decodeFile(
+                          content.orElseThrow(
+                              () ->
+                                  new LogLakeException(
+                                      ErrorCode.UNDEFINED_OBJECT,
+                                      "The run lacks the result file " + name)),
+                          type)));
+    }
+    return parts.stream().map(Futures::await).toList();
   }
 
-  /** Searches the directory and its subdirectories, then the object store. */
-  private Optional<byte[]> readFile(String name) throws IOException {
-    if (directory != null && Files.isDirectory(directory)) {
-      try (Stream<Path> files = Files.walk(directory)) {
-        Optional<Path> file = files.filter(path -> path.endsWith(name)).findFirst();
-        if (file.isPresent()) {
-          return Optional.of(Files.readAllBytes(file.get()));
-        }
-      }
+  private static <T> T decodeFile(byte[] content, Class<T> type) {
+    return Json.decode(Zstd.decompress(content), type);
+  }
+
+  /** Returns the files of the directory and its subdirectories by name. */
+  private Map<String, Path> listLocalFiles() throws IOException {
+    if (directory == null || !Files.isDirectory(directory)) {
+      return Map.of();
+    }
+    try (Stream<Path> files = Files.walk(directory)) {
+      return files
+          .filter(Files::isRegularFile)
+          .collect(
+              Collectors.toMap(
+                  path -> String.valueOf(path.getFileName()), path -> path, (first, _) -> first));
+    }
+  }
+
+  /** Searches {@code localFiles}, then the object store. */
+  private CompletableFuture<Optional<byte[]>> readFile(String name, Map<String, Path> localFiles)
+      throws IOException {
+    Path file = localFiles.get(name);
+    if (file != null) {
+      return CompletableFuture.completedFuture(Optional.of(Files.readAllBytes(file)));
     }
     return store == null
-        ? Optional.empty()
-        : Futures.await(
-            store
-                .readObject(PREFIX + name)
-                .thenApply(Optional::of)
-                .exceptionally(_ -> Optional.empty()));
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : store
+            .readObject(PREFIX + name)
+            .thenApply(Optional::of)
+            .exceptionally(_ -> Optional.empty());
   }
 
   private String getFileName(String kind, int part) {

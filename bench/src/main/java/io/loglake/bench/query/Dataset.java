@@ -53,6 +53,11 @@ public record Dataset(
         : BuiltInPartitioner.partitionForKey(key, partitionCount);
   }
 
+  /** Returns the arrival time of the event with {@code produceOrder}. */
+  public long getArrivalMillis(long produceOrder) {
+    return liveStartMillis + (produceOrder >> SESSION_INDEX_BITS);
+  }
+
   /**
    * Returns a unique number that increases with arrival time, and is negative for backfilled
    * events.
