@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RelayTest {
-  private static final int NODE_COUNT = 2 * RelaySelector.GROUP_SIZE + 6;
+  private static final int CLIENT_COUNT = 2 * RelaySelector.GROUP_SIZE + 6;
 
   @Test
   void selectsNoRelayInSmallCluster() {
@@ -73,10 +73,11 @@ class RelayTest {
   void keepsNodesUpAndCurrentWithOnlyTheRelayOrOnlyTheMembers(@TempDir Path directory) {
     try (var cluster = new TestCluster(directory, 1).startAll()) {
       List<CatalogClient> clients =
-          IntStream.range(10, 10 + NODE_COUNT)
+          IntStream.range(10, 10 + CLIENT_COUNT)
               .mapToObj(index -> cluster.startRelayingClient("node-" + index))
               .toList();
-      waitUntil(() -> clients.stream().allMatch(client -> client.getNodes().size() == NODE_COUNT));
+      waitUntil(
+          () -> clients.stream().allMatch(client -> client.getNodes().size() == CLIENT_COUNT));
       CatalogClient observer = clients.getFirst();
       List<NodeInfo> nodes = observer.getNodes();
       Set<String> downNodeIds = ConcurrentHashMap.newKeySet();

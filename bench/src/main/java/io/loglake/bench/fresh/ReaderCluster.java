@@ -47,7 +47,7 @@ import java.util.function.Predicate;
 
 /** Three blob nodes, one writer and many readers, each with its own connections. */
 final class ReaderCluster implements AutoCloseable {
-  private static final int BLOB_NODE_COUNT = 3;
+  private static final int REPLICA_COUNT = 3;
   private static final long TABLE_ID = 1;
 
   private final List<Column> columns;
@@ -78,7 +78,7 @@ final class ReaderCluster implements AutoCloseable {
   ReaderCluster(Path directory, int readerCount, List<Column> columns) throws IOException {
     this.columns = columns;
     List<Endpoint> blobs = new ArrayList<>();
-    for (int index = 0; index < BLOB_NODE_COUNT; index++) {
+    for (int index = 0; index < REPLICA_COUNT; index++) {
       blobs.add(addNode(Role.BLOB, Files.createDirectories(directory.resolve("blob-" + index))));
     }
     Endpoint writer = addNode(Role.WRITER, directory);
