@@ -22,6 +22,20 @@ final class ByteSink extends OutputStream {
   private int size;
   private final List<Integer> sectionEnds = new ArrayList<>();
 
+  /** Returns up to eight of the {@code length} bytes at {@code position}, padded with zeros. */
+  static long readPartialWord(byte[] bytes, int position, int length) {
+    int byteCount = Math.min(length, Long.BYTES);
+    if (position + Long.BYTES <= bytes.length) {
+      // Two shifts, because one shift by 64 would not clear the word.
+      return (long) LONGS.get(bytes, position) & ~(-1L << 4 * byteCount << 4 * byteCount);
+    }
+    long word = 0;
+    for (int index = byteCount - 1; index >= 0; index--) {
+      word = word << Byte.SIZE | (bytes[position + index] & 0xFF);
+    }
+    return word;
+  }
+
   /** Ends a section: a part of the content whose bytes are distributed unlike the next part's. */
   void endSection() {
     if (size > (sectionEnds.isEmpty() ? 0 : sectionEnds.getLast())) {

@@ -29,8 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes the pages of one leaf column and keeps them until the file is assembled. */
 final class ColumnChunkWriter {
-  private static final int MIN_LEVEL_SECTION_BYTES = 256;
-  private static final int MIN_REPETITION_SECTION_BYTES = 1024;
   private static final List<ValueLayout> CODE_LAYOUTS =
       List.of(ValueLayout.PACKED_CODES, ValueLayout.CODE_RUNS);
 
@@ -41,14 +39,10 @@ final class ColumnChunkWriter {
   private final List<byte[]> pages = new ArrayList<>();
   private final List<DataPageHeader> pageHeaders = new ArrayList<>();
   private final Set<Encoding> usedEncodings = EnumSet.of(Encoding.RLE);
-  private final ByteSink levels = new ByteSink();
+  private final PageLevels levels;
   private byte[] dictionaryPage = new byte[0];
   private int dictionaryPageCount;
 
-  /** The length of the repetition levels at the start of {@link #levels}. */
-  private int repetitionBytes;
-
-  private int[] lastPageByCode = new int[0];
   private int[] scratch = new int[0];
   private long levelCount;
   private long uncompressedBytes;
@@ -57,6 +51,7 @@ final class ColumnChunkWriter {
   ColumnChunkWriter(Leaf leaf, int level, int maxDictionaryBytes) {
     selector = new EncodingSelector(level);
     this.leaf = leaf;
+    levels = new PageLevels(leaf);
     dictionary = new DictionaryBuilder(maxDictionaryBytes, level > 0);
     bounds = new ValueBounds(leaf.type());
   }
@@ -86,68 +81,12 @@ final class ColumnChunkWriter {
 
   /** Writes a page of a column that is not a map. Doubles come as their bits. */
   void writeFlatPage(ColumnVector values, PageCodec codec) {
-    int rowCount = values.size();
-    int[] definitionLevels = getScratch(rowCount);
-    int valueCount = rowCount;
-    if (values instanceof DictionaryVector encoded) {
-      int[] codes = encoded.codes();
-      for (int row = 0; row < rowCount; row++) {
-        definitionLevels[row] = ~codes[row] >>> 31;
-        valueCount -= codes[row] >>> 31;
-      }
-    } else if (VectorSlice.getNulls(values) instanceof boolean[] nulls) {
-      for (int row = 0; row < rowCount; row++) {
-        definitionLevels[row] = nulls[row] ? 0 : 1;
-        valueCount += definitionLevels[row] - 1;
-      }
-    }
-    levels.setSize(0);
-    if (leaf.maxDefinitionLevel() > 0 && valueCount == rowCount) {
-      levels.writeInt(0);
-      RleHybrid.writeRun(1, rowCount, 1, levels);
-      ByteSink.INTS.set(levels.getArray(), 0, levels.size() - Integer.BYTES);
-    } else if (leaf.maxDefinitionLevel() > 0) {
-      writeLevels(definitionLevels, rowCount, 1);
-    } else if (valueCount < rowCount) {
-      throw createNullError();
-    }
-    writeValues(values, valueCount, rowCount, codec);
+    writeValues(values, levels.encodeFlatLevels(values), codec);
   }
 
   /** Writes a page of the keys or the values of {@code maps}; {@code entries} is that child. */
   void writeMapPage(MapVector maps, ColumnVector entries, int emptyMapLevel, PageCodec codec) {
-    int[] offsets = maps.offsets();
-    int[] repetitionLevels = new int[maps.size() + entries.size()];
-    int[] definitionLevels = getScratch(repetitionLevels.length);
-    int maxLevel = leaf.maxDefinitionLevel();
-    int count = 0;
-    int valueCount = 0;
-    for (int row = 0; row < maps.size(); row++) {
-      if (offsets[row] == offsets[row + 1]) {
-        if (maps.isNull(row) && emptyMapLevel == 0) {
-          throw createNullError();
-        }
-        definitionLevels[count++] = maps.isNull(row) ? 0 : emptyMapLevel;
-      }
-      for (int entry = offsets[row]; entry < offsets[row + 1]; entry++) {
-        int presence = entries.isNull(entry) ? 0 : 1;
-        repetitionLevels[count] = entry > offsets[row] ? 1 : 0;
-        definitionLevels[count++] = maxLevel - 1 + presence;
-        valueCount += presence;
-      }
-    }
-    if (maxLevel == emptyMapLevel + 1 && valueCount < entries.size()) {
-      throw createNullError();
-    }
-    levels.setSize(0);
-    writeLevels(repetitionLevels, count, 1);
-    repetitionBytes = levels.size();
-    writeLevels(definitionLevels, count, ParquetSchema.getLevelBits(maxLevel));
-    writeValues(entries, valueCount, count, codec);
-  }
-
-  private IllegalArgumentException createNullError() {
-    return new IllegalArgumentException("NULL in a required column: path=" + leaf.path());
+    writeValues(entries, levels.encodeMapLevels(maps, entries, emptyMapLevel), codec);
   }
 
   private int[] getScratch(int length) {
@@ -157,16 +96,9 @@ final class ColumnChunkWriter {
     return scratch;
   }
 
-  private void writeLevels(int[] values, int count, int bitWidth) {
-    int start = levels.size();
-    levels.writeInt(0);
-    RleHybrid.encode(values, count, bitWidth, levels);
-    ByteSink.INTS.set(levels.getArray(), start, levels.size() - start - Integer.BYTES);
-  }
-
   /** Writes the values that are not NULL. The arrays of {@code values} are overwritten. */
-  private void writeValues(
-      ColumnVector values, int valueCount, int pageLevelCount, PageCodec codec) {
+  private void writeValues(ColumnVector values, int valueCount, PageCodec codec) {
+    int pageLevelCount = levels.getLevelCount();
     int nullCount = pageLevelCount - valueCount;
     Encoding encoding;
     if (values instanceof DictionaryVector encoded
@@ -176,24 +108,19 @@ final class ColumnChunkWriter {
       encoding = Encoding.RLE_DICTIONARY;
     } else if (values instanceof DictionaryVector || values instanceof BytesVector) {
       BytesVector text = Vectors.flatten(values);
-      int[] positions = getScratch(text.size() + 1);
-      int count = 0;
-      for (int position = 0; position < text.size(); position++) {
-        positions[count] = position;
-        count += text.isNull(position) ? 0 : 1;
-      }
-      bounds.addText(text, positions, count, nullCount);
-      BytesVector present = count == text.size() ? text : text.gather(positions, count);
+      BytesVector present = valueCount == text.size() ? text : removeNulls(text);
+      int prefixLength = TextCodec.findCommonPrefixLength(present);
+      bounds.addText(present, prefixLength, nullCount);
       encoding =
           compressWithBestLayout(
               TextCodec.LAYOUTS,
               valueCount,
               codec,
-              (candidate, sink) -> TextCodec.encode(candidate, present, sink));
+              (candidate, sink) -> TextCodec.encode(candidate, present, prefixLength, sink));
     } else {
       long[] numbers = ((LongVector) values).values();
       if (nullCount > 0) {
-        removeNulls(numbers, values.size(), scratch);
+        levels.removeNulls(numbers);
       }
       bounds.addNumbers(numbers, valueCount, nullCount);
       int valueBytes = NumberCodec.getValueBytes(leaf.type());
@@ -216,11 +143,14 @@ final class ColumnChunkWriter {
     levelCount += pageLevelCount;
   }
 
-  private static void removeNulls(long[] numbers, int rowCount, int[] definitionLevels) {
-    for (int row = 0, count = 0; row < rowCount; row++) {
-      numbers[count] = numbers[row];
-      count += definitionLevels[row];
+  private BytesVector removeNulls(BytesVector text) {
+    int[] positions = getScratch(text.size() + 1);
+    int count = 0;
+    for (int position = 0; position < text.size(); position++) {
+      positions[count] = position;
+      count += text.isNull(position) ? 0 : 1;
     }
+    return text.gather(positions, count);
   }
 
   private void compressCodes(
@@ -234,19 +164,7 @@ final class ColumnChunkWriter {
       count += ~code >>> 31;
     }
     int entryCount = values.dictionary().size();
-    if (lastPageByCode.length < entryCount) {
-      lastPageByCode = new int[entryCount];
-    }
-    int[] distinctCodes = getScratch(valueCount + 1);
-    int distinctCount = 0;
-    int pageNumber = pages.size() + 1;
-    for (int position = 0; position < valueCount && !leaf.isRepeated(); position++) {
-      int code = codes[position];
-      distinctCodes[distinctCount] = code;
-      distinctCount += (lastPageByCode[code] - pageNumber) >>> 31;
-      lastPageByCode[code] = pageNumber;
-    }
-    bounds.addText(values.dictionary(), distinctCodes, distinctCount, nullCount);
+    bounds.addCodes(values.dictionary(), codes, leaf.isRepeated() ? 0 : valueCount, nullCount);
     // Codes that are aligned with bytes let zstd find repeats and entropy-code them.
     int bitWidth = entryCount <= 4 ? 2 : entryCount <= 16 ? 4 : entryCount <= 256 ? 8 : 16;
     selector.compressPage(
@@ -261,7 +179,7 @@ final class ColumnChunkWriter {
             RleHybrid.encode(codes, valueCount, bitWidth, body);
           }
         });
-    dictionaryPageCount = pageNumber;
+    dictionaryPageCount = pages.size() + 1;
   }
 
   private Encoding compressWithBestLayout(
@@ -281,14 +199,7 @@ final class ColumnChunkWriter {
 
   private ByteSink startBody(PageCodec codec) {
     ByteSink body = codec.startBody();
-    body.write(levels.getArray(), 0, repetitionBytes);
-    if (repetitionBytes >= MIN_REPETITION_SECTION_BYTES) {
-      body.endSection();
-    }
-    body.write(levels.getArray(), repetitionBytes, levels.size() - repetitionBytes);
-    if (levels.size() >= MIN_LEVEL_SECTION_BYTES) {
-      body.endSection();
-    }
+    levels.writeTo(body);
     return body;
   }
 
@@ -306,7 +217,7 @@ final class ColumnChunkWriter {
    */
   FileDirectory.Chunk finishChunk(long offset, List<byte[]> parts, PageCodec codec) {
     if (dictionaryPageCount > 0) {
-      TextCodec.encode(ValueLayout.PLAIN, dictionary.getEntries(), codec.startBody());
+      TextCodec.encode(ValueLayout.PLAIN, dictionary.getEntries(), 0, codec.startBody());
       codec.compressBody(MatchSearch.DEFAULT);
       dictionaryPage =
           finishPage(

@@ -9,29 +9,30 @@ import java.util.Arrays;
 final class RleHybrid {
   private static final int GROUP_SIZE = 8;
 
+  /** A shorter run saves less than its header and that of the next literal run cost. */
+  private static final int MIN_NARROW_RUN_LENGTH = 48;
+
   private static final VarHandle CHARS =
       MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
 
   private RleHybrid() {}
 
   static void encode(int[] values, int count, int bitWidth, ByteSink sink) {
-    // A shorter run saves less than its header and that of the next literal run cost.
-    int minRunLength = bitWidth < 8 ? 48 : 24;
-    int probeStride = minRunLength / GROUP_SIZE;
+    int minRunLength = bitWidth < 8 ? MIN_NARROW_RUN_LENGTH : MIN_NARROW_RUN_LENGTH / 2;
+    int probeStride = minRunLength / 3;
     int literalStart = 0;
     int position = 0;
     while (position + minRunLength <= count) {
       int value = values[position];
       int end = position + 1;
       // Several probes in one branch keep random levels from being mispredicted as runs.
-      int difference = 0;
-      for (int probe = 1; probe <= GROUP_SIZE; probe++) {
-        difference |= values[position + probe * probeStride - 1] ^ value;
-      }
+      int difference =
+          (values[position + probeStride] ^ value)
+              | (values[position + 2 * probeStride] ^ value)
+              | (values[position + minRunLength - 1] ^ value);
       if (difference == 0) {
-        while (end < count && values[end] == value) {
-          end++;
-        }
+        int mismatch = Arrays.mismatch(values, position, count - 1, values, end, count);
+        end = mismatch < 0 ? count : end + mismatch;
       }
       if (end - position < minRunLength) {
         position += GROUP_SIZE;
@@ -43,6 +44,57 @@ final class RleHybrid {
       literalStart = end;
     }
     writeLiterals(values, literalStart, count, bitWidth, sink);
+  }
+
+  /** Encodes levels of 1 or 2 bits, one a byte. It overwrites the word that follows them. */
+  static void encodeLevels(byte[] levels, int count, int bitWidth, ByteSink sink) {
+    ByteSink.LONGS.set(levels, count, 0L);
+    int literalStart = 0;
+    for (int position = 0; position + MIN_NARROW_RUN_LENGTH <= count; ) {
+      byte level = levels[position];
+      long run = level * 0x0101010101010101L;
+      long difference = 0;
+      for (int probe = 0; probe < MIN_NARROW_RUN_LENGTH; probe += Long.BYTES) {
+        difference |= (long) ByteSink.LONGS.get(levels, position + probe) ^ run;
+      }
+      if (difference != 0) {
+        position += GROUP_SIZE;
+        continue;
+      }
+      int end = position + MIN_NARROW_RUN_LENGTH;
+      while (end < count && (difference = (long) ByteSink.LONGS.get(levels, end) ^ run) == 0) {
+        end += Long.BYTES;
+      }
+      end = Math.min(count, end + (Long.numberOfTrailingZeros(difference) >>> 3));
+      writeLevelLiterals(levels, literalStart, position, bitWidth, sink);
+      writeRun(level, end - position, bitWidth, sink);
+      position = end;
+      literalStart = end;
+    }
+    writeLevelLiterals(levels, literalStart, count, bitWidth, sink);
+  }
+
+  private static void writeLevelLiterals(
+      byte[] levels, int start, int end, int bitWidth, ByteSink sink) {
+    int offset = reserveLiterals(end - start, bitWidth, sink);
+    byte[] target = sink.getArray();
+    long mask = ((1L << bitWidth) - 1) * 0x0101010101010101L;
+    for (int index = start; index < end; index += GROUP_SIZE, offset += bitWidth) {
+      CHARS.set(
+          target, offset, (char) Long.compress((long) ByteSink.LONGS.get(levels, index), mask));
+    }
+  }
+
+  /** Writes the header of {@code count} literals, if any, and returns the offset of their bytes. */
+  private static int reserveLiterals(int count, int bitWidth, ByteSink sink) {
+    int groupCount = Math.ceilDiv(count, GROUP_SIZE);
+    if (groupCount > 0) {
+      sink.writeVarLong((long) groupCount << 1 | 1);
+    }
+    int offset = sink.size();
+    sink.reserve(groupCount * bitWidth);
+    sink.setSize(offset + groupCount * bitWidth);
+    return offset;
   }
 
   /** Encodes all values as runs, however short. */
@@ -67,33 +119,39 @@ final class RleHybrid {
     if (start == end) {
       return;
     }
-    int groupCount = Math.ceilDiv(end - start, GROUP_SIZE);
-    sink.writeVarLong((long) groupCount << 1 | 1);
-    int length = groupCount * bitWidth;
-    byte[] target = sink.reserve(length);
-    int offset = sink.size();
-    Arrays.fill(target, offset + length - bitWidth, offset + length, (byte) 0);
+    int offset = reserveLiterals(end - start, bitWidth, sink);
+    byte[] target = sink.getArray();
+    Arrays.fill(target, sink.size() - bitWidth, sink.size(), (byte) 0);
     if (bitWidth == 8) {
       for (int index = start; index < end; index++) {
         target[offset + index - start] = (byte) values[index];
       }
-    } else {
-      long word = 0;
-      int bitCount = 0;
-      int position = offset;
+    } else if (bitWidth == 16) {
       for (int index = start; index < end; index++) {
-        word |= (long) values[index] << bitCount;
-        bitCount += bitWidth;
-        if (bitCount == Long.SIZE) {
-          ByteSink.LONGS.set(target, position, word);
-          position += Long.BYTES;
-          word = 0;
-          bitCount = 0;
-        }
+        CHARS.set(target, offset + Character.BYTES * (index - start), (char) values[index]);
       }
-      ByteSink.LONGS.set(target, position, word);
+    } else {
+      packNarrow(values, start, end, bitWidth, target, offset);
     }
-    sink.setSize(offset + length);
+  }
+
+  /** Packs values of up to 4 bits, of which one 32-bit store holds a group. */
+  private static void packNarrow(
+      int[] values, int start, int end, int bitWidth, byte[] target, int offset) {
+    int position = offset;
+    int index = start;
+    for (; index + GROUP_SIZE <= end; index += GROUP_SIZE, position += bitWidth) {
+      int group = 0;
+      for (int member = GROUP_SIZE - 1; member >= 0; member--) {
+        group = group << bitWidth | values[index + member];
+      }
+      ByteSink.INTS.set(target, position, group);
+    }
+    int group = 0;
+    for (int last = end - 1; last >= index; last--) {
+      group = group << bitWidth | values[last];
+    }
+    ByteSink.INTS.set(target, position, group);
   }
 
   /** Decodes {@code count} values into {@code values}, starting at {@code offset}. */

@@ -135,16 +135,7 @@ public final class RowChecksum {
     for (; position + Long.BYTES <= end; position += Long.BYTES) {
       hash = Long.rotateLeft((hash ^ (long) ByteSink.LONGS.get(bytes, position)) * MULTIPLIER, 29);
     }
-    long tail = 0;
-    if (position + Long.BYTES <= bytes.length) {
-      tail =
-          (long) ByteSink.LONGS.get(bytes, position) & ((1L << Byte.SIZE * (end - position)) - 1);
-    } else {
-      for (int next = end - 1; next >= position; next--) {
-        tail = tail << Byte.SIZE | (bytes[next] & 0xFF);
-      }
-    }
-    return mix(hash ^ tail);
+    return mix(hash ^ ByteSink.readPartialWord(bytes, position, end - position));
   }
 
   private static long mix(long value) {

@@ -61,15 +61,10 @@ public final class SortKeys {
       return longs.values()[position];
     }
     BytesVector text = (BytesVector) keys;
-    long prefix = 0;
-    for (int index = 0; index < Long.BYTES; index++) {
-      prefix =
-          prefix << Byte.SIZE
-              | (index < text.getLength(position)
-                  ? text.bytes()[text.offsets()[position] + index] & 0xFF
-                  : 0);
-    }
-    return prefix ^ Long.MIN_VALUE;
+    return Long.reverseBytes(
+            ByteSink.readPartialWord(
+                text.bytes(), text.offsets()[position], text.getLength(position)))
+        ^ Long.MIN_VALUE;
   }
 
   /** Returns whether two keys of one bucket are equal whenever their prefixes are. */

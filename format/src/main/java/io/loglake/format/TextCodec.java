@@ -15,7 +15,8 @@ final class TextCodec {
 
   private TextCodec() {}
 
-  static void encode(ValueLayout layout, BytesVector values, ByteSink sink) {
+  /** All {@code values} start with the same {@code commonLength} bytes. */
+  static void encode(ValueLayout layout, BytesVector values, int commonLength, ByteSink sink) {
     int count = values.size();
     byte[] bytes = values.bytes();
     int[] offsets = values.offsets();
@@ -38,7 +39,6 @@ final class TextCodec {
     }
     long[] prefixLengths = new long[count];
     boolean isCommon = layout == ValueLayout.COMMON_PREFIX;
-    int commonLength = isCommon ? findCommonPrefixLength(values) : 0;
     for (int index = 1; index < count; index++) {
       prefixLengths[index] =
           isCommon ? commonLength : countSharedBytes(values, index, values.getLength(index - 1));
@@ -47,12 +47,17 @@ final class TextCodec {
     DeltaBinaryPacked.encode(prefixLengths, count, Integer.BYTES, true, sink);
     DeltaBinaryPacked.encode(lengths, count, Integer.BYTES, true, sink);
     endLengths(count, sink);
+    byte[] target = sink.reserve(offsets[count] - offsets[0]);
+    int position = sink.size();
     for (int index = 0; index < count; index++) {
-      sink.write(bytes, offsets[index] + (int) prefixLengths[index], (int) lengths[index]);
+      int length = (int) lengths[index];
+      System.arraycopy(bytes, offsets[index + 1] - length, target, position, length);
+      position += length;
     }
+    sink.setSize(position);
   }
 
-  private static int findCommonPrefixLength(BytesVector values) {
+  static int findCommonPrefixLength(BytesVector values) {
     int length = values.size() == 0 ? 0 : values.getLength(0);
     for (int index = 1; index < values.size() && length > 0; index++) {
       length = countSharedBytes(values, index, length);

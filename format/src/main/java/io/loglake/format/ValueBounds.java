@@ -6,6 +6,7 @@ import io.loglake.core.vector.BytesVector;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.apache.parquet.format.BoundaryOrder;
 import org.apache.parquet.format.ColumnIndex;
 import org.apache.parquet.format.Statistics;
@@ -21,6 +22,11 @@ final class ValueBounds {
           new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), BoundaryOrder.UNORDERED);
   private final Statistics statistics = new Statistics().setNull_count(0);
   private boolean hasBounds = true;
+
+  /** The entries of the chunk's dictionary in order, and the index there of each entry. */
+  private int[] sortedCodes = new int[0];
+
+  private int[] ranks = new int[0];
 
   ValueBounds(DataType type) {
     this.type = type;
@@ -50,25 +56,78 @@ final class ValueBounds {
   }
 
   /**
-   * Adds a page whose values that are not NULL are those of {@code values} at {@code
-   * positions[0..count)}.
+   * Adds a page of {@code values} without NULL that share their first {@code prefixLength} bytes.
    */
-  void addText(BytesVector values, int[] positions, int count, int nullCount) {
+  void addText(BytesVector values, int prefixLength, int nullCount) {
+    if (values.size() == 0) {
+      addPage(NO_VALUE, NO_VALUE, nullCount, true);
+      return;
+    }
+    int min = 0;
+    int max = 0;
+    long minKey = readSortKey(values, 0, prefixLength);
+    long maxKey = minKey;
+    for (int position = 1; position < values.size(); position++) {
+      long key = readSortKey(values, position, prefixLength);
+      if (key <= minKey && compareText(values, position, min) < 0) {
+        min = position;
+        minKey = key;
+      } else if (key >= maxKey && compareText(values, position, max) > 0) {
+        max = position;
+        maxKey = key;
+      }
+    }
+    addTextPage(values, min, max, nullCount);
+  }
+
+  /**
+   * Adds a page of {@code codes[0..count)}. Entries are only ever appended to {@code dictionary}.
+   */
+  void addCodes(BytesVector dictionary, int[] codes, int count, int nullCount) {
     if (count == 0) {
       addPage(NO_VALUE, NO_VALUE, nullCount, true);
       return;
     }
-    int min = positions[0];
-    int max = min;
-    for (int next = 1; next < count; next++) {
-      int position = positions[next];
-      if (compareText(values, position, min) < 0) {
-        min = position;
-      } else if (compareText(values, position, max) > 0) {
-        max = position;
-      }
+    if (ranks.length < dictionary.size()) {
+      rankEntries(dictionary);
     }
+    int minRank = Integer.MAX_VALUE;
+    int maxRank = 0;
+    for (int position = 0; position < count; position++) {
+      int rank = ranks[codes[position]];
+      minRank = Math.min(minRank, rank);
+      maxRank = Math.max(maxRank, rank);
+    }
+    addTextPage(dictionary, sortedCodes[minRank], sortedCodes[maxRank], nullCount);
+  }
+
+  /** The earlier entries form one run, which the merge sort passes over in linear time. */
+  private void rankEntries(BytesVector dictionary) {
+    sortedCodes =
+        IntStream.concat(
+                Arrays.stream(sortedCodes), IntStream.range(sortedCodes.length, dictionary.size()))
+            .boxed()
+            .sorted((left, right) -> compareText(dictionary, left, right))
+            .mapToInt(code -> code)
+            .toArray();
+    ranks = new int[sortedCodes.length];
+    for (int rank = 0; rank < ranks.length; rank++) {
+      ranks[sortedCodes[rank]] = rank;
+    }
+  }
+
+  private void addTextPage(BytesVector values, int min, int max, int nullCount) {
     addPage(truncateText(values, min, false), truncateText(values, max, true), nullCount, false);
+  }
+
+  /** Returns a number whose order agrees with that of the values. Different values may share it. */
+  private static long readSortKey(BytesVector values, int position, int prefixLength) {
+    long word =
+        ByteSink.readPartialWord(
+            values.bytes(),
+            values.offsets()[position] + prefixLength,
+            values.getLength(position) - prefixLength);
+    return Long.reverseBytes(word) ^ Long.MIN_VALUE;
   }
 
   private static int compareText(BytesVector values, int left, int right) {
