@@ -24,13 +24,7 @@ final class DeltaBinaryPacked {
     long[] deltas = new long[BLOCK_SIZE];
     for (int start = 1; start < count; start += BLOCK_SIZE) {
       int length = Math.min(BLOCK_SIZE, count - start);
-      long minDelta = Long.MAX_VALUE;
-      for (int index = 0; index < length; index++) {
-        long delta =
-            (values[start + index] - values[start + index - 1]) << unusedBits >> unusedBits;
-        deltas[index] = delta;
-        minDelta = Math.min(minDelta, delta);
-      }
+      long minDelta = computeDeltas(values, start, length, unusedBits, deltas);
       minDelta = isByteAligned ? alignMinDelta(minDelta) : minDelta;
       Arrays.fill(deltas, length, BLOCK_SIZE, minDelta);
       sink.writeZigZag(minDelta);
@@ -38,17 +32,31 @@ final class DeltaBinaryPacked {
       sink.writeInt(0);
       for (int first = 0; first < length; first += MINIBLOCK_SIZE) {
         long usedBits = 0;
-        for (int index = first; index < first + MINIBLOCK_SIZE; index++) {
-          deltas[index] -= minDelta;
-          usedBits |= deltas[index];
+        for (int index = 0; index < MINIBLOCK_SIZE; index++) {
+          usedBits |= deltas[first + index] - minDelta;
         }
         int bitWidth = Long.SIZE - Long.numberOfLeadingZeros(usedBits);
         bitWidth = isByteAligned ? Math.ceilDiv(bitWidth, Byte.SIZE) * Byte.SIZE : bitWidth;
         bitWidth = bitWidth > MAX_SINGLE_LOAD_BITS ? Long.SIZE : bitWidth;
         sink.getArray()[widthsOffset + first / MINIBLOCK_SIZE] = (byte) bitWidth;
-        pack(deltas, first, bitWidth, sink);
+        pack(deltas, first, minDelta, bitWidth, sink);
       }
     }
+  }
+
+  /** Returns the minimum of the deltas. */
+  private static long computeDeltas(
+      long[] values, int start, int length, int unusedBits, long[] deltas) {
+    long minDelta = Long.MAX_VALUE;
+    long previous = values[start - 1];
+    for (int index = 0; index < length; index++) {
+      long value = values[start + index];
+      long delta = (value - previous) << unusedBits >> unusedBits;
+      previous = value;
+      deltas[index] = delta;
+      minDelta = Math.min(minDelta, delta);
+    }
+    return minDelta;
   }
 
   /**
@@ -61,19 +69,38 @@ final class DeltaBinaryPacked {
         : -1L << ((Long.SIZE - Long.numberOfLeadingZeros(~minDelta)) | 7);
   }
 
-  private static void pack(long[] values, int start, int bitWidth, ByteSink sink) {
+  private static void pack(long[] deltas, int start, long minDelta, int bitWidth, ByteSink sink) {
     int length = bitWidth * MINIBLOCK_SIZE / Byte.SIZE;
     byte[] target = sink.reserve(length);
     int position = sink.size();
     long word = 0;
     int bitCount = 0;
-    for (int index = start; bitWidth > 0 && index < start + MINIBLOCK_SIZE; index++) {
-      word |= values[index] << bitCount;
-      bitCount += bitWidth;
-      ByteSink.LONGS.set(target, position, word);
-      position += bitCount >>> 3;
-      word = bitWidth == Long.SIZE ? 0 : word >>> (bitCount & ~7);
-      bitCount &= 7;
+    if (bitWidth % Byte.SIZE == 0) {
+      // The upper bytes of a word are overwritten by the next value.
+      for (int index = 0; bitWidth > 0 && index < MINIBLOCK_SIZE; index++) {
+        ByteSink.LONGS.set(target, position, deltas[start + index] - minDelta);
+        position += bitWidth >>> 3;
+      }
+    } else if (2 * bitWidth <= MAX_SINGLE_LOAD_BITS) {
+      for (int index = 0; index < MINIBLOCK_SIZE; index += 2) {
+        long pair =
+            (deltas[start + index] - minDelta) | (deltas[start + index + 1] - minDelta) << bitWidth;
+        word |= pair << bitCount;
+        bitCount += 2 * bitWidth;
+        ByteSink.LONGS.set(target, position, word);
+        position += bitCount >>> 3;
+        word >>>= bitCount & ~7;
+        bitCount &= 7;
+      }
+    } else {
+      for (int index = 0; index < MINIBLOCK_SIZE; index++) {
+        word |= (deltas[start + index] - minDelta) << bitCount;
+        bitCount += bitWidth;
+        ByteSink.LONGS.set(target, position, word);
+        position += bitCount >>> 3;
+        word >>>= bitCount & ~7;
+        bitCount &= 7;
+      }
     }
     sink.setSize(sink.size() + length);
   }
