@@ -17,19 +17,6 @@ final class EncodingSelector {
   /** A layout that is slower to decode must be smaller by this factor to be chosen. */
   private static final double MIN_SIZE_RATIO = 0.97;
 
-  /** A level-0 file has only full trials, on one page in this many. */
-  private static final int LEVEL_0_TRIAL_INTERVAL_PAGES = 64;
-
-  /**
-   * At level 0, zstd must save one in this many of its input bytes, or it costs more CPU time than
-   * sending them to three replicas does. See journal/ingest-hot-path.md.
-   */
-  private static final int LEVEL_0_SAVING_DIVISOR = 8;
-
-  /** The fixed time of a zstd frame, as the number of input bytes that take as long. */
-  private static final int FRAME_COST_BYTES = 1500;
-
-  private final boolean isLevel0;
   private final List<MatchSearch> searches;
   private ValueLayout layout = ValueLayout.PLAIN;
   private MatchSearch search = MatchSearch.DEFAULT;
@@ -37,11 +24,7 @@ final class EncodingSelector {
 
   /** Rows stay in a level-0 file for a minute, so its size does not repay a wider search. */
   EncodingSelector(int level) {
-    isLevel0 = level == 0;
-    searches =
-        isLevel0
-            ? List.of(MatchSearch.NONE, MatchSearch.DEFAULT)
-            : List.of(MatchSearch.DEFAULT, MatchSearch.SPARSE, MatchSearch.NEAR, MatchSearch.DENSE);
+    searches = level == 0 ? List.of(MatchSearch.DEFAULT) : List.of(MatchSearch.values());
   }
 
   /**
@@ -50,13 +33,12 @@ final class EncodingSelector {
    */
   ValueLayout compressPage(
       List<ValueLayout> candidates, PageCodec codec, Consumer<ValueLayout> encoder) {
-    int fullInterval = isLevel0 ? LEVEL_0_TRIAL_INTERVAL_PAGES : FULL_TRIAL_INTERVAL_PAGES;
-    if (pageCount % fullInterval == 0 || !candidates.contains(layout)) {
+    if (pageCount % FULL_TRIAL_INTERVAL_PAGES == 0 || !candidates.contains(layout)) {
       runTrial(candidates, searches, codec, encoder);
-    } else if (!isLevel0 && pageCount % LAYOUT_TRIAL_INTERVAL_PAGES == 0) {
+    } else if (pageCount % LAYOUT_TRIAL_INTERVAL_PAGES == 0) {
       ValueLayout previous = layout;
       runTrial(candidates, List.of(search), codec, encoder);
-      if (layout != previous) {
+      if (layout != previous && searches.size() > 1) {
         runTrial(candidates, searches, codec, encoder);
       }
     }
@@ -80,9 +62,6 @@ final class EncodingSelector {
       encoder.accept(candidate);
       for (MatchSearch candidateSearch : candidateSearches) {
         int sizeBytes = codec.compressBody(candidateSearch);
-        if (isLevel0 && candidateSearch != MatchSearch.NONE) {
-          sizeBytes += (codec.getBodyBytes() + FRAME_COST_BYTES) / LEVEL_0_SAVING_DIVISOR;
-        }
         if (sizeBytes < bestBytes * (candidate == layout ? 1 : MIN_SIZE_RATIO)) {
           bestBytes = sizeBytes;
           layout = candidate;

@@ -12,9 +12,7 @@ enum MatchSearch {
   /** Short matches at small offsets, for text with a repeating structure. */
   NEAR(5, 8),
   /** The shortest matches, for integers with constant bytes. */
-  DENSE(4, 11),
-  /** No compression: a frame of raw blocks. */
-  NONE(0, 0);
+  DENSE(4, 11);
 
   final int minMatchBytes;
   final int hashTableBits;

@@ -24,10 +24,6 @@ final class PageCodec implements AutoCloseable {
   private static final Deque<PageCodec> POOL = new ConcurrentLinkedDeque<>();
   // Higher levels cost time and gain little on pages this small; see journal/file-format.md.
   private static final int COMPRESSION_LEVEL = 1;
-
-  /** The frame header descriptor of one segment with a 4-byte content size. */
-  private static final int SINGLE_SEGMENT_DESCRIPTOR = 0xA0;
-
   private static final int MAX_POOLED_BUFFER_BYTES = 4 << 20;
   private final ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL);
   private final ZstdDecompressCtx decompressor = new ZstdDecompressCtx();
@@ -58,12 +54,8 @@ final class PageCodec implements AutoCloseable {
    * the compressed length.
    */
   int compressBody(MatchSearch search) {
-    compressed.clear();
-    if (search == MatchSearch.NONE) {
-      writeRawFrame();
-      return compressed.size();
-    }
     compressor.setMinMatch(search.minMatchBytes).setHashLog(search.hashTableBits);
+    compressed.clear();
     int start = 0;
     for (int end : body.getSectionEnds()) {
       if (end < body.size()) {
@@ -73,26 +65,6 @@ final class PageCodec implements AutoCloseable {
     }
     compressFrame(start, body.size());
     return compressed.size();
-  }
-
-  int getBodyBytes() {
-    return body.size();
-  }
-
-  /** Writes the body as raw blocks of one frame (RFC 8878, section 3.1.1). */
-  private void writeRawFrame() {
-    compressed.writeInt(Zstd.magicNumber());
-    compressed.write(SINGLE_SEGMENT_DESCRIPTOR);
-    compressed.writeInt(body.size());
-    int start = 0;
-    do {
-      int length = Math.min(Zstd.blockSizeMax(), body.size() - start);
-      // The block header is the lower three bytes: the length, type 0, and a last-block flag.
-      compressed.writeInt(length << 3 | (start + length == body.size() ? 1 : 0));
-      compressed.setSize(compressed.size() - 1);
-      compressed.write(body.getArray(), start, length);
-      start += length;
-    } while (start < body.size());
   }
 
   private void compressFrame(int start, int end) {
