@@ -66,6 +66,11 @@ public final class BlobObjectStore implements ObjectStore {
     readQueue = new ReadQueue(new ReplicaLocator(placement, peers, client), peers);
   }
 
+  /** Returns the nodes that hold the replicas of {@code path} while all nodes are up. */
+  public List<NodeInfo> listTargetNodes(String path) {
+    return placement.selectNodes(path, Placement.REPLICA_COUNT, _ -> true);
+  }
+
   @Override
   public CompletableFuture<Void> writeObject(String path, byte[] content) {
     return runBlocking(

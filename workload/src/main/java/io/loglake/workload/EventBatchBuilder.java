@@ -42,6 +42,7 @@ public final class EventBatchBuilder {
   private final int[] propertyKeys;
   private final int[] propertyValues;
   private int rowCount;
+  private long lastSessionIndex;
 
   public EventBatchBuilder(int maxRowCount) {
     numbers = new long[EventSchema.TABLE_SCHEMA.columns().size()][];
@@ -65,17 +66,11 @@ public final class EventBatchBuilder {
     numbers[0][row] = event.getEventId();
     numbers[1][row] = event.getEventTimeMillis();
     numbers[2][row] = event.getEventTypeIndex();
-    numbers[3][row] = event.getUserId();
-    numbers[4][row] = event.getSessionId();
-    numbers[5][row] = event.getCampaignId();
-    numbers[6][row] = event.getChannelIndex();
+    setSessionColumns(event, row);
     numbers[7][row] = pageIndex;
     numbers[9][row] = itemId;
     numbers[10][row] = Session.getShopId(itemId);
     numbers[11][row] = Session.getCategoryId(itemId);
-    numbers[12][row] = event.getPlatformIndex();
-    numbers[13][row] = event.getAppVersionIndex();
-    numbers[14][row] = event.getRegionIndex();
     numbers[15][row] = event.getDurationMillis();
     numbers[16][row] = event.getAmountCents();
     numbers[18][row] = sourcePartition;
@@ -90,6 +85,19 @@ public final class EventBatchBuilder {
       propertyValues[entry++] = event.getPropertyValueIndex(index);
     }
     propertyOffsets[rowCount] = entry;
+  }
+
+  private void setSessionColumns(Session event, int row) {
+    numbers[3][row] = event.getUserId();
+    numbers[4][row] = event.getSessionId();
+    numbers[6][row] = event.getChannelIndex();
+    // A Zipf draw takes an exponential, which the previous row of the same session has computed.
+    boolean isSameSession = row > 0 && event.getSessionIndex() == lastSessionIndex;
+    numbers[5][row] = isSameSession ? numbers[5][row - 1] : event.getCampaignId();
+    numbers[12][row] = isSameSession ? numbers[12][row - 1] : event.getPlatformIndex();
+    numbers[13][row] = isSameSession ? numbers[13][row - 1] : event.getAppVersionIndex();
+    numbers[14][row] = isSameSession ? numbers[14][row - 1] : event.getRegionIndex();
+    lastSessionIndex = event.getSessionIndex();
   }
 
   public Batch build() {

@@ -69,6 +69,23 @@ public final class Session {
     }
   }
 
+  private Session(Session source) {
+    sessionIndex = source.sessionIndex;
+    sessionSeed = source.sessionSeed;
+    userId = source.userId;
+    isBot = source.isBot;
+    typeTable = source.typeTable;
+    remainingEventCount = source.remainingEventCount;
+    gapBoundMillis = source.gapBoundMillis;
+    arrivalMillis = source.arrivalMillis;
+    eventSeed = source.eventSeed;
+  }
+
+  /** Returns an independent cursor at the current event. */
+  public Session copyCursor() {
+    return new Session(this);
+  }
+
   /** Moves to the next event; returns false after the last one. */
   public boolean advance() {
     if (remainingEventCount < 0) {

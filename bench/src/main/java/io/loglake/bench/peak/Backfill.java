@@ -1,7 +1,9 @@
 package io.loglake.bench.peak;
 
+import com.google.common.net.HostAndPort;
 import io.loglake.bench.peak.BackfillPlan.PlannedFile;
 import io.loglake.bench.query.Dataset;
+import io.loglake.blob.BlobObjectStore;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.Checkpoint;
@@ -9,16 +11,22 @@ import io.loglake.catalog.CommitResult;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.cluster.Role;
 import io.loglake.core.config.FileSettings;
 import io.loglake.core.config.Settings;
+import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.SourcePosition;
-import io.loglake.core.table.TableDefinition;
+import io.loglake.core.table.TableSchema;
 import io.loglake.format.DataFileWriter;
 import io.loglake.format.EncodedFile;
 import io.loglake.format.RowSorter;
 import io.loglake.ingest.CheckpointWriter;
 import io.loglake.server.ClusterConnection;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,9 +34,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one part of a table's starting rows with the product's sorter, file writer, object store
@@ -38,9 +51,15 @@ import java.util.concurrent.Future;
 public final class Backfill {
   private static final int FIRST_SOURCE_PARTITION = 100_000;
   private static final long OFFSETS_PER_FILE = 1L << 26;
+  private static final int MAX_PATH_ATTEMPTS = 4000;
 
   /** The span of the files that compaction converges to. */
   private static final long WINDOW_MILLIS = Duration.ofMinutes(32).toMillis();
+
+  private static final long CHECKPOINT_ROWS = 1_000_000;
+
+  /** Longer than a real checkpoint, since each file first skips through 15 minutes of sessions. */
+  private static final long CHECKPOINT_WINDOW_MILLIS = 60_000;
 
   private final BenchmarkTable table;
   private final BackfillOptions options;
@@ -48,6 +67,13 @@ public final class Backfill {
   private final Catalog catalog;
   private final int sourcePartition;
   private final String topicId;
+  private final Semaphore encoderPermits;
+  private final Set<String> localNodeIds;
+  private final CheckpointWriter checkpointWriter;
+  private final ExecutorService executor;
+  private final Queue<Future<Checkpoint>> checkpoints = new ArrayDeque<>();
+  private long committedOffset;
+  private long nextOffset;
   private long writtenRowCount;
   private long nextProgressMillis = System.currentTimeMillis() + TimeSeries.INTERVAL_MILLIS;
 
@@ -58,13 +84,29 @@ public final class Backfill {
     catalog = table.getCluster().getCatalog();
     sourcePartition = FIRST_SOURCE_PARTITION + part.index;
     topicId = table.getTopic().topicId();
+    checkpointWriter =
+        new CheckpointWriter(
+            catalog,
+            table.getCluster().getObjectStore(),
+            new Settings(Map.of()).get(FileSettings.TARGET_FILE_SIZE));
+    // With a spare thread, the upload of a compacted file overlaps the encoding of the next.
+    executor =
+        Executors.newFixedThreadPool(
+            options.threadCount + (options.level == 0 ? 0 : 1),
+            Thread.ofPlatform().name("backfill-", 0).daemon().factory());
+    encoderPermits = new Semaphore(options.threadCount, true);
+    localNodeIds =
+        catalog.getNodes().stream()
+            .filter(Backfill::isLocalBlobNode)
+            .map(NodeInfo::nodeId)
+            .collect(Collectors.toSet());
   }
 
   /** Creates a table unless it exists, and writes all its missing starting rows. */
   public static Dataset prepareTable(
       ClusterConnection cluster, String name, DatasetOptions dataset, BackfillOptions options) {
     Part part = new Part();
-    try (BenchmarkTable table = BenchmarkTable.create(cluster, name, dataset, part)) {
+    try (BenchmarkTable table = BenchmarkTable.create(cluster, name, dataset, options, part)) {
       new Backfill(table, options, part).writeRows();
       return table.getDataset();
     }
@@ -72,39 +114,14 @@ public final class Backfill {
 
   void writeRows() {
     long startMillis = System.currentTimeMillis();
-    ExecutorService executor =
-        Executors.newFixedThreadPool(
-            options.threadCount, Thread.ofPlatform().name("backfill-", 0).daemon().factory());
+    committedOffset = fetchCommittedOffset();
     try {
-      Dataset dataset = table.getDataset();
-      long committedOffset = fetchCommittedOffset();
-      long fileNumber = 0;
-      long nextOffset = 0;
-      Queue<Future<Checkpoint>> checkpoints = new ArrayDeque<>();
-      long windowCount = Math.max(1, Math.round((double) dataset.historyMillis() / WINDOW_MILLIS));
-      for (long window = 0; window < windowCount; window++) {
-        BackfillPlan plan =
-            new BackfillPlan(
-                dataset,
-                dataset.getStartMillis() + dataset.historyMillis() * window / windowCount,
-                dataset.getStartMillis() + dataset.historyMillis() * (window + 1) / windowCount);
-        List<PlannedFile> ownFiles = new ArrayList<>();
-        for (PlannedFile file : plan.getFiles()) {
-          if (fileNumber++ % part.count == part.index) {
-            ownFiles.add(file);
-          }
-        }
-        plan.indexSessions(ownFiles);
-        for (PlannedFile file : ownFiles) {
-          long firstOffset = nextOffset;
-          nextOffset += OFFSETS_PER_FILE;
-          if (firstOffset >= committedOffset) {
-            checkpoints.add(executor.submit(() -> writeFile(plan, file, firstOffset)));
-          }
-        }
-        commitCheckpoints(checkpoints, options.threadCount);
+      if (options.level == 0) {
+        submitCheckpoints();
+      } else {
+        submitCompactedFiles();
       }
-      commitCheckpoints(checkpoints, 0);
+      commitCheckpoints(0);
     } finally {
       executor.shutdownNow();
     }
@@ -114,6 +131,80 @@ public final class Backfill {
             "Backfill wrote %,d rows in %.1f s",
             writtenRowCount,
             (System.currentTimeMillis() - startMillis) / 1000.0));
+  }
+
+  private void submitCompactedFiles() {
+    Dataset dataset = table.getDataset();
+    int windowCount = Math.max(1, Math.round((float) dataset.historyMillis() / WINDOW_MILLIS));
+    BackfillAssignment assignment = new BackfillAssignment(windowCount, part.index, part.count);
+    for (int window : assignment.listWindows()) {
+      BackfillPlan plan =
+          new BackfillPlan(
+              dataset,
+              getWindowStart(window, windowCount),
+              getWindowStart(window + 1, windowCount));
+      List<PlannedFile> ownFiles = assignment.selectFiles(plan.getFiles());
+      plan.indexSessions(ownFiles);
+      ownFiles.forEach(file -> submitFile(chunk -> writeCompactedFile(plan, file, chunk)));
+      commitCheckpoints(options.threadCount);
+    }
+  }
+
+  /**
+   * Writes what ingest would: each file has all buckets, for a share of the sessions and a short
+   * time. All parts advance through time together, and the cluster's writers compact behind them.
+   */
+  private void submitCheckpoints() {
+    Dataset dataset = table.getDataset();
+    long rowCount = dataset.estimateRowCount(dataset.historyMillis());
+    long windowCount =
+        Math.clamp(
+            rowCount / CHECKPOINT_ROWS,
+            1,
+            Math.ceilDiv(dataset.historyMillis(), CHECKPOINT_WINDOW_MILLIS));
+    long shareCount = Math.max(1, Math.ceilDiv(rowCount / windowCount, CHECKPOINT_ROWS));
+    for (long file = part.index; file < windowCount * shareCount; file += part.count) {
+      long window = file / shareCount;
+      long share = file % shareCount;
+      submitFile(
+          chunk -> {
+            dataset
+                .generator()
+                .generateEvents(
+                    getWindowStart(window, windowCount),
+                    getWindowStart(window + 1, windowCount),
+                    session -> session.getSessionIndex() % shareCount == share,
+                    chunk::appendEvent);
+            return checkpointWriter
+                .writeFiles(table.getDefinition(), List.of(), chunk.removeBatches(), List.of())
+                .dataFiles();
+          });
+      commitCheckpoints(options.threadCount);
+    }
+  }
+
+  private long getWindowStart(long window, long windowCount) {
+    Dataset dataset = table.getDataset();
+    return dataset.getStartMillis() + dataset.historyMillis() * window / windowCount;
+  }
+
+  /** Gives {@code fileWriter} the next offset range, and runs it unless that range is committed. */
+  private void submitFile(Function<EventChunk, List<DataFile>> fileWriter) {
+    long firstOffset = nextOffset;
+    nextOffset += OFFSETS_PER_FILE;
+    Checkpoint.SourceRange range =
+        new Checkpoint.SourceRange(
+            sourcePartition, firstOffset, new SourcePosition(topicId, nextOffset, -1));
+    if (firstOffset >= committedOffset) {
+      checkpoints.add(
+          executor.submit(
+              () ->
+                  new Checkpoint(
+                      table.getDefinition().tableId(),
+                      List.of(range),
+                      fileWriter.apply(new EventChunk(sourcePartition, firstOffset)),
+                      List.of())));
+    }
   }
 
   private long fetchCommittedOffset() {
@@ -128,44 +219,68 @@ public final class Backfill {
     }
   }
 
-  private Checkpoint writeFile(BackfillPlan plan, PlannedFile file, long firstOffset) {
-    TableDefinition definition = table.getDefinition();
-    DataFileWriter writer = new DataFileWriter(definition.schema(), options.level);
-    plan.generateRows(
-        file,
-        sourcePartition,
-        firstOffset,
-        batches -> writer.appendRows(batches, RowSorter.sortRows(definition.schema(), batches)));
-    List<DataFile> files = new ArrayList<>();
-    if (writer.getRowCount() > 0) {
-      EncodedFile encoded = writer.finishFile(catalog.allocateFilePath(definition.tableId()));
-      files.add(
-          CheckpointWriter.retryWhileUnavailable(
-              "upload",
-              () ->
-                  Futures.await(
-                      table
-                          .getCluster()
-                          .getObjectStore()
-                          .writeObject(encoded.file().path(), encoded.content())
-                          .thenApply(_ -> encoded.file()))));
+  private List<DataFile> writeCompactedFile(BackfillPlan plan, PlannedFile file, EventChunk chunk) {
+    if (!(encodeFile(plan, file, chunk) instanceof EncodedFile encoded)) {
+      return List.of();
     }
-    return new Checkpoint(
-        definition.tableId(),
-        List.of(
-            new Checkpoint.SourceRange(
-                sourcePartition,
-                firstOffset,
-                new SourcePosition(topicId, firstOffset + OFFSETS_PER_FILE, -1))),
-        files,
-        List.of());
+    ObjectStore store = table.getCluster().getObjectStore();
+    return CheckpointWriter.retryWhileUnavailable(
+        "upload",
+        () -> {
+          Futures.await(store.writeObject(encoded.file().path(), encoded.content()));
+          return List.of(encoded.file());
+        });
+  }
+
+  /** Returns null if the file has no rows. */
+  private @Nullable EncodedFile encodeFile(BackfillPlan plan, PlannedFile file, EventChunk chunk) {
+    TableSchema schema = table.getDefinition().schema();
+    encoderPermits.acquireUninterruptibly();
+    try {
+      DataFileWriter writer = new DataFileWriter(schema, options.level);
+      plan.generateRows(
+          file, chunk, batches -> writer.appendRows(batches, RowSorter.sortRows(schema, batches)));
+      return writer.getRowCount() == 0 ? null : writer.finishFile(allocatePath());
+    } finally {
+      encoderPermits.release();
+    }
+  }
+
+  /**
+   * Returns a path that has a replica on this machine, if it has a blob node. That saves a third of
+   * the network traffic, and spreads those replicas as evenly as the rows.
+   */
+  private String allocatePath() {
+    long tableId = table.getDefinition().tableId();
+    String path = catalog.allocateFilePath(tableId);
+    if (!localNodeIds.isEmpty()
+        && table.getCluster().getObjectStore() instanceof BlobObjectStore store) {
+      for (int attempt = 0;
+          attempt < MAX_PATH_ATTEMPTS
+              && store.listTargetNodes(path).stream()
+                  .noneMatch(node -> localNodeIds.contains(node.nodeId()));
+          attempt++) {
+        path = catalog.allocateFilePath(tableId);
+      }
+    }
+    return path;
+  }
+
+  private static boolean isLocalBlobNode(NodeInfo node) {
+    try {
+      InetAddress host = InetAddress.getByName(HostAndPort.fromString(node.rpcAddress()).getHost());
+      return node.roles().contains(Role.BLOB)
+          && (host.isLoopbackAddress() || NetworkInterface.getByInetAddress(host) != null);
+    } catch (IOException unresolved) {
+      return false;
+    }
   }
 
   /**
    * Commits in order until at most {@code remainingCount} are left. Consecutive finished files
    * share a commit.
    */
-  private void commitCheckpoints(Queue<Future<Checkpoint>> checkpoints, int remainingCount) {
+  private void commitCheckpoints(int remainingCount) {
     while (checkpoints.size() > remainingCount) {
       List<Checkpoint> finished = new ArrayList<>();
       do {
@@ -179,12 +294,7 @@ public final class Backfill {
               finished.stream().flatMap(checkpoint -> checkpoint.ranges().stream()).toList(),
               files,
               List.of());
-      if (new CheckpointWriter(
-                  catalog,
-                  table.getCluster().getObjectStore(),
-                  new Settings(Map.of()).get(FileSettings.TARGET_FILE_SIZE))
-              .commitCheckpoint(combined)
-          instanceof CommitResult.Conflict conflict) {
+      if (checkpointWriter.commitCheckpoint(combined) instanceof CommitResult.Conflict conflict) {
         throw new LogLakeException(
             ErrorCode.UNAVAILABLE,
             "The backfill of part %d conflicts; repeat the command to resume: %s"

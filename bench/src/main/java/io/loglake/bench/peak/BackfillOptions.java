@@ -4,23 +4,22 @@ import picocli.CommandLine.Option;
 
 /** The flags of the backfill. */
 public final class BackfillOptions {
-  private static final long HEAP_BYTES_PER_THREAD = 1280L << 20;
+  private static final long HEAP_BYTES_PER_THREAD = 768L << 20;
 
   @Option(
       names = "--backfill-threads",
       paramLabel = "N",
-      description =
-          "Files written at a time. Default: one more than the cores, limited by the heap.")
+      description = "Files encoded at a time. Default: the cores, limited by the heap.")
   int threadCount =
       Math.clamp(
           Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_THREAD,
           1,
-          Runtime.getRuntime().availableProcessors() + 1);
+          Runtime.getRuntime().availableProcessors());
 
   @Option(
       names = "--backfill-level",
       paramLabel = "L",
       description =
-          "Compaction level of the starting files. With 0, the cluster rewrites them all. Default: ${DEFAULT-VALUE}, the last.")
+          "Compaction level of the starting files. With 0, they are written like checkpoints and the cluster's writers compact them. Default: ${DEFAULT-VALUE}, the last.")
   int level = 2;
 }

@@ -40,8 +40,8 @@ public final class BenchmarkTable implements AutoCloseable {
   private final TableDefinition definition;
   private final Description description;
 
-  /** A backfill can be resumed only with the same {@code backfillPartCount}. */
-  private record Description(Dataset dataset, int backfillPartCount) {}
+  /** A backfill can be resumed only with the same division into files. */
+  private record Description(Dataset dataset, int backfillPartCount, boolean isBackfillLevel0) {}
 
   private BenchmarkTable(
       ClusterConnection cluster, TableDefinition definition, Description description) {
@@ -53,7 +53,11 @@ public final class BenchmarkTable implements AutoCloseable {
 
   /** Opens the table, which part 0 creates if it is missing. No query node is needed. */
   static BenchmarkTable create(
-      ClusterConnection cluster, String name, DatasetOptions options, Part part) {
+      ClusterConnection cluster,
+      String name,
+      DatasetOptions options,
+      BackfillOptions backfill,
+      Part part) {
     Dataset requested = options.createDataset(name, System.currentTimeMillis());
     if (part.index == 0 && findDefinition(cluster, name).isEmpty()) {
       TableDefinition table =
@@ -74,7 +78,8 @@ public final class BenchmarkTable implements AutoCloseable {
               getPropertyKey(table),
               0,
               new String(
-                  Json.encode(new Description(requested, part.count)), StandardCharsets.UTF_8));
+                  Json.encode(new Description(requested, part.count, backfill.level == 0)),
+                  StandardCharsets.UTF_8));
     }
     long deadlineMillis =
         System.currentTimeMillis() + (part.index == 0 ? 5000 : CREATION_TIMEOUT.toMillis());
@@ -85,7 +90,9 @@ public final class BenchmarkTable implements AutoCloseable {
     BenchmarkTable table = open(cluster, name);
     Description expected =
         new Description(
-            options.createDataset(name, table.getDataset().liveStartMillis()), part.count);
+            options.createDataset(name, table.getDataset().liveStartMillis()),
+            part.count,
+            backfill.level == 0);
     PeakCommand.requireValid(
         expected.equals(table.description),
         "Table %s was created with other flags; use another --table: expected %s, found %s"

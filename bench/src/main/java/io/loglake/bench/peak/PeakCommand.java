@@ -64,7 +64,7 @@ public final class PeakCommand implements Callable<Integer> {
                 ClusterOptions.DEFAULTS, requested.estimateRowCount(requested.historyMillis()));
         ClusterConnection connection = running.connect();
         BenchmarkTable benchmarkTable =
-            BenchmarkTable.create(connection, table.getName(), dataset, part)) {
+            BenchmarkTable.create(connection, table.getName(), dataset, backfill, part)) {
       requireValid(
           running.getCluster().getNodeIds().containsAll(killedNodeIds),
           "Expected --kill among " + running.getCluster().getNodeIds());

@@ -70,7 +70,7 @@ final class PeakSteps {
       part.validate();
       try (ClusterConnection cluster = location.connect();
           BenchmarkTable benchmarkTable =
-              BenchmarkTable.create(cluster, table.getName(), dataset, part)) {
+              BenchmarkTable.create(cluster, table.getName(), dataset, backfill, part)) {
         new Backfill(benchmarkTable, backfill, part).writeRows();
       }
       return 0;
