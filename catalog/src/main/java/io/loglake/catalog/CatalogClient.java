@@ -142,10 +142,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
         "catalog-relay-heartbeat",
         heartbeatInterval,
         () -> relay.forwardHeartbeats(this::sendHeartbeatBatch));
-    tasks.startTask(
-        "catalog-relay-timeout",
-        CatalogProtocol.MAX_POLL_DURATION,
-        () -> relay.publisher.completePolls(true));
+    tasks.startTask("catalog-relay-flush", Relay.FLUSH_INTERVAL, relay::flushPolls);
   }
 
   public ObjectStore getObjectStore() {
@@ -385,9 +382,10 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
       for (byte[] delta : update.deltas()) {
         if (Position.of(state).equals(new Position(update.start().catalogId(), sequence++))) {
           relay.deltaLog.appendDelta(sequence, delta);
-          state.applyDelta(CatalogCodec.decode(delta, Delta.class), delta.length);
+          Delta decoded = CatalogCodec.decode(delta, Delta.class);
+          state.applyDelta(decoded, delta.length);
           state.notifyAll();
-          relay.notifyChange();
+          relay.notifyChange(decoded);
         }
       }
       return Position.of(state).includes(update.latest());

@@ -74,7 +74,10 @@ public final class CatalogService implements AutoCloseable {
         new DeltaPublisher(stateMachine.getState(), stateMachine.getDeltaLog(), requestExecutor);
     this.replicationTimer = context.meterRegistry().timer("loglake.catalog.replication");
     this.batcher =
-        new CommandBatcher(settings.get(CatalogSettings.COMMIT_INTERVAL), this::replicateRequests);
+        new CommandBatcher(
+            settings.get(CatalogSettings.COMMIT_INTERVAL),
+            () -> stateMachine.getState().getNodes().size(),
+            this::replicateRequests);
     var options =
         new RaftOptions(
             addresses,

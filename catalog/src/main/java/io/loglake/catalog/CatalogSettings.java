@@ -26,7 +26,7 @@ public final class CatalogSettings {
       Setting.ofDuration(
           "catalog.commit_interval",
           "250ms",
-          "The shortest time between two snapshots that append checkpoints. Checkpoints that wait share one.");
+          "The shortest time between two snapshots that append checkpoints. Checkpoints that wait share one. It counts once per 256 nodes, up to four times.");
   public static final Setting<Duration> NODE_TIMEOUT =
       Setting.ofDuration(
           "catalog.node_timeout",

@@ -12,22 +12,40 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 
 /** Combines waiting requests into log entries, with one entry in flight. Thread-safe. */
 final class CommandBatcher {
   private static final int MAX_QUEUED_COUNT = 20_000;
   private static final int MAX_BATCH_BYTES = 2 << 20;
 
-  private final long commitIntervalNanos;
+  /**
+   * Every entry reaches every node, and every query node builds segments for each snapshot. So the
+   * commit interval counts once for this many nodes. See journal/catalog-relays.md.
+   */
+  private static final int NODES_PER_COMMIT_INTERVAL = 256;
+
+  private static final int MAX_COMMIT_INTERVAL_FACTOR = 4;
+
+  /** The shortest time between two entries in a cluster with a lengthened commit interval. */
+  private static final Duration LARGE_CLUSTER_ENTRY_INTERVAL = Duration.ofMillis(200);
+
+  private final Duration commitInterval;
+  private final IntSupplier nodeCount;
   private final Function<List<Request>, List<CommandResult>> replicator;
   private final Deque<Pending> checkpoints = new ArrayDeque<>();
   private final Deque<Pending> otherCommands = new ArrayDeque<>();
   private long nextAppendNanos = System.nanoTime();
+  private long nextEntryNanos = System.nanoTime();
 
   private record Pending(Request request, int sizeBytes, CompletableFuture<CommandResult> result) {}
 
-  CommandBatcher(Duration commitInterval, Function<List<Request>, List<CommandResult>> replicator) {
-    this.commitIntervalNanos = commitInterval.toNanos();
+  CommandBatcher(
+      Duration commitInterval,
+      IntSupplier nodeCount,
+      Function<List<Request>, List<CommandResult>> replicator) {
+    this.commitInterval = commitInterval;
+    this.nodeCount = nodeCount;
     this.replicator = replicator;
   }
 
@@ -66,6 +84,9 @@ final class CommandBatcher {
 
   private synchronized List<Pending> takeBatch() {
     try {
+      while (nextEntryNanos - System.nanoTime() > 0) {
+        TimeUnit.NANOSECONDS.timedWait(this, nextEntryNanos - System.nanoTime());
+      }
       while (otherCommands.isEmpty() && !isAppendDue()) {
         TimeUnit.NANOSECONDS.timedWait(
             this, checkpoints.isEmpty() ? Long.MAX_VALUE : nextAppendNanos - System.nanoTime());
@@ -78,10 +99,22 @@ final class CommandBatcher {
     int batchBytes = 0;
     if (isAppendDue()) {
       batchBytes = drainQueue(checkpoints, batch, 0);
-      nextAppendNanos = System.nanoTime() + (checkpoints.isEmpty() ? commitIntervalNanos : 0);
+      nextAppendNanos =
+          System.nanoTime()
+              + (checkpoints.isEmpty() ? commitInterval.toNanos() * getIntervalFactor() : 0);
     }
     drainQueue(otherCommands, batch, batchBytes);
+    boolean isDelayed =
+        getIntervalFactor() > 1 && otherCommands.isEmpty() && batchBytes < MAX_BATCH_BYTES;
+    nextEntryNanos = System.nanoTime() + (isDelayed ? LARGE_CLUSTER_ENTRY_INTERVAL.toNanos() : 0);
     return batch;
+  }
+
+  private int getIntervalFactor() {
+    return Math.clamp(
+        Math.ceilDiv(nodeCount.getAsInt(), NODES_PER_COMMIT_INTERVAL),
+        1,
+        MAX_COMMIT_INTERVAL_FACTOR);
   }
 
   private boolean isAppendDue() {

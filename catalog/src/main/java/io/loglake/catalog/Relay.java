@@ -5,6 +5,7 @@ import io.loglake.catalog.CatalogProtocol.Position;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.rpc.RpcServer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -20,10 +21,13 @@ import java.util.function.Consumer;
  * deltas pass through it, and no linearizable read does. Thread-safe.
  */
 final class Relay implements AutoCloseable {
+  /** Property changes wait this long for a snapshot to travel with; Kafka nodes make many. */
+  static final Duration FLUSH_INTERVAL = Duration.ofSeconds(1);
+
   private static final long MAX_BUFFERED_BYTES = 2 << 20;
 
   final DeltaLog deltaLog = new DeltaLog(MAX_BUFFERED_BYTES);
-  final DeltaPublisher publisher;
+  private final DeltaPublisher publisher;
 
   /** Its thread ends when idle, so it needs no shutdown. */
   private final Executor executor =
@@ -39,6 +43,7 @@ final class Relay implements AutoCloseable {
 
   private volatile boolean hasBeenPolled;
   private volatile boolean isClosed;
+  private long flushCount;
 
   private record PendingHeartbeat(Heartbeat heartbeat, CompletableFuture<byte[]> reply) {}
 
@@ -64,9 +69,16 @@ final class Relay implements AutoCloseable {
         });
   }
 
-  /** Answers the polls. It takes no lock, so the caller may hold that of the state. */
-  void notifyChange() {
-    if (hasBeenPolled) {
+  /** Answers the polls that have something new, and all polls when they have waited long enough. */
+  void flushPolls() {
+    publisher.completePolls(
+        ++flushCount % CatalogProtocol.MAX_POLL_DURATION.dividedBy(FLUSH_INTERVAL) == 0);
+  }
+
+  /** Answers the polls if {@code delta} is urgent. The caller may hold the lock of the state. */
+  void notifyChange(Delta delta) {
+    if (hasBeenPolled
+        && (delta instanceof Delta.Commit || delta instanceof Delta.MembershipChange)) {
       executor.execute(() -> publisher.completePolls(false));
     }
   }

@@ -40,6 +40,7 @@ public final class DataFileWriter {
    */
   private static final int LEVEL_0_PAGE_ROWS = 2048;
 
+  private static final int MIN_LEVEL_0_PAGE_ROWS = 512;
   private static final int LEVEL_0_DICTIONARY_BYTES = 128 << 10;
   private static final int COMPACTED_PAGE_ROWS = 4096;
   private static final int COMPACTED_DICTIONARY_BYTES = 1 << 20;
@@ -50,12 +51,14 @@ public final class DataFileWriter {
   private final List<ColumnChunkWriter> writers;
   private final IndexBuilder index = new IndexBuilder();
   private final long[] textBytesByColumn;
+  private int maxPageRows;
   private long rowCount;
   private long rowChecksum;
 
   public DataFileWriter(TableSchema schema, int level) {
     this.schema = schema;
     this.level = level;
+    maxPageRows = level == 0 ? LEVEL_0_PAGE_ROWS : COMPACTED_PAGE_ROWS;
     int dictionaryBytes = level == 0 ? LEVEL_0_DICTIONARY_BYTES : COMPACTED_DICTIONARY_BYTES;
     writersByColumn =
         schema.columns().stream()
@@ -75,9 +78,21 @@ public final class DataFileWriter {
    */
   public static EncodedFile writeFile(
       TableSchema schema, int level, String path, List<Batch> batches) {
-    DataFileWriter writer = new DataFileWriter(schema, level);
-    writer.appendRows(batches, RowSorter.sortRows(schema, batches));
-    return writer.finishFile(path);
+    return new DataFileWriter(schema, level).writeRows(path, batches);
+  }
+
+  /** As {@link #writeFile}, with pages of about the slice of one of {@code readerCount} nodes. */
+  public static EncodedFile writeLevel0File(
+      TableSchema schema, int readerCount, String path, List<Batch> batches) {
+    DataFileWriter writer = new DataFileWriter(schema, 0);
+    long sliceRows = batches.stream().mapToLong(Batch::rowCount).sum() / Math.max(1, readerCount);
+    writer.maxPageRows = Math.clamp(sliceRows, MIN_LEVEL_0_PAGE_ROWS, LEVEL_0_PAGE_ROWS);
+    return writer.writeRows(path, batches);
+  }
+
+  private EncodedFile writeRows(String path, List<Batch> batches) {
+    appendRows(batches, RowSorter.sortRows(schema, batches));
+    return finishFile(path);
   }
 
   public long getRowCount() {
@@ -98,7 +113,7 @@ public final class DataFileWriter {
       return;
     }
     int inputRowCount = batches.stream().mapToInt(Batch::rowCount).reduce(0, Math::addExact);
-    int maxPageRows = level == 0 ? LEVEL_0_PAGE_ROWS : COMPACTED_PAGE_ROWS;
+
     List<RowRange> pages = PageSplitter.splitRows(batches, inputRowCount, positions, maxPageRows);
     ColumnGatherer gatherer = new ColumnGatherer(inputRowCount, positions, maxPageRows);
     RowChecksum checksum = new RowChecksum(positions.length);

@@ -15,12 +15,12 @@ import io.loglake.core.table.TableSchema;
 import io.loglake.core.vector.Batch;
 import io.loglake.format.DataFileWriter;
 import io.loglake.format.EncodedFile;
+import io.loglake.slices.SliceSink;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -41,20 +41,16 @@ public final class CheckpointWriter {
   private final Catalog catalog;
   private final ObjectStore objectStore;
   private final long targetFileBytes;
-  private final BiFunction<Long, EncodedFile, CompletableFuture<Void>> slicePusher;
+  private final SliceSink slices;
 
   /** A checkpoint whose file would exceed twice {@code targetFileBytes} gets several files. */
   public CheckpointWriter(Catalog catalog, ObjectStore objectStore, long targetFileBytes) {
-    this(catalog, objectStore, targetFileBytes, (_, _) -> CompletableFuture.completedFuture(null));
+    this(catalog, objectStore, targetFileBytes, SliceSink.NONE);
   }
 
-  /** {@code slicePusher} receives the table id and each data file; its future never fails. */
   public CheckpointWriter(
-      Catalog catalog,
-      ObjectStore objectStore,
-      long targetFileBytes,
-      BiFunction<Long, EncodedFile, CompletableFuture<Void>> slicePusher) {
-    this.slicePusher = slicePusher;
+      Catalog catalog, ObjectStore objectStore, long targetFileBytes, SliceSink slices) {
+    this.slices = slices;
     this.targetFileBytes = targetFileBytes;
     this.catalog = catalog;
     this.objectStore = objectStore;
@@ -127,8 +123,11 @@ public final class CheckpointWriter {
     }
     String path = retryWhileUnavailable("path allocation", () -> catalog.allocateFilePath(tableId));
     EncodedFile encoded =
-        DataFileWriter.writeFile(
-            schema, 0, path, batches.stream().filter(batch -> batch.rowCount() > 0).toList());
+        DataFileWriter.writeLevel0File(
+            schema,
+            slices.countReaders(),
+            path,
+            batches.stream().filter(batch -> batch.rowCount() > 0).toList());
     // Splitting cannot shrink a file that consists of one row, or mostly of its footer.
     if (encoded.content().length > 2 * targetFileBytes
         && batches.stream().mapToLong(Batch::rowCount).sum() > 1
@@ -141,7 +140,7 @@ public final class CheckpointWriter {
     CompletableFuture<Void> push =
         schema.equals(TableSchema.REJECTED_RECORDS)
             ? CompletableFuture.completedFuture(null)
-            : slicePusher.apply(tableId, encoded);
+            : slices.pushSlices(tableId, encoded);
     return retryWhileUnavailable(
         "file upload",
         () -> {

@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * node that gets none reads them from the object store. Thread-safe. See
  * journal/fresh-file-reads.md.
  */
-public final class SlicePublisher {
+public final class SlicePublisher implements SliceSink {
   private static final Logger LOGGER = LoggerFactory.getLogger(SlicePublisher.class);
 
   /** A larger slice has few readers, whose requests cost little beside its bytes. */
@@ -61,9 +61,15 @@ public final class SlicePublisher {
         });
   }
 
-  /** Cuts the slices on the calling thread. Completes normally once all calls have ended. */
+  @Override
+  public int countReaders() {
+    return (int)
+        subscriptionsByNodeId.asMap().values().stream().filter(tables -> !tables.isEmpty()).count();
+  }
+
+  @Override
   public CompletableFuture<Void> pushSlices(long tableId, EncodedFile file) {
-    if (subscriptionsByNodeId.estimatedSize() == 0) {
+    if (countReaders() == 0) {
       return CompletableFuture.completedFuture(null);
     }
     ObjectStore store = new MemoryObjectStore();

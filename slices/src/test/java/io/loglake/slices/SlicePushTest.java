@@ -123,6 +123,16 @@ class SlicePushTest {
   }
 
   @Test
+  void countsOnlyNodesThatReadSomething() {
+    subscribe();
+    assertThat(publisher.countReaders()).isEqualTo(1);
+
+    subscriber.renewSubscriptions(List.of());
+
+    assertThat(publisher.countReaders()).isZero();
+  }
+
+  @Test
   void discardsCorruptedSlice() {
     subscribe();
     network =
@@ -201,7 +211,8 @@ class SlicePushTest {
             1_800_000_150_000L,
             _ -> true,
             event -> batch.appendEvent(event, 0, batch.getRowCount()));
-    return DataFileWriter.writeFile(EventSchema.TABLE_SCHEMA, 0, "file", List.of(batch.build()));
+    return DataFileWriter.writeLevel0File(
+        EventSchema.TABLE_SCHEMA, 1000, "file", List.of(batch.build()));
   }
 
   private static NodeContext createContext(String nodeId) {

@@ -76,6 +76,9 @@ public final class NodesCommand implements Callable<Integer> {
   private static final int NODES_PER_WRITER = 10;
   private static final int READS_PER_SECOND = 500;
 
+  /** Property changes, as of 40 Kafka nodes, and as many lease attempts of writers. */
+  private static final int SMALL_COMMANDS_PER_SECOND = 20;
+
   /** The compressed size of a layout of 3,400 shards, which changes every ten seconds. */
   private static final int LAYOUT_BYTES = 32 << 10;
 
@@ -256,11 +259,20 @@ public final class NodesCommand implements Callable<Integer> {
                 reader.openLatestSnapshot().close();
                 recordSince("linearizable read", readNanos);
               }));
+      if (readCount % (READS_PER_SECOND / SMALL_COMMANDS_PER_SECOND) == 0) {
+        operations.add(
+            executor.submit(
+                () ->
+                    replaceProperty(
+                        reader, "counter-" + ThreadLocalRandom.current().nextInt(100), 8)));
+        operations.add(
+            executor.submit(() -> reader.tryAcquireLease("planner", CHECKPOINT_INTERVAL)));
+      }
       if (checkpointCount * CHECKPOINT_INTERVAL.toNanos() <= dueNanos * writerCount) {
         int writerIndex = (int) (checkpointCount++ % writerCount);
         operations.add(executor.submit(() -> commitCheckpoint(writerIndex, tableId)));
         if (writerIndex == 0) {
-          operations.add(executor.submit(this::replaceLayout));
+          operations.add(executor.submit(() -> replaceProperty(reader, "layout", LAYOUT_BYTES)));
         }
       }
     }
@@ -304,15 +316,12 @@ public final class NodesCommand implements Callable<Integer> {
     }
   }
 
-  private void replaceLayout() {
-    byte[] layout = new byte[LAYOUT_BYTES];
-    ThreadLocalRandom.current().nextBytes(layout);
-    CatalogClient planner = clients.getLast();
-    Catalog.Property current = planner.getProperties("layout").get("layout");
-    planner.compareAndSetProperty(
-        "layout",
-        current == null ? 0 : current.version(),
-        Base64.getEncoder().encodeToString(layout));
+  private static void replaceProperty(CatalogClient client, String key, int sizeBytes) {
+    byte[] value = new byte[sizeBytes];
+    ThreadLocalRandom.current().nextBytes(value);
+    Catalog.Property current = client.getProperties(key).get(key);
+    client.compareAndSetProperty(
+        key, current == null ? 0 : current.version(), Base64.getEncoder().encodeToString(value));
   }
 
   private void recordSince(String measure, long startNanos) {

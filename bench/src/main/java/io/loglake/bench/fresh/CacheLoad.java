@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -29,18 +30,24 @@ final class CacheLoad {
 
   /** Returns the CPU time of the second half of {@code duration} over its files. */
   static double measureMillisPerFile(
-      Path directory, EncodedFile source, int nodeCount, List<Column> columns, Duration duration)
+      Path directory,
+      EncodedFile source,
+      List<Shard> shards,
+      List<Column> columns,
+      Duration duration,
+      int filesPerCommit)
       throws IOException {
     var catalog = new LocalCatalog();
     var store = new MemoryObjectStore();
     long tableId = ReferenceTable.createTable(catalog, "events", Map.of()).tableId();
-    List<Shard> shards = FreshFilesCommand.listShards(nodeCount / 2, nodeCount);
+
     long fileCount = duration.toSeconds() * FILES_PER_SECOND;
     try (var scans =
         new ScanService(
             FreshFilesCommand.createContext("query", Files.createDirectories(directory)), store)) {
       catalog.addChangeListener(scans::applyChange);
       var times = new ThreadTimes();
+      List<DataFile> files = new ArrayList<>();
       for (long index = 0; index < fileCount; index++) {
         times = index == fileCount / 2 ? new ThreadTimes() : times;
         try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
@@ -50,8 +57,15 @@ final class CacheLoad {
         DataFile file =
             FreshFilesCommand.renameFile(source.file(), catalog.allocateFilePath(tableId));
         Futures.await(store.writeObject(file.path(), source.content()));
-        var range = new SourceRange(0, index, new SourcePosition("topic", index + 1, 0));
-        catalog.commitCheckpoint(new Checkpoint(tableId, List.of(range), List.of(file), List.of()));
+        files.add(file);
+        if (files.size() == filesPerCommit) {
+          var range =
+              new SourceRange(
+                  0, index + 1 - filesPerCommit, new SourcePosition("topic", index + 1, 0));
+          catalog.commitCheckpoint(
+              new Checkpoint(tableId, List.of(range), List.copyOf(files), List.of()));
+          files.clear();
+        }
         Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1).dividedBy(FILES_PER_SECOND));
       }
       return times.sumNanos(_ -> true) / 1e6 / (fileCount - fileCount / 2);

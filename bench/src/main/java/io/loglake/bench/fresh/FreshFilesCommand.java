@@ -11,6 +11,7 @@ import io.loglake.core.table.Buckets;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.Shard;
+import io.loglake.core.vector.Batch;
 import io.loglake.format.DataFileWriter;
 import io.loglake.format.EncodedFile;
 import io.loglake.workload.EventBatchBuilder;
@@ -61,6 +62,14 @@ public final class FreshFilesCommand implements Callable<Integer> {
       description = "How long one node's cache then loads five files a second. Default: 60s.")
   private Duration cacheDuration = Duration.ofSeconds(60);
 
+  @Option(names = "--standbys", description = "Give each node four scattered standby shards too.")
+  private boolean hasStandbys;
+
+  @Option(
+      names = "--files-per-commit",
+      description = "Files that share a snapshot in the cache's test. Default: ${DEFAULT-VALUE}.")
+  private int filesPerCommit = 5;
+
   @Override
   public Integer call() throws IOException {
     PrintWriter output = Objects.requireNonNull(specification).commandLine().getOut();
@@ -68,17 +77,24 @@ public final class FreshFilesCommand implements Callable<Integer> {
         EventSchema.TABLE_SCHEMA.columns().stream()
             .filter(column -> !column.isHidden() && !UNSCANNED_COLUMNS.contains(column.name()))
             .toList();
+    List<Batch> freshRows =
+        generateRows(10_000, session -> Math.floorMod(session.getUserId(), WRITER_COUNT) == 7);
+    EncodedFile fullPages =
+        DataFileWriter.writeFile(EventSchema.TABLE_SCHEMA, 0, "unnamed", freshRows);
     EncodedFile fresh =
-        generateFile(0, 10_000, session -> Math.floorMod(session.getUserId(), WRITER_COUNT) == 7);
+        DataFileWriter.writeLevel0File(EventSchema.TABLE_SCHEMA, nodeCount, "unnamed", freshRows);
     EncodedFile compacted =
-        generateFile(
+        DataFileWriter.writeFile(
+            EventSchema.TABLE_SCHEMA,
             1,
-            25_000,
-            session ->
-                Buckets.computeBucket(session.getUserId())
-                        * COMPACTION_OUTPUT_COUNT
-                        / Buckets.BUCKET_COUNT
-                    == 1);
+            "unnamed",
+            generateRows(
+                25_000,
+                session ->
+                    Buckets.computeBucket(session.getUserId())
+                            * COMPACTION_OUTPUT_COUNT
+                            / Buckets.BUCKET_COUNT
+                        == 1));
     var table =
         new TextTable(
             "File",
@@ -93,10 +109,15 @@ public final class FreshFilesCommand implements Callable<Integer> {
             "Last reader after the commit (ms)");
     Path directory = Files.createTempDirectory("loglake-fresh-files-");
     try {
-      try (var cluster = new ReaderCluster(directory, nodeCount, columns)) {
-        table.addRow(measureDelivery(cluster, fresh, false));
-        table.addRow(measureDelivery(cluster, fresh, true));
-        table.addRow(measureDelivery(cluster, compacted, false));
+      try (var cluster =
+          new ReaderCluster(
+              directory,
+              IntStream.range(0, nodeCount).mapToObj(this::listShards).toList(),
+              columns)) {
+        table.addRow(measureDelivery(cluster, "level 0, full pages", fullPages, false));
+        table.addRow(measureDelivery(cluster, "level 0, full pages", fullPages, true));
+        table.addRow(measureDelivery(cluster, "level 0", fresh, true));
+        table.addRow(measureDelivery(cluster, "level 1", compacted, false));
       }
       output.print(table);
       if (cacheDuration.isPositive()) {
@@ -104,7 +125,12 @@ public final class FreshFilesCommand implements Callable<Integer> {
             Locale.ROOT,
             "One node's cache: %.1f ms of CPU a file%n",
             CacheLoad.measureMillisPerFile(
-                directory.resolve("cache"), fresh, nodeCount, columns, cacheDuration));
+                directory.resolve("cache"),
+                fresh,
+                listShards(nodeCount / 2),
+                columns,
+                cacheDuration,
+                filesPerCommit));
       }
       output.flush();
       return 0;
@@ -115,7 +141,7 @@ public final class FreshFilesCommand implements Callable<Integer> {
 
   /** Returns the table row of the round with the median delay. */
   private static Object[] measureDelivery(
-      ReaderCluster cluster, EncodedFile file, boolean isPushed) {
+      ReaderCluster cluster, String name, EncodedFile file, boolean isPushed) {
     ReaderCluster.Cost cost =
         Stream.generate(() -> cluster.deliverFile(file, isPushed))
             .limit(ROUND_COUNT)
@@ -125,7 +151,7 @@ public final class FreshFilesCommand implements Callable<Integer> {
             .toList()
             .get(ROUND_COUNT / 2);
     return new Object[] {
-      "level " + file.file().level(),
+      name,
       file.file().rowCount(),
       formatMillions(file.file().sizeBytes()),
       isPushed ? "push" : "pull",
@@ -142,9 +168,8 @@ public final class FreshFilesCommand implements Callable<Integer> {
     return String.format(Locale.ROOT, "%.1f", value / 1e6);
   }
 
-  /** Encodes the reference traffic of the sessions that pass {@code filter}, without bots. */
-  private static EncodedFile generateFile(
-      int level, long durationMillis, Predicate<Session> filter) {
+  /** Returns the reference traffic of the sessions that pass {@code filter}, without bots. */
+  private static List<Batch> generateRows(long durationMillis, Predicate<Session> filter) {
     long startMillis = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
     var batch = new EventBatchBuilder(4_000_000);
     new EventGenerator(
@@ -154,8 +179,7 @@ public final class FreshFilesCommand implements Callable<Integer> {
             startMillis + durationMillis,
             filter,
             event -> batch.appendEvent(event, 0, batch.getRowCount()));
-    return DataFileWriter.writeFile(
-        EventSchema.TABLE_SCHEMA, level, "unnamed", List.of(batch.build()));
+    return List.of(batch.build());
   }
 
   /** Returns the catalog entry of a copy of {@code file} at {@code path}. */
@@ -173,10 +197,14 @@ public final class FreshFilesCommand implements Callable<Integer> {
         file.widestColumnBytes());
   }
 
-  /** Returns the four adjacent shards of one node. */
-  static List<Shard> listShards(int nodeIndex, int nodeCount) {
+  /** Returns the four adjacent shards of one node, and one standby shard of four other nodes. */
+  private List<Shard> listShards(int nodeIndex) {
     int shardCount = 4 * nodeCount;
-    return IntStream.range(4 * nodeIndex, 4 * nodeIndex + 4)
+    IntStream standbys =
+        IntStream.range(0, hasStandbys ? 4 : 0)
+            .map(index -> 4 * ((nodeIndex + (index + 1) * nodeCount / 5) % nodeCount) + index);
+    return IntStream.concat(IntStream.range(4 * nodeIndex, 4 * nodeIndex + 4), standbys)
+        .sorted()
         .mapToObj(
             index ->
                 Shard.of(

@@ -10,7 +10,7 @@ import io.loglake.core.cluster.Role;
 import io.loglake.core.config.Settings;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
-import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.Buckets;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.Shard;
@@ -19,6 +19,7 @@ import io.loglake.core.vector.Batch;
 import io.loglake.format.DataFileReader;
 import io.loglake.format.EncodedFile;
 import io.loglake.format.FetchedRows;
+import io.loglake.format.RowRange;
 import io.loglake.rpc.NettyRpcClient;
 import io.loglake.rpc.NettyRpcServer;
 import io.loglake.rpc.RpcClient;
@@ -71,11 +72,12 @@ final class ReaderCluster implements AutoCloseable {
       long readerNanos,
       long delayNanos) {}
 
-  private record Reader(BucketRange buckets, ObjectStore store) {}
+  private record Reader(List<Shard> shards, ObjectStore store) {}
 
   private record Endpoint(NodeContext context, RpcServer server, RpcClient client) {}
 
-  ReaderCluster(Path directory, int readerCount, List<Column> columns) throws IOException {
+  ReaderCluster(Path directory, List<List<Shard>> shardsByReader, List<Column> columns)
+      throws IOException {
     this.columns = columns;
     List<Endpoint> blobs = new ArrayList<>();
     for (int index = 0; index < REPLICA_COUNT; index++) {
@@ -92,7 +94,7 @@ final class ReaderCluster implements AutoCloseable {
     // The first calls start the I/O threads of the senders.
     Futures.await(writerStore.writeObject("first", new byte[1]));
     Set<Thread> senderThreads = ThreadTimes.listThreads();
-    for (int index = 0; index < readerCount; index++) {
+    for (List<Shard> shards : shardsByReader) {
       Endpoint node = addNode(Role.QUERY, directory);
       var store =
           new SliceSubscriber(
@@ -101,13 +103,9 @@ final class ReaderCluster implements AutoCloseable {
               () -> senders,
               node.server,
               node.client);
-      List<Shard> shards = FreshFilesCommand.listShards(index, readerCount);
+
       store.renewSubscriptions(List.of(new Subscription(TABLE_ID, Set.copyOf(shards), columns)));
-      readers.add(
-          new Reader(
-              new BucketRange(
-                  shards.getFirst().buckets().start(), shards.getLast().buckets().end()),
-              store));
+      readers.add(new Reader(shards, store));
     }
     Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
     ThreadTimes.listThreads().stream()
@@ -128,15 +126,25 @@ final class ReaderCluster implements AutoCloseable {
     long commitNanos = System.nanoTime();
     List<CompletableFuture<Batch>> reads =
         readers.stream()
-            .filter(reader -> reader.buckets.overlaps(file.buckets()))
+            .filter(
+                reader ->
+                    reader.shards.stream()
+                        .anyMatch(shard -> shard.buckets().overlaps(file.buckets())))
             .map(reader -> readRows(reader, file))
             .toList();
     long rowCount = reads.stream().mapToLong(read -> Futures.await(read).rowCount()).sum();
     long delayNanos = System.nanoTime() - commitNanos;
-    if (rowCount != file.rowCount()) {
+    long expectedRowCount =
+        file.rowCount()
+            * readers.stream()
+                .flatMap(reader -> reader.shards.stream())
+                .mapToInt(shard -> shard.buckets().getBucketCount())
+                .sum()
+            / Buckets.BUCKET_COUNT;
+    if (rowCount != expectedRowCount) {
       throw new IllegalStateException(
           "The readers got other rows than the file has: rowCount=%d, expectedRowCount=%d"
-              .formatted(rowCount, file.rowCount()));
+              .formatted(rowCount, expectedRowCount));
     }
     Predicate<Thread> isReader =
         thread -> readerThreads.contains(thread) || thread.getName().startsWith("decoder-");
@@ -154,12 +162,23 @@ final class ReaderCluster implements AutoCloseable {
         .thenComposeAsync(
             _ ->
                 DataFileReader.open(reader.store, file, ReadPriority.LOOKUP)
-                    .thenCompose(
-                        open ->
-                            open.fetchBuckets(
-                                columns, reader.buckets, TimeRange.ALL, ReadPriority.SCAN)),
+                    .thenCompose(open -> fetchShards(open, reader.shards)),
             decoders)
         .thenApplyAsync(FetchedRows::decodeBatch, decoders);
+  }
+
+  private CompletableFuture<FetchedRows> fetchShards(DataFileReader reader, List<Shard> shards) {
+    List<CompletableFuture<List<RowRange>>> rows =
+        shards.stream()
+            .map(shard -> reader.findRows(shard.buckets(), TimeRange.ALL, ReadPriority.LOOKUP))
+            .toList();
+    return CompletableFuture.allOf(rows.toArray(CompletableFuture[]::new))
+        .thenCompose(
+            _ ->
+                reader.fetchRows(
+                    columns,
+                    rows.stream().flatMap(ranges -> ranges.join().stream()).toList(),
+                    ReadPriority.SCAN));
   }
 
   private Endpoint addNode(Role role, Path directory) {

@@ -73,7 +73,7 @@ public final class WriterService implements AutoCloseable {
                 catalog,
                 objectStore,
                 settings.get(FileSettings.TARGET_FILE_SIZE),
-                new SlicePublisher(node, catalog, rpcServer, rpcClient)::pushSlices),
+                new SlicePublisher(node, catalog, rpcServer, rpcClient)),
             Executors.newFixedThreadPool(
                 node.coreCount() + 1,
                 Thread.ofPlatform().daemon().name("ingest-encoder-", 0).factory()),
