@@ -51,12 +51,19 @@ public final class KeyOrdinals {
 
   /** Returns the keys of {@code ordinals}. */
   public synchronized ColumnVector decodeKeys(DataType type, int[] ordinals) {
+    if (type.isLongBacked()) {
+      long[] values = new long[ordinals.length];
+      boolean[] nulls = new boolean[ordinals.length];
+      for (int index = 0; index < values.length; index++) {
+        nulls[index] = ordinals[index] == NULL_ORDINAL;
+        values[index] = nulls[index] ? 0 : longKeys.getLong(ordinals[index] - 1);
+      }
+      return new LongVector(values, nulls, values.length);
+    }
     VectorBuilder keys = new VectorBuilder(type);
     for (int ordinal : ordinals) {
       if (ordinal == NULL_ORDINAL) {
         keys.appendNull();
-      } else if (type.isLongBacked()) {
-        keys.appendLong(longKeys.getLong(ordinal - 1));
       } else {
         keys.appendBytes(textKeys.get(ordinal - 1), 0, textKeys.get(ordinal - 1).length);
       }

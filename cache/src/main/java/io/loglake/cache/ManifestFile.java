@@ -42,6 +42,7 @@ final class ManifestFile {
           "column/FixedColumn",
           "column/NumberColumnEncoder",
           "column/PackedIntegers",
+          "column/RowExtents",
           "column/RowMapping",
           "column/Runs",
           "column/Runs$Builder",

@@ -42,6 +42,13 @@ final class ColumnStatistics implements Accumulator {
     state = Accumulator.ensureCapacity(state, Math.multiplyExact(stride, groupLimit));
   }
 
+  /** Adds {@code values[0..count)}, whose {@code groups} must have been reserved. */
+  void addValues(int[] groups, long[] values, int count) {
+    for (int index = 0; index < count; index++) {
+      addValue(groups[index], values[index]);
+    }
+  }
+
   @Override
   public Stream<Column> getColumns() {
     return Stream.of(column);
@@ -167,7 +174,7 @@ final class ColumnStatistics implements Accumulator {
   }
 
   /** A sum beyond 64 bits throws ArithmeticException, and the engine's wider sum takes over. */
-  void addValue(int group, long value) {
+  private void addValue(int group, long value) {
     int start = stride * group;
     boolean isFirst = state[start + COUNT]++ == 0;
     if (needsSum) {

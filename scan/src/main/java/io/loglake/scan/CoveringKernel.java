@@ -118,7 +118,7 @@ final class CoveringKernel {
     List<ShardReader> shards =
         task.shards.stream().map(shard -> task.openShard(shard, columns)).toList();
     CoveringScan.Query query =
-        new CoveringScan.Query(task.getTimes(), createGroups(shards), valueColumns, isByKey);
+        new CoveringScan.Query(task.getTimes(), createGroups(shards), valueColumns);
     CoveringScan scan = task.resources.takeCoveringScan();
     try (MemoryAccount memory = new MemoryAccount(task.context)) {
       for (ShardReader shard : shards) {
@@ -204,10 +204,10 @@ final class CoveringKernel {
   }
 
   private void addValues(CoveringScan scan, int groupLimit) {
-    for (ColumnStatistics column : statistics) {
-      column.reserveGroups(groupLimit);
+    for (int column = 0; column < statistics.length; column++) {
+      statistics[column].reserveGroups(groupLimit);
+      scan.drainValues(column, statistics[column]::addValues);
     }
-    scan.drainValues((column, group, value) -> statistics[column].addValue(group, value));
   }
 
   private Batch buildBatch(EntryGroups groups) {
@@ -220,7 +220,9 @@ final class CoveringKernel {
     for (GroupDimension dimension : dimensions) {
       columns.add(
           dimension instanceof GroupDimension.Key
-              ? VectorParts.gather(getKeyType(), keyParts, valueGroups.clone())
+              ? keyParts.size() == 1
+                  ? keyParts.getFirst()
+                  : VectorParts.gather(getKeyType(), keyParts, valueGroups.clone())
               : groups.decodeGroups(result.copyGroups()).getFirst());
     }
     for (int index = 0; index < calls.size(); index++) {

@@ -44,8 +44,4 @@ public final class NativeMemory {
   public static void copyBytes(long address, byte[] target, int targetOffset, int length) {
     MemorySegment.copy(ALL, ValueLayout.JAVA_BYTE, address, target, targetOffset, length);
   }
-
-  public static int[] copyInts(long array, int count) {
-    return ALL.asSlice(array, (long) Integer.BYTES * count).toArray(ValueLayout.JAVA_INT_UNALIGNED);
-  }
 }

@@ -1,9 +1,7 @@
 package io.loglake.cache.column;
 
 import io.loglake.cache.block.Block;
-import io.loglake.cache.block.NativeMemory;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.lang.foreign.MemorySegment;
 import java.util.stream.IntStream;
 
 /**
@@ -40,40 +38,31 @@ public final class RowMapping {
 
   /** Reads the result of {@link #encode}. */
   public static RowMapping decode(Block block, Runs runs) {
-    int runCount = runs.getRunCount();
-    int[] firstEntries = NativeMemory.copyInts(block.getSection(1), runCount + 1);
-    return new RowMapping(
-        runs.copyStarts(),
-        NativeMemory.copyInts(block.getSection(0), runCount),
-        firstEntries,
-        NativeMemory.copyInts(block.getSection(2), firstEntries[runCount]));
+    Builder builder = new Builder();
+    int[] positions = new int[Runs.MAX_RUN_LENGTH];
+    for (int run = 0; run < runs.getRunCount(); run++) {
+      RowExtents.decodeRun(block, run, positions);
+      builder.addRun(positions, 0, runs.getLength(run));
+    }
+    return builder.build();
   }
 
   /** Returns the positions of {@code ranges} from the result of {@link #encode}. */
   public static int[] readPositions(Block block, RowRanges ranges) {
     int[] positions = new int[ranges.getRowCount()];
-    for (int range = 0, count = 0; count < positions.length; range++) {
-      int run = ranges.getRun(range);
-      int firstPosition = NativeMemory.getInt(block.getSection(0), run);
-      int firstEntry = NativeMemory.getInt(block.getSection(1), run);
-      boolean isContiguous = firstEntry == NativeMemory.getInt(block.getSection(1), run + 1);
-      int end = ranges.getOffset(range) + ranges.getLength(range);
-      for (int offset = ranges.getOffset(range); offset < end; offset++) {
-        positions[count++] =
-            isContiguous
-                ? firstPosition + offset
-                : NativeMemory.getInt(block.getSection(2), firstEntry + offset);
+    int[] runPositions = new int[Runs.MAX_RUN_LENGTH];
+    for (int range = 0, count = 0; count < positions.length; count += ranges.getLength(range++)) {
+      if (range == 0 || ranges.getRun(range) != ranges.getRun(range - 1)) {
+        RowExtents.decodeRun(block, ranges.getRun(range), runPositions);
       }
+      System.arraycopy(
+          runPositions, ranges.getOffset(range), positions, count, ranges.getLength(range));
     }
     return positions;
   }
 
   public Block encode() {
-    return Block.create(
-        new long[0],
-        MemorySegment.ofArray(firstPositions),
-        MemorySegment.ofArray(firstEntries),
-        MemorySegment.ofArray(entries));
+    return RowExtents.encode(this);
   }
 
   /** Returns the mapping to {@code targetByPosition[position]} instead of {@code position}. */

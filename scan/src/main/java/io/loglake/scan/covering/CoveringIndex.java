@@ -4,6 +4,7 @@ import io.loglake.cache.KeyOrdinals;
 import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.NativeMemory;
+import io.loglake.cache.block.Prefetcher;
 import io.loglake.cache.column.FixedColumn;
 import io.loglake.core.table.Column;
 import io.loglake.scan.KernelDeclinedException;
@@ -58,7 +59,8 @@ public final class CoveringIndex {
   public static CoveringIndex open(
       SegmentReader reader, KeyOrdinals ordinals, Column column, boolean isOfNulls) {
     Block block =
-        reader.getDerivedBlock(
+        getOrBuildBlock(
+            reader,
             new IndexName(column.fieldId(), isOfNulls, ordinals.getBlockName()),
             () ->
                 new CoveringIndexBuilder(reader, ordinals, getCodes(reader, column), isOfNulls)
@@ -79,7 +81,15 @@ public final class CoveringIndex {
 
   /** Returns a block with data of another column in the order of the entries. */
   Block getPart(Object part, Supplier<Block> builder) {
-    return reader.getDerivedBlock(new PartName(fieldId, isOfNulls, part), builder);
+    return getOrBuildBlock(reader, new PartName(fieldId, isOfNulls, part), builder);
+  }
+
+  private static Block getOrBuildBlock(SegmentReader reader, Object name, Supplier<Block> builder) {
+    Block block = reader.findBlock(name);
+    if (block == null && !reader.isIndexWorthBuilding()) {
+      throw new KernelDeclinedException("the cache has no room for an index");
+    }
+    return block != null ? block : reader.getDerivedBlock(name, builder);
   }
 
   /** Returns the number of lists whose code is below {@code code}. */
@@ -116,6 +126,11 @@ public final class CoveringIndex {
    */
   int getSource(int entry) {
     return NativeMemory.getInt(sources, entry);
+  }
+
+  /** Adds the first listed rows of {@code entry}. */
+  void prefetchRows(int entry, Prefetcher prefetcher) {
+    prefetcher.addRange(rows + (long) rowWidth * ~getSource(entry), rowWidth * getLength(entry));
   }
 
   int getListedRow(int position) {

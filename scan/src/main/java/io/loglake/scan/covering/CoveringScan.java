@@ -5,6 +5,7 @@ import io.loglake.cache.block.Prefetcher;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.TimeRange;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -16,20 +17,14 @@ public final class CoveringScan {
   private final EntryBatch batch = new EntryBatch();
   private final Slices slices = new Slices();
   private final GroupCounter counter = new GroupCounter();
+  private final List<ValueList> valueLists = new ArrayList<>();
 
   /**
    * What to collect.
    *
    * @param valueColumns the long-backed columns whose values are aggregated
-   * @param isByKey whether the bucket key is a group column too
    */
-  public record Query(
-      TimeRange times, EntryGroups groups, List<Column> valueColumns, boolean isByKey) {}
-
-  /** Receives a non-NULL value of one of the {@link Query#valueColumns}. */
-  public interface ValueConsumer {
-    void acceptValue(int column, int group, long value);
-  }
+  public record Query(TimeRange times, EntryGroups groups, List<Column> valueColumns) {}
 
   /**
    * Collects the entries whose code is in one of {@code codeRanges}, which are pairs of a first
@@ -50,6 +45,8 @@ public final class CoveringScan {
     EntryGroups.Reader groups = query.groups.bind(index);
     EntryValues[] values = new EntryValues[query.valueColumns.size()];
     Arrays.setAll(values, column -> new EntryValues(index, query.valueColumns.get(column)));
+    long[] valueGroups = new long[values.length];
+    Arrays.setAll(valueGroups, column -> groups.findValueGroups(values[column]));
     int sum = 0;
     for (int bound = 0; bound < listCount; bound += 2) {
       int entry = index.getFirstEntry(lists[bound]);
@@ -64,6 +61,8 @@ public final class CoveringScan {
     for (int bound = 0; bound < listCount; bound += 2) {
       for (int column = 0; column < values.length; column++) {
         nextValues[column] = values[column].getFirstValue(lists[bound]);
+        getValueList(column)
+            .reserveValues(values[column].getFirstValue(lists[bound + 1]) - nextValues[column]);
       }
       for (int from = index.getFirstEntry(lists[bound]),
               end = index.getFirstEntry(lists[bound + 1]);
@@ -74,7 +73,8 @@ public final class CoveringScan {
         slices.addBatch(batch);
         for (int column = 0; column < values.length; column++) {
           nextValues[column] =
-              values[column].addValues(nextValues[column], batch, column, slices, query.isByKey);
+              values[column].addValues(
+                  nextValues[column], batch, slices, valueGroups[column], valueLists.get(column));
         }
       }
     }
@@ -93,9 +93,12 @@ public final class CoveringScan {
    * of their keys. The group of a value becomes its row in {@code result}.
    */
   public int[] drainKeyGroups(Query query, KeyOrdinals ordinals, GroupCounts result) {
+    for (int column = 0; column < valueLists.size(); column++) {
+      slices.addValues(column, valueLists.get(column));
+    }
     prepareSlices(query, ordinals, true);
     IntArrayList rowOrdinals = new IntArrayList();
-    counter.drainKeyGroups(slices, result, rowOrdinals);
+    counter.drainKeyGroups(slices, valueLists, result, rowOrdinals);
     slices.count = 0;
     slices.groupCount = 0;
     return rowOrdinals.toIntArray();
@@ -107,16 +110,26 @@ public final class CoveringScan {
     counter.drainGroups(query.groups.getGroupLimit(), result);
   }
 
-  public void drainValues(ValueConsumer consumer) {
-    for (int value = 0; value < slices.valueCount; value++) {
-      consumer.acceptValue(
-          slices.valueColumns[value], slices.valueGroups[value], slices.values[value]);
-    }
-    slices.valueCount = 0;
+  /** Moves the collected values of one of the {@link Query#valueColumns} to {@code consumer}. */
+  public void drainValues(int column, ValueList.Consumer consumer) {
+    ValueList list = getValueList(column);
+    consumer.addValues(list.groups, list.values, list.count);
+    list.count = 0;
   }
 
   public long getSizeBytes() {
-    return slices.getSizeBytes() + counter.getSizeBytes();
+    long sizeBytes = slices.getSizeBytes() + counter.getSizeBytes();
+    for (ValueList list : valueLists) {
+      sizeBytes += list.getSizeBytes();
+    }
+    return sizeBytes;
+  }
+
+  private ValueList getValueList(int column) {
+    while (valueLists.size() <= column) {
+      valueLists.add(new ValueList());
+    }
+    return valueLists.get(column);
   }
 
   private void prepareSlices(Query query, KeyOrdinals ordinals, boolean sortsByKey) {

@@ -1,9 +1,11 @@
 package io.loglake.scan.covering;
 
+import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.Prefetcher;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.column.TimeColumn;
 import io.loglake.core.table.TimeRange;
+import io.loglake.scan.filter.TimeSearch;
 
 /**
  * Consecutive entries of a {@link CoveringIndex}, each clipped to a time range. The marks of an
@@ -28,7 +30,9 @@ final class EntryBatch {
 
   final Prefetcher prefetcher = new Prefetcher();
 
-  private final int[] sources = new int[CAPACITY];
+  private final int[] runs = new int[CAPACITY];
+  private final int[] listPositions = new int[CAPACITY];
+  private final TimeSearch search = new TimeSearch(CAPACITY, false);
   private TimeRange range = TimeRange.ALL;
   private int lowMark;
   private int highMark;
@@ -76,33 +80,43 @@ final class EntryBatch {
   }
 
   private void searchTimes(CoveringIndex index, int undecidedCount) {
-    Runs runs = index.reader.getRuns();
-    TimeColumn times = index.reader.getTimes();
     int runCount = 0;
+    int listCount = 0;
     for (int item = 0; item < undecidedCount; item++) {
       int position = positions[item];
       int source = index.getSource(firstEntry + position);
-      if (source < 0) {
-        clipListedRows(index, position, ~source);
-      } else {
-        positions[runCount] = position;
-        sources[runCount++] = source;
-      }
+      positions[runCount] = position;
+      runs[runCount] = source;
+      listPositions[listCount] = position;
+      runCount += ~source >>> 31;
+      listCount += source >>> 31;
     }
-    runs.prefetchRuns(sources, 0, runCount, prefetcher);
-    for (int item = 0; item < runCount; item++) {
-      times.prefetchRows(runs.getStart(sources[item]), runs.getLength(sources[item]), prefetcher);
+    if (runCount > 0) {
+      clipRuns(index.reader, runCount);
+    }
+    for (int item = 0; item < listCount; item++) {
+      index.prefetchRows(firstEntry + listPositions[item], prefetcher);
     }
     prefetcher.loadLines();
+    for (int item = 0; item < listCount; item++) {
+      int position = listPositions[item];
+      clipListedRows(index, position, ~index.getSource(firstEntry + position));
+    }
+  }
+
+  private void clipRuns(SegmentReader reader, int runCount) {
+    Runs segmentRuns = reader.getRuns();
+    segmentRuns.prefetchRuns(runs, 0, runCount, prefetcher);
+    int[] counts = search.countEarlierRows(reader, runs, runCount, range.minMillis());
     for (int item = 0; item < runCount; item++) {
-      int run = sources[item];
-      int start = countEarlierRows(runs, times, run, range.minMillis());
-      starts[positions[item]] = start;
-      lengths[positions[item]] =
-          (highMark == TimeMarks.MAX_MARK
-                  ? runs.getLength(run)
-                  : countEarlierRows(runs, times, run, range.maxMillis() + 1))
-              - start;
+      starts[positions[item]] = counts[item];
+      lengths[positions[item]] = segmentRuns.getLength(runs[item]) - counts[item];
+    }
+    if (highMark != TimeMarks.MAX_MARK) {
+      counts = search.countEarlierRows(reader, runs, runCount, range.maxMillis() + 1);
+      for (int item = 0; item < runCount; item++) {
+        lengths[positions[item]] = counts[item] - starts[positions[item]];
+      }
     }
   }
 

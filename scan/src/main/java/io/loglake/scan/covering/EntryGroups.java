@@ -25,6 +25,14 @@ public interface EntryGroups {
     int loadEntry(int entry) {
       return 0;
     }
+
+    /**
+     * Returns the address of a 16-bit number per value that is its group plus {@link
+     * Slices#groupBase}, or 0 if the slices tell the group of each row.
+     */
+    long findValueGroups(EntryValues values) {
+      return 0;
+    }
   }
 
   /** Groups by the indexed column, whose codes {@code dictionary} decodes, or by nothing. */

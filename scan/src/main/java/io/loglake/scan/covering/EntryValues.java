@@ -23,6 +23,8 @@ final class EntryValues {
   private static final int CHUNK_ROWS = 16_384;
   private static final int POSITION_BYTES = Integer.BYTES + Character.BYTES;
 
+  final int fieldId;
+  final int valueCount;
   private final long listStarts;
   private final long records;
   private final int width;
@@ -31,9 +33,11 @@ final class EntryValues {
   private record ValuesName(int fieldId) {}
 
   EntryValues(CoveringIndex index, Column column) {
-    Block block = index.getPart(new ValuesName(column.fieldId()), () -> buildBlock(index, column));
+    fieldId = column.fieldId();
+    Block block = index.getPart(new ValuesName(fieldId), () -> buildBlock(index, column));
     width = (int) block.getHeader(0);
     base = block.getHeader(1);
+    valueCount = (int) block.getHeader(2);
     listStarts = block.getSection(0);
     records = block.getSection(1);
   }
@@ -49,25 +53,39 @@ final class EntryValues {
     return NativeMemory.getInt(records + (long) (POSITION_BYTES + width) * value, 0);
   }
 
+  int getOffset(int value) {
+    return NativeMemory.getUnsignedShort(records + (long) (POSITION_BYTES + width) * value, 2);
+  }
+
   /**
-   * Adds the selected values of {@code batch}, which start at {@code firstValue}, and returns the
-   * first value after the batch.
+   * Adds the selected values of {@code batch}, which start at {@code firstValue}, to {@code
+   * target}, which must have room. Returns the first value after the batch.
+   *
+   * @param valueGroups the result of {@link EntryGroups.Reader#findValueGroups}
    */
-  int addValues(int firstValue, EntryBatch batch, int column, Slices slices, boolean isByKey) {
+  int addValues(
+      int firstValue, EntryBatch batch, Slices slices, long valueGroups, ValueList target) {
+    int count = target.count;
     int value = firstValue;
     for (int position; (position = getEntry(value) - batch.firstEntry) < batch.count; value++) {
-      long address = records + (long) (POSITION_BYTES + width) * value;
-      int offset = NativeMemory.getUnsignedShort(address, 2) - batch.starts[position];
-      if (Integer.compareUnsigned(offset, batch.lengths[position]) < 0) {
-        slices.addValue(
-            column,
-            slices.findGroup(batch.slices[position], offset),
-            base + NativeMemory.getUnsigned(address + POSITION_BYTES, width, 0));
-        if (isByKey) {
-          slices.addValueSlice(batch.slices[position]);
-        }
+      int offset = getOffset(value) - batch.starts[position];
+      int isSelected = (~offset & offset - batch.lengths[position]) >> 31;
+      long slice = batch.slices[position];
+      int group = Slices.getTarget(slice);
+      if (valueGroups != 0) {
+        group = (char) (NativeMemory.getUnsignedShort(valueGroups, value) - slices.groupBase);
+      } else if (Slices.getKind(slice) == Slices.ROW_GROUPS) {
+        group = slices.groups[group + (offset & isSelected)];
       }
+      target.groups[count] = group;
+      target.ordinals[count] = Slices.getOrdinal(slice);
+      target.values[count] =
+          base
+              + NativeMemory.getUnsigned(
+                  records + (long) (POSITION_BYTES + width) * value + POSITION_BYTES, width, 0);
+      count -= isSelected;
     }
+    target.count = count;
     return value;
   }
 
@@ -95,7 +113,7 @@ final class EntryValues {
     listStarts.add(count);
     records.putInt((POSITION_BYTES + width) * count, Integer.MAX_VALUE);
     return Block.create(
-        new long[] {width, rowValues.min},
+        new long[] {width, rowValues.min, count},
         MemorySegment.ofArray(listStarts.toIntArray()),
         MemorySegment.ofBuffer(records.limit((POSITION_BYTES + width) * (count + 1))));
   }

@@ -2,6 +2,7 @@ package io.loglake.scan.covering;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Counts the rows and the distinct keys of each group from {@link Slices} that are sorted by key: a
@@ -31,13 +32,43 @@ final class GroupCounter {
       Arrays.fill(stamps, 0);
       stampBase = 1;
     }
+    if (slices.groupCount == 0) {
+      countSingleGroups(slices.items, slices.count);
+    } else {
+      countAnySlices(slices);
+    }
+    stampBase += ordinalLimit;
+  }
+
+  private void countSingleGroups(long[] items, int count) {
+    long[] groupTotals = totals;
+    int[] groupStamps = stamps;
+    int base = stampBase;
+    for (int index = 0; index < count; index++) {
+      long slice = items[index];
+      int ordinal = Slices.getOrdinal(slice);
+      addRows(
+          groupTotals,
+          groupStamps,
+          Slices.getTarget(slice),
+          Slices.getLength(slice),
+          base + ordinal,
+          getKeyUnit(ordinal));
+    }
+  }
+
+  /** Returns what a new key adds to a total. The NULL key, whose ordinal is 0, is not counted. */
+  private static long getKeyUnit(int ordinal) {
+    return (long) (-ordinal >>> 31) << Integer.SIZE;
+  }
+
+  private void countAnySlices(Slices slices) {
     long[] items = slices.items;
     for (int index = 0; index < slices.count; index++) {
       long slice = items[index];
       int ordinal = Slices.getOrdinal(slice);
       int stamp = stampBase + ordinal;
-      // The NULL key, whose ordinal is 0, is not counted.
-      long keyUnit = (long) (-ordinal >>> 31) << Integer.SIZE;
+      long keyUnit = getKeyUnit(ordinal);
       int target = Slices.getTarget(slice);
       int length = Slices.getLength(slice);
       if (Slices.getKind(slice) == Slices.ONE_GROUP) {
@@ -45,10 +76,9 @@ final class GroupCounter {
       } else if (Slices.getKind(slice) == Slices.ROW_GROUPS) {
         countRowGroups(slices.groups, target, target + length, stamp, keyUnit);
       } else {
-        countPairs(slices.groups, target, target + 2 * length, stamp, keyUnit);
+        countPairs(slices, target, target + 2 * length, stamp, keyUnit);
       }
     }
-    stampBase += ordinalLimit;
   }
 
   private void countRowGroups(char[] groups, int from, int to, int stamp, long keyUnit) {
@@ -59,11 +89,19 @@ final class GroupCounter {
     }
   }
 
-  private void countPairs(char[] pairs, int from, int to, int stamp, long keyUnit) {
+  private void countPairs(Slices slices, int from, int to, int stamp, long keyUnit) {
+    char[] pairs = slices.groups;
+    int base = slices.groupBase;
     long[] groupTotals = totals;
     int[] groupStamps = stamps;
     for (int position = from; position < to; position += 2) {
-      addRows(groupTotals, groupStamps, pairs[position], pairs[position + 1], stamp, keyUnit);
+      addRows(
+          groupTotals,
+          groupStamps,
+          (char) (pairs[position] - base),
+          pairs[position + 1],
+          stamp,
+          keyUnit);
     }
   }
 
@@ -87,7 +125,8 @@ final class GroupCounter {
    * Adds a row to {@code result} for each key and group of the sorted slices, and its key to {@code
    * ordinals}. The group of each value becomes its row in {@code result}.
    */
-  void drainKeyGroups(Slices slices, GroupCounts result, IntArrayList ordinals) {
+  void drainKeyGroups(
+      Slices slices, List<ValueList> valueLists, GroupCounts result, IntArrayList ordinals) {
     long[] items = slices.items;
     for (int index = 0; index < slices.count; ) {
       int ordinal = Slices.getOrdinal(items[index]);
@@ -103,7 +142,8 @@ final class GroupCounter {
       }
       for (int item = firstSlice; item < index; item++) {
         if (Slices.getKind(items[item]) == Slices.VALUE) {
-          slices.valueGroups[Slices.getTarget(items[item])] = stamps[Slices.getLength(items[item])];
+          int[] groups = valueLists.get(Slices.getLength(items[item])).groups;
+          groups[Slices.getTarget(items[item])] = stamps[groups[Slices.getTarget(items[item])]];
         }
       }
       for (int item = 0; item < count; item++) {
@@ -127,7 +167,8 @@ final class GroupCounter {
       }
       case Slices.COUNTED_GROUPS -> {
         for (int position = target; position < target + 2 * length; position += 2) {
-          count = addKeyRows(groups[position], groups[position + 1], count);
+          count =
+              addKeyRows((char) (groups[position] - slices.groupBase), groups[position + 1], count);
         }
       }
       default -> {}

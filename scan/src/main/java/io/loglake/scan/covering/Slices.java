@@ -18,7 +18,7 @@ final class Slices {
   /** {@link #groups} has {@code length} pairs of a group and its row count, from {@code target}. */
   static final int COUNTED_GROUPS = 2;
 
-  /** Value number {@code target}, whose group is in the place of the length. */
+  /** Value number {@code target} of the {@link ValueList} whose index is {@code length}. */
   static final int VALUE = 3;
 
   static final int ORDINAL_LIMIT = 1 << 22;
@@ -32,12 +32,8 @@ final class Slices {
   char[] groups = new char[1024];
   int groupCount;
 
-  /** Per value: the index of its column among the aggregated ones, its group and itself. */
-  int[] valueColumns = new int[64];
-
-  int[] valueGroups = new int[64];
-  long[] values = new long[64];
-  int valueCount;
+  /** What to subtract from the groups of {@link #COUNTED_GROUPS}, modulo 65,536. */
+  char groupBase;
 
   private long[] sortedItems = new long[0];
   private int[] presentOrdinals = new int[0];
@@ -84,35 +80,12 @@ final class Slices {
     }
   }
 
-  void addValue(int column, int group, long value) {
-    if (valueCount == values.length) {
-      values = Arrays.copyOf(values, computeCapacity(valueCount + 1));
-      valueColumns = Arrays.copyOf(valueColumns, values.length);
-      valueGroups = Arrays.copyOf(valueGroups, values.length);
+  /** Adds a slice for each of the values of {@code column}. */
+  void addValues(int column, ValueList values) {
+    reserveItems(values.count);
+    for (int value = 0; value < values.count; value++) {
+      items[count++] = createSlice(VALUE, values.ordinals[value], value, column);
     }
-    valueColumns[valueCount] = column;
-    valueGroups[valueCount] = group;
-    values[valueCount++] = value;
-  }
-
-  /** Adds a slice for the last value, which belongs to the key of {@code slice}. */
-  void addValueSlice(long slice) {
-    reserveItems(1);
-    items[count++] =
-        createSlice(VALUE, getOrdinal(slice), valueCount - 1, valueGroups[valueCount - 1]);
-  }
-
-  /** Returns the group of the row at {@code offset} of {@code slice}. */
-  int findGroup(long slice, int offset) {
-    int position = getTarget(slice);
-    if (getKind(slice) != COUNTED_GROUPS) {
-      return getKind(slice) == ONE_GROUP ? position : groups[position + offset];
-    }
-    while (offset >= groups[position + 1]) {
-      offset -= groups[position + 1];
-      position += 2;
-    }
-    return groups[position];
   }
 
   /** Makes the slices of each key adjacent, and keeps their order within a key. */
@@ -150,9 +123,7 @@ final class Slices {
   }
 
   long getSizeBytes() {
-    return 8L * (items.length + sortedItems.length + positionByOrdinal.length)
-        + 2L * groups.length
-        + 16L * values.length;
+    return 8L * (items.length + sortedItems.length + positionByOrdinal.length) + 2L * groups.length;
   }
 
   private void reserveItems(int additionCount) {
@@ -161,7 +132,7 @@ final class Slices {
     }
   }
 
-  private static int computeCapacity(int minCapacity) {
+  static int computeCapacity(int minCapacity) {
     if (minCapacity > TARGET_LIMIT) {
       throw new KernelDeclinedException("too many selected rows in one shard");
     }

@@ -2,6 +2,7 @@ package io.loglake.scan.covering;
 
 import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.Block;
+import io.loglake.cache.block.CodeMatcher;
 import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.column.TimeColumn;
@@ -9,24 +10,18 @@ import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.LongVector;
 import io.loglake.scan.KernelDeclinedException;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.chars.CharArrayList;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
 
 /**
  * Groups by time bins of a fixed width. Its part of the index cuts each entry into pieces at the
- * boundaries of the bins. A piece is a bin, relative to the segment's first bin, and a row count.
+ * boundaries of the bins. A piece is the low 16 bits of its bin's number and a row count. Those
+ * bits tell apart the at most 65,536 bins of a query.
  */
 public final class TimeGroups implements EntryGroups {
-  private static final int LENGTH_BITS = 12;
-  private static final int MAX_PIECE_ROWS = (1 << LENGTH_BITS) - 1;
-
-  /** The first and the last of a segment's bins stand for all earlier and later times. */
-  private static final int BIN_COUNT = 1 << (Integer.SIZE - LENGTH_BITS);
-
   private final Bins bins;
-  private final TimeRange times;
   private final long firstBin;
   private final int binCount;
 
@@ -37,12 +32,13 @@ public final class TimeGroups implements EntryGroups {
     }
   }
 
+  private record ValueBinsName(Bins bins, int fieldId) {}
+
   /**
    * @param originMillis from 0 to below {@code widthMillis}
    * @param times contains the time of every selected row
    */
   public TimeGroups(long widthMillis, long originMillis, TimeRange times) {
-    this.times = times;
     bins = new Bins(widthMillis, originMillis);
     firstBin = bins.findBin(times.minMillis());
     long lastBin = bins.findBin(times.maxMillis());
@@ -67,43 +63,34 @@ public final class TimeGroups implements EntryGroups {
 
   @Override
   public Reader bind(CoveringIndex index) {
-    Block block = index.getPart(bins, () -> buildBlock(index));
-    long segmentBin = block.getHeader(0);
-    TimeRange bounds = index.reader.getTimeBounds();
-    if (bins.findBin(Math.max(times.minMillis(), bounds.minMillis())) <= segmentBin
-        || bins.findBin(Math.min(times.maxMillis(), bounds.maxMillis()))
-            >= segmentBin + BIN_COUNT - 1) {
-      throw new KernelDeclinedException("too many time bins in a segment: times=" + bounds);
-    }
-    return new PieceReader(
-        index, block.getSection(0), block.getSection(1), (int) (segmentBin - firstBin));
+    return new PieceReader(index, index.getPart(bins, () -> buildBlock(index)));
   }
 
   private Block buildBlock(CoveringIndex index) {
-    long segmentBin = bins.findBin(index.referenceMillis) - BIN_COUNT / 2;
-    int[] binByRow = computeRowBins(index.reader, segmentBin);
+    int[] binByRow = computeRowBins(index.reader);
     int[] firstPieces = new int[index.entryCount + 1];
-    IntArrayList pieces = new IntArrayList();
+    CharArrayList pieces = new CharArrayList();
     int[] rows = index.createRowBuffer();
     for (int entry = 0; entry < index.entryCount; entry++) {
       for (int offset = 0, length = index.readRows(entry, rows); offset < length; ) {
         int start = offset;
         int bin = binByRow[rows[offset]];
-        for (int end = Math.min(length, start + MAX_PIECE_ROWS);
-            offset < end && binByRow[rows[offset]] == bin; ) {
+        while (offset < length && binByRow[rows[offset]] == bin) {
           offset++;
         }
-        pieces.add(bin << LENGTH_BITS | (offset - start));
+        pieces.add((char) bin);
+        pieces.add((char) (offset - start));
       }
-      firstPieces[entry + 1] = pieces.size();
+      firstPieces[entry + 1] = pieces.size() / 2;
     }
     return Block.create(
-        new long[] {segmentBin},
+        new long[0],
         MemorySegment.ofArray(firstPieces),
-        MemorySegment.ofArray(pieces.toIntArray()));
+        MemorySegment.ofArray(pieces.toCharArray()));
   }
 
-  private int[] computeRowBins(SegmentReader reader, long segmentBin) {
+  /** Returns the low bits of the bin of each row. */
+  private int[] computeRowBins(SegmentReader reader) {
     Runs runs = reader.getRuns();
     TimeColumn column = reader.getTimes();
     int[] binByRow = new int[runs.getRowCount()];
@@ -111,62 +98,110 @@ public final class TimeGroups implements EntryGroups {
       long runTime = runs.getMinTime(run);
       for (int row = runs.getStart(run), end = runs.getStart(run + 1); row < end; ) {
         long bin = bins.findBin(runTime + column.getOffset(row));
-        int segmentOffset = Math.clamp(bin - segmentBin, 0, BIN_COUNT - 1);
         long endOffset = (bin + 1) * bins.widthMillis + bins.originMillis - runTime;
         do {
-          binByRow[row++] = segmentOffset;
+          binByRow[row++] = (int) bin;
         } while (row < end && column.getOffset(row) < endOffset);
       }
     }
     return binByRow;
   }
 
-  private static final class PieceReader extends Reader {
+  private final class PieceReader extends Reader {
     private final CoveringIndex index;
     private final long firstPieces;
     private final long pieces;
-    private final int firstGroup;
 
-    PieceReader(CoveringIndex index, long firstPieces, long pieces, int firstGroup) {
+    PieceReader(CoveringIndex index, Block block) {
       this.index = index;
-      this.firstPieces = firstPieces;
-      this.pieces = pieces;
-      this.firstGroup = firstGroup;
+      firstPieces = block.getSection(0);
+      pieces = block.getSection(1);
     }
 
     @Override
     int loadEntry(int entry) {
-      return NativeMemory.getInt(pieces, NativeMemory.getInt(firstPieces, entry));
+      return NativeMemory.getInt(pieces, getFirstPiece(entry));
     }
 
     @Override
     void describeEntries(EntryBatch batch, Slices slices) {
-      slices.reserveGroups(
-          2
-              * (NativeMemory.getInt(firstPieces, batch.firstEntry + batch.count)
-                  - NativeMemory.getInt(firstPieces, batch.firstEntry)));
-      char[] target = slices.groups;
-      int count = slices.groupCount;
+      int firstPiece = getFirstPiece(batch.firstEntry);
+      int elementCount = 2 * (getFirstPiece(batch.firstEntry + batch.count) - firstPiece);
+      slices.reserveGroups(elementCount);
+      slices.groupBase = (char) firstBin;
+      CodeMatcher.copyShorts(
+          pieces + 4L * firstPiece, elementCount, slices.groups, slices.groupCount);
+      int distance = slices.groupCount - 2 * firstPiece;
+      slices.groupCount += elementCount;
+      int clippedCount = 0;
       for (int position = 0; position < batch.count; position++) {
         int entry = batch.firstEntry + position;
-        int firstPair = count;
-        int piece = NativeMemory.getInt(firstPieces, entry);
-        for (int offset = -batch.starts[position], length = batch.lengths[position], done = 0;
-            done < length;
-            piece++) {
-          int bits = NativeMemory.getInt(pieces, piece);
-          offset += bits & MAX_PIECE_ROWS;
-          int end = Math.min(length, Math.max(0, offset));
-          target[count] = (char) (firstGroup + (bits >>> LENGTH_BITS));
-          target[count + 1] = (char) (end - done);
-          count += (done - end) >> 31 & 2;
-          done = end;
-        }
+        int piece = getFirstPiece(entry);
+        int length = batch.lengths[position];
         batch.slices[position] =
             Slices.createSlice(
-                Slices.COUNTED_GROUPS, index.getOrdinal(entry), firstPair, (count - firstPair) / 2);
+                Slices.COUNTED_GROUPS,
+                index.getOrdinal(entry),
+                2 * piece + distance,
+                getFirstPiece(entry + 1) - piece);
+        batch.positions[clippedCount] = position;
+        clippedCount += (-length & length - index.getLength(entry)) >>> 31;
       }
-      slices.groupCount = count;
+      for (int item = 0; item < clippedCount; item++) {
+        clipPieces(batch, batch.positions[item], slices.groups);
+      }
+    }
+
+    /** Removes the rows outside the time range from the copied pieces of one entry. */
+    private void clipPieces(EntryBatch batch, int position, char[] pairs) {
+      long slice = batch.slices[position];
+      int first = Slices.getTarget(slice);
+      int last = first + 2 * Slices.getLength(slice) - 2;
+      int headRows = batch.starts[position];
+      int tailRows =
+          index.getLength(batch.firstEntry + position) - headRows - batch.lengths[position];
+      for (; headRows >= pairs[first + 1]; first += 2) {
+        headRows -= pairs[first + 1];
+      }
+      pairs[first + 1] -= (char) headRows;
+      for (; tailRows >= pairs[last + 1]; last -= 2) {
+        tailRows -= pairs[last + 1];
+      }
+      pairs[last + 1] -= (char) tailRows;
+      batch.slices[position] =
+          Slices.createSlice(
+              Slices.COUNTED_GROUPS, Slices.getOrdinal(slice), first, (last - first) / 2 + 1);
+    }
+
+    @Override
+    long findValueGroups(EntryValues values) {
+      return index
+          .getPart(new ValueBinsName(bins, values.fieldId), () -> buildValueBins(values))
+          .getSection(0);
+    }
+
+    private Block buildValueBins(EntryValues values) {
+      char[] valueBins = new char[values.valueCount];
+      for (int value = 0, entry = -1, piece = 0, start = 0; value < valueBins.length; value++) {
+        if (values.getEntry(value) != entry) {
+          entry = values.getEntry(value);
+          piece = getFirstPiece(entry);
+          start = 0;
+        }
+        while (values.getOffset(value) >= start + getPieceLength(piece)) {
+          start += getPieceLength(piece++);
+        }
+        valueBins[value] = (char) NativeMemory.getUnsignedShort(pieces, 2L * piece);
+      }
+      return Block.create(new long[0], MemorySegment.ofArray(valueBins));
+    }
+
+    private int getFirstPiece(int entry) {
+      return NativeMemory.getInt(firstPieces, entry);
+    }
+
+    private int getPieceLength(int piece) {
+      return NativeMemory.getUnsignedShort(pieces, 2L * piece + 1);
     }
   }
 }

@@ -1,9 +1,7 @@
 package io.loglake.scan.filter;
 
 import io.loglake.cache.SegmentReader;
-import io.loglake.cache.block.Prefetcher;
 import io.loglake.cache.column.Runs;
-import io.loglake.cache.column.TimeColumn;
 import io.loglake.core.table.TimeRange;
 
 /**
@@ -11,9 +9,6 @@ import io.loglake.core.table.TimeRange;
  * ranks; only those that cross a bound read the time column.
  */
 final class TimeClip {
-  /** Late rows come first in a run, so most bounds fall among its first few rows. */
-  private static final int HEAD_ROWS = 4;
-
   private static final int BATCH_RUNS = 256;
 
   final long[] clippedRuns;
@@ -48,15 +43,18 @@ final class TimeClip {
     starts = new int[count];
     ends = new int[count];
     int[] clipped = Bitmaps.listBits(clippedRuns, count);
-    Search search = new Search(reader);
+    int[] batch = new int[Math.min(count, BATCH_RUNS)];
+    TimeSearch search = new TimeSearch(batch.length, true);
     for (int from = 0; from < count; from += BATCH_RUNS) {
       int to = Math.min(count, from + BATCH_RUNS);
-      runs.prefetchRuns(clipped, from, to, search.prefetcher);
+      System.arraycopy(clipped, from, batch, 0, to - from);
       if (hasStart) {
-        search.countEarlierRows(clipped, from, to, range.minMillis(), starts);
+        int[] counts = search.countEarlierRows(reader, batch, to - from, range.minMillis());
+        System.arraycopy(counts, 0, starts, from, to - from);
       }
       if (hasEnd) {
-        search.countEarlierRows(clipped, from, to, range.maxMillis() + 1, ends);
+        int[] counts = search.countEarlierRows(reader, batch, to - from, range.maxMillis() + 1);
+        System.arraycopy(counts, 0, ends, from, to - from);
       }
       for (int index = from; index < to; index++) {
         ends[index] = hasEnd ? ends[index] : runs.getLength(clipped[index]);
@@ -77,89 +75,5 @@ final class TimeClip {
 
   private int findClip(int run) {
     return firstClipByWord[run >>> 6] + Long.bitCount(clippedRuns[run >>> 6] & ~(-1L << run));
-  }
-
-  /** Searches a batch of runs in lockstep, so that their cache misses overlap. */
-  private static final class Search {
-    private final SegmentReader reader;
-    private final Runs runs;
-    private final Prefetcher prefetcher = new Prefetcher();
-
-    /**
-     * Per unfinished search: its clip, its time offset, the rows left, and the row to read next.
-     */
-    private final int[] clips = new int[BATCH_RUNS];
-
-    private final int[] targets = new int[BATCH_RUNS];
-    private final int[] firstRows = new int[BATCH_RUNS];
-    private final int[] lengths = new int[BATCH_RUNS];
-    private final int[] probes = new int[BATCH_RUNS];
-
-    Search(SegmentReader reader) {
-      this.reader = reader;
-      runs = reader.getRuns();
-    }
-
-    void countEarlierRows(int[] clipped, int from, int to, long timeMillis, int[] counts) {
-      int count = 0;
-      for (int clip = from; clip < to; clip++) {
-        int run = clipped[clip];
-        long minTime = runs.getMinTime(run);
-        boolean isEarlier = minTime + runs.getSpan(run) < timeMillis;
-        counts[clip] = isEarlier ? runs.getLength(run) : 0;
-        clips[count] = clip;
-        targets[count] = (int) (timeMillis - minTime);
-        firstRows[count] = runs.getStart(run);
-        lengths[count] = runs.getLength(run);
-        count += minTime < timeMillis & !isEarlier ? 1 : 0;
-      }
-      if (count > 0) {
-        TimeColumn times = reader.getTimes();
-        for (count = searchHeads(times, count, counts); count > 0; ) {
-          count = halveRanges(times, count, counts);
-        }
-      }
-    }
-
-    private int searchHeads(TimeColumn times, int count, int[] counts) {
-      times.loadRows(firstRows, count, 0, prefetcher);
-      times.loadRows(firstRows, count, HEAD_ROWS - 1, prefetcher);
-      int remainingCount = 0;
-      for (int index = 0; index < count; index++) {
-        int earlierCount = 1;
-        for (int offset = 1; offset < HEAD_ROWS; offset++) {
-          earlierCount +=
-              ((times.getOffset(firstRows[index] + offset) - targets[index])
-                      & (offset - lengths[index]))
-                  >>> 31;
-        }
-        counts[clips[index]] = earlierCount;
-        moveSearch(index, remainingCount, firstRows[index] + HEAD_ROWS, lengths[index] - HEAD_ROWS);
-        remainingCount += earlierCount / HEAD_ROWS;
-      }
-      return remainingCount;
-    }
-
-    private int halveRanges(TimeColumn times, int count, int[] counts) {
-      times.loadRows(probes, count, 0, prefetcher);
-      int remainingCount = 0;
-      for (int index = 0; index < count; index++) {
-        int half = lengths[index] >>> 1;
-        int isEarlier = (times.getOffset(probes[index]) - targets[index]) >> 31;
-        int length = half - (isEarlier & ~lengths[index] & 1);
-        counts[clips[index]] += isEarlier & (half + 1);
-        moveSearch(index, remainingCount, firstRows[index] + (isEarlier & (half + 1)), length);
-        remainingCount += -length >>> 31;
-      }
-      return remainingCount;
-    }
-
-    private void moveSearch(int index, int newIndex, int firstRow, int length) {
-      clips[newIndex] = clips[index];
-      targets[newIndex] = targets[index];
-      firstRows[newIndex] = firstRow;
-      lengths[newIndex] = length;
-      probes[newIndex] = firstRow + (length >> 1);
-    }
   }
 }

@@ -1,0 +1,31 @@
+package io.loglake.scan.covering;
+
+import java.util.Arrays;
+
+/** The selected non-NULL values of one column, each with its group. */
+public final class ValueList {
+  int[] groups = new int[64];
+  long[] values = new long[64];
+
+  /** The key ordinal of each value. */
+  int[] ordinals = new int[64];
+
+  int count;
+
+  /** Receives the first {@code count} values and their groups. */
+  public interface Consumer {
+    void addValues(int[] groups, long[] values, int count);
+  }
+
+  void reserveValues(int additionCount) {
+    if (values.length - count <= additionCount) {
+      values = Arrays.copyOf(values, Slices.computeCapacity(count + additionCount + 1));
+      groups = Arrays.copyOf(groups, values.length);
+      ordinals = Arrays.copyOf(ordinals, values.length);
+    }
+  }
+
+  long getSizeBytes() {
+    return 16L * values.length;
+  }
+}
