@@ -37,7 +37,12 @@ final class Segment {
   record Origin(List<List<RowRange>> fileRows, @Nullable Column clusterColumn, TimeRange times) {}
 
   /** Fetching and decoding a column costs about the same however small its block is. */
-  private static final int REBUILD_COST_BYTES_PER_ROW = 4;
+  private static final int COLUMN_COST_BYTES_PER_ROW = 4;
+
+  /** The row order takes three columns and a sort. */
+  private static final int ORDER_COST_BYTES_PER_ROW = 24;
+
+  private static final int REQUEST_COST_BYTES = 64 << 10;
 
   final TableCache table;
   final Shard shard;
@@ -70,9 +75,7 @@ final class Segment {
       long estimatedRowCount,
       @Nullable ColumnVector keys) {
     this.keys = keys;
-    blocks =
-        new BlockGroup(
-            () -> table.getRetention(shard), REBUILD_COST_BYTES_PER_ROW * estimatedRowCount);
+    blocks = new BlockGroup(() -> table.getRetention(shard), this::estimateRebuildCost);
     this.table = table;
     this.shard = shard;
     this.files = files;
@@ -130,5 +133,16 @@ final class Segment {
     return column.fieldId() == schema.timeFieldId()
         ? Structure.TIMES
         : column.fieldId() == schema.bucketFieldId() ? Structure.KEYS : column.fieldId();
+  }
+
+  /** Returns the cost that does not depend on the block's size, as an equivalent size. */
+  private long estimateRebuildCost(Object name) {
+    long requestBytes = (long) REQUEST_COST_BYTES * files.size();
+    if (name instanceof Integer || name == Structure.TIMES) {
+      return requestBytes + COLUMN_COST_BYTES_PER_ROW * estimatedRowCount;
+    }
+    return name instanceof Structure
+        ? requestBytes + ORDER_COST_BYTES_PER_ROW * estimatedRowCount
+        : estimatedRowCount;
   }
 }

@@ -262,7 +262,11 @@ public final class SegmentCache implements AutoCloseable {
     }
     AtomicInteger retentionCount = table.getShard(shard).retentionCount;
     retentionCount.incrementAndGet();
-    return retentionCount::decrementAndGet;
+    blocks.addSharedScans(1);
+    return () -> {
+      retentionCount.decrementAndGet();
+      blocks.addSharedScans(-1);
+    };
   }
 
   public long getMemoryBytes() {

@@ -10,12 +10,14 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -49,8 +51,14 @@ public final class BlockCache implements AutoCloseable {
    */
   private static final double MAX_SHARED_SCAN_SHARE = 0.8;
 
-  /** How long after an eviction the other blocks of its group are expected to be evicted too. */
-  private static final long EVICTION_MEMORY_MILLIS = 60_000;
+  /**
+   * A shared scan loads a block once however many queries read it, so requests beyond about one in
+   * every pass add nothing to its value.
+   */
+  private static final float MAX_SHARED_SCORE = 8;
+
+  /** How long after a reused block was rebuilt its group counts as under cache pressure. */
+  private static final long PRESSURE_MILLIS = 60_000;
 
   private final Limits limits;
   private final Tier memory;
@@ -64,6 +72,7 @@ public final class BlockCache implements AutoCloseable {
   private final Counter diskReadBytes;
   private final Counter evictedBytes;
   private final Counter corruptFiles;
+  private final AtomicInteger sharedScanCount = new AtomicInteger();
   private boolean isClosed;
 
   /** The sum of the durations that {@link #decayScores} has received. */
@@ -135,6 +144,9 @@ public final class BlockCache implements AutoCloseable {
             return;
           }
           CacheEntry entry = addEntry(group, name, block.getSizeBytes());
+          if (score > 0 && entry.score >= MIN_REUSED_SCORE && !group.contains(name)) {
+            group.lastRebuildMillis = ageMillis;
+          }
           entry.score += score;
           if (entry.block == null && block.tryRetain()) {
             entry.block = block;
@@ -254,9 +266,14 @@ public final class BlockCache implements AutoCloseable {
 
   /** Returns whether a block that is added to {@code group} is likely to stay in either tier. */
   public boolean isLikelyToKeep(BlockGroup group) {
-    return group.lastEvictionMillis < ageMillis - EVICTION_MEMORY_MILLIS
+    return group.lastRebuildMillis < ageMillis - PRESSURE_MILLIS
         || hasFreeMemory()
         || hasFreeDisk();
+  }
+
+  /** Notes that {@code count} shared scans have started, or ended if it is negative. */
+  public void addSharedScans(int count) {
+    sharedScanCount.addAndGet(count);
   }
 
   /** Returns whether the block would be kept for a shared scan if it were loaded now. */
@@ -371,7 +388,6 @@ public final class BlockCache implements AutoCloseable {
         return;
       }
       evictedBytes.increment((double) victim.entry.sizeBytes);
-      victim.entry.group.lastEvictionMillis = ageMillis;
       evictBlock(victim.entry, cleanup);
     }
   }
@@ -423,22 +439,27 @@ public final class BlockCache implements AutoCloseable {
    * build the block again.
    */
   private List<Victim> listVictims(Predicate<CacheEntry> filter, boolean movesToDisk) {
-    return entries.stream()
-        .filter(filter)
-        .map(
-            entry -> {
-              float score = entry.score;
-              double fixedCostBytes =
-                  (double) (movesToDisk ? DISK_READ_COST_BYTES : entry.group.rebuildCostBytes);
-              return new Victim(
-                  entry,
-                  getRetention(entry),
-                  score < MIN_REUSED_SCORE
-                      ? score
-                      : score * (1 + fixedCostBytes / (entry.sizeBytes + ENTRY_OVERHEAD_BYTES)));
-            })
-        .sorted(Comparator.comparing(Victim::retention).thenComparingDouble(Victim::value))
-        .toList();
+    float maxScore = sharedScanCount.get() > 0 ? MAX_SHARED_SCORE : Float.MAX_VALUE;
+    List<Victim> victims = new ArrayList<>();
+    for (CacheEntry entry : entries) {
+      if (filter.test(entry)) {
+        float score = Math.min(entry.score, maxScore);
+        double fixedCostBytes =
+            (double)
+                (movesToDisk
+                    ? DISK_READ_COST_BYTES
+                    : entry.group.rebuildCostBytes.applyAsLong(entry.name));
+        victims.add(
+            new Victim(
+                entry,
+                getRetention(entry),
+                score < MIN_REUSED_SCORE
+                    ? score
+                    : score * (1 + fixedCostBytes / (entry.sizeBytes + ENTRY_OVERHEAD_BYTES))));
+      }
+    }
+    Collections.sort(victims);
+    return victims;
   }
 
   /** A block that was requested once belongs to a one-off scan, whatever else reads its shard. */
@@ -476,7 +497,15 @@ public final class BlockCache implements AutoCloseable {
     return sizeBytes + DISK_PAGE_BYTES;
   }
 
-  private record Victim(CacheEntry entry, Retention retention, double value) {}
+  private record Victim(CacheEntry entry, Retention retention, double value)
+      implements Comparable<Victim> {
+    @Override
+    public int compareTo(Victim other) {
+      return retention != other.retention
+          ? retention.compareTo(other.retention)
+          : Double.compare(value, other.value);
+    }
+  }
 
   /** The size of one tier. Writers lock the cache. */
   private static final class Tier {

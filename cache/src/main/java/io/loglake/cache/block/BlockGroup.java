@@ -2,6 +2,7 @@ package io.loglake.cache.block;
 
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /** A namespace of a {@link BlockCache} whose blocks are dropped together. */
 public final class BlockGroup {
@@ -9,11 +10,11 @@ public final class BlockGroup {
 
   final ConcurrentHashMap<Object, CacheEntry> entries = new ConcurrentHashMap<>();
   final Supplier<Retention> retention;
-  final long rebuildCostBytes;
+  final ToLongFunction<Object> rebuildCostBytes;
   volatile boolean isDropped;
 
-  /** The cache's age when one of its blocks last left memory. */
-  volatile long lastEvictionMillis = Long.MIN_VALUE;
+  /** The cache's age when a reused block last had to be built again. */
+  volatile long lastRebuildMillis = Long.MIN_VALUE;
 
   /** Why the blocks of a group are cached, in the order of eviction. */
   public enum Retention {
@@ -27,16 +28,16 @@ public final class BlockGroup {
   /**
    * Creates an empty group.
    *
-   * @param rebuildCostBytes the cost of building a block again that does not depend on its size, as
-   *     an equivalent size
+   * @param rebuildCostBytes for the name of a block, the cost of building it again that does not
+   *     depend on its size, as an equivalent size
    */
-  public BlockGroup(Supplier<Retention> retention, long rebuildCostBytes) {
+  public BlockGroup(Supplier<Retention> retention, ToLongFunction<Object> rebuildCostBytes) {
     this.retention = retention;
     this.rebuildCostBytes = rebuildCostBytes;
   }
 
   public BlockGroup() {
-    this(() -> Retention.NORMAL, 0);
+    this(() -> Retention.NORMAL, _ -> 0);
   }
 
   /** Returns whether the block is in memory or on disk. */

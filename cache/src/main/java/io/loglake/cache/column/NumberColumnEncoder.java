@@ -21,7 +21,10 @@ final class NumberColumnEncoder {
   /** For each of {@link #presenceWords}, the number of values before it. */
   private final int[] wordRanks;
 
-  private final long[] runBuffer;
+  /** The stored integers of the current run that are not NULL, and their offsets in it. */
+  private final long[] runEntries;
+
+  private final char[] runOffsets;
   private long[] values = new long[0];
   private int valueCount;
   private long minValue = Long.MAX_VALUE;
@@ -31,7 +34,8 @@ final class NumberColumnEncoder {
     this.inputRowCount = inputRowCount;
     presenceWords = new long[inputRowCount / Long.SIZE + 1];
     wordRanks = new int[presenceWords.length];
-    runBuffer = new long[Math.min(inputRowCount, Runs.MAX_RUN_LENGTH)];
+    runEntries = new long[Math.min(inputRowCount, Runs.MAX_RUN_LENGTH)];
+    runOffsets = new char[runEntries.length];
   }
 
   /** Encodes the integers or doubles at the positions of {@code rows}. */
@@ -104,13 +108,18 @@ final class NumberColumnEncoder {
     PackedIntegers entries = new PackedIntegers(width, isSparse ? valueCount : rows.runCount);
     for (int run = 0; run < rows.runCount; run++) {
       int length = rows.getLength(run);
-      if (!readRun(rows, run, base)) {
-        runValues[run] = 0;
-      } else if (Arrays.equals(runBuffer, 0, length - 1, runBuffer, 1, length)) {
-        runValues[run] = runBuffer[0];
-      } else {
-        entries.addValues(
-            runBuffer, isSparse ? removeNulls(length, entryOffsets, entries.size()) : length);
+      int count =
+          rows.isContiguous(run)
+              ? readAdjacentRows(rows.firstPositions[run], length, base)
+              : readScatteredRows(rows.entries, rows.firstEntries[run], length, base);
+      if (count == length && Arrays.equals(runEntries, 0, length - 1, runEntries, 1, length)) {
+        runValues[run] = runEntries[0];
+      } else if (count > 0 && isSparse) {
+        System.arraycopy(runOffsets, 0, entryOffsets, entries.size(), count);
+        entries.addValues(runEntries, count);
+      } else if (count > 0) {
+        insertNulls(count, length);
+        entries.addValues(runEntries, length);
       }
       firstEntries[run + 1] = entries.size();
     }
@@ -138,50 +147,48 @@ final class NumberColumnEncoder {
     return base;
   }
 
-  /** Puts the stored integers of {@code run} in the buffer, or returns false if all are NULL. */
-  private boolean readRun(RowMapping rows, int run, long base) {
-    int length = rows.getLength(run);
-    if (!rows.isContiguous(run)) {
-      int firstEntry = rows.firstEntries[run];
-      for (int offset = 0; offset < length; offset++) {
-        int position = rows.entries[firstEntry + offset];
-        boolean isPresent = (presenceWords[position / Long.SIZE] >>> position & 1) != 0;
-        runBuffer[offset] = isPresent ? values[countValuesBefore(position)] - base : 0;
-      }
-      return true;
-    }
-    int start = rows.firstPositions[run];
-    int index = countValuesBefore(start);
-    int endIndex = countValuesBefore(start + length);
-    if (index == endIndex) {
-      return false;
-    }
-    Arrays.fill(runBuffer, 0, length, 0);
+  /** Fills {@link #runEntries} and returns their count. */
+  private int readAdjacentRows(int start, int length, long base) {
+    int firstValue = countValuesBefore(start);
+    int count = countValuesBefore(start + length) - firstValue;
     int word = start / Long.SIZE;
-    for (long bits = presenceWords[word] & -1L << start; index < endIndex; bits &= bits - 1) {
+    long bits = presenceWords[word] & -1L << start;
+    for (int index = 0; index < count; index++, bits &= bits - 1) {
       while (bits == 0) {
         bits = presenceWords[++word];
       }
-      runBuffer[word * Long.SIZE + Long.numberOfTrailingZeros(bits) - start] =
-          values[index++] - base;
+      runOffsets[index] = (char) (word * Long.SIZE + Long.numberOfTrailingZeros(bits) - start);
+      runEntries[index] = values[firstValue + index] - base;
     }
-    return true;
+    return count;
+  }
+
+  /** Fills {@link #runEntries} and returns their count. */
+  private int readScatteredRows(int[] positions, int start, int length, long base) {
+    int count = 0;
+    for (int offset = 0; offset < length; offset++) {
+      int position = positions[start + offset];
+      runOffsets[count] = (char) offset;
+      count += (int) (presenceWords[position >>> 6] >>> position) & 1;
+    }
+    for (int index = 0; index < count; index++) {
+      runEntries[index] = values[countValuesBefore(positions[start + runOffsets[index]])] - base;
+    }
+    return count;
   }
 
   private int countValuesBefore(int position) {
-    int word = position / Long.SIZE;
+    int word = position >>> 6;
     return wordRanks[word] + Long.bitCount(presenceWords[word] & ~(-1L << position));
   }
 
-  /** Moves the values of the buffer to its start, records their offsets and returns their count. */
-  private int removeNulls(int length, char[] entryOffsets, int firstEntry) {
-    int count = 0;
-    for (int offset = 0; offset < length; offset++) {
-      if (runBuffer[offset] != 0) {
-        entryOffsets[firstEntry + count] = (char) offset;
-        runBuffer[count++] = runBuffer[offset];
-      }
+  /** Moves each of the {@code count} entries to its offset, and clears the other rows. */
+  private void insertNulls(int count, int length) {
+    Arrays.fill(runEntries, count, length, 0);
+    for (int index = count - 1; index >= 0 && count < length; index--) {
+      long entry = runEntries[index];
+      runEntries[index] = 0;
+      runEntries[runOffsets[index]] = entry;
     }
-    return count;
   }
 }
