@@ -6,6 +6,7 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.DataFile;
+import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.LongVector;
 import io.loglake.format.DataFileReader;
@@ -14,7 +15,7 @@ import io.loglake.format.EncodedFile;
 import io.loglake.format.RowChecksum;
 import io.loglake.format.RowRange;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -89,8 +90,10 @@ final class MergeRunner {
                                     / inputBytes)))
                 .toList(),
             chunkBytes);
-    RollingWriter mainWriter = new RollingWriter(task, rowCount, chunkBytes, this::storeFile);
-    RollingWriter outlierWriter = new RollingWriter(task, rowCount, chunkBytes, this::storeFile);
+    RollingWriter mainWriter =
+        new RollingWriter(task, task.mainTimes(), rowCount, chunkBytes, this::storeFile);
+    RollingWriter outlierWriter =
+        new RollingWriter(task, TimeRange.ALL, rowCount, chunkBytes, this::storeFile);
     for (List<Batch> chunk = merger.readChunk(); !chunk.isEmpty(); chunk = merger.readChunk()) {
       if (isCanceled.getAsBoolean()) {
         throw new LogLakeException(
@@ -136,35 +139,35 @@ final class MergeRunner {
             });
   }
 
+  /**
+   * Copies the outliers of {@code batch}, which the main writer skips. Expired rows are removed, so
+   * that none of their values reaches a dictionary.
+   */
   private void routeRows(Batch batch, List<Batch> mainRows, List<Batch> outliers) {
     LongVector times =
         (LongVector) batch.getColumn(task.schema().getColumnIndex(task.schema().timeFieldId()));
-    int[] main = new int[batch.rowCount()];
-    int mainCount = 0;
     IntStream.Builder outlierPositions = IntStream.builder();
-    IntStream.Builder expiredPositions = IntStream.builder();
+    BitSet expired = new BitSet();
     for (int row = 0; row < batch.rowCount(); row++) {
-      long time = times.isNull(row) ? Long.MIN_VALUE : times.values()[row];
-      if (time < task.expiryMillis() && !times.isNull(row)) {
-        expiredPositions.add(row);
-      } else if (time < task.mainTimes().minMillis() || time > task.mainTimes().maxMillis()) {
+      if (!times.isNull(row) && times.values()[row] < task.expiryMillis()) {
+        expired.set(row);
+      } else if (!RollingWriter.containsTime(task.mainTimes(), times, row)) {
         outlierPositions.add(row);
-      } else {
-        main[mainCount++] = row;
       }
     }
-    if (mainCount == batch.rowCount()) {
+    gatherRows(batch, outlierPositions.build().toArray()).ifPresent(outliers::add);
+    if (expired.isEmpty()) {
       mainRows.add(batch);
       return;
     }
-    gatherRows(batch, Arrays.copyOf(main, mainCount)).ifPresent(mainRows::add);
-    gatherRows(batch, outlierPositions.build().toArray()).ifPresent(outliers::add);
-    gatherRows(batch, expiredPositions.build().toArray())
-        .ifPresent(
-            expired -> {
-              expiredRowCount += expired.rowCount();
-              expiredChecksum += RowChecksum.computeChecksum(task.schema().columns(), expired);
-            });
+    int[] expiredPositions = expired.stream().toArray();
+    expiredRowCount += expiredPositions.length;
+    expiredChecksum +=
+        RowChecksum.computeChecksum(
+            task.schema().columns(), batch.gather(expiredPositions, expiredPositions.length));
+    gatherRows(
+            batch, IntStream.range(0, batch.rowCount()).filter(row -> !expired.get(row)).toArray())
+        .ifPresent(mainRows::add);
   }
 
   private static Optional<Batch> gatherRows(Batch batch, int[] positions) {

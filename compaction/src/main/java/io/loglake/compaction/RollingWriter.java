@@ -1,6 +1,8 @@
 package io.loglake.compaction;
 
+import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.LongVector;
 import io.loglake.format.DataFileWriter;
 import io.loglake.format.RowSorter;
 import io.loglake.format.VectorSlice;
@@ -14,6 +16,7 @@ import java.util.function.Consumer;
 final class RollingWriter {
   private final MergeTask task;
 
+  private final TimeRange times;
   private final long chunkBytes;
   private final Consumer<DataFileWriter> fileConsumer;
   private final List<Batch> pendingBatches = new ArrayList<>();
@@ -21,10 +24,18 @@ final class RollingWriter {
   private long remainingRowCount;
   private DataFileWriter writer;
 
-  /** {@code fileConsumer} receives each full file; {@link #finish} returns the last one. */
+  /**
+   * Rows outside {@code times} are skipped. {@code fileConsumer} receives each full file; {@link
+   * #finish} returns the last one.
+   */
   RollingWriter(
-      MergeTask task, long maxRowCount, long chunkBytes, Consumer<DataFileWriter> fileConsumer) {
+      MergeTask task,
+      TimeRange times,
+      long maxRowCount,
+      long chunkBytes,
+      Consumer<DataFileWriter> fileConsumer) {
     this.task = task;
+    this.times = times;
     remainingRowCount = maxRowCount;
     this.chunkBytes = chunkBytes;
     this.fileConsumer = fileConsumer;
@@ -51,18 +62,43 @@ final class RollingWriter {
     return fill >= 1.7 || (fill >= 1 && fill * remainingRowCount / writer.getRowCount() >= 0.5);
   }
 
+  /** A NULL time counts as the lowest. */
+  static boolean containsTime(TimeRange range, LongVector times, int row) {
+    long time = times.isNull(row) ? Long.MIN_VALUE : times.values()[row];
+    return time >= range.minMillis() && time <= range.maxMillis();
+  }
+
+  /** Moves the positions of the rows to write to the front, and returns their number. */
+  private int removeSkippedRows(int[] positions) {
+    if (positions.length == 0 || times.equals(TimeRange.ALL)) {
+      return positions.length;
+    }
+    LongVector rowTimes =
+        (LongVector)
+            VectorSlice.concatenateColumn(
+                pendingBatches, task.schema().getColumnIndex(task.schema().timeFieldId()));
+    int count = 0;
+    for (int position : positions) {
+      if (containsTime(times, rowTimes, position)) {
+        positions[count++] = position;
+      }
+    }
+    return count;
+  }
+
   private void writePendingRows() {
     int[] positions = RowSorter.sortRows(task.schema(), pendingBatches);
+    int rowCount = removeSkippedRows(positions);
     // Encoded rows are no larger than in memory, so one step adds at most a quarter of the target
     // size.
     long maxStepRows =
         Math.max(1, task.targetFileBytes() / 4 * positions.length / Math.max(1, pendingBytes));
-    for (int start = 0, end; start < positions.length; start = end) {
+    for (int start = 0, end; start < rowCount; start = end) {
       if (isFileFull()) {
         fileConsumer.accept(writer);
         writer = new DataFileWriter(task.schema(), task.outputLevel());
       }
-      end = start + (int) Math.min(positions.length - start, maxStepRows);
+      end = start + (int) Math.min(rowCount - start, maxStepRows);
       writer.appendRows(pendingBatches, Arrays.copyOfRange(positions, start, end));
       remainingRowCount -= end - start;
     }

@@ -35,7 +35,9 @@ final class ColumnChunkWriter {
   private final Leaf leaf;
   private final DictionaryBuilder dictionary;
   private final ValueBounds bounds;
-  private final EncodingSelector selector;
+  private final EncodingSelector manyKeySelector;
+  private final EncodingSelector singleKeySelector;
+  private EncodingSelector selector;
   private final List<byte[]> pages = new ArrayList<>();
   private final List<DataPageHeader> pageHeaders = new ArrayList<>();
   private final Set<Encoding> usedEncodings = EnumSet.of(Encoding.RLE);
@@ -49,7 +51,9 @@ final class ColumnChunkWriter {
   private long sizeBytes;
 
   ColumnChunkWriter(Leaf leaf, int level, int maxDictionaryBytes) {
-    selector = new EncodingSelector(level);
+    manyKeySelector = new EncodingSelector(level);
+    singleKeySelector = new EncodingSelector(level);
+    selector = manyKeySelector;
     this.leaf = leaf;
     levels = new PageLevels(leaf);
     dictionary = new DictionaryBuilder(maxDictionaryBytes, level > 0);
@@ -77,6 +81,14 @@ final class ColumnChunkWriter {
    */
   @Nullable DictionaryVector encodeWithDictionary(List<VectorSlice> slices) {
     return dictionary.encode(slices);
+  }
+
+  /**
+   * Declares whether the next pages lie within one bucket key. Such rows are in time order, which
+   * favors other encodings than the short runs of many keys do.
+   */
+  void setSingleKey(boolean isSingleKey) {
+    selector = isSingleKey ? singleKeySelector : manyKeySelector;
   }
 
   /** Writes a page of a column that is not a map. Doubles come as their bits. */

@@ -14,12 +14,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A direct gather misses the CPU cache for nearly every value. Here a column is first copied
  * into a staging array in which each block of input rows is in sort order. That copy stays within
- * one cached block, and pages then read each block sequentially.
+ * one cached block, and pages then read each block sequentially. A column that fits the cache, as
+ * in the chunks of a merge, is staged in input order.
  */
 final class ColumnGatherer {
   private static final int BLOCK_BITS = 13;
+  private static final int MAX_CACHED_ROW_COUNT = 1 << 18;
   private static final int CACHE_LINE_BYTES = 64;
   private static final long NULL_SPAN = -1;
+
+  private final boolean isStagedInInputOrder;
 
   /** The staging index of each input row. */
   private final int[] slots;
@@ -47,15 +51,13 @@ final class ColumnGatherer {
 
   /** {@code positions} are distinct input rows in output order. */
   ColumnGatherer(int inputRowCount, int[] positions, int maxPageRows) {
-    int[] nextSlots = new int[(inputRowCount >> BLOCK_BITS) + 1];
-    Arrays.setAll(nextSlots, block -> block << BLOCK_BITS);
+    isStagedInInputOrder = inputRowCount <= MAX_CACHED_ROW_COUNT;
     slots = new int[inputRowCount];
-    // Rows that are not selected share one spare slot.
-    Arrays.fill(slots, inputRowCount);
-    sortedSlots = new int[positions.length];
-    for (int row = 0; row < positions.length; row++) {
-      sortedSlots[row] = nextSlots[positions[row] >> BLOCK_BITS]++;
-      slots[positions[row]] = sortedSlots[row];
+    if (isStagedInInputOrder) {
+      Arrays.setAll(slots, row -> row);
+      sortedSlots = positions;
+    } else {
+      sortedSlots = assignSlots(positions, slots);
     }
     stagedLongs = new long[inputRowCount + 1];
     stagedInts = new int[inputRowCount + 1];
@@ -64,6 +66,20 @@ final class ColumnGatherer {
     pageInts = new int[maxPageRows];
     pageOffsets = new int[maxPageRows + 1];
     pageNulls = new boolean[maxPageRows];
+  }
+
+  /** Fills {@code slots}, and returns the slot of each position. */
+  private static int[] assignSlots(int[] positions, int[] slots) {
+    int[] nextSlots = new int[(slots.length >> BLOCK_BITS) + 1];
+    Arrays.setAll(nextSlots, block -> block << BLOCK_BITS);
+    // Rows that are not selected share one spare slot.
+    Arrays.fill(slots, slots.length);
+    int[] sortedSlots = new int[positions.length];
+    for (int row = 0; row < positions.length; row++) {
+      sortedSlots[row] = nextSlots[positions[row] >> BLOCK_BITS]++;
+      slots[positions[row]] = sortedSlots[row];
+    }
+    return sortedSlots;
   }
 
   /** Stages a fixed-width column. A double becomes its bits. */
@@ -85,11 +101,12 @@ final class ColumnGatherer {
 
   StagedColumn stageCodes(DictionaryVector column) {
     int[] codes = column.codes();
-    for (int row = 0; row < slots.length; row++) {
+    for (int row = 0; !isStagedInInputOrder && row < slots.length; row++) {
       stagedInts[slots[row]] = codes[row];
     }
+    int[] staged = isStagedInInputOrder ? codes : stagedInts;
     return (start, count) ->
-        new DictionaryVector(gatherInts(start, count), column.dictionary(), count);
+        new DictionaryVector(gatherInts(staged, start, count), column.dictionary(), count);
   }
 
   /** Stages only the position of each value; its bytes are copied once, into its page. */
@@ -175,7 +192,7 @@ final class ColumnGatherer {
 
   private BytesVector gatherText(byte[][] sources, int start, int count) {
     long[] spans = gatherSpans(start, count);
-    int[] sourceIndexes = gatherInts(start, count);
+    int[] sourceIndexes = gatherInts(stagedInts, start, count);
     // Independent loads overlap their cache misses, which the copies below would take one by one.
     int sum = 0;
     for (int row = 0; row < count; row++) {
@@ -201,12 +218,20 @@ final class ColumnGatherer {
   }
 
   private void scatterLongs(long[] values, int firstRow, int count) {
+    if (isStagedInInputOrder) {
+      System.arraycopy(values, 0, stagedLongs, firstRow, count);
+      return;
+    }
     for (int row = 0; row < count; row++) {
       stagedLongs[slots[firstRow + row]] = values[row];
     }
   }
 
   private void scatterNulls(boolean @Nullable [] nulls, int firstRow, int count) {
+    if (isStagedInInputOrder && nulls != null) {
+      System.arraycopy(nulls, 0, stagedNulls, firstRow, count);
+      return;
+    }
     for (int row = 0; row < count; row++) {
       stagedNulls[slots[firstRow + row]] = nulls != null && nulls[row];
     }
@@ -219,9 +244,9 @@ final class ColumnGatherer {
     return pageLongs;
   }
 
-  private int[] gatherInts(int start, int count) {
+  private int[] gatherInts(int[] staged, int start, int count) {
     for (int row = 0; row < count; row++) {
-      pageInts[row] = stagedInts[sortedSlots[start + row]];
+      pageInts[row] = staged[sortedSlots[start + row]];
     }
     return pageInts;
   }

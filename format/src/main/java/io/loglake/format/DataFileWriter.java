@@ -118,7 +118,11 @@ public final class DataFileWriter {
     ColumnGatherer gatherer = new ColumnGatherer(inputRowCount, positions, maxPageRows);
     RowChecksum checksum = new RowChecksum(positions.length);
     try (PageCodec codec = PageCodec.acquire()) {
-      for (int columnIndex = 0; columnIndex < writersByColumn.size(); columnIndex++) {
+      // The bucket key comes first, because its bounds tell the other columns which pages have one
+      // key.
+      int keyIndex = schema.getColumnIndex(schema.bucketFieldId());
+      for (int step = 0; step < writersByColumn.size(); step++) {
+        int columnIndex = (keyIndex + step) % writersByColumn.size();
         writeColumn(
             columnIndex, stageColumn(columnIndex, batches, gatherer), pages, checksum, codec);
       }
@@ -162,6 +166,7 @@ public final class DataFileWriter {
       PageCodec codec) {
     Column column = schema.columns().get(columnIndex);
     List<ColumnChunkWriter> leaves = writersByColumn.get(columnIndex);
+    int pageIndex = index.getPages().size();
     for (RowRange page : pages) {
       ColumnVector values = source.gatherRows(page.start(), page.getRowCount());
       checksum.addValues(column, values, page.start());
@@ -172,6 +177,8 @@ public final class DataFileWriter {
       if (column.fieldId() == schema.timeFieldId()) {
         index.addTimes((LongVector) values);
       }
+      boolean isSingleKey = index.hasSingleKey(pageIndex++);
+      leaves.forEach(leaf -> leaf.setSingleKey(isSingleKey));
       if (values instanceof MapVector maps) {
         int emptyMapLevel = column.nullable() ? 1 : 0;
         leaves.getFirst().writeMapPage(maps, maps.keys(), emptyMapLevel, codec);

@@ -18,14 +18,13 @@ final class DictionaryBuilder {
   /** A larger dictionary is kept only while its entries are used twice on average. */
   private static final int MAX_UNCONDITIONAL_ENTRY_COUNT = 64;
 
+  private static final int UNTRANSLATED = -2;
+
   private final int maxBytes;
   private final boolean ordersByFrequency;
   private final ByteSink bytes = new ByteSink();
 
-  /**
-   * For each input dictionary, this dictionary's code plus one of each entry, or 0 if not looked
-   * up.
-   */
+  /** For each input dictionary, this dictionary's code of NULL and then of each entry. */
   private final IdentityHashMap<BytesVector, int[]> translations = new IdentityHashMap<>();
 
   private int[] offsets = new int[65];
@@ -105,18 +104,28 @@ final class DictionaryBuilder {
   private void translateCodes(
       DictionaryVector source, int start, int end, int[] codes, int position) {
     int[] translation =
-        translations.computeIfAbsent(source.dictionary(), dictionary -> new int[dictionary.size()]);
+        translations.computeIfAbsent(source.dictionary(), DictionaryBuilder::createTranslation);
     int[] sourceCodes = source.codes();
     for (int index = start; index < end; index++) {
-      int code = sourceCodes[index];
-      if (code >= 0 && translation[code] == 0) {
-        translation[code] = findOrAdd(source.dictionary(), code) + 1;
+      // Every negative code is NULL, whose entry is the first.
+      int entry = (sourceCodes[index] | sourceCodes[index] >> 31) + 1;
+      int code = translation[entry];
+      if (code == UNTRANSLATED) {
+        code = findOrAdd(source.dictionary(), entry - 1);
         if (isFull) {
           return;
         }
+        translation[entry] = code;
       }
-      codes[position++] = code < 0 ? -1 : translation[code] - 1;
+      codes[position + index - start] = code;
     }
+  }
+
+  private static int[] createTranslation(BytesVector dictionary) {
+    int[] translation = new int[dictionary.size() + 1];
+    Arrays.fill(translation, UNTRANSLATED);
+    translation[0] = -1;
+    return translation;
   }
 
   private void encodeValues(BytesVector source, int start, int end, int[] codes, int position) {

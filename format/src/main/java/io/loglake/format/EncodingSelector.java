@@ -9,7 +9,7 @@ import java.util.function.Consumer;
  */
 final class EncodingSelector {
   /** Every layout is tried on one page in this many. */
-  private static final int LAYOUT_TRIAL_INTERVAL_PAGES = 32;
+  private static final int LAYOUT_TRIAL_INTERVAL_PAGES = 64;
 
   /** Every combination is tried on one page in this many, and whenever the best layout changes. */
   private static final int FULL_TRIAL_INTERVAL_PAGES = 256;

@@ -49,6 +49,11 @@ final class IndexBuilder {
     keyBounds.add(SortKeys.createKeyBound(keys, keys.size() - 1));
   }
 
+  /** Returns whether the key bounds of a page, whose keys have been added, are equal. */
+  boolean hasSingleKey(int page) {
+    return Arrays.equals(keyBounds.get(2 * page), keyBounds.get(2 * page + 1));
+  }
+
   private void startBucket(int bucket) {
     if (bucketCount > 0 && bucket < buckets[bucketCount - 1]) {
       throw new IllegalArgumentException(
