@@ -24,7 +24,9 @@ import io.loglake.rpc.RpcServer;
 import io.loglake.scan.ScanService;
 import io.loglake.slices.SliceSubscriber;
 import io.loglake.slices.Subscription;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -171,6 +173,10 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
             .toList(),
         entries.stream()
             .filter(entry -> entry.standby().equals(nodeId))
+            // Hash order gives all owners the same chance of a warm standby.
+            .sorted(
+                Comparator.comparingInt(
+                    entry -> HashCommon.murmurHash3(entry.owner().hashCode() ^ nodeId.hashCode())))
             .map(ShardLayout.Entry::shard)
             .toList());
   }

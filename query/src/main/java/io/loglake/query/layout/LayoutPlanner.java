@@ -1,5 +1,7 @@
 package io.loglake.query.layout;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Shard;
@@ -15,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -28,6 +31,11 @@ final class LayoutPlanner {
   private static final long MAX_SPLIT_ROW_COUNT_PER_NODE = 16_000_000;
   private static final long MAX_REBUILD_ROW_COUNT_PER_NODE = 8_000_000;
   private static final double MAX_WARMING_SHARE = 0.5;
+
+  /**
+   * Narrower shards share a standby, because each run of buckets costs a page of every fresh file.
+   */
+  private static final int MIN_STANDBY_BUCKET_COUNT = 32;
 
   private static final int MAX_FRAGMENTATION = 4;
 
@@ -174,26 +182,49 @@ final class LayoutPlanner {
 
   /** Spreads the standbys of a node's shards over its group, in other zones where there are any. */
   private List<Entry> assignStandbys(List<Entry> entries) {
+    Multiset<String> shardCounts =
+        HashMultiset.create(entries.stream().map(Entry::standby).toList());
     Map<String, List<NodeInfo>> candidatesByOwner = new HashMap<>();
-    return entries.stream()
-        .map(
-            entry -> {
-              NodeInfo owner = workers.get(entry.owner());
-              if (owner == null
-                  || workers.size() == 1
-                  || retainedNodeIds.contains(entry.standby())) {
-                return entry;
-              }
-              List<NodeInfo> candidates =
-                  candidatesByOwner.computeIfAbsent(
-                      entry.owner(), _ -> findStandbyCandidates(owner));
-              return new Entry(
-                  entry.shard(),
-                  entry.owner(),
-                  selectNode(entry.shard(), candidates).nodeId(),
-                  entry.nextOwner());
-            })
-        .toList();
+    List<Entry> assigned = new ArrayList<>();
+    for (Entry entry : entries) {
+      NodeInfo owner = workers.get(entry.owner());
+      String standby = entry.standby();
+      if (owner != null && workers.size() > 1 && !retainedNodeIds.contains(standby)) {
+        standby =
+            !assigned.isEmpty() && canShareStandby(assigned.getLast(), entry)
+                ? assigned.getLast().standby()
+                : selectStandby(
+                    entry.shard(),
+                    candidatesByOwner.computeIfAbsent(
+                        entry.owner(), _ -> findStandbyCandidates(owner)),
+                    shardCounts);
+        shardCounts.add(standby);
+      }
+      assigned.add(new Entry(entry.shard(), entry.owner(), standby, entry.nextOwner()));
+    }
+    return assigned;
+  }
+
+  private static boolean canShareStandby(Entry previous, Entry next) {
+    return previous.owner().equals(next.owner())
+        && previous.shard().buckets().start() / MIN_STANDBY_BUCKET_COUNT
+            == next.shard().buckets().start() / MIN_STANDBY_BUCKET_COUNT;
+  }
+
+  /** Returns the id of one of the {@code candidates} with the fewest standby shards a core. */
+  private static String selectStandby(
+      Shard shard, List<NodeInfo> candidates, Multiset<String> shardCounts) {
+    return selectNode(
+            shard,
+            candidates.stream()
+                .collect(
+                    Collectors.groupingBy(
+                        node -> shardCounts.count(node.nodeId()) / node.coreCount(),
+                        TreeMap::new,
+                        Collectors.toList()))
+                .firstEntry()
+                .getValue())
+        .nodeId();
   }
 
   private List<NodeInfo> findStandbyCandidates(NodeInfo owner) {

@@ -3,8 +3,6 @@ package io.loglake.query.worker;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.scan.ScanService;
-import it.unimi.dsi.fastutil.HashCommon;
-import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +22,7 @@ public final class ShardOwnership {
     this.allowsWarmStandbys = allowsWarmStandbys;
   }
 
-  /** The shards of {@code table} that its layout gives this node. */
+  /** The shards of {@code table} that its layout gives this node; {@code standby} by preference. */
   public record Assignment(TableSnapshot table, List<Shard> owned, List<Shard> standby) {
     long getTableId() {
       return table.getDefinition().tableId();
@@ -57,11 +55,9 @@ public final class ShardOwnership {
     }
   }
 
-  /** Hash order gives all owners the same chance, whatever their buckets. */
   private List<Shard> listCandidates(Assignment assignment) {
     return assignment.standby.stream()
         .filter(shard -> allowsWarmStandbys && !assignment.owned.contains(shard))
-        .sorted(Comparator.comparingLong(shard -> HashCommon.murmurHash3(shard.getId())))
         .toList();
   }
 

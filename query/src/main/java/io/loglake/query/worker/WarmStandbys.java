@@ -12,9 +12,9 @@ import java.util.stream.Collectors;
  */
 public final class WarmStandbys {
   /** A shard is added if all shards would then fill at most this share of the cache's memory. */
-  private static final double MAX_SHARE_TO_ADD = 0.75;
+  private static final double MAX_SHARE_TO_ADD = 0.85;
 
-  private static final double MAX_SHARE_TO_KEEP = 0.9;
+  private static final double MAX_SHARE_TO_KEEP = 0.95;
 
   private final List<Shard> shards = new ArrayList<>();
   private volatile Set<Long> loadedShardIds = Set.of();

@@ -64,6 +64,32 @@ class LayoutPlannerTest {
   }
 
   @Test
+  void spreadsStandbysEvenlyOverOtherZonesOfTheOwnersGroup() {
+    int nodeCount = 600;
+    ShardLayout layout =
+        planLayout(
+            new TableSize(20_000_000_000L, Map.of(), 250_000),
+            nodeCount,
+            ShardLayout.INITIAL,
+            Map.of());
+
+    assertThat(layout.entries())
+        .allSatisfy(
+            entry -> {
+              assertThat(NodeGroups.findGroupIndex(entry.standby(), nodeCount))
+                  .isEqualTo(NodeGroups.findGroupIndex(entry.owner(), nodeCount));
+              assertThat(Integer.parseInt(entry.standby().substring(5)) % 3)
+                  .isNotEqualTo(Integer.parseInt(entry.owner().substring(5)) % 3);
+            });
+    assertThat(
+            layout.entries().stream()
+                .collect(Collectors.groupingBy(ShardLayout.Entry::standby, Collectors.counting()))
+                .values())
+        .hasSize(nodeCount)
+        .allMatch(shardCount -> shardCount <= 3L * layout.entries().size() / nodeCount);
+  }
+
+  @Test
   void movesShardsAwayFromASlowNodeAndThenStops() {
     ShardLayout layout = planLayout(SKEWED_TABLE, 8, ShardLayout.INITIAL, Map.of());
     ToLongFunction<ShardLayout.Entry> getLoad =

@@ -34,10 +34,10 @@ class WarmStandbysTest {
     assertThat(standbys.updateShards(CANDIDATES, new CacheState(true, 0, 0))).isEmpty();
     assertThat(standbys.updateShards(CANDIDATES, new CacheState(true, 0.6, 0.1)))
         .containsExactly(FIRST);
-    assertThat(standbys.updateShards(CANDIDATES, new CacheState(true, 0.7, 0.1)))
+    assertThat(standbys.updateShards(CANDIDATES, new CacheState(true, 0.8, 0.1)))
         .containsExactly(FIRST);
 
-    assertThat(standbys.updateShards(CANDIDATES, new CacheState(true, 0.95, 0.1))).isEmpty();
+    assertThat(standbys.updateShards(CANDIDATES, new CacheState(true, 0.98, 0.1))).isEmpty();
     assertThat(standbys.getLoadedShardIds()).isEmpty();
   }
 
