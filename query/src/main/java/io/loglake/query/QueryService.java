@@ -83,6 +83,7 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
   private final Worker worker;
   private final LayoutService layouts;
   private final Coordinator coordinator;
+  private final CombinerRouter combiners;
   private final Combiner combiner;
   private final ScheduledExecutorService timers =
       Executors.newScheduledThreadPool(
@@ -110,15 +111,10 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
             NodeInfo.State.UP,
             Map.of());
     WorkerRouter router = new WorkerRouter(self, catalog, worker, rpc);
+    combiners = new CombinerRouter(router, rpc, node.settings().get(MAX_FAN_OUT));
     coordinator =
         new Coordinator(
-            catalog,
-            layouts,
-            router,
-            new CombinerRouter(router, node.settings().get(MAX_FAN_OUT)),
-            rpc,
-            memory,
-            node.settings().get(MAX_CONCURRENCY));
+            catalog, layouts, router, combiners, rpc, memory, node.settings().get(MAX_CONCURRENCY));
     combiner = coordinator.createCombiner(worker);
     server.registerHandler(Protocol.RUN_GROUP_TASK, combiner::runGroupTask);
     node.meterRegistry()
@@ -141,6 +137,7 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
     QueryService service = new QueryService(node, catalog, scans, server, rpc);
     catalog.addChangeListener(service.scans::applyChange);
     service.schedule(service.layouts::runRound, LayoutService.ROUND_INTERVAL);
+    service.schedule(service.combiners::pingPeers, MAINTENANCE_INTERVAL);
     service.schedule(service::publishOwnership, MAINTENANCE_INTERVAL);
     service.schedule(service.worker.getOutputs()::releaseAbandoned, MAINTENANCE_INTERVAL);
     return service;

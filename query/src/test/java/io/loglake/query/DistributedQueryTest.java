@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.table.TableSnapshot;
+import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.query.layout.LayoutService;
+import io.loglake.query.layout.ShardLayout;
+import io.loglake.query.plan.Placement;
 import io.loglake.query.worker.Protocol;
 import io.loglake.rpc.NettyRpcServer;
 import io.loglake.rpc.RpcMethod;
@@ -114,6 +119,7 @@ class DistributedQueryTest {
         "SELECT campaign_id, count(DISTINCT user_id) AS n FROM events GROUP BY 1 ORDER BY n DESC, 1 LIMIT 20",
         "SELECT region, count(DISTINCT session_id), count(DISTINCT user_id), count(DISTINCT item_id) FROM events GROUP BY region",
         "SELECT count(DISTINCT url) FROM events",
+        "SELECT item_id, sum(level) AS n FROM (SELECT item_id, window_funnel(INTERVAL '1' MINUTE, event_time, event_type = 'impression', event_type = 'click') AS level FROM events GROUP BY user_id, item_id) AS u GROUP BY 1 ORDER BY n DESC, 1 LIMIT 20",
         "SELECT count(*), count(DISTINCT user_id) FROM events WHERE event_time >= TIMESTAMP '2023-11-14 22:22:59.999'",
         "SELECT count(*), count(DISTINCT user_id) FROM events WHERE event_time >= TIMESTAMP '2023-11-15 00:00:00'",
         "SELECT platform, count(*), count(DISTINCT user_id) FROM events WHERE event_time BETWEEN TIMESTAMP '2023-11-14 22:15:10' AND TIMESTAMP '2023-11-14 22:15:30' GROUP BY 1",
@@ -186,6 +192,23 @@ class DistributedQueryTest {
         faultyCluster.waitUntilMemoryIsFree();
       }
       faultyCluster.releaseOutputsOfStoppedNodes();
+    }
+  }
+
+  @Test
+  void sendsNoTaskToStripesThatHaveNoTimeOfTheRange() {
+    try (CatalogSnapshot snapshot = cluster.catalog.openLatestSnapshot()) {
+      TableSnapshot table = snapshot.getTable("events");
+      ShardLayout layout =
+          new LayoutService(null, cluster.catalog, null).getLayout(table.getDefinition().tableId());
+      // The range is open, and the table ends within its first cell.
+      TimeRange times = new TimeRange(START_MILLIS + 590_000, Long.MAX_VALUE);
+
+      assertThat(
+              layout.selectEntries(
+                  new Placement.Shards(table, null, times, Placement.Selection.ONLY_STRIPES)))
+          .isNotEmpty()
+          .allMatch(entry -> entry.shard().containsTime(times.minMillis()));
     }
   }
 

@@ -65,7 +65,8 @@ final class FanOutCluster implements AutoCloseable {
   private final List<QueryService> services = new ArrayList<>();
 
   /** Starts the nodes and waits for the layout of a table whose rows span {@code times}. */
-  FanOutCluster(int nodeCount, TimeRange times, SampledScans scans, Path directory) {
+  FanOutCluster(
+      int nodeCount, TimeRange times, SampledScans scans, Path directory, Settings settings) {
     long tableId = ReferenceTable.createTable(catalog, TABLE_NAME, Map.of()).tableId();
     long rowCount = ROWS_PER_NODE * nodeCount;
     Map<Integer, Long> hotRowCounts = new HashMap<>();
@@ -100,7 +101,7 @@ final class FanOutCluster implements AutoCloseable {
               Map.of()));
     }
     for (NettyRpcServer server : servers) {
-      NodeContext node = createNodeContext("query-" + services.size(), directory);
+      NodeContext node = createNodeContext("query-" + services.size(), directory, settings);
       services.add(
           QueryService.start(
               node,
@@ -110,17 +111,17 @@ final class FanOutCluster implements AutoCloseable {
               createCountingClient(server.getAddress())));
     }
     LayoutService layouts =
-        new LayoutService(createNodeContext("observer", directory), catalog, rpc);
+        new LayoutService(createNodeContext("observer", directory, settings), catalog, rpc);
     while (layouts.getLayout(tableId).entries().size() == 1) {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
     }
   }
 
-  static NodeContext createNodeContext(String nodeId, Path directory) {
+  static NodeContext createNodeContext(String nodeId, Path directory, Settings settings) {
     return new NodeContext(
         nodeId,
         directory,
-        Settings.DEFAULTS,
+        settings,
         1,
         2L << 30,
         256L << 20,
@@ -139,9 +140,12 @@ final class FanOutCluster implements AutoCloseable {
     return connectedPairs.stream().filter(pair -> pair.getFirst().equals(address)).count();
   }
 
-  /** Counts the traffic of queries, which excludes the load reports for the layout. */
+  /** Counts the traffic of queries. Pings are dropped, because they do not depend on queries. */
   private RpcClient createCountingClient(String localAddress) {
     return (address, method, request, timeout) -> {
+      if (method.equals(Protocol.PING)) {
+        return CompletableFuture.completedFuture(request);
+      }
       CompletableFuture<byte[]> call = rpc.call(address, method, request, timeout);
       if (!method.equals(Protocol.TAKE_LOAD)) {
         callCount.increment();

@@ -2,8 +2,6 @@ package io.loglake.bench.fanout;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import com.google.common.util.concurrent.Uninterruptibles;
-import com.sun.management.OperatingSystemMXBean;
 import io.loglake.bench.TextTable;
 import io.loglake.bench.query.Attribute;
 import io.loglake.bench.query.WorkloadQuery;
@@ -12,19 +10,26 @@ import io.loglake.bench.query.WorkloadQuery.Condition;
 import io.loglake.bench.query.WorkloadQuery.Funnel;
 import io.loglake.bench.query.WorkloadQuery.Measure;
 import io.loglake.bench.query.WorkloadQuery.Range;
+import io.loglake.core.config.Settings;
 import io.loglake.core.table.TimeRange;
 import io.loglake.sql.SqlSession;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -55,6 +60,9 @@ public final class FanOutCommand implements Callable<Integer> {
       description = "Length of the warm-up and of the measurement of each shape. Default: 4s.")
   private Duration duration = Duration.ofSeconds(4);
 
+  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting of the nodes.")
+  private Map<String, String> settings = new HashMap<>();
+
   @Option(names = "--shape", description = "Measure only the shapes whose name contains this text.")
   private String shapeFilter = "";
 
@@ -69,13 +77,17 @@ public final class FanOutCommand implements Callable<Integer> {
     Range range = new Range(endMillis - RANGE_DURATION.toMillis(), Range.OPEN, rowCount);
     Path directory = Files.createTempDirectory("loglake-fan-out-");
     SampledScans scans =
-        new SampledScans(FanOutCluster.createNodeContext("scans", directory), range, endMillis);
+        new SampledScans(
+            FanOutCluster.createNodeContext("scans", directory, new Settings(settings)),
+            range,
+            endMillis);
     try (FanOutCluster cluster =
         new FanOutCluster(
             nodeCount,
             new TimeRange(endMillis - TABLE_DURATION.toMillis(), endMillis),
             scans,
-            directory)) {
+            directory,
+            new Settings(settings))) {
       Objects.requireNonNull(specification)
           .commandLine()
           .getOut()
@@ -114,9 +126,6 @@ public final class FanOutCommand implements Callable<Integer> {
     // The first execution computes the samples' results.
     shapes.forEach(shape -> runQueries(session, shape, Duration.ZERO));
     shapes.forEach(shape -> runQueries(session, shape, duration));
-    long idleStartNanos = readCpuNanos();
-    Uninterruptibles.sleepUninterruptibly(duration);
-    double idleCoreCount = (double) (readCpuNanos() - idleStartNanos) / duration.toNanos();
     TextTable table =
         new TextTable(
             "Shape",
@@ -128,7 +137,7 @@ public final class FanOutCommand implements Callable<Integer> {
             "Pairs of nodes");
     Cost mean = new Cost(0, 0, 0);
     for (Shape shape : shapes) {
-      Cost cost = measureShape(cluster, session, shape, idleCoreCount, table);
+      Cost cost = measureShape(cluster, session, shape, table);
       mean =
           new Cost(
               mean.cpuMicros + shape.share * cost.cpuMicros,
@@ -147,19 +156,20 @@ public final class FanOutCommand implements Callable<Integer> {
   }
 
   private Cost measureShape(
-      FanOutCluster cluster,
-      SqlSession session,
-      Shape shape,
-      double idleCoreCount,
-      TextTable table) {
+      FanOutCluster cluster, SqlSession session, Shape shape, TextTable table) {
+
     cluster.callCount.reset();
     cluster.receivedBytesByAddress.clear();
     cluster.connectedPairs.clear();
-    long startNanos = System.nanoTime();
-    long startCpuNanos = readCpuNanos();
+    Map<Long, Long> startCpuNanos = readCpuNanosByThread();
     int queryCount = runQueries(session, shape, duration);
-    double cpuNanos =
-        readCpuNanos() - startCpuNanos - idleCoreCount * (System.nanoTime() - startNanos);
+    long cpuNanos =
+        readCpuNanosByThread().entrySet().stream()
+            .mapToLong(
+                thread ->
+                    Math.max(
+                        0, thread.getValue() - startCpuNanos.getOrDefault(thread.getKey(), 0L)))
+            .sum();
     LongSummaryStatistics bytes =
         cluster.receivedBytesByAddress.values().stream()
             .mapToLong(LongAdder::sum)
@@ -197,8 +207,13 @@ public final class FanOutCommand implements Callable<Integer> {
     return queryCount;
   }
 
-  private static long readCpuNanos() {
-    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
+  /** Leaves out timers, compilers and garbage collectors, whose work no single query causes. */
+  private static Map<Long, Long> readCpuNanosByThread() {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    return Stream.of(threads.getThreadInfo(threads.getAllThreadIds()))
+        .filter(thread -> thread != null && !thread.getThreadName().startsWith("query-timer-"))
+        .map(ThreadInfo::getThreadId)
+        .collect(Collectors.toMap(threadId -> threadId, threads::getThreadCpuTime));
   }
 
   private static String format(double value) {

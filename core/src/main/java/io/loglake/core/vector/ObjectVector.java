@@ -2,7 +2,6 @@ package io.loglake.core.vector;
 
 import io.loglake.core.type.DataType;
 import java.math.BigDecimal;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +40,10 @@ public record ObjectVector(@Nullable Object[] values, int size) implements Colum
 
   @Override
   public long getSizeBytes() {
-    return estimateBytes(Arrays.asList(values));
+    long sizeBytes = 48 + 8L * values.length;
+    for (Object value : values) {
+      sizeBytes += estimateBytes(value);
+    }
+    return sizeBytes;
   }
 }

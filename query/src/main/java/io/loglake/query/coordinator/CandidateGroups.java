@@ -47,15 +47,22 @@ final class CandidateGroups {
     this.bounds = bounds;
   }
 
-  /** Returns null if all rows are already on this node, or no result could be final. */
+  /**
+   * Returns null if all rows are already on this node, a stage had started without its ranking, or
+   * no result could be final.
+   */
   static @Nullable CandidateGroups trySelect(
       Placement.TopGroups top,
       Function<Stage, List<TaskResult>> readResults,
       QueryAccount account) {
-    List<GroupBounds> parts = new ArrayList<>();
-    top.sources()
-        .forEach(source -> parts.addAll(TaskResult.listBounds(readResults.apply(source.stage()))));
-    if (parts.isEmpty()) {
+    List<TaskResult> results =
+        top.sources().stream()
+            .flatMap(source -> readResults.apply(source.stage()).stream())
+            .toList();
+    List<GroupBounds> parts = new ArrayList<>(TaskResult.listBounds(results));
+    if (parts.isEmpty()
+        || results.stream()
+            .anyMatch(result -> result.bounds() == null && !result.locations().isEmpty())) {
       return null;
     }
     for (Placement.RankedStage source : top.sources()) {

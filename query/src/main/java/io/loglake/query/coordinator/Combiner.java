@@ -75,6 +75,7 @@ public final class Combiner {
               new TaskSender.Template(
                   task, Protocol.readRawFrames(frames.duplicate()), arrivalNanos),
               request.entries(),
+              request.suspectedNodeIds(),
               TaskSender.INLINE_BYTES_PER_LEVEL);
       return worker.encodeResponse(
           task, account, combineResults(task, frames, results, account), sender.getSlowestTask());

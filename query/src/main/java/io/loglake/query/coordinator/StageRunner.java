@@ -19,6 +19,7 @@ import io.loglake.query.plan.Stage;
 import io.loglake.query.plan.StageEvaluator;
 import io.loglake.query.plan.StageInput;
 import io.loglake.query.worker.ConcatenatedStream;
+import io.loglake.query.worker.FrameCompression;
 import io.loglake.query.worker.OutputReader;
 import io.loglake.query.worker.Protocol;
 import io.loglake.query.worker.Protocol.OutputLocation;
@@ -84,6 +85,11 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
 
   QueryAccount getAccount() {
     return account;
+  }
+
+  @Override
+  public void startStage(Stage stage) {
+    var _ = startStage(stage, false, null);
   }
 
   @Override
@@ -258,7 +264,7 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
       boolean isStreamed,
       @Nullable Ranking ranking) {
     startProducers(stage, false);
-    byte[] fragment = Protocol.compressFrame(Json.encode(stage.getFragment()));
+    byte[] fragment = FrameCompression.compress(Json.encode(stage.getFragment()));
     List<List<EncodedInput>> inputs =
         stage.getInputs().entrySet().stream()
             .map(input -> encodeInput(input.getKey(), input.getValue(), partitionCount))

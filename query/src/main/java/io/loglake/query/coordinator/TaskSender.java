@@ -1,5 +1,6 @@
 package io.loglake.query.coordinator;
 
+import com.google.common.collect.Sets;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
@@ -8,6 +9,7 @@ import io.loglake.core.table.Shard;
 import io.loglake.core.vector.Batch;
 import io.loglake.engine.QueryContext;
 import io.loglake.query.layout.ShardLayout;
+import io.loglake.query.worker.FrameCompression;
 import io.loglake.query.worker.HeldOutputs;
 import io.loglake.query.worker.Protocol;
 import io.loglake.query.worker.Protocol.TaskRequest;
@@ -28,6 +30,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +85,7 @@ final class TaskSender {
   List<TaskResult> runOnShards(Template template, List<ShardLayout.Entry> entries) {
     List<CombinerRouter.Group> groups = services.combiners().groupEntries(entries);
     if (groups.isEmpty()) {
-      return runOnWorkers(template, entries, INLINE_BYTES_PER_STAGE);
+      return runOnWorkers(template, entries, Set.of(), INLINE_BYTES_PER_STAGE);
     }
     return runUnits(
         groups,
@@ -109,18 +112,20 @@ final class TaskSender {
 
   /** Sends each worker one task for its share of {@code entries}. Blocks. */
   List<TaskResult> runOnWorkers(
-      Template template, List<ShardLayout.Entry> entries, int inlineBytes) {
+      Template template,
+      List<ShardLayout.Entry> entries,
+      Set<String> avoidedNodeIds,
+      int inlineBytes) {
     return runUnits(
         entries,
         new TaskGroup.Transport<>() {
           @Override
           public @Nullable NodeInfo selectNode(
               ShardLayout.Entry entry, Set<String> excludedNodeIds) {
+            Set<String> nodeIds = Sets.union(excludedNodeIds, avoidedNodeIds);
             return template.request.isLookup()
-                ? services.router().selectNode(entry, excludedNodeIds)
-                : services
-                    .router()
-                    .selectNodeByLoad(template.request.tableId(), entry, excludedNodeIds);
+                ? services.router().selectNode(entry, nodeIds)
+                : services.router().selectNodeByLoad(template.request.tableId(), entry, nodeIds);
           }
 
           @Override
@@ -204,9 +209,14 @@ final class TaskSender {
       NodeInfo combiner, Template template, CombinerRouter.Group group, int inlineBytes) {
     long startNanos = System.nanoTime();
     TaskRequest request = template.createRequest(List.of(), inlineBytes);
+    Set<String> suspectedNodeIds =
+        group.members().stream()
+            .map(NodeInfo::nodeId)
+            .filter(services.router()::isSuspected)
+            .collect(Collectors.toSet());
     byte[] header =
-        Protocol.compressFrame(
-            Json.encode(new Protocol.GroupTaskRequest(request, group.entries())));
+        FrameCompression.compress(
+            Json.encode(new Protocol.GroupTaskRequest(request, group.entries(), suspectedNodeIds)));
     return receiveResult(
         combiner,
         group.members(),

@@ -123,10 +123,14 @@ public final class WorkerRouter {
     failureNanosByNode.put(worker.nodeId(), System.nanoTime());
   }
 
-  private boolean isUsable(String nodeId, Set<String> excludedNodeIds) {
+  /** Returns whether a call to the node has failed lately. */
+  boolean isSuspected(String nodeId) {
     Long failureNanos = failureNanosByNode.get(nodeId);
-    return !excludedNodeIds.contains(nodeId)
-        && (failureNanos == null || System.nanoTime() - failureNanos > SUSPICION_NANOS);
+    return failureNanos != null && System.nanoTime() - failureNanos <= SUSPICION_NANOS;
+  }
+
+  private boolean isUsable(String nodeId, Set<String> excludedNodeIds) {
+    return !excludedNodeIds.contains(nodeId) && !isSuspected(nodeId);
   }
 
   @SuppressWarnings("ReferenceEquality") // Membership returns a new list only when a node changes.

@@ -51,12 +51,17 @@ final class StageBuilder {
     FunnelBounds bounds =
         FunnelBounds.tryMatch(
             aggregate, findKeyColumns(aggregate.input(), shards.table().getDefinition().schema()));
+    Stage wholeKeys = new Stage(fragment, select(shards, Selection.WITHOUT_STRIPES), Map.of());
+    // Planning waits for the bounds. Only an output without a combine step could be streamed later.
+    if (bounds != null && fragment.combinePlan() != null) {
+      evaluator.startStage(wholeKeys);
+    }
     Relation merged =
         bounds == null
             ? mergeStripes(aggregate, stripes, aggregate.equals(fragment.plan()))
             : mergeFunnels(bounds, stripes);
     return List.of(
-        new Stage(fragment, select(shards, Selection.WITHOUT_STRIPES), Map.of()),
+        wholeKeys,
         new Stage(
             Fragment.of(replaceNode(fragment.plan(), aggregate, merged.plan())),
             merged.placement(),

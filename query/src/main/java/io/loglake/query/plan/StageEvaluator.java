@@ -10,6 +10,9 @@ public interface StageEvaluator {
   StageEvaluator DRY_RUN =
       new StageEvaluator() {
         @Override
+        public void startStage(Stage stage) {}
+
+        @Override
         public boolean canBroadcast(List<Stage> stages) {
           return true;
         }
@@ -19,6 +22,9 @@ public interface StageEvaluator {
           return Optional.empty();
         }
       };
+
+  /** Starts a stage that the plan will need, so that it runs while others are awaited. */
+  void startStage(Stage stage);
 
   /** Returns whether the output of {@code stages} is small enough to send to every worker. */
   boolean canBroadcast(List<Stage> stages);

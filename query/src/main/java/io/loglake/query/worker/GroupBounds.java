@@ -1,6 +1,7 @@
 package io.loglake.query.worker;
 
 import com.google.common.math.Quantiles;
+import com.google.common.primitives.Ints;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ColumnVector;
@@ -34,6 +35,7 @@ public record GroupBounds(Batch groups, double threshold) {
       GroupTable table = new GroupTable(ranking.keyTypes(), memory);
       double[] sums = new double[0];
       boolean[] hasValues = new boolean[0];
+      table.reserveSlots(Ints.saturatedCast(rows.stream().mapToLong(Batch::rowCount).sum()));
       for (Batch batch : rows) {
         int[] groups = table.insertRows(selectKeys(batch, ranking.keyTypes().size()));
         sums = memory.grow(sums, table.getGroupCount());

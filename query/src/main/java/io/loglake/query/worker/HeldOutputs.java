@@ -140,7 +140,7 @@ public final class HeldOutputs {
       if (rows.length <= request.maxInlineBytes()) {
         account.close();
         return new TaskOutput(
-            request.coordinatorId().equals(nodeId) ? rows : Protocol.compressFrame(rows),
+            request.coordinatorId().equals(nodeId) ? rows : FrameCompression.compress(rows),
             List.of(),
             null);
       }
@@ -244,7 +244,7 @@ public final class HeldOutputs {
               combinePlan == null
                   ? rows
                   : PartialResults.combineBatches(combinePlan, rows, account));
-      return Protocol.joinFrames(Protocol.compressFrame(frame), List.of());
+      return Protocol.joinFrames(FrameCompression.compress(frame), List.of());
     }
   }
 

@@ -1,6 +1,5 @@
 package io.loglake.query.worker;
 
-import com.github.luben.zstd.Zstd;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.table.Shard;
@@ -43,10 +42,8 @@ public final class Protocol {
   /** The reply is a JSON boolean: whether the worker has lately finished no scan task. */
   public static final RpcMethod CHECK_STALL = new RpcMethod("query.check_stall", false);
 
-  private static final int MIN_COMPRESSED_FRAME_BYTES = 512;
-
-  /** The first byte of Zstandard data, with which neither JSON nor encoded rows start. */
-  private static final byte ZSTD_MAGIC_BYTE = 0x28;
+  /** An empty call that keeps a connection and its network path in use. */
+  public static final RpcMethod PING = new RpcMethod("query.ping", false);
 
   private Protocol() {}
 
@@ -91,8 +88,13 @@ public final class Protocol {
     }
   }
 
-  /** Runs {@code task} for {@code entries} on their workers, and combines the outputs. */
-  public record GroupTaskRequest(TaskRequest task, List<ShardLayout.Entry> entries) {}
+  /**
+   * Runs {@code task} for {@code entries} on their workers, and combines the outputs.
+   *
+   * @param suspectedNodeIds the members of the group that the coordinator has just failed to reach
+   */
+  public record GroupTaskRequest(
+      TaskRequest task, List<ShardLayout.Entry> entries, Set<String> suspectedNodeIds) {}
 
   /**
    * Requests the rows of {@code outputs} that belong to some groups, reduced by any {@code
@@ -152,11 +154,6 @@ public final class Protocol {
     return joinFrames(Json.encode(header), frames);
   }
 
-  /** Returns the frame compressed, unless it is too small to gain from that. */
-  public static byte[] compressFrame(byte[] frame) {
-    return frame.length < MIN_COMPRESSED_FRAME_BYTES ? frame : Zstd.compress(frame, 1);
-  }
-
   public static byte[] joinFrames(byte[] header, List<byte[]> frames) {
     List<byte[]> parts = Stream.concat(Stream.of(header), frames.stream()).toList();
     ByteBuffer buffer =
@@ -181,8 +178,7 @@ public final class Protocol {
   }
 
   private static byte[] readFrame(ByteBuffer message) {
-    byte[] frame = readRawFrame(message);
-    return frame[0] == ZSTD_MAGIC_BYTE ? Zstd.decompress(frame) : frame;
+    return FrameCompression.decompress(readRawFrame(message));
   }
 
   public static <T> T readJson(ByteBuffer message, Class<T> type) {

@@ -22,7 +22,7 @@ public record TaskOutput(
         : List.of(
             rows,
             Json.encode(bounds.threshold()),
-            Protocol.compressFrame(BatchCodec.encode(List.of(bounds.groups()))));
+            FrameCompression.compress(BatchCodec.encode(List.of(bounds.groups()))));
   }
 
   /** Reads the frames that follow the rows in a reply. */

@@ -77,6 +77,7 @@ public final class Worker implements AutoCloseable {
         _ ->
             CompletableFuture.completedFuture(
                 Json.encode(System.nanoTime() - lastScanNanos > STALL_NANOS)));
+    server.registerHandler(Protocol.PING, CompletableFuture::completedFuture);
     server.registerHandler(Protocol.RUN_TASK, this::runTask);
     server.registerHandler(
         Protocol.TAKE_LOAD,
