@@ -25,8 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Produces the reference events, keyed by user, on several threads that share the sessions. */
 final class EventProducer {
-  private static final int RECORDS_PER_SECOND_PER_THREAD = 100_000;
+  private static final int RECORDS_PER_SECOND_PER_THREAD = 50_000;
   private static final int MIN_THREAD_COUNT = 2;
+  private static final int MAX_UNPACED_THREAD_COUNT = 12;
 
   private final IngestCluster cluster;
   private final Dataset dataset;
@@ -36,6 +37,10 @@ final class EventProducer {
   private final LongAdder jsonBytes = new LongAdder();
   private final LongAdder sentBytes = new LongAdder();
   private final AtomicReference<@Nullable Exception> failure = new AtomicReference<>();
+  private volatile boolean isStopped;
+
+  /** The length of the traffic of earlier calls. */
+  private long producedMillis;
 
   /** {@code hotShare} of the sessions go to partition 0 whatever their key. */
   EventProducer(IngestCluster cluster, Dataset dataset, double hotShare, String compression) {
@@ -49,6 +54,11 @@ final class EventProducer {
     return recordCount.sum();
   }
 
+  /** Makes {@link #produceEvents} return early. */
+  void stop() {
+    isStopped = true;
+  }
+
   void addFigures(Figures figures) {
     if (getRecordCount() > 0) {
       figures.addValue(
@@ -60,7 +70,7 @@ final class EventProducer {
   }
 
   /**
-   * Produces the events of {@code duration} and returns when all are acknowledged.
+   * Produces the events of the next {@code duration} and returns when all are acknowledged.
    *
    * @param isPaced whether to follow the wall clock instead of producing as fast as possible
    * @param copyDirectory where to also write the records as JSON Lines files, or null
@@ -73,10 +83,17 @@ final class EventProducer {
       ObjLongConsumer<Integer> listener) {
     int threadCount =
         Math.max(
-            MIN_THREAD_COUNT,
+            isPaced
+                ? MIN_THREAD_COUNT
+                : Math.clamp(
+                    Runtime.getRuntime().availableProcessors() / 2,
+                    MIN_THREAD_COUNT,
+                    MAX_UNPACED_THREAD_COUNT),
             (int)
                 Math.ceil(dataset.generator().recordsPerSecond() / RECORDS_PER_SECOND_PER_THREAD));
     long startMillis = System.currentTimeMillis();
+    long firstEventMillis = dataset.liveStartMillis() + producedMillis;
+    producedMillis += duration.toMillis();
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
       IntStream.range(0, threadCount)
           .mapToObj(
@@ -86,7 +103,7 @@ final class EventProducer {
                         EventStream stream =
                             new EventStream(
                                 dataset.generator(),
-                                dataset.liveStartMillis(),
+                                firstEventMillis,
                                 session ->
                                     Math.floorMod(session.getSessionIndex(), threadCount) == index);
                         try (OutputStream copy =
@@ -100,7 +117,7 @@ final class EventProducer {
                                 cluster.createProducer(compression)) {
                           EventJsonEncoder encoder = new EventJsonEncoder();
                           for (long elapsedMillis = EventStream.TICK_MILLIS;
-                              elapsedMillis <= duration.toMillis();
+                              elapsedMillis <= duration.toMillis() && !isStopped;
                               elapsedMillis += EventStream.TICK_MILLIS) {
                             Thread.sleep(
                                 isPaced
@@ -108,7 +125,7 @@ final class EventProducer {
                                         0, startMillis + elapsedMillis - System.currentTimeMillis())
                                     : 0);
                             stream.advanceTo(
-                                dataset.liveStartMillis() + elapsedMillis,
+                                firstEventMillis + elapsedMillis,
                                 event ->
                                     sendEvent(
                                         producer,

@@ -29,7 +29,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** A local cluster under an ingest benchmark: its tables, producers and counters. */
@@ -134,6 +136,19 @@ final class IngestCluster implements AutoCloseable {
     }
   }
 
+  /** Deletes the records that the table has committed, which a long load has no disk space for. */
+  void trimTopic(long tableId) {
+    Map<TopicPartition, RecordsToDelete> offsets = new HashMap<>();
+    readTable(tableId, TableSnapshot::getSourcePositions)
+        .forEach(
+            (partition, position) ->
+                offsets.put(
+                    new TopicPartition(TOPIC, partition),
+                    // A writer reads the record before a stripe.
+                    RecordsToDelete.beforeOffset(Math.max(0, position.nextOffset() - 1))));
+    topics.getAdmin().deleteRecords(offsets);
+  }
+
   List<DataFile> listFiles(long tableId) {
     return readTable(tableId, table -> table.findFiles(BucketRange.ALL, TimeRange.ALL));
   }
@@ -151,7 +166,7 @@ final class IngestCluster implements AutoCloseable {
             "batch.size",
             256 << 10,
             "buffer.memory",
-            2L << 30));
+            256L << 20));
     return new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
   }
 

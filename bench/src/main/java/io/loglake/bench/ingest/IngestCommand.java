@@ -1,5 +1,7 @@
 package io.loglake.bench.ingest;
 
+import com.google.common.base.Joiner;
+import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.loglake.bench.peers.IngestPeers;
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** {@code loglake bench ingest}. */
@@ -38,6 +41,7 @@ public final class IngestCommand implements Callable<Integer> {
   private enum Scenario {
     BACKLOG,
     STEADY,
+    DRAIN,
     LAYOUT
   }
 
@@ -51,7 +55,7 @@ public final class IngestCommand implements Callable<Integer> {
   @Option(
       names = "--scenario",
       description =
-          "backlog, steady, or layout (one packed file against a file per partition and bucket).")
+          "backlog, steady, drain (a backlog under continued traffic), or layout (one packed file against a file per partition and bucket).")
   private Scenario scenario = Scenario.BACKLOG;
 
   @Option(names = "--rate", description = "Records a second of the generated traffic.")
@@ -77,6 +81,16 @@ public final class IngestCommand implements Callable<Integer> {
       description = "Cores of each writer, with 2 GiB of memory a core. Peers get the total.")
   private int coreCount = 2;
 
+  @Option(
+      names = "--writer-cpus",
+      split = ",",
+      description =
+          "CPU numbers to which taskset pins the writers, each to the next --cores of them.")
+  private List<Integer> writerCpus = List.of();
+
+  @Option(names = "--blob-nodes", description = "Blob processes; three hold three replicas.")
+  private int blobNodeCount = 3;
+
   @Option(names = "--partitions", description = "Kafka partitions; each is one writer task.")
   private int partitionCount = 16;
 
@@ -92,6 +106,11 @@ public final class IngestCommand implements Callable<Integer> {
       names = "--restart-writer",
       description = "Kill and restart one writer during a steady load.")
   private boolean restartsWriter;
+
+  @Option(
+      names = "--add-writer",
+      description = "Start the last writer during a steady load, and stop it again.")
+  private boolean addsWriter;
 
   @Option(
       names = "--peers",
@@ -131,6 +150,12 @@ public final class IngestCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (!writerCpus.isEmpty() && writerCpus.size() != writerCount * coreCount) {
+      throw new ParameterException(
+          command.commandLine(),
+          "--writer-cpus needs %d CPU numbers, one for each core of each writer"
+              .formatted(writerCount * coreCount));
+    }
     Path directory = Files.createTempDirectory("loglake-bench");
     LocalCluster nodes =
         new LocalCluster(
@@ -139,6 +164,11 @@ public final class IngestCommand implements Callable<Integer> {
               @Override
               public Map<String, String> getSettings(String nodeId) {
                 return getNodeSettings(nodeId);
+              }
+
+              @Override
+              public List<String> getCommandPrefix(String nodeId) {
+                return getPinningCommand(nodeId);
               }
 
               @Override
@@ -161,7 +191,7 @@ public final class IngestCommand implements Callable<Integer> {
                   Role.CATALOG,
                   1,
                   Role.BLOB,
-                  3,
+                  blobNodeCount,
                   Role.QUERY,
                   1,
                   Role.KAFKA,
@@ -187,7 +217,19 @@ public final class IngestCommand implements Callable<Integer> {
                   cluster, producer, figures, Files.createDirectory(directory.resolve("input")));
           case STEADY -> {
             new SteadyBenchmark(cluster, figures, partitionCount)
-                .measureLoad(producer, warmUp, duration, restartsWriter);
+                .measureLoad(
+                    producer,
+                    warmUp,
+                    duration,
+                    addsWriter
+                        ? SteadyBenchmark.WriterChange.ADD
+                        : restartsWriter
+                            ? SteadyBenchmark.WriterChange.RESTART
+                            : SteadyBenchmark.WriterChange.NONE);
+            addMemory(cluster, figures);
+          }
+          case DRAIN -> {
+            new DrainBenchmark(cluster, figures, recordsPerSecond).measureDrain(producer, duration);
             addMemory(cluster, figures);
           }
           case LAYOUT ->
@@ -243,6 +285,17 @@ public final class IngestCommand implements Callable<Integer> {
     figures.addValue(
         "Peak writer memory in GiB a core",
         (double) cluster.getPeakWriterMemoryBytes() / (1 << 30) / coreCount);
+  }
+
+  private List<String> getPinningCommand(String nodeId) {
+    if (writerCpus.isEmpty() || !nodeId.startsWith("writer")) {
+      return List.of();
+    }
+    int writerIndex = Integer.parseInt(nodeId.substring("writer-".length())) - 1;
+    return List.of(
+        "taskset",
+        "--cpu-list",
+        Joiner.on(',').join(Lists.partition(writerCpus, coreCount).get(writerIndex)));
   }
 
   private Map<String, String> getNodeSettings(String nodeId) {

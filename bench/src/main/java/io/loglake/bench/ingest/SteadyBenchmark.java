@@ -1,5 +1,7 @@
 package io.loglake.bench.ingest;
 
+import com.google.common.collect.Lists;
+import com.google.common.math.Stats;
 import io.loglake.bench.peak.Latencies;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
@@ -8,18 +10,23 @@ import io.loglake.core.table.DataFile;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.ingest.Assignment;
+import io.loglake.ingest.VersionedProperty;
+import io.loglake.server.local.LocalCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -29,6 +36,8 @@ import java.util.stream.Stream;
 final class SteadyBenchmark {
   private static final long PROBE_INTERVAL_MILLIS = 500;
   private static final double SECONDS_PER_DAY = 86_400;
+  private static final int LAG_PERIOD_COUNT = 5;
+  private static final Duration TRIM_INTERVAL = Duration.ofSeconds(10);
 
   private final IngestCluster cluster;
   private final Figures figures;
@@ -37,7 +46,25 @@ final class SteadyBenchmark {
   private final List<Queue<Probe>> pendingProbes;
   private final List<List<Double>> delaysByPartition;
   private final Queue<DataFile> createdFiles = new ConcurrentLinkedQueue<>();
+  private final VersionedProperty<Assignment> assignment;
+
+  /**
+   * The writers of each partition at the last observation, and the partitions that changed them.
+   */
+  private List<List<String>> writerIds = List.of();
+
+  private final Set<Integer> movedPartitions = new HashSet<>();
+  private long nextTrimNanos = System.nanoTime();
   private volatile boolean isMeasuring;
+
+  /** What happens to the last writer after one third of the time, and after two thirds. */
+  enum WriterChange {
+    NONE,
+    /** It is killed, then started. */
+    RESTART,
+    /** It is started, then stopped. */
+    ADD
+  }
 
   private record Probe(long offset, long acknowledgedMillis) {}
 
@@ -45,6 +72,7 @@ final class SteadyBenchmark {
     this.cluster = cluster;
     this.figures = figures;
     tableId = cluster.createTable("events");
+    assignment = Assignment.openProperty(cluster.getCatalog(), tableId);
     nextProbeMillis = new AtomicLongArray(partitionCount);
     pendingProbes =
         Stream.<Queue<Probe>>generate(ConcurrentLinkedQueue::new).limit(partitionCount).toList();
@@ -56,12 +84,13 @@ final class SteadyBenchmark {
             change -> createdFiles.addAll(isMeasuring ? change.addedFiles() : List.of()));
   }
 
-  /**
-   * {@code restartsWriter} kills the last writer after a third of the time and starts it after two
-   * thirds.
-   */
   void measureLoad(
-      EventProducer producer, Duration warmUp, Duration duration, boolean restartsWriter) {
+      EventProducer producer, Duration warmUp, Duration duration, WriterChange change) {
+    LocalCluster nodes = cluster.getLocalCluster();
+    List<String> lastWriter = List.of(cluster.getWriterIds().getLast());
+    if (change == WriterChange.ADD) {
+      nodes.stopNodes(lastWriter);
+    }
     CompletableFuture<Void> production =
         CompletableFuture.runAsync(
             () ->
@@ -76,18 +105,22 @@ final class SteadyBenchmark {
     IngestCluster.Sample start = cluster.takeSample();
     long startCount = producer.getRecordCount();
     isMeasuring = true;
-    List<String> lastWriter = List.of(cluster.getWriterIds().getLast());
+    long startHotOffset = getFirstPartitionOffset();
     CompletableFuture<Void> restart =
-        !restartsWriter
-            ? CompletableFuture.completedFuture(null)
-            : CompletableFuture.runAsync(
-                    () -> cluster.getLocalCluster().killNodes(lastWriter), createDelay(duration))
-                .thenRunAsync(
-                    () -> cluster.getLocalCluster().startNodes(lastWriter), createDelay(duration));
+        switch (change) {
+          case NONE -> CompletableFuture.completedFuture(null);
+          case RESTART ->
+              runAtThirds(
+                  duration, () -> nodes.killNodes(lastWriter), () -> nodes.startNodes(lastWriter));
+          case ADD ->
+              runAtThirds(
+                  duration, () -> nodes.startNodes(lastWriter), () -> nodes.stopNodes(lastWriter));
+        };
     List<Long> lags = new ArrayList<>();
     observeUntil(production::isDone, producer, lags);
     isMeasuring = false;
     double seconds = (System.nanoTime() - startNanos) / 1e9;
+    long hotRecordCount = getFirstPartitionOffset() - startHotOffset;
     IngestCluster.Sample sample = cluster.takeSample().subtract(start);
     Futures.await(production);
     Futures.await(restart);
@@ -103,20 +136,55 @@ final class SteadyBenchmark {
     }
     double recordCount = producer.getRecordCount() - startCount;
     figures.addValue("Records a second", recordCount / seconds);
-    figures.addValue(
-        "Highest lag in records, first half", Collections.max(lags.subList(0, lags.size() / 2)));
-    figures.addValue(
-        "Highest lag in records, second half",
-        Collections.max(lags.subList(lags.size() / 2, lags.size())));
+    figures.addValue("Records a second committed from partition 0", hotRecordCount / seconds);
+    for (List<Long> period : Lists.partition(lags, Math.ceilDiv(lags.size(), LAG_PERIOD_COUNT))) {
+      figures.addValue("Mean lag in records, by fifth of the time", Stats.meanOf(period));
+      figures.addValue("Highest lag in records, by fifth of the time", Collections.max(period));
+    }
     addFreshness();
     addFiles(seconds);
-    if (!restartsWriter) {
+    if (change == WriterChange.NONE) {
       addWriterCosts(sample, recordCount);
+    } else {
+      addInterruptions();
     }
   }
 
-  private static Executor createDelay(Duration duration) {
-    return CompletableFuture.delayedExecutor(duration.toMillis() / 3, TimeUnit.MILLISECONDS);
+  private long getFirstPartitionOffset() {
+    SourcePosition position = cluster.readTable(tableId, TableSnapshot::getSourcePositions).get(0);
+    return position == null ? 0 : position.nextOffset();
+  }
+
+  private static CompletableFuture<Void> runAtThirds(
+      Duration duration, Runnable first, Runnable second) {
+    Executor delay =
+        CompletableFuture.delayedExecutor(duration.toMillis() / 3, TimeUnit.MILLISECONDS);
+    return CompletableFuture.runAsync(first, delay).thenRunAsync(second, delay);
+  }
+
+  private void observeAssignment() {
+    List<List<String>> current =
+        assignment.read().value() instanceof Assignment found ? found.listWriterIds() : List.of();
+    for (int partition = 0; isMeasuring && partition < writerIds.size(); partition++) {
+      if (!current.get(partition).equals(writerIds.get(partition))) {
+        movedPartitions.add(partition);
+      }
+    }
+    writerIds = current;
+  }
+
+  private void addInterruptions() {
+    figures.addValue("Partitions that moved", movedPartitions.size());
+    for (boolean hasMoved : new boolean[] {false, true}) {
+      figures.addValue(
+          "Freshness maximum in seconds, partitions that " + (hasMoved ? "moved" : "stayed"),
+          IntStream.range(0, delaysByPartition.size())
+              .filter(partition -> movedPartitions.contains(partition) == hasMoved)
+              .boxed()
+              .flatMap(partition -> delaysByPartition.get(partition).stream())
+              .max(Double::compare)
+              .orElse(Double.NaN));
+    }
   }
 
   private void recordAcknowledgement(int partition, long offset) {
@@ -143,6 +211,11 @@ final class SteadyBenchmark {
                   .add((nowMillis - probes.remove().acknowledgedMillis()) / 1e3);
             }
           });
+      observeAssignment();
+      if (System.nanoTime() - nextTrimNanos >= 0) {
+        nextTrimNanos = System.nanoTime() + TRIM_INTERVAL.toNanos();
+        cluster.trimTopic(tableId);
+      }
       if (isLast) {
         return;
       }
@@ -193,10 +266,8 @@ final class SteadyBenchmark {
     figures.addValue(
         "Largest file in MiB",
         createdFiles.stream().mapToLong(DataFile::sizeBytes).max().orElse(0) / (double) (1 << 20));
-    Assignment assignment = Assignment.openProperty(cluster.getCatalog(), tableId).read().value();
     figures.addValue(
-        "Striped partitions at the end",
-        assignment == null ? 0 : assignment.stripesByPartition().size());
+        "Striped partitions at the end", writerIds.stream().filter(ids -> ids.size() > 1).count());
   }
 
   private void addWriterCosts(IngestCluster.Sample sample, double recordCount) {
@@ -209,6 +280,14 @@ final class SteadyBenchmark {
                         .getOrDefault(nodeId, Map.of())
                         .getOrDefault(IngestCluster.Sample.CPU_SECONDS, 0.0))
             .summaryStatistics();
+    for (String nodeId : cluster.getWriterIds()) {
+      figures.addValue(
+          "CPU seconds, by writer",
+          sample
+              .valuesByNode()
+              .getOrDefault(nodeId, Map.of())
+              .getOrDefault(IngestCluster.Sample.CPU_SECONDS, 0.0));
+    }
     figures.addValue("Records a writer core-second", recordCount / cpuSeconds.getSum());
     figures.addValue(
         "Records a Kafka core-second",

@@ -107,6 +107,11 @@ public record ResourcePlan(Set<Role> roles, int coreCount, long memoryBytes) {
     if (roles.contains(Role.QUERY) || roles.contains(Role.WRITER)) {
       options.add("-XX:+UseTransparentHugePages");
     }
+    if (roles.equals(Set.of(Role.WRITER))) {
+      // Buffered rows outlive a young collection, so survivor spaces only copy them again.
+      options.addAll(
+          List.of("-XX:+AlwaysTenure", "-XX:SurvivorRatio=1000", "-XX:-UseAdaptiveSizePolicy"));
+    }
     if (coreCount == 1 && heapBytes <= 3 * GIB) {
       options.add("-XX:+UseSerialGC");
     } else if (roles.equals(Set.of(Role.WRITER))) {
