@@ -26,9 +26,12 @@ import java.util.stream.IntStream;
 /** Runs one {@link MergeTask} on the calling thread. */
 final class MergeRunner {
   /**
-   * The decoded size of the rows that are sorted at once; one column of them fits the CPU cache.
+   * The decoded size of the rows that are sorted at once. A smaller chunk stays in the CPU cache,
+   * but the end of each chunk cuts one page of every input.
    */
-  private static final long MAX_CHUNK_BYTES = 32 << 20;
+  private static final long CHUNK_BYTES_PER_INPUT = 256 << 10;
+
+  private static final long MIN_CHUNK_BYTES = 16 << 20;
 
   /**
    * One fetch from all inputs together is this part of the target size; two are in memory at a
@@ -72,7 +75,10 @@ final class MergeRunner {
     double inputBytes = inputs.stream().mapToDouble(Input::estimateBytes).sum();
     long rowCount = inputs.stream().mapToLong(input -> RowRange.countRows(input.pages)).sum();
 
-    long chunkBytes = Math.min(MAX_CHUNK_BYTES, task.targetFileBytes() / 3);
+    long chunkBytes =
+        Math.min(
+            Math.max(MIN_CHUNK_BYTES, CHUNK_BYTES_PER_INPUT * inputs.size()),
+            task.targetFileBytes() / 3);
     ChunkMerger merger =
         new ChunkMerger(
             task.schema(),

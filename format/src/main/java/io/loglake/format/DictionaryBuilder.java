@@ -106,18 +106,25 @@ final class DictionaryBuilder {
     int[] translation =
         translations.computeIfAbsent(source.dictionary(), DictionaryBuilder::createTranslation);
     int[] sourceCodes = source.codes();
-    for (int index = start; index < end; index++) {
-      // Every negative code is NULL, whose entry is the first.
-      int entry = (sourceCodes[index] | sourceCodes[index] >> 31) + 1;
-      int code = translation[entry];
-      if (code == UNTRANSLATED) {
-        code = findOrAdd(source.dictionary(), entry - 1);
-        if (isFull) {
-          return;
+    // A loop without calls and branches overlaps its cache misses.
+    lookUpCodes(translation, sourceCodes, start, codes, position, end - start);
+    for (int index = start; index < end && !isFull; index++) {
+      if (codes[position + index - start] == UNTRANSLATED) {
+        int sourceCode = sourceCodes[index];
+        if (translation[sourceCode + 1] == UNTRANSLATED) {
+          translation[sourceCode + 1] = findOrAdd(source.dictionary(), sourceCode);
         }
-        translation[entry] = code;
+        codes[position + index - start] = translation[sourceCode + 1];
       }
-      codes[position + index - start] = code;
+    }
+  }
+
+  private static void lookUpCodes(
+      int[] translation, int[] sourceCodes, int start, int[] codes, int position, int count) {
+    for (int index = 0; index < count; index++) {
+      // Every negative code is NULL, whose entry is the first.
+      int code = sourceCodes[start + index];
+      codes[position + index] = translation[(code | code >> 31) + 1];
     }
   }
 

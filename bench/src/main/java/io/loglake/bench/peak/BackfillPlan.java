@@ -23,7 +23,7 @@ final class BackfillPlan {
   private static final long MAX_FILE_ROWS = 4_000_000;
 
   /** Rows that are generated and sorted together. */
-  private static final long CHUNK_ROWS = 120_000;
+  private static final long CHUNK_ROWS = 65_000;
 
   /** The events of one bucket are all in memory, so its files are smaller. */
   private static final long SINGLE_BUCKET_FILE_ROWS = 2_300_000;
