@@ -396,27 +396,31 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
     if (!state.getHeader().isInitialized()) {
       awaitRead(BULK_TIMEOUT);
     }
-    Update update = tryCallRelay(CatalogProtocol.RELAY_POLL, Position.of(state), POLL_TIMEOUT);
-    if (update == null) {
+    String relayAddress = findRelayAddress();
+    if (relayAddress == null) {
       pollMember();
-    } else if (!applyUpdate(update)) {
-      // The relay lacks the next delta or follows another catalog.
-      relaySelector.recordFailure();
+      return;
+    }
+    Update update =
+        tryCall(relayAddress, CatalogProtocol.RELAY_POLL, Position.of(state), POLL_TIMEOUT);
+    if (update == null || !applyUpdate(update)) {
+      relaySelector.suspendRelay();
     }
   }
 
-  /** Returns null if this client has no relay or the call fails. */
-  private @Nullable Update tryCallRelay(RpcMethod method, Object request, Duration timeout) {
+  private @Nullable String findRelayAddress() {
     NodeInfo node = self;
-    String address =
-        node != null && node.roles().contains(Role.CATALOG)
-            ? null
-            : relaySelector.findRelayAddress(state.getNodes());
+    return node != null && node.roles().contains(Role.CATALOG)
+        ? null
+        : relaySelector.findRelayAddress(state.getNodes());
+  }
+
+  private @Nullable Update tryCall(
+      String address, RpcMethod method, Object request, Duration timeout) {
     try {
-      return address == null ? null : call(address, method, request, timeout, Update.class);
+      return call(address, method, request, timeout, Update.class);
     } catch (LogLakeException exception) {
-      LOGGER.debug("The relay failed: address={}, method={}", address, method.name(), exception);
-      relaySelector.recordFailure();
+      LOGGER.debug("The call failed: address={}, method={}", address, method.name(), exception);
       return null;
     }
   }
@@ -424,17 +428,16 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
   private void pollMember() {
     int index = pollIndex;
     pollIndex = (index + 1) % addresses.size();
+    // Followers learn of a commit only with the next entry. A suspended relay's group spares the
+    // leader.
+    String leader = leaderAddress;
+    String address = leader == null || relaySelector.isSuspended() ? addresses.get(index) : leader;
     Update update =
-        call(
-            addresses.get(index),
-            CatalogProtocol.POLL,
-            Position.of(state),
-            POLL_TIMEOUT,
-            Update.class);
+        call(address, CatalogProtocol.POLL, Position.of(state), POLL_TIMEOUT, Update.class);
     if (!update.latest().catalogId().equals(update.start().catalogId())) {
       throw new LogLakeException(
           ErrorCode.UNAVAILABLE,
-          "The catalog member has not loaded this catalog: address=" + addresses.get(index));
+          "The catalog member has not loaded this catalog: address=" + address);
     }
     if (!applyUpdate(update)) {
       awaitRead(BULK_TIMEOUT);
@@ -447,18 +450,21 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
   }
 
   private void sendHeartbeat() {
+    String relayAddress = isReady() ? findRelayAddress() : null;
     Update update =
-        isReady()
-            ? tryCallRelay(
+        relayAddress == null
+            ? null
+            : tryCall(
+                relayAddress,
                 CatalogProtocol.RELAY_HEARTBEAT,
                 createHeartbeat(),
-                heartbeatInterval.multipliedBy(2))
-            : null;
+                heartbeatInterval.multipliedBy(2));
     if (update == null) {
       reportToLeader(CatalogProtocol.HEARTBEAT, this::createHeartbeat);
     } else if (!applyUpdate(update)) {
       var _ = requestRead();
     }
+    relaySelector.recordHeartbeat(relayAddress != null && update == null);
   }
 
   private Heartbeat createHeartbeat() {

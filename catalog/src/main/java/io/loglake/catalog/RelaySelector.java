@@ -23,6 +23,7 @@ final class RelaySelector {
   private final String nodeId;
   private List<NodeInfo> lastNodes = List.of();
   private @Nullable String relayAddress;
+  private boolean hasLastHeartbeatBypassedRelay;
   private long retryNanos = System.nanoTime();
 
   RelaySelector(String nodeId) {
@@ -36,10 +37,25 @@ final class RelaySelector {
       lastNodes = nodes;
       relayAddress = selectRelay(nodeId, nodes).map(NodeInfo::rpcAddress).orElse(null);
     }
-    return System.nanoTime() - retryNanos < 0 ? null : relayAddress;
+    return isSuspended() ? null : relayAddress;
   }
 
-  synchronized void recordFailure() {
+  synchronized boolean isSuspended() {
+    return System.nanoTime() - retryNanos < 0;
+  }
+
+  /**
+   * Notes a heartbeat that reached the leader. One that had to bypass the relay is no fault of the
+   * relay if there was an election meanwhile, but two in a row are.
+   */
+  synchronized void recordHeartbeat(boolean hasBypassedRelay) {
+    if (hasBypassedRelay && hasLastHeartbeatBypassedRelay) {
+      suspendRelay();
+    }
+    hasLastHeartbeatBypassedRelay = hasBypassedRelay;
+  }
+
+  synchronized void suspendRelay() {
     retryNanos = System.nanoTime() + FAILURE_DELAY.toNanos();
   }
 

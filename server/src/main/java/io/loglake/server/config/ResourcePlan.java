@@ -102,6 +102,8 @@ public record ResourcePlan(Set<Role> roles, int coreCount, long memoryBytes) {
                 "-XX:MaxDirectMemorySize=" + directBytes / MIB + "m",
                 "-XX:ActiveProcessorCount=" + coreCount,
                 "-XX:+UseCompactObjectHeaders",
+                // Below this, loading classes starts full collections.
+                "-XX:MetaspaceSize=256m",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:+PerfDisableSharedMem"));
     if (roles.contains(Role.QUERY) || roles.contains(Role.WRITER)) {
