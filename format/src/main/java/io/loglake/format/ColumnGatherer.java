@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * in the chunks of a merge, is staged in input order.
  */
 final class ColumnGatherer {
-  private static final int BLOCK_BITS = 13;
+  private static final int BLOCK_BITS = 14;
   private static final int MAX_CACHED_ROW_COUNT = 1 << 18;
   private static final int CACHE_LINE_BYTES = 64;
   private static final long NULL_SPAN = -1;
@@ -146,12 +146,46 @@ final class ColumnGatherer {
       firstRow += slice.size();
       firstEntry += maps.offsets()[slice.size()] - maps.offsets()[0];
     }
+    if (keys instanceof DictionaryVector keyCodes
+        && values instanceof DictionaryVector valueCodes
+        && Math.max(keyCodes.dictionary().size(), valueCodes.dictionary().size())
+            <= Short.MAX_VALUE) {
+      return stageCodePairs(keyCodes, valueCodes);
+    }
     return (start, count) -> {
       int[] entries = listEntries(gatherSpans(start, count), count);
       return new MapVector(
           pageOffsets,
           keys.gather(entries, pageOffsets[count]),
           values.gather(entries, pageOffsets[count]),
+          pageNulls,
+          count);
+    };
+  }
+
+  /** Joins the two codes of each map entry, so that gathering it misses the cache only once. */
+  private StagedColumn stageCodePairs(DictionaryVector keys, DictionaryVector values) {
+    int[] pairs = new int[keys.size()];
+    int[] allKeyCodes = keys.codes();
+    int[] allValueCodes = values.codes();
+    for (int entry = 0; entry < keys.size(); entry++) {
+      pairs[entry] = allKeyCodes[entry] << Short.SIZE | (allValueCodes[entry] & 0xFFFF);
+    }
+    return (start, count) -> {
+      int[] keyCodes = listEntries(gatherSpans(start, count), count);
+      int entryCount = pageOffsets[count];
+      int[] valueCodes = new int[entryCount];
+      for (int entry = 0; entry < entryCount; entry++) {
+        keyCodes[entry] = pairs[keyCodes[entry]];
+      }
+      for (int entry = 0; entry < entryCount; entry++) {
+        valueCodes[entry] = (short) keyCodes[entry];
+        keyCodes[entry] >>= Short.SIZE;
+      }
+      return new MapVector(
+          pageOffsets,
+          new DictionaryVector(keyCodes, keys.dictionary(), entryCount),
+          new DictionaryVector(valueCodes, values.dictionary(), entryCount),
           pageNulls,
           count);
     };

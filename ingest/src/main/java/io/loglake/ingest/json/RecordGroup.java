@@ -9,10 +9,10 @@ import java.util.List;
  * overlaps them, and each loop has one field name and one type. See journal/ingest-hot-path.md.
  */
 final class RecordGroup {
-  static final int MAX_RECORD_COUNT = 64;
+  static final int MAX_RECORD_COUNT = 256;
 
-  /** The text of a group fits the level-1 CPU cache. */
-  static final int MAX_TEXT_BYTES = 32 << 10;
+  /** The text of a group fits the level-2 CPU cache. */
+  static final int MAX_TEXT_BYTES = 128 << 10;
 
   private final JsonScanner scanner = new JsonScanner();
   private final ValueReader valueReader;

@@ -9,6 +9,7 @@ import java.util.Arrays;
 final class ShortStringCache {
   static final int MISSING = -1;
 
+  private static final int MIN_SLOT_BITS = 10;
   private static final int MAX_SLOT_COUNT = 1 << 16;
   private static final int MIN_SLOTS_PER_ENTRY = 16;
   private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
@@ -19,9 +20,9 @@ final class ShortStringCache {
   private long[] keys = new long[2 * 16];
 
   /** Codes plus one; 0 in an empty slot. */
-  private short[] slots = new short[64];
+  private short[] slots = new short[1 << MIN_SLOT_BITS];
 
-  private int slotShift = Long.SIZE - 6;
+  private int slotShift = Long.SIZE - MIN_SLOT_BITS;
 
   /** The position after the first quote that the last call found. */
   int endPosition;
