@@ -36,13 +36,17 @@ class DataFileTest {
   private final MemoryObjectStore store = new MemoryObjectStore();
 
   static LongStream listSeeds() {
-    return LongStream.range(0, Long.getLong("seedCount", 24));
+    long seedCount = Long.getLong("seedCount", 24);
+    return LongStream.concat(
+        LongStream.range(0, seedCount),
+        LongStream.range(0, seedCount / 3).map(index -> RandomTable.FIRST_CLUSTERED_SEED + index));
   }
 
-  /** Writes level 0 in one call for even seeds, and level 1 in several for odd seeds. */
+  /** Writes clustered tables and those of even seeds in one call, and the others in several. */
   static EncodedFile writeFile(RandomTable table, long seed) {
-    if (seed % 2 == 0) {
-      return DataFileWriter.writeFile(table.schema, 0, "file", table.batches);
+    if (table.isClustered || seed % 2 == 0) {
+      return DataFileWriter.writeFile(
+          table.schema, table.isClustered ? 2 : 0, "file", table.batches);
     }
     DataFileWriter writer = new DataFileWriter(table.schema, 1);
     Random random = new Random(seed);
@@ -59,6 +63,9 @@ class DataFileTest {
   }
 
   static RandomTable createTable(long seed) {
+    if (seed >= RandomTable.FIRST_CLUSTERED_SEED) {
+      return new RandomTable(seed, 17_000);
+    }
     return new RandomTable(seed, List.of(1, 129, 4097, 9000, 24_000).get((int) (seed % 5)));
   }
 

@@ -23,6 +23,8 @@ import java.util.stream.IntStream;
 
 /** A seeded table with a random schema, value distributions and batch boundaries. */
 final class RandomTable {
+  static final long FIRST_CLUSTERED_SEED = 1_000_000;
+
   private static final List<DataType> TYPES =
       List.of(
           DataType.BOOLEAN,
@@ -45,9 +47,16 @@ final class RandomTable {
   /** All rows in the table's order, sorted independently of {@link RowSorter}. */
   final List<List<Object>> sortedRows = new ArrayList<>();
 
+  /**
+   * Whether one key fills whole pages, other keys have short runs of rows, some columns are
+   * constant for each key, and all text of a column has one prefix.
+   */
+  final boolean isClustered;
+
   private final Random random;
 
   RandomTable(long seed, int rowCount) {
+    isClustered = seed >= FIRST_CLUSTERED_SEED;
     random = new Random(seed * 0x9E3779B97F4A7C15L);
     List<Column> columns = new ArrayList<>();
     columns.add(
@@ -69,6 +78,9 @@ final class RandomTable {
     for (long row = 0; row < rowCount; row++) {
       List<Object> values = new ArrayList<>();
       generators.forEach(generator -> values.add(generator.get()));
+      if (isClustered) {
+        clusterRow(values, rowCount, seed);
+      }
       values.set(schema.getColumnIndex(Column.SOURCE_OFFSET.fieldId()), rowCount - row);
       sortedRows.add(values);
     }
@@ -99,6 +111,18 @@ final class RandomTable {
             .thenComparingLong(RandomTable::getTime)
             .thenComparingLong(row -> (Long) row.get(row.size() - 3))
             .thenComparingLong(row -> (Long) row.get(row.size() - 2)));
+  }
+
+  /** Copies the key, and the values of every other column, from one of the first rows. */
+  private void clusterRow(List<Object> values, int rowCount, long seed) {
+    int keyCount = rowCount / 12;
+    if (sortedRows.size() > keyCount) {
+      List<Object> source = sortedRows.get(random.nextBoolean() ? 0 : random.nextInt(keyCount));
+      values.set(0, source.getFirst());
+      for (int index = 2 + (int) (seed % 2); index < 2 + TYPES.size(); index += 2) {
+        values.set(index, source.get(index));
+      }
+    }
   }
 
   static long getTime(List<Object> row) {
@@ -139,7 +163,7 @@ final class RandomTable {
     Supplier<String> text =
         () -> {
           long number = numbers.getAsLong();
-          return number % 7 == 3 ? "" : prefix + number;
+          return number % 7 == 3 && !isClustered ? "" : prefix + number;
         };
     return () ->
         random.nextDouble() < nullShare
