@@ -146,7 +146,8 @@ final class RandomWorkload {
                 "campaign", "in", random.nextLong(32), random.nextLong(32), random.nextLong(40)),
             plans.compare("category", pick("=", "<", ">"), random.nextLong(1500)),
             plans.compare("kind", pick("=", "<>"), pick("view", "buy", "absent")),
-            Plans.call(pick("is_null", "is_not_null"), plans.column(pick("campaign", "kind"))),
+            Plans.call("is_null", plans.column(pick("campaign", "kind"))),
+            Plans.call("not", Plans.call("is_null", plans.column(pick("campaign", "kind")))),
             Plans.call(
                 "or",
                 Plans.call("is_null", plans.column("device")),

@@ -197,6 +197,11 @@ public final class ScanBenchmark {
       shapes.put("channel/" + group, conjuncts -> createReport(conjuncts, "channel", group));
     }
     shapes.put("top", conjuncts -> createReport(conjuncts, null, "campaign_id"));
+    for (String condition : List.of("campaign_id", "channel")) {
+      shapes.put(
+          "dense/" + condition,
+          conjuncts -> createReport(conjuncts, condition, draw(campaignGroups), "duration_ms"));
+    }
     for (int minutes : new int[] {1, 5, 30}) {
       shapes.put(
           "funnel/" + minutes + "min", conjuncts -> createFunnel(conjuncts, minutes, null, null));
@@ -240,9 +245,14 @@ public final class ScanBenchmark {
   }
 
   private PlanNode createReport(List<Expression> conjuncts, String condition, String group) {
+    return createReport(conjuncts, condition, group, "amount");
+  }
+
+  private PlanNode createReport(
+      List<Expression> conjuncts, String condition, String group, String measure) {
     conjuncts.add(
         condition == null
-            ? Plans.call("is_not_null", plans.column(group))
+            ? Plans.call("not", Plans.call("is_null", plans.column(group)))
             : drawCondition(condition, condition.equals("channel") ? 1 : random.nextInt(1, 6)));
     Expression groupKey =
         group.equals("minute")
@@ -252,7 +262,7 @@ public final class ScanBenchmark {
       return Plans.aggregate(
           plans.scan(conjuncts),
           List.of(groupKey, plans.column("user_id")),
-          List.of(Measure.of("count"), Measure.of("sum", plans.column("amount"))));
+          List.of(Measure.of("count"), Measure.of("sum", plans.column(measure))));
     }
     return Plans.aggregate(
         plans.scan(conjuncts),
@@ -260,7 +270,7 @@ public final class ScanBenchmark {
         List.of(
             Measure.of("count"),
             new Measure("count", true, List.of(plans.column("user_id")), null),
-            Measure.of("sum", plans.column("amount"))));
+            Measure.of("sum", plans.column(measure))));
   }
 
   private PlanNode createFunnel(

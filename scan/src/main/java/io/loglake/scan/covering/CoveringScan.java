@@ -44,38 +44,40 @@ public final class CoveringScan {
     }
     EntryGroups.Reader groups = query.groups.bind(index);
     EntryValues[] values = new EntryValues[query.valueColumns.size()];
-    Arrays.setAll(values, column -> new EntryValues(index, query.valueColumns.get(column)));
-    long[] valueGroups = new long[values.length];
-    Arrays.setAll(valueGroups, column -> groups.findValueGroups(values[column]));
+    Arrays.setAll(
+        values, column -> EntryValues.open(index, query.valueColumns.get(column), groups));
     int sum = 0;
     for (int bound = 0; bound < listCount; bound += 2) {
       int entry = index.getFirstEntry(lists[bound]);
-      sum += index.getLength(entry) + groups.loadEntry(entry);
+      sum += index.getLength(entry) + index.getSource(entry) + groups.loadEntry(entry);
       for (EntryValues column : values) {
-        sum += column.getEntry(column.getFirstValue(lists[bound]));
+        sum += column.loadList(lists[bound]);
       }
     }
     Prefetcher.keepLoads(sum);
     batch.bind(index, query.times);
-    int[] nextValues = new int[values.length];
     for (int bound = 0; bound < listCount; bound += 2) {
+      addLists(index, lists[bound], lists[bound + 1], groups, values);
+    }
+  }
+
+  private void addLists(
+      CoveringIndex index,
+      int firstList,
+      int endList,
+      EntryGroups.Reader groups,
+      EntryValues[] values) {
+    for (EntryValues column : values) {
+      column.startLists(firstList, endList);
+    }
+    for (int from = index.getFirstEntry(firstList), end = index.getFirstEntry(endList);
+        from < end;
+        from += EntryBatch.CAPACITY) {
+      batch.clipEntries(index, from, Math.min(end, from + EntryBatch.CAPACITY));
+      groups.describeEntries(batch, slices);
+      slices.addBatch(batch);
       for (int column = 0; column < values.length; column++) {
-        nextValues[column] = values[column].getFirstValue(lists[bound]);
-        getValueList(column)
-            .reserveValues(values[column].getFirstValue(lists[bound + 1]) - nextValues[column]);
-      }
-      for (int from = index.getFirstEntry(lists[bound]),
-              end = index.getFirstEntry(lists[bound + 1]);
-          from < end;
-          from += EntryBatch.CAPACITY) {
-        batch.clipEntries(index, from, Math.min(end, from + EntryBatch.CAPACITY));
-        groups.describeEntries(batch, slices);
-        slices.addBatch(batch);
-        for (int column = 0; column < values.length; column++) {
-          nextValues[column] =
-              values[column].addValues(
-                  nextValues[column], batch, slices, valueGroups[column], valueLists.get(column));
-        }
+        values[column].addValues(batch, slices, getValueList(column));
       }
     }
   }

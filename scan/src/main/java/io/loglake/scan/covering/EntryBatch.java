@@ -57,6 +57,7 @@ final class EntryBatch {
   void clipEntries(CoveringIndex index, int from, int to) {
     firstEntry = from;
     count = to - from;
+    index.loadEntries(from, count);
     int low = lowMark;
     int high = highMark;
     int undecidedCount = 0;
@@ -106,7 +107,6 @@ final class EntryBatch {
 
   private void clipRuns(SegmentReader reader, int runCount) {
     Runs segmentRuns = reader.getRuns();
-    segmentRuns.prefetchRuns(runs, 0, runCount, prefetcher);
     int[] counts = search.countEarlierRows(reader, runs, runCount, range.minMillis());
     for (int item = 0; item < runCount; item++) {
       starts[positions[item]] = counts[item];

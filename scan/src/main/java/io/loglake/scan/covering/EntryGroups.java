@@ -30,7 +30,7 @@ public interface EntryGroups {
      * Returns the address of a 16-bit number per value that is its group plus {@link
      * Slices#groupBase}, or 0 if the slices tell the group of each row.
      */
-    long findValueGroups(EntryValues values) {
+    long findValueGroups(SparseValues values) {
       return 0;
     }
   }

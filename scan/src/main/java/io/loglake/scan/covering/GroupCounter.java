@@ -141,9 +141,10 @@ final class GroupCounter {
         ordinals.add(ordinal);
       }
       for (int item = firstSlice; item < index; item++) {
-        if (Slices.getKind(items[item]) == Slices.VALUE) {
-          int[] groups = valueLists.get(Slices.getLength(items[item])).groups;
-          groups[Slices.getTarget(items[item])] = stamps[groups[Slices.getTarget(items[item])]];
+        if (Slices.getKind(items[item]) == Slices.VALUES) {
+          valueLists
+              .get(Slices.getLength(items[item]))
+              .mapGroups(Slices.getTarget(items[item]), stamps);
         }
       }
       for (int item = 0; item < count; item++) {

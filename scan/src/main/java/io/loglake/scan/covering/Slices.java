@@ -4,7 +4,7 @@ import io.loglake.scan.KernelDeclinedException;
 import java.util.Arrays;
 
 /**
- * The selected rows of one shard, as slices. A slice is rows of one key, or one value to aggregate,
+ * The selected rows of one shard, as slices. A slice is rows of one key, or values to aggregate,
  * packed into a word: its kind, key ordinal, target and length. Sorting the slices by key makes all
  * rows of a key adjacent, whichever segments they are from.
  */
@@ -18,8 +18,10 @@ final class Slices {
   /** {@link #groups} has {@code length} pairs of a group and its row count, from {@code target}. */
   static final int COUNTED_GROUPS = 2;
 
-  /** Value number {@code target} of the {@link ValueList} whose index is {@code length}. */
-  static final int VALUE = 3;
+  /**
+   * The key's adjacent values from {@code target} in the {@link ValueList} number {@code length}.
+   */
+  static final int VALUES = 3;
 
   static final int ORDINAL_LIMIT = 1 << 22;
   private static final int TARGET_LIMIT = 1 << 24;
@@ -80,11 +82,32 @@ final class Slices {
     }
   }
 
-  /** Adds a slice for each of the values of {@code column}. */
+  /** Adds a slice for each sequence of {@code values} that has one key. */
   void addValues(int column, ValueList values) {
-    reserveItems(values.count);
     for (int value = 0; value < values.count; value++) {
-      items[count++] = createSlice(VALUE, values.ordinals[value], value, column);
+      if (value == 0 || values.ordinals[value] != values.ordinals[value - 1]) {
+        reserveItems(1);
+        items[count++] = createSlice(VALUES, values.ordinals[value], value, column);
+      }
+    }
+  }
+
+  /** Writes the group of each row of {@code slice} to {@code target}, from {@code position}. */
+  void readGroups(long slice, int[] target, int position) {
+    int first = getTarget(slice);
+    int length = getLength(slice);
+    if (getKind(slice) == ONE_GROUP) {
+      Arrays.fill(target, position, position + length, first);
+    } else if (getKind(slice) == ROW_GROUPS) {
+      for (int offset = 0; offset < length; offset++) {
+        target[position + offset] = groups[first + offset];
+      }
+    } else {
+      for (int pair = first; pair < first + 2 * length; pair += 2) {
+        int end = position + groups[pair + 1];
+        Arrays.fill(target, position, end, (char) (groups[pair] - groupBase));
+        position = end;
+      }
     }
   }
 

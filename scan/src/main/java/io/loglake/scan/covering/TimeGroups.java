@@ -4,6 +4,7 @@ import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.CodeMatcher;
 import io.loglake.cache.block.NativeMemory;
+import io.loglake.cache.block.Prefetcher;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.column.TimeColumn;
 import io.loglake.core.table.TimeRange;
@@ -125,6 +126,7 @@ public final class TimeGroups implements EntryGroups {
 
     @Override
     void describeEntries(EntryBatch batch, Slices slices) {
+      Prefetcher.loadRange(firstPieces + 4L * batch.firstEntry, 4L * batch.count);
       int firstPiece = getFirstPiece(batch.firstEntry);
       int elementCount = 2 * (getFirstPiece(batch.firstEntry + batch.count) - firstPiece);
       slices.reserveGroups(elementCount);
@@ -174,13 +176,13 @@ public final class TimeGroups implements EntryGroups {
     }
 
     @Override
-    long findValueGroups(EntryValues values) {
+    long findValueGroups(SparseValues values) {
       return index
           .getPart(new ValueBinsName(bins, values.fieldId), () -> buildValueBins(values))
           .getSection(0);
     }
 
-    private Block buildValueBins(EntryValues values) {
+    private Block buildValueBins(SparseValues values) {
       char[] valueBins = new char[values.valueCount];
       for (int value = 0, entry = -1, piece = 0, start = 0; value < valueBins.length; value++) {
         if (values.getEntry(value) != entry) {

@@ -25,6 +25,15 @@ public final class ValueList {
     }
   }
 
+  /** Replaces the groups of {@code firstValue} and the values of the same key that follow it. */
+  void mapGroups(int firstValue, int[] targetByGroup) {
+    for (int value = firstValue;
+        value < count && ordinals[value] == ordinals[firstValue];
+        value++) {
+      groups[value] = targetByGroup[groups[value]];
+    }
+  }
+
   long getSizeBytes() {
     return 16L * values.length;
   }

@@ -140,8 +140,10 @@ public final class Condition {
    */
   public int @Nullable [] findCodeRanges() {
     if (predicate instanceof Call call
-        && call.function().equals("is_not_null")
-        && isColumn(call.arguments().getFirst(), 0)) {
+        && call.function().equals("not")
+        && call.arguments().getFirst() instanceof Call negated
+        && negated.function().equals("is_null")
+        && isColumn(negated.arguments().getFirst(), 0)) {
       return new int[] {ValueDictionary.NULL_CODE + 1, getDictionary().getCodeLimit()};
     }
     CodeFilters.CodeSet codeSet = findCodes();

@@ -1,14 +1,17 @@
 package io.loglake.scan.filter;
 
 import io.loglake.cache.SegmentReader;
+import io.loglake.cache.block.Prefetcher;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.column.TimeColumn;
 
 /** Searches a batch of runs for a time in lockstep, so that their cache misses overlap. */
 public final class TimeSearch {
   private static final int HEAD_ROWS = 4;
+  private static final int ROUNDS_PER_COMPACTION = 2;
 
   private final boolean expectsLateRows;
+  private final Prefetcher prefetcher = new Prefetcher();
   private final int[] counts;
 
   /** Per unfinished search: its index in the batch, its time offset, and the rows that are left. */
@@ -38,8 +41,8 @@ public final class TimeSearch {
   public int[] countEarlierRows(
       SegmentReader reader, int[] someRuns, int runCount, long timeMillis) {
     Runs runs = reader.getRuns();
+    runs.prefetchRuns(someRuns, 0, runCount, prefetcher);
     int count = 0;
-    int allLengths = 0;
     for (int item = 0; item < runCount; item++) {
       int run = someRuns[item];
       long minTime = runs.getMinTime(run);
@@ -50,24 +53,44 @@ public final class TimeSearch {
       targets[count] = (int) (timeMillis - minTime);
       firstRows[count] = runs.getStart(run);
       lengths[count] = length;
-      allLengths |= length - 1;
       count += minTime < timeMillis & !isEarlier ? 1 : 0;
     }
     if (count > 0) {
       TimeColumn times = reader.getTimes();
-      for (int index = 0; index < count && expectsLateRows; index++) {
-        int headRows = Math.min(HEAD_ROWS, lengths[index]);
-        int isLater = (times.getOffset(firstRows[index] + headRows - 1) - targets[index]) >> 31;
-        lengths[index] = headRows + ((lengths[index] - headRows) & isLater);
+      if (expectsLateRows) {
+        narrowToHeads(times, count);
       }
-      for (; allLengths != 0; allLengths >>>= 1) {
-        halveRanges(times, count);
-      }
-      for (int index = 0; index < count; index++) {
-        counts[items[index]] = firstRows[index] - runs.getStart(someRuns[items[index]]);
+      while (count > 0) {
+        for (int round = 0; round < ROUNDS_PER_COMPACTION; round++) {
+          halveRanges(times, count);
+        }
+        count = removeFinished(runs, someRuns, count);
       }
     }
     return counts;
+  }
+
+  private void narrowToHeads(TimeColumn times, int count) {
+    times.loadRows(firstRows, count, 0, prefetcher);
+    for (int index = 0; index < count; index++) {
+      int headRows = Math.min(HEAD_ROWS, lengths[index]);
+      int isLater = (times.getOffset(firstRows[index] + headRows - 1) - targets[index]) >> 31;
+      lengths[index] = headRows + ((lengths[index] - headRows) & isLater);
+    }
+  }
+
+  private int removeFinished(Runs runs, int[] someRuns, int count) {
+    int remainingCount = 0;
+    for (int index = 0; index < count; index++) {
+      int length = lengths[index];
+      counts[items[index]] = firstRows[index] - runs.getStart(someRuns[items[index]]);
+      items[remainingCount] = items[index];
+      targets[remainingCount] = targets[index];
+      firstRows[remainingCount] = firstRows[index];
+      lengths[remainingCount] = length;
+      remainingCount += (1 - length) >>> 31;
+    }
+    return remainingCount;
   }
 
   /** Each range has the first row at or after its target. A range of one row stays as it is. */

@@ -1,0 +1,230 @@
+package io.loglake.scan.covering;
+
+import io.loglake.cache.SegmentReader;
+import io.loglake.cache.block.Block;
+import io.loglake.cache.block.NativeMemory;
+import io.loglake.cache.block.Prefetcher;
+import io.loglake.cache.column.CachedColumn;
+import io.loglake.cache.column.RowRanges;
+import io.loglake.cache.column.Runs;
+import io.loglake.core.table.Column;
+import io.loglake.core.vector.LongVector;
+import io.loglake.scan.filter.Bitmaps;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The non-NULL values of a mostly NULL column in the order of a {@link CoveringIndex}. Each has its
+ * entry and its offset in that entry.
+ */
+final class SparseValues implements EntryValues {
+  private static final int MIN_ROWS_PER_VALUE = 8;
+  private static final int CHUNK_ROWS = 16_384;
+  private static final int POSITION_BYTES = Integer.BYTES + Character.BYTES;
+
+  final int fieldId;
+  final int valueCount;
+  private final long listStarts;
+  private final long records;
+  private final int width;
+  private final long base;
+
+  /** The result of {@link EntryGroups.Reader#findValueGroups}. */
+  private long valueGroups;
+
+  private int nextValue;
+  private int endValue;
+
+  private record ValuesName(int fieldId) {}
+
+  private SparseValues(Block block, int fieldId) {
+    this.fieldId = fieldId;
+    width = (int) block.getHeader(0);
+    base = block.getHeader(1);
+    valueCount = (int) block.getHeader(2);
+    listStarts = block.getSection(0);
+    records = block.getSection(1);
+  }
+
+  /** Returns null if {@code column} has too many values. */
+  static @Nullable SparseValues tryOpen(
+      CoveringIndex index, Column column, EntryGroups.Reader groups) {
+    Block block = index.getPart(new ValuesName(column.fieldId()), () -> buildBlock(index, column));
+    if (block.getSizeBytes() == 0) {
+      return null;
+    }
+    SparseValues values = new SparseValues(block, column.fieldId());
+    values.valueGroups = groups.findValueGroups(values);
+    return values;
+  }
+
+  @Override
+  public int loadList(int list) {
+    return getEntry(NativeMemory.getInt(listStarts, list));
+  }
+
+  @Override
+  public void startLists(int firstList, int endList) {
+    nextValue = NativeMemory.getInt(listStarts, firstList);
+    endValue = NativeMemory.getInt(listStarts, endList);
+  }
+
+  /**
+   * Returns the entry of {@code value}, and a larger number than any entry after the last value.
+   */
+  int getEntry(int value) {
+    return NativeMemory.getInt(records + (long) (POSITION_BYTES + width) * value, 0);
+  }
+
+  int getOffset(int value) {
+    return NativeMemory.getUnsignedShort(records + (long) (POSITION_BYTES + width) * value, 2);
+  }
+
+  @Override
+  public void addValues(EntryBatch batch, Slices slices, ValueList target) {
+    int from = target.count;
+    target.reserveValues(endValue - nextValue);
+    int recordBytes = POSITION_BYTES + width;
+    Prefetcher.loadRange(
+        records + (long) recordBytes * nextValue,
+        (long) recordBytes * Math.min(endValue - nextValue, 2 * batch.count));
+    selectValues(batch, target);
+    findGroups(batch.slices, slices, target, from);
+    long[] values = target.values;
+    for (int item = from; item < target.count; item++) {
+      values[item] =
+          base
+              + NativeMemory.getUnsigned(
+                  records + recordBytes * (values[item] >>> 32) + POSITION_BYTES, width, 0);
+    }
+  }
+
+  /** Lists each value as its number, its position in the batch and its offset in the slice. */
+  private void selectValues(EntryBatch batch, ValueList target) {
+    long[] selected = target.values;
+    int[] starts = batch.starts;
+    int[] lengths = batch.lengths;
+    int firstEntry = batch.firstEntry;
+    int entryCount = batch.count;
+    int count = target.count;
+    int recordBytes = POSITION_BYTES + width;
+    long address = records + (long) recordBytes * nextValue;
+    for (int value = nextValue; ; value++, address += recordBytes) {
+      long bits = NativeMemory.getLong(address, 0);
+      int position = (int) bits - firstEntry;
+      if (position >= entryCount) {
+        target.count = count;
+        nextValue = value;
+        return;
+      }
+      int offset = (char) (bits >>> 32) - starts[position];
+      selected[count] = (long) value << 32 | position << 16 | offset;
+      count += (~offset & (offset - lengths[position])) >>> 31;
+    }
+  }
+
+  private void findGroups(long[] batchSlices, Slices slices, ValueList target, int from) {
+    long[] selected = target.values;
+    int[] groups = target.groups;
+    int[] ordinals = target.ordinals;
+    int to = target.count;
+    for (int item = from; item < to; item++) {
+      long slice = batchSlices[(int) selected[item] >>> 16];
+      int group = Slices.getTarget(slice);
+      ordinals[item] = Slices.getOrdinal(slice);
+      groups[item] =
+          Slices.getKind(slice) == Slices.ROW_GROUPS
+              ? slices.groups[group + (char) selected[item]]
+              : group;
+    }
+    for (int item = from; item < to && valueGroups != 0; item++) {
+      groups[item] =
+          (char)
+              (NativeMemory.getUnsignedShort(valueGroups, selected[item] >>> 32)
+                  - slices.groupBase);
+    }
+  }
+
+  private static Block buildBlock(CoveringIndex index, Column column) {
+    RowValues rowValues = new RowValues(index.reader, column);
+    if (rowValues.isDense) {
+      return Block.create(new long[0]);
+    }
+    int width = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(rowValues.span | 1), Byte.SIZE);
+    ByteBuffer records =
+        ByteBuffer.allocate(Math.multiplyExact(POSITION_BYTES + width, rowValues.values.size() + 2))
+            .order(ByteOrder.LITTLE_ENDIAN);
+    IntArrayList listStarts = new IntArrayList();
+    int[] rows = index.createRowBuffer();
+    int count = 0;
+    for (int entry = 0; entry < index.entryCount; entry++) {
+      if (entry == index.getFirstEntry(listStarts.size())) {
+        listStarts.add(count);
+      }
+      for (int offset = 0, length = index.readRows(entry, rows); offset < length; offset++) {
+        if (Bitmaps.isSet(rowValues.nonNullRows, rows[offset])) {
+          int start = (POSITION_BYTES + width) * count++;
+          records.putInt(start, entry).putChar(start + Integer.BYTES, (char) offset);
+          records.putLong(start + POSITION_BYTES, rowValues.getValue(rows[offset]) - rowValues.min);
+        }
+      }
+    }
+    listStarts.add(count);
+    records.putInt((POSITION_BYTES + width) * count, Integer.MAX_VALUE);
+    return Block.create(
+        new long[] {width, rowValues.min, count},
+        MemorySegment.ofArray(listStarts.toIntArray()),
+        MemorySegment.ofBuffer(records.limit((POSITION_BYTES + width) * (count + 1))));
+  }
+
+  /** The non-NULL values of a column by row; incomplete if {@link #isDense}. */
+  private static final class RowValues {
+    final LongArrayList values = new LongArrayList();
+    final long[] nonNullRows;
+    final boolean isDense;
+    final long min;
+
+    /** The unsigned difference between the largest and the smallest value. */
+    final long span;
+
+    private final int[] firstValueByWord;
+
+    RowValues(SegmentReader reader, Column column) {
+      Runs runs = reader.getRuns();
+      CachedColumn source = reader.getColumn(column);
+      nonNullRows = Bitmaps.createEmpty(runs.getRowCount());
+      RowRanges ranges = new RowRanges();
+      int maxValueCount = runs.getRowCount() / MIN_ROWS_PER_VALUE;
+      for (int run = 0, row = 0;
+          run < runs.getRunCount() && values.size() <= maxValueCount;
+          ranges.clear()) {
+        for (; run < runs.getRunCount() && ranges.getRowCount() < CHUNK_ROWS; run++) {
+          ranges.addRange(run, 0, runs.getLength(run));
+        }
+        LongVector chunk = (LongVector) source.readValues(ranges);
+        for (int position = 0; position < chunk.size(); position++, row++) {
+          if (!chunk.isNull(position)) {
+            Bitmaps.setBit(nonNullRows, row);
+            values.add(chunk.values()[position]);
+          }
+        }
+      }
+      isDense = values.size() > maxValueCount;
+      firstValueByWord = new int[nonNullRows.length + 1];
+      for (int word = 0; word < nonNullRows.length; word++) {
+        firstValueByWord[word + 1] = firstValueByWord[word] + Long.bitCount(nonNullRows[word]);
+      }
+      min = values.longStream().min().orElse(0);
+      span = values.longStream().max().orElse(0) - min;
+    }
+
+    long getValue(int row) {
+      return values.getLong(
+          firstValueByWord[row >>> 6] + Long.bitCount(nonNullRows[row >>> 6] & ~(-1L << row)));
+    }
+  }
+}
