@@ -6,7 +6,6 @@ import io.loglake.cache.SegmentReader;
 import io.loglake.cache.column.Runs;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.Shard;
-import io.loglake.core.table.TimeRange;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ColumnVector;
@@ -19,6 +18,7 @@ import io.loglake.scan.ScanTask.ShardReader;
 import io.loglake.scan.filter.Bitmaps;
 import io.loglake.scan.filter.BlockName;
 import io.loglake.scan.filter.Condition;
+import io.loglake.scan.filter.KeyFilter;
 import io.loglake.scan.filter.ScanFilter;
 import io.loglake.scan.filter.Selection;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -26,10 +26,10 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -42,15 +42,14 @@ import org.jspecify.annotations.Nullable;
 final class FunnelKernel {
   private static final String LEVEL_FUNCTION = "window_funnel";
   private static final String STEPS_FUNCTION = "window_funnel_steps";
-  private static final TimeRange NON_NULL_TIMES = new TimeRange(Long.MIN_VALUE + 1, Long.MAX_VALUE);
 
   /** Smaller segments are merged before an index repays its cost. */
   private static final int MIN_INDEXED_ROWS = 1 << 16;
 
-  private static final long OUTPUT_BYTES_PER_KEY = 48;
+  /** The index is read as a whole, which pays if one in this many runs is selected. */
+  private static final int MIN_INDEXED_SHARE = 128;
 
-  /** Longer than any span of valid times, and safe to subtract from one. */
-  private static final long MAX_WINDOW_MILLIS = 1L << 60;
+  private static final long OUTPUT_BYTES_PER_KEY = 48;
 
   private final ScanTask task;
   private final PlanNode.Aggregate aggregate;
@@ -60,7 +59,7 @@ final class FunnelKernel {
 
   private final DataType keyType;
   private final int keyPosition;
-  private final long windowMillis;
+  private final FunnelQuery query;
   private final List<List<Condition>> stepConditions;
 
   /** The WHERE conditions that every step implies. They only decide which keys exist. */
@@ -109,7 +108,9 @@ final class FunnelKernel {
     keyPosition = keyPositions[0];
     keyType = groupExpressions.remove(keyPosition).type();
     grouping = new Grouping(task, groupExpressions);
-    windowMillis = Math.min(window, MAX_WINDOW_MILLIS);
+    query =
+        FunnelQuery.create(
+            funnel.arguments().size() - 1, window, task.getTimes(), aggregate.calls().size() > 1);
     stepConditions =
         funnel.arguments().stream()
             .skip(1)
@@ -127,6 +128,7 @@ final class FunnelKernel {
     filterConditions =
         task.getConditions().stream()
             .filter(condition -> !impliedConditions.contains(condition))
+            .sorted(Comparator.comparing(condition -> !condition.isOnCodes()))
             .toList();
     isImpliedExactly =
         impliedConditions.size() == 1
@@ -162,11 +164,17 @@ final class FunnelKernel {
     LongArrayList levels = new LongArrayList();
     LongArrayList steps = new LongArrayList();
     computeShards(
-        (state, entity, group) -> {
-          codes.add(keyCodes.getOrdinalCode(state.getOrdinal(entity)));
-          groups.add(group);
-          levels.add(FunnelState.getLevel(state.states[entity]));
-          steps.add((int) state.states[entity]);
+        state -> {
+          for (int index = 0; index < state.entityCount; index++) {
+            int entity = state.entities[index];
+            long key = grouping.isEmpty() ? entity : state.keys[entity];
+            if (FunnelState.getRank(state.states[entity]) > 0) {
+              codes.add(keyCodes.getOrdinalCode((int) key));
+              groups.add(FunnelState.getGroup(key));
+              levels.add(FunnelState.getLevel(state.states[entity]));
+              steps.add((int) state.states[entity]);
+            }
+          }
         });
     List<ColumnVector> columns = grouping.decodeGroups(groups.toIntArray());
     columns.add(keyPosition, keyCodes.decodeCodes(codes.toIntArray()));
@@ -184,25 +192,24 @@ final class FunnelKernel {
 
   /** Returns the distinct rows of the aggregate's output with a NULL key, and then their counts. */
   Batch computeHistogram() {
-    int levelCount = stepConditions.size() + 1;
+    int rankCount = query.stepCount() + 2;
     LongArrayList counts = new LongArrayList();
     computeShards(
-        (state, entity, group) -> {
-          int cell = group * levelCount + FunnelState.getLevel(state.states[entity]);
-          if (cell >= counts.size()) {
-            counts.size(Math.multiplyExact(grouping.getGroupLimit(), levelCount));
-          }
-          counts.elements()[cell]++;
+        state -> {
+          counts.size(Math.multiplyExact(Math.max(1, grouping.getGroupLimit()), rankCount));
+          state.countRanks(!grouping.isEmpty(), rankCount, counts.elements());
         });
     int[] cells =
-        IntStream.range(0, counts.size()).filter(cell -> counts.getLong(cell) != 0).toArray();
+        IntStream.range(0, counts.size())
+            .filter(cell -> counts.getLong(cell) != 0 && cell % rankCount != 0)
+            .toArray();
     List<ColumnVector> columns =
-        grouping.decodeGroups(Arrays.stream(cells).map(cell -> cell / levelCount).toArray());
+        grouping.decodeGroups(Arrays.stream(cells).map(cell -> cell / rankCount).toArray());
     columns.add(
         keyPosition, Vectors.createVector(keyType, Collections.nCopies(cells.length, null)));
     columns.add(
         new LongVector(
-            Arrays.stream(cells).mapToLong(cell -> cell % levelCount).toArray(),
+            Arrays.stream(cells).mapToLong(cell -> cell % rankCount - 1).toArray(),
             null,
             cells.length));
     columns.add(
@@ -218,7 +225,7 @@ final class FunnelKernel {
         && conclusion.getValues().containsAll(premise.getValues());
   }
 
-  private void computeShards(EntityConsumer consumer) {
+  private void computeShards(Consumer<FunnelState> consumer) {
     List<Column> columns =
         Stream.concat(
                 grouping.getColumns(),
@@ -229,135 +236,93 @@ final class FunnelKernel {
             .distinct()
             .toList();
     task.table.recordUse(columns, task.context);
-    boolean isGrouped = !grouping.isEmpty();
-    FunnelState state = task.resources.takeFunnelState();
-    FunnelScan scan =
-        new FunnelScan(
-            state, stepConditions.size(), windowMillis, aggregate.calls().size() > 1, grouping);
+    FunnelScan scan = task.resources.takeFunnelScan();
     try (MemoryAccount memory = new MemoryAccount(task.context)) {
-      for (Shard shard : task.shards) {
-        try (ShardReader reader = task.openShard(shard, columns)) {
-          computeShard(
-              reader,
-              task.createFilter(shard).withConditions(filterConditions),
-              state,
-              scan,
-              memory);
-          task.recordFiles(reader);
-        }
-        for (int index = 0; index < state.entityCount; index++) {
-          int entity = state.entities[index];
-          if (state.states[entity] < 0) {
-            consumer.accept(state, entity, isGrouped ? state.groups[entity] : 0);
-          }
-        }
-      }
-    }
-    state.clear(0, 0);
-    task.resources.returnFunnelState(state);
-  }
-
-  private void computeShard(
-      ShardReader reader,
-      ScanFilter filter,
-      FunnelState state,
-      FunnelScan scan,
-      MemoryAccount memory) {
-    Map<SegmentReader, Selection> selections = new LinkedHashMap<>();
-    for (SegmentReader segment : reader.segments()) {
-      Selection selection = filter.selectRows(segment, task.context);
-      task.recordRows(segment, selection);
-      if (!selection.isEmpty()) {
-        selections.put(segment, selection);
-      }
-    }
-    mayBuildIndex = true;
-    KeyOrdinals ordinals = reader.view().getKeyOrdinals();
-    selections.forEach(
-        (segment, selection) -> {
-          ordinals.getRunOrdinals(segment);
-          if (keys != null) {
-            keys.bind(ordinals, segment, selection);
-          }
-        });
-    int groupedRunCount =
-        grouping.isEmpty()
-            ? 0
-            : selections.values().stream()
-                .mapToInt(selection -> Bitmaps.countBits(selection.getAnyRuns()))
-                .sum();
-    List<SegmentSteps> segments = new ArrayList<>();
-    IntArrayList recordEnds = new IntArrayList();
-    for (boolean skipsRows = true;
-        skipsRows || scan.mixedRuns.hasLostNeededEvents();
-        skipsRows = false) {
-      state.clear(ordinals.getLimit(), groupedRunCount);
-      scan.mixedRuns.startShard(skipsRows);
-      segments.clear();
-      recordEnds.clear();
-      selections.forEach(
-          (segment, selection) -> {
+      Runnable progressListener =
+          () -> {
             task.context.checkCanceled();
-            grouping.bind(ordinals, segment, selection);
-            FunnelScan.Input input = createInput(segment, selection, ordinals);
-            scan.addSegment(input);
-            segments.add(input.steps());
-            recordEnds.add(state.recordCount);
             memory.updateUsage(
-                state.getSizeBytes()
+                scan.getSizeBytes()
                     + grouping.getSizeBytes()
                     + (keys == null ? 0 : OUTPUT_BYTES_PER_KEY * keys.getCodeLimit()));
-          });
+          };
+      for (Shard shard : task.shards) {
+        try (ShardReader reader = task.openShard(shard, columns)) {
+          KeyOrdinals ordinals = reader.view().getKeyOrdinals();
+          ScanFilter filter = task.createFilter(shard);
+          mayBuildIndex = true;
+          for (SegmentReader segment : reader.segments()) {
+            addSegment(scan, segment, filter, ordinals);
+            progressListener.run();
+          }
+          scan.computeLevels(query, grouping, ordinals, progressListener);
+          task.recordFiles(reader);
+        }
+        consumer.accept(scan.state);
+        scan.clear();
+      }
     }
-    new FunnelSolver(state, segments, windowMillis, memory).resolveLevels(recordEnds);
+    task.resources.returnFunnelScan(scan);
   }
 
-  private FunnelScan.Input createInput(
-      SegmentReader segment, Selection selection, KeyOrdinals ordinals) {
-    Selection stepFilter =
-        task.getTimes().minMillis() > Long.MIN_VALUE
-            ? selection
-            : selection.restrictTimes(NON_NULL_TIMES, segment);
+  private void addSegment(
+      FunnelScan scan, SegmentReader reader, ScanFilter filter, KeyOrdinals ordinals) {
+    RunTimeFilter times = new RunTimeFilter(reader.getRuns(), query);
+    Selection selection = Selection.selectAll(reader.getRuns()).restrict(times);
+    if (filter.keys() != null) {
+      selection = selection.restrict(new KeyFilter(reader, filter.keys()));
+    }
+    selection = ScanFilter.restrict(selection.selectWholeRuns(), filterConditions, reader, task.context);
+    task.recordRows(reader, selection);
+    if (selection.isEmpty()) {
+      return;
+    }
+    if (keys != null) {
+      keys.bind(ordinals, reader, selection);
+    }
     Selection existence =
-        isImpliedExactly && stepFilter.equals(selection)
+        isImpliedExactly
             ? null
-            : ScanFilter.restrict(selection, impliedConditions, segment, task.context);
-    Runs runs = segment.getRuns();
-    boolean usesIndex =
-        !prefixNames.isEmpty()
-            && runs.getRowCount() >= Math.min(MIN_INDEXED_ROWS, task.table.getSegmentRows() / 4)
-            && Bitmaps.countBits(stepFilter.getAllRuns()) > runs.getRunCount() / Long.SIZE;
-    if (usesIndex && !prefixNames.stream().allMatch(name -> segment.findBlock(name) != null)) {
-      usesIndex = mayBuildIndex;
+            : ScanFilter.restrict(selection, impliedConditions, reader, task.context);
+    scan.addSegment(
+        bindSteps(reader, selection, existence),
+        times,
+        findIndex(reader, selection, scan.chunks),
+        grouping,
+        ordinals);
+  }
+
+  private @Nullable SpanIndex findIndex(
+      SegmentReader reader, Selection selection, FunnelChunks chunks) {
+    Runs runs = reader.getRuns();
+    if (prefixNames.isEmpty()
+        || runs.getRowCount() < Math.min(MIN_INDEXED_ROWS, task.table.getSegmentRows() / 4)
+        || Bitmaps.countBits(selection.getAllRuns()) <= runs.getRunCount() / MIN_INDEXED_SHARE) {
+      return null;
+    }
+    if (!prefixNames.stream().allMatch(name -> reader.findBlock(name) != null)) {
+      if (!mayBuildIndex || !reader.isIndexWorthBuilding()) {
+        return null;
+      }
       mayBuildIndex = false;
     }
-    SpanIndex index =
-        usesIndex
-            ? new SpanIndex(
-                segment,
-                prefixNames,
-                windowMillis,
-                Suppliers.memoize(() -> bindSteps(segment, Selection.selectAll(runs))))
-            : null;
-    return new FunnelScan.Input(
-        bindSteps(segment, stepFilter),
-        stepFilter,
-        existence,
-        index,
-        ordinals.getRunOrdinals(segment));
+    return new SpanIndex(
+        reader,
+        prefixNames,
+        query.windowMillis(),
+        Suppliers.memoize(() -> bindSteps(reader, Selection.selectAll(runs), null)),
+        chunks);
   }
 
-  private SegmentSteps bindSteps(SegmentReader segment, Selection filter) {
+  private FunnelSegment bindSteps(
+      SegmentReader reader, Selection filter, @Nullable Selection existence) {
     Selection candidates = filter.selectWholeRuns();
-    return new SegmentSteps(
-        segment,
+    return new FunnelSegment(
+        reader,
         filter,
+        existence,
         stepConditions.stream()
-            .map(conditions -> ScanFilter.restrict(candidates, conditions, segment, task.context))
+            .map(conditions -> ScanFilter.restrict(candidates, conditions, reader, task.context))
             .toArray(Selection[]::new));
-  }
-
-  private interface EntityConsumer {
-    void accept(FunnelState state, int entity, int group);
   }
 }

@@ -1,255 +1,242 @@
 package io.loglake.scan;
 
-import io.loglake.cache.block.Prefetcher;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import io.loglake.cache.column.Runs;
+import io.loglake.scan.filter.Bitmaps;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
-import java.util.List;
+import java.util.BitSet;
 
 /**
  * Finishes the entities whose best single run stays below the bound that their steps allow, by
- * searching for chains across runs and through ties.
+ * searching for chains across runs and through ties. Each round tries to raise every such entity by
+ * one level. A slot numbers an entity within a round, and a link is one of its records. Reused
+ * between shards.
  */
 final class FunnelSolver {
-  /** An entity with more runs is searched in sorted arrays rather than run by run. */
-  private static final int MAX_SEARCHED_RUNS = 64;
-
-  private static final int SAMPLE_GROWTH = 8;
-  private static final int BATCH_ENTITIES = 32;
-
   private final FunnelState state;
-  private final FunnelLinks links;
-  private final SegmentSteps[] segments;
-  private final long windowMillis;
-  private final MemoryAccount memory;
-  private final Prefetcher prefetcher = new Prefetcher();
+  private final FunnelRecords records;
+  private final FunnelChunks chunks;
+  private final ChainSearch search;
 
-  /** The current entity, its links, and a time after which no new chain of it ends. */
-  private int entity;
+  /** One more than the slot of each entity of this round, and otherwise 0. */
+  private int[] slotsByEntity = new int[0];
 
-  private int firstLink;
+  private int slotCount;
+  private int[] slotEntities = new int[0];
+  private int[] slotLevels = new int[0];
+
+  /** The times between which the rows of a chain to the next level must lie. */
+  private long[] slotMinTimes = new long[0];
+
+  private long[] slotMaxTimes = new long[0];
+
+  /** The steps of the links within those times, and their number; a link with ties counts twice. */
+  private int[] slotSteps = new int[0];
+
+  private int[] slotLinkCounts = new int[0];
+
   private int linkCount;
-  private long latestChainTime;
+  private int[] linkRecords = new int[0];
+  private int[] linkSlots = new int[0];
+  private int[] linkRuns = new int[0];
+  private int[] linkWeights = new int[0];
+  private long[] linkMinTimes = new long[0];
+  private long[] linkMaxTimes = new long[0];
 
-  private interface StepTimes {
-    /** Returns the last time of {@code step} up to {@code maxTime}, or {@code NO_TIME}. */
-    long findLatestTime(int step, long maxTime);
-  }
+  /** The links whose rows are read, and then their records. */
+  private int[] selectedLinks = new int[0];
 
-  FunnelSolver(
-      FunnelState state, List<SegmentSteps> segments, long windowMillis, MemoryAccount memory) {
+  FunnelSolver(FunnelState state, FunnelRecords records, FunnelChunks chunks) {
     this.state = state;
-    this.segments = segments.toArray(SegmentSteps[]::new);
-    this.windowMillis = windowMillis;
-    this.memory = memory;
-    links = state.links;
+    this.records = records;
+    this.chunks = chunks;
+    search = new ChainSearch(chunks);
   }
 
-  /** {@code recordEnds} holds the end of each segment's records. */
-  void resolveLevels(IntArrayList recordEnds) {
-    int unresolvedCount = links.collectLinks(state, segments, recordEnds, prefetcher);
-    int[] batch = new int[BATCH_ENTITIES];
-    for (int index = 0, size = 0; index < unresolvedCount; index++) {
-      openEntity(index);
-      if (needsSortedTimes()) {
-        searchSortedTimes();
-      } else if (linkCount > 1 || links.hasTies(firstLink)) {
-        long candidates = findCandidates();
-        batch[size] = index;
-        size += candidates == 0 ? 0 : 1;
-        prefetchLinks(candidates);
+  /** Adds the entities whose search takes too long to {@code unfinishedEntities}. */
+  void resolveLevels(FunnelQuery query, BitSet unfinishedEntities, Runnable progressListener) {
+    slotsByEntity = IntArrays.grow(slotsByEntity, state.states.length, 0);
+    slotEntities = IntArrays.grow(slotEntities, state.entityCount + 1, 0);
+    collectSlots(state.entities, state.entityCount);
+    linkRecords = IntArrays.grow(linkRecords, records.count + 1, 0);
+    for (boolean isFirst = true; slotCount > 0; isFirst = false) {
+      collectLinks(isFirst);
+      readLinks();
+      findTimeBounds(query);
+      readChunks(query, selectLinks());
+      progressListener.run();
+      search.findChains(query, slotLevels, slotLinkCounts, slotCount);
+      search.listUnfinishedSlots().forEach(slot -> unfinishedEntities.set(slotEntities[slot]));
+      int raisedCount = 0;
+      for (int slot = 0; slot < slotCount; slot++) {
+        int hasChain = search.hasChain(slot);
+        state.states[slotEntities[slot]] |= FunnelState.encodeRank(slotLevels[slot] + 1 + hasChain);
+        slotEntities[raisedCount] = slotEntities[slot];
+        raisedCount += hasChain;
       }
-      if (size == BATCH_ENTITIES || index == unresolvedCount - 1) {
-        prefetcher.loadLines();
-        while (size > 0) {
-          openEntity(batch[--size]);
-          searchRuns();
-        }
+      collectSlots(slotEntities, raisedCount);
+    }
+  }
+
+  /** Gives a slot to those of {@code entities[0..count)} that are undecided. */
+  private void collectSlots(int[] entities, int count) {
+    int[] target = slotEntities;
+    long[] states = state.states;
+    int size = 0;
+    for (int index = 0; index < count; index++) {
+      int entity = entities[index];
+      target[size] = entity;
+      size += FunnelState.isUndecided(states[entity]);
+    }
+    slotCount = size;
+    if (slotLevels.length < size) {
+      slotLevels = new int[2 * size];
+      slotMinTimes = new long[slotLevels.length];
+      slotMaxTimes = new long[slotLevels.length];
+      slotSteps = new int[slotLevels.length];
+      slotLinkCounts = new int[slotLevels.length];
+    }
+    for (int slot = 0; slot < size; slot++) {
+      slotsByEntity[target[slot]] = slot + 1;
+      slotLevels[slot] = FunnelState.getLevel(states[target[slot]]);
+    }
+  }
+
+  /** Lists the records of the slots, among all records or among the previous links. */
+  private void collectLinks(boolean readsAllRecords) {
+    int[] slots = slotsByEntity;
+    int[] entities = records.entities;
+    int[] target = linkRecords;
+    int size = 0;
+    if (readsAllRecords) {
+      size = findRecords();
+    } else {
+      for (int link = 0; link < linkCount; link++) {
+        int record = target[link];
+        target[size] = record;
+        size += -slots[entities[record]] >>> 31;
+      }
+    }
+    linkCount = size;
+    if (linkSlots.length <= size) {
+      linkSlots = new int[size + size / 2 + 1];
+      linkRuns = new int[linkSlots.length];
+      linkWeights = new int[linkSlots.length];
+      linkMinTimes = new long[linkSlots.length];
+      linkMaxTimes = new long[linkSlots.length];
+      selectedLinks = new int[linkSlots.length];
+    }
+    for (int link = 0; link < size; link++) {
+      linkSlots[link] = slots[entities[target[link]]] - 1;
+      linkRuns[link] = records.runs[target[link]];
+    }
+    for (int slot = 0; slot < slotCount; slot++) {
+      slots[slotEntities[slot]] = 0;
+    }
+  }
+
+  /** Tests every record against a bitmap, which unlike the slots fits the CPU's first cache. */
+  private int findRecords() {
+    long[] hasSlot = Bitmaps.createEmpty(slotsByEntity.length);
+    for (int slot = 0; slot < slotCount; slot++) {
+      Bitmaps.setBit(hasSlot, slotEntities[slot]);
+    }
+    int[] entities = records.entities;
+    int[] target = linkRecords;
+    int size = 0;
+    for (int record = 0, end = records.count; record < end; record++) {
+      int entity = entities[record];
+      target[size] = record;
+      size += (int) (hasSlot[entity >>> 6] >>> entity) & 1;
+    }
+    return size;
+  }
+
+  private void readLinks() {
+    for (int segment = 0, from = 0, to; from < linkCount; segment++, from = to) {
+      to = findSegmentEnd(linkRecords, from, linkCount, segment);
+      Runs runs = records.segments.get(segment).getRuns();
+      for (int link = from; link < to; link++) {
+        int run = linkRuns[link];
+        long minTime = Math.max(runs.getMinTime(run), FunnelQuery.NULL_TIME);
+        linkMinTimes[link] = minTime;
+        linkMaxTimes[link] = minTime + runs.getSpan(run);
+        linkWeights[link] = runs.hasTies(run) ? 2 : 1;
       }
     }
   }
 
-  private void openEntity(int index) {
-    entity = links.getEntity(index);
-    firstLink = links.getFirstLink(index);
-    linkCount = links.getFirstLink(index + 1) - firstLink;
+  private int findSegmentEnd(int[] someRecords, int from, int to, int segment) {
+    int position = Arrays.binarySearch(someRecords, from, to, records.segmentEnds.getInt(segment));
+    return position >= 0 ? position : ~position;
   }
 
-  private boolean needsSortedTimes() {
-    return linkCount > MAX_SEARCHED_RUNS || (state.eventCount > 0 && state.lastEvents[entity] != 0);
-  }
-
-  private int getLevel() {
-    return FunnelState.getLevel(state.states[entity]);
-  }
-
-  private void raiseLevel() {
-    state.states[entity] |= FunnelState.encodeLevel(getLevel() + 1);
-  }
-
-  private void prefetchLinks(long candidates) {
-    int neededSteps = (2 << getLevel()) - 1;
-    for (long bits = candidates; bits != 0; bits &= bits - 1) {
-      int link = firstLink + Long.numberOfTrailingZeros(bits);
-      segments[links.getSegment(link)].prefetchRows(
-          links.getRun(link),
-          links.getFirstRow(link),
-          links.getLength(link),
-          links.getSteps(link) & neededSteps,
-          true,
-          prefetcher);
+  /** A chain to the next level ends in a run with the next step, and starts a window before. */
+  private void findTimeBounds(FunnelQuery query) {
+    Arrays.fill(slotMinTimes, 0, slotCount, -FunnelQuery.NULL_TIME);
+    Arrays.fill(slotMaxTimes, 0, slotCount, FunnelQuery.NULL_TIME);
+    int[] lastLinks = selectedLinks;
+    int size = 0;
+    for (int link = 0; link < linkCount; link++) {
+      lastLinks[size] = link;
+      size += records.steps[linkRecords[link]] >>> slotLevels[linkSlots[link]] & 1;
+    }
+    for (int index = 0; index < size; index++) {
+      int link = lastLinks[index];
+      int slot = linkSlots[link];
+      slotMinTimes[slot] = Math.min(slotMinTimes[slot], linkMinTimes[link] - query.windowMillis());
+      slotMaxTimes[slot] = Math.max(slotMaxTimes[slot], linkMaxTimes[link]);
     }
   }
 
-  private void searchRuns() {
-    while (true) {
-      long candidates = findCandidates();
-      if (candidates == 0
-          || !hasChain(
-              (step, time) -> findLatestTime(candidates, step, time),
-              getLevel() + 1,
-              latestChainTime)) {
-        return;
-      }
-      raiseLevel();
+  /** Selects the links within the time bounds, if they can form a chain that no single run has. */
+  private int selectLinks() {
+    int[] selected = selectedLinks;
+    int size = 0;
+    for (int link = 0; link < linkCount; link++) {
+      int slot = linkSlots[link];
+      selected[size] = link;
+      size +=
+          (int)
+              (~((slotMaxTimes[slot] - linkMinTimes[link])
+                      | (linkMaxTimes[link] - slotMinTimes[slot]))
+                  >>> 63);
+    }
+    Arrays.fill(slotSteps, 0, slotCount, 0);
+    Arrays.fill(slotLinkCounts, 0, slotCount, 0);
+    for (int index = 0; index < size; index++) {
+      int link = selected[index];
+      slotSteps[linkSlots[link]] |= records.steps[linkRecords[link]];
+      slotLinkCounts[linkSlots[link]] += linkWeights[link];
+    }
+    for (int slot = 0; slot < slotCount; slot++) {
+      slotLinkCounts[slot] &=
+          (slotLevels[slot] - FunnelState.countLeadingSteps(slotSteps[slot])) >> 31;
+    }
+    int keptCount = 0;
+    for (int index = 0; index < size; index++) {
+      int link = selected[index];
+      selected[keptCount] = linkRecords[link];
+      linkRuns[keptCount] = linkRuns[link];
+      int slot = linkSlots[link];
+      linkSlots[keptCount] = slot;
+      keptCount += (1 - slotLinkCounts[slot]) >>> 31;
+    }
+    return keptCount;
+  }
+
+  private void readChunks(FunnelQuery query, int selectedCount) {
+    chunks.clear(query.stepCount());
+    for (int segment = 0, from = 0, to; from < selectedCount; segment++, from = to) {
+      to = findSegmentEnd(selectedLinks, from, selectedCount, segment);
+      chunks.addRuns(records.segments.get(segment), linkRuns, linkSlots, from, to, null);
     }
   }
 
-  /**
-   * Returns the links that a chain to the next level may use: those within the window before a run
-   * with the next step, if that run has such a neighbor or ties. First raises the level as far as
-   * the runs' levels and time ranges prove.
-   */
-  private long findCandidates() {
-    int level = getLevel();
-    long candidates = 0;
-    latestChainTime = Long.MIN_VALUE;
-    for (int last = firstLink; last < firstLink + linkCount; last++) {
-      if ((links.getSteps(last) >>> level & 1) == 0) {
-        continue;
-      }
-      long minTime = links.getMinTime(last);
-      long maxTime = links.getMaxTime(last);
-      long neighbors = 0;
-      int steps = 0;
-      long hasPredecessor = 0;
-      for (int index = 0; index < linkCount; index++) {
-        long otherMinTime = links.getMinTime(firstLink + index);
-        long otherMaxTime = links.getMaxTime(firstLink + index);
-        int otherSteps = links.getSteps(firstLink + index);
-        long isNeighbor =
-            (~((maxTime - otherMinTime) | (otherMaxTime - minTime + windowMillis))
-                    & -(otherSteps & ((2L << level) - 1)))
-                >> 63;
-        neighbors |= isNeighbor & 1L << index;
-        steps |= (int) isNeighbor & otherSteps;
-        hasPredecessor |=
-            ~((minTime - otherMaxTime)
-                | (windowMillis - maxTime + otherMinTime)
-                | (links.getLevel(firstLink + index) - level));
-      }
-      if (hasPredecessor < 0 && links.hasExactSteps(last)) {
-        raiseLevel();
-        return findCandidates();
-      }
-      if (FunnelState.countLeadingSteps(steps) > level
-          && (Long.bitCount(neighbors) > 1 || links.hasTies(last))) {
-        candidates |= neighbors;
-        latestChainTime = Math.max(latestChainTime, maxTime);
-      }
-    }
-    return candidates;
-  }
-
-  private long findLatestTime(long candidates, int step, long maxTime) {
-    long latest = SegmentSteps.NO_TIME;
-    for (long bits = candidates; bits != 0; bits &= bits - 1) {
-      int link = firstLink + Long.numberOfTrailingZeros(bits);
-      if ((links.getSteps(link) >>> step & 1) != 0
-          && links.getMinTime(link) <= maxTime
-          && links.getMaxTime(link) > latest) {
-        latest = Math.max(latest, openLink(link).findLatestTime(step, maxTime));
-      }
-    }
-    return latest;
-  }
-
-  /**
-   * Follows the latest chain backwards from {@code maxTime}, rarest step first in a typical funnel.
-   * No chain has a later row for any step, so when this one gets too long, the next attempt ends
-   * one window after that row.
-   */
-  private boolean hasChain(StepTimes times, int level, long maxTime) {
-    while (true) {
-      long lastTime = times.findLatestTime(level - 1, maxTime);
-      long time = lastTime;
-      for (int step = level - 2;
-          step >= 0 && time != SegmentSteps.NO_TIME && lastTime - time <= windowMillis;
-          step--) {
-        time = times.findLatestTime(step, time);
-      }
-      if (time == SegmentSteps.NO_TIME || lastTime - time <= windowMillis) {
-        return time != SegmentSteps.NO_TIME;
-      }
-      maxTime = time + windowMillis;
-    }
-  }
-
-  /** Any chain proves a level, so it tries ever more of the links until the bound is reached. */
-  private void searchSortedTimes() {
-    int upperBound = FunnelState.countLeadingSteps((int) state.states[entity]);
-    for (long count = 2 * MAX_SEARCHED_RUNS; getLevel() < upperBound; count *= SAMPLE_GROWTH) {
-      searchSortedTimes(upperBound, firstLink + (int) Math.min(count, linkCount));
-      if (count >= linkCount) {
-        return;
-      }
-    }
-  }
-
-  private void searchSortedTimes(int upperBound, int endLink) {
-    LongArrayList[] timesByStep = new LongArrayList[upperBound];
-    long sizeBytes = state.getSizeBytes();
-    for (int step = 0; step < upperBound; step++) {
-      LongArrayList times = new LongArrayList();
-      for (int event = state.lastEvents[entity]; event != 0; event = state.previousEvents[event]) {
-        if ((state.eventSteps[event] >>> step & 1) != 0) {
-          times.add(state.eventTimes[event]);
-        }
-      }
-      for (int link = firstLink; link < endLink; link++) {
-        if ((links.getSteps(link) >>> step & 1) != 0) {
-          collectTimes(openLink(link), step, times);
-          memory.updateUsage(sizeBytes + 12L * times.size());
-        }
-      }
-      Arrays.sort(times.elements(), 0, times.size());
-      sizeBytes += 12L * times.size();
-      timesByStep[step] = times;
-    }
-    StepTimes sortedTimes =
-        (step, maxTime) -> {
-          LongArrayList times = timesByStep[step];
-          int index = Arrays.binarySearch(times.elements(), 0, times.size(), maxTime);
-          return index >= 0
-              ? maxTime
-              : ~index > 0 ? times.getLong(~index - 1) : SegmentSteps.NO_TIME;
-        };
-    while (getLevel() < upperBound && hasChain(sortedTimes, getLevel() + 1, Long.MAX_VALUE)) {
-      raiseLevel();
-    }
-  }
-
-  private static void collectTimes(SegmentSteps segment, int step, LongArrayList times) {
-    for (int offset = segment.getStart(); offset < segment.getEnd(); offset += Long.SIZE) {
-      for (long rows = segment.readRows(step, offset); rows != 0; rows &= rows - 1) {
-        times.add(segment.getTime(offset + Long.numberOfTrailingZeros(rows)));
-      }
-    }
-  }
-
-  private SegmentSteps openLink(int link) {
-    SegmentSteps segment = segments[links.getSegment(link)];
-    segment.openRun(links.getRun(link));
-    return segment;
+  long getSizeBytes() {
+    return 4L * (slotsByEntity.length + slotEntities.length + linkRecords.length)
+        + 28L * slotLevels.length
+        + 32L * linkSlots.length
+        + search.getSizeBytes();
   }
 }

@@ -1,33 +1,30 @@
 package io.loglake.scan;
 
-import io.loglake.cache.block.NativeMemory;
-import io.loglake.cache.column.Runs;
-import io.loglake.scan.filter.Selection;
+import io.loglake.cache.KeyOrdinals;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.Objects;
+import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /**
- * Adds the runs of a funnel whose rows belong to different groups, as one event per row. In the
- * long runs of a hot key it follows each group's chains as it goes, and skips the rows of a group
- * that already has everything the run can give. That loses events, so the caller must check {@link
- * #hasLostNeededEvents}.
+ * Reads the runs of one shard whose rows belong to different groups. The first pass follows each
+ * group's chains while the times of a key ascend, and skips the rows of a group that already has
+ * everything the run can give. A second pass collects the rows of the entities that stay undecided.
  */
 final class MixedRunScan {
-  private static final int MIN_SKIPPING_RUN_LENGTH = 256;
-  private static final long NO_CHAIN = Long.MIN_VALUE;
+  private static final int BATCH_RUNS = 16;
 
+  /** The entities that have a row in a mixed run. */
+  final BitSet entities = new BitSet();
+
+  private final FunnelQuery query;
   private final FunnelState state;
+  private final FunnelRecords records;
+  private final FunnelGroups mixed;
+  private final FunnelChunks chunks;
   private final Grouping grouping;
-  private final int stepCount;
-  private final long windowMillis;
+  private final KeyOrdinals ordinals;
   private final int[] groups = new int[Long.SIZE];
-  private final int[] rowSteps = new int[Long.SIZE];
-
-  /** The entities whose rows may have been skipped. */
-  private final IntArrayList skippingEntities = new IntArrayList();
-
-  private boolean maySkip;
 
   /** The groups of the current key that have an entity, and by group: that entity and its state. */
   private final IntArrayList keyGroups = new IntArrayList();
@@ -35,142 +32,142 @@ final class MixedRunScan {
   private int[] entityByGroup = new int[0];
   private long[] stateByGroup = new long[0];
 
-  /** By group and step, the latest start of a chain that reaches the step by {@link #lastTime}. */
+  /** By group and step; see {@link FunnelQuery#extendChain}. */
   private long[] chainStarts = new long[0];
 
+  private long[] lastTimes = new long[0];
   private int keyOrdinal = -1;
-  private long lastTime;
 
-  /** The least level at which a run of the current key has skipped rows. */
-  private int minSkippingLevel = Integer.MAX_VALUE;
+  private interface ChunkConsumer {
+    /** {@link #groups} has the groups of the chunk's rows. */
+    void accept(int chunk, int runSteps);
+  }
 
-  MixedRunScan(FunnelState state, Grouping grouping, int stepCount, long windowMillis) {
-    this.state = state;
+  MixedRunScan(FunnelScan scan, FunnelQuery query, Grouping grouping, KeyOrdinals ordinals) {
+    this.query = query;
     this.grouping = grouping;
-    this.stepCount = stepCount;
-    this.windowMillis = windowMillis;
+    this.ordinals = ordinals;
+    state = scan.state;
+    records = scan.records;
+    mixed = scan.groups;
+    chunks = scan.chunks;
   }
 
-  void startShard(boolean skipsRows) {
-    maySkip = skipsRows;
-    skippingEntities.clear();
-    keyOrdinal = -1;
+  /** Adds the existence and the steps of every entity, and a lower bound of its level. */
+  void addBounds(Runnable progressListener) {
+    readRuns(
+        IntStream.range(0, mixed.mixedRuns.size()).toArray(), this::addChunk, progressListener);
   }
 
-  /** Returns whether an entity whose rows were skipped turned out to need a search across runs. */
-  boolean hasLostNeededEvents() {
-    forgetKeyGroups();
-    return skippingEntities
-        .intStream()
-        .anyMatch(entity -> FunnelState.isUnresolved(state.states[entity]) != 0);
+  /** Adds the rows of {@code someEntities} to {@code events}. */
+  void collectRows(BitSet someEntities, FunnelEventSort events, Runnable progressListener) {
+    BitSet keys = new BitSet();
+    someEntities.stream().forEach(entity -> keys.set((int) state.keys[entity]));
+    readRuns(
+        IntStream.range(0, mixed.mixedRuns.size())
+            .filter(index -> keys.get(mixed.mixedOrdinals.getInt(index)))
+            .toArray(),
+        (chunk, _) -> {
+          int index = 0;
+          for (long rows = chunks.rows[chunk]; rows != 0; rows &= rows - 1) {
+            int entity = findEntity(groups[index++]);
+            if (someEntities.get(entity)) {
+              int bit = Long.numberOfTrailingZeros(rows);
+              events.addRow(entity, chunks.getTime(chunk, bit), chunks.getSteps(chunk, bit));
+            }
+          }
+        },
+        progressListener);
   }
 
-  /** {@code runSteps} is a bit mask of the steps that {@code run} may have. */
-  void addRun(FunnelScan.Input input, int run, int runSteps) {
-    int ordinal = NativeMemory.getInt(input.runOrdinals(), run);
-    Runs runs = input.steps().runs;
-    if (ordinal != keyOrdinal || runs.getMinTime(run) < lastTime) {
-      forgetKeyGroups();
-      keyOrdinal = ordinal;
-    }
-    lastTime = runs.getMaxTime(run);
-    long saturation =
-        maySkip && runs.getLength(run) >= MIN_SKIPPING_RUN_LENGTH
-            ? FunnelState.EXISTS
-                | runSteps
-                | FunnelState.encodeLevel(FunnelState.countLeadingSteps(runSteps))
-            : -1;
-    if (saturation != -1) {
-      minSkippingLevel = Math.min(minSkippingLevel, FunnelState.countLeadingSteps(runSteps));
-    }
-    Selection candidates = Objects.requireNonNullElse(input.existence(), input.filter());
-    for (int offset = candidates.getStart(run), end = candidates.getEnd(run);
-        offset < end;
-        offset += Long.SIZE) {
-      long rows = candidates.matchRows(run, offset, end);
-      if (rows != 0) {
-        grouping.readGroups(run, offset, rows, groups, 0);
-        ensureGroupCapacity();
-        long missing = 0;
-        for (int index = 0, count = Long.bitCount(rows); index < count; index++) {
-          missing |= saturation & ~stateByGroup[groups[index]];
-        }
-        if (missing != 0) {
-          addRows(input, run, runSteps, offset, rows, saturation);
+  private void readRuns(int[] indexes, ChunkConsumer consumer, Runnable progressListener) {
+    int[] runs = Arrays.stream(indexes).map(mixed.mixedRuns::getInt).toArray();
+    for (int from = 0, to = 0, boundSegment = -1; from < indexes.length; from = to) {
+      int segmentIndex = mixed.mixedSegments.getInt(indexes[from]);
+      FunnelSegment segment = records.segments.get(segmentIndex);
+      if (segmentIndex != boundSegment) {
+        boundSegment = segmentIndex;
+        grouping.bind(ordinals, segment.reader(), segment.filter());
+      }
+      while (to < Math.min(indexes.length, from + BATCH_RUNS)
+          && mixed.mixedSegments.getInt(indexes[to]) == segmentIndex) {
+        to++;
+      }
+      chunks.clear(query.stepCount());
+      chunks.addRuns(segment, runs, indexes, from, to, query);
+      for (int chunk = 0; chunk < chunks.count; chunk++) {
+        if (chunks.rows[chunk] != 0) {
+          openKey(mixed.mixedOrdinals.getInt(chunks.owners[chunk]));
+          grouping.readGroups(
+              chunks.runs[chunk], chunks.offsets[chunk], chunks.rows[chunk], groups, 0);
+          ensureGroupCapacity();
+          consumer.accept(chunk, mixed.mixedSteps.getInt(chunks.owners[chunk]));
         }
       }
+      progressListener.run();
     }
   }
 
-  private void addRows(
-      FunnelScan.Input input, int run, int runSteps, int offset, long rows, long saturation) {
-    SegmentSteps steps = input.steps();
-    for (int bits = runSteps; bits != 0; bits &= bits - 1) {
-      steps.openRun(run);
-      for (long stepRows = steps.readRows(Integer.numberOfTrailingZeros(bits), offset) & rows;
-          stepRows != 0;
-          stepRows &= stepRows - 1) {
-        rowSteps[Long.numberOfTrailingZeros(stepRows)] |= Integer.lowestOneBit(bits);
-      }
+  private void addChunk(int chunk, int runSteps) {
+    long maxState = runSteps | FunnelState.encodeRank(FunnelState.countLeadingSteps(runSteps) + 1);
+    long rows = chunks.rows[chunk];
+    long openIndexes = 0;
+    for (int index = Long.bitCount(rows) - 1; index >= 0; index--) {
+      openIndexes = openIndexes << 1 | -(maxState & ~stateByGroup[groups[index]]) >>> 63;
     }
-    state.ensureCapacity(Long.SIZE);
-    for (int index = 0; rows != 0; rows &= rows - 1, index++) {
-      int bit = Long.numberOfTrailingZeros(rows);
-      int group = groups[index];
-      if ((saturation & ~stateByGroup[group]) != 0
-          && (rowSteps[bit] != 0 || input.existence() != null)) {
-        int entity = findEntity(group);
-        state.addState(entity, FunnelState.EXISTS);
-        if (rowSteps[bit] != 0) {
-          addEvent(entity, group, steps.getTime(offset + bit), rowSteps[bit]);
-        }
-        stateByGroup[group] = state.states[entity];
-      }
-      rowSteps[bit] = 0;
+    for (long openRows = Long.expand(openIndexes, rows);
+        openRows != 0;
+        openRows &= openRows - 1, openIndexes &= openIndexes - 1) {
+      int bit = Long.numberOfTrailingZeros(openRows);
+      addRow(
+          groups[Long.numberOfTrailingZeros(openIndexes)],
+          chunks.getTime(chunk, bit),
+          chunks.getSteps(chunk, bit));
     }
+  }
+
+  private void addRow(int group, long time, int steps) {
+    int entity = findEntity(group);
+    int offset = group * query.stepCount();
+    if (time < lastTimes[group]) {
+      Arrays.fill(chainStarts, offset, offset + query.stepCount(), FunnelQuery.NULL_TIME);
+    }
+    lastTimes[group] = time;
+    long known = stateByGroup[group] | steps | FunnelState.encodeRank(1);
+    for (int bits = steps; bits != 0; bits &= bits - 1) {
+      known |= query.extendChain(chainStarts, offset, Integer.numberOfTrailingZeros(bits), time);
+    }
+    stateByGroup[group] = known;
+    state.states[entity] = known;
   }
 
   private int findEntity(int group) {
     if (stateByGroup[group] == 0) {
-      entityByGroup[group] =
-          state.claimOrdinal(keyOrdinal, group) == 0
-              ? keyOrdinal
-              : state.findEntity(keyOrdinal, group);
+      int entity = mixed.findEntity(keyOrdinal, group);
+      entityByGroup[group] = entity;
+      stateByGroup[group] = state.states[entity];
+      lastTimes[group] = Long.MAX_VALUE;
+      entities.set(entity);
       keyGroups.add(group);
-      Arrays.fill(chainStarts, group * stepCount, (group + 1) * stepCount, NO_CHAIN);
     }
     return entityByGroup[group];
   }
 
-  private void addEvent(int entity, int group, long timeMillis, int steps) {
-    state.addEvent(entity, timeMillis, steps);
-    for (int bits = steps; bits != 0; bits &= bits - 1) {
-      int step = Integer.numberOfTrailingZeros(bits);
-      long chainStart = step == 0 ? timeMillis : chainStarts[group * stepCount + step - 1];
-      if (chainStart != NO_CHAIN && timeMillis - chainStart <= windowMillis) {
-        chainStarts[group * stepCount + step] = chainStart;
-        state.states[entity] |= FunnelState.encodeLevel(step + 1);
-      }
+  private void openKey(int ordinal) {
+    if (ordinal != keyOrdinal) {
+      keyGroups.forEach(group -> stateByGroup[group] = 0);
+      keyGroups.clear();
+      keyOrdinal = ordinal;
     }
-  }
-
-  private void forgetKeyGroups() {
-    for (int index = 0; index < keyGroups.size(); index++) {
-      int group = keyGroups.getInt(index);
-      if (FunnelState.getLevel(stateByGroup[group]) >= minSkippingLevel) {
-        skippingEntities.add(entityByGroup[group]);
-      }
-      stateByGroup[group] = 0;
-    }
-    keyGroups.clear();
-    minSkippingLevel = Integer.MAX_VALUE;
   }
 
   private void ensureGroupCapacity() {
     if (stateByGroup.length < grouping.getGroupLimit()) {
       stateByGroup = Accumulator.ensureCapacity(stateByGroup, grouping.getGroupLimit());
       entityByGroup = Arrays.copyOf(entityByGroup, stateByGroup.length);
-      chainStarts = Arrays.copyOf(chainStarts, Math.multiplyExact(stateByGroup.length, stepCount));
+      lastTimes = Arrays.copyOf(lastTimes, stateByGroup.length);
+      chainStarts =
+          Arrays.copyOf(chainStarts, Math.multiplyExact(stateByGroup.length, query.stepCount()));
     }
   }
 }

@@ -14,25 +14,25 @@ final class ScanResources {
 
   final boolean usesKernels;
   final UsageTracker usage;
-  private final BlockingQueue<FunnelState> funnelStates;
+  private final BlockingQueue<FunnelScan> funnelScans;
   private final BlockingQueue<DistinctKeyCount.Buffers> distinctBuffers;
   private final BlockingQueue<CoveringScan> coveringScans;
 
   ScanResources(NodeContext node) {
     usesKernels = node.settings().get(ScanService.KERNELS);
     usage = new UsageTracker(node.settings().get(ScanService.ADAPTIVE_INDEXES));
-    funnelStates = new ArrayBlockingQueue<>(node.coreCount());
+    funnelScans = new ArrayBlockingQueue<>(node.coreCount());
     coveringScans = new ArrayBlockingQueue<>(node.coreCount());
     distinctBuffers = new ArrayBlockingQueue<>(node.coreCount());
   }
 
-  FunnelState takeFunnelState() {
-    return Objects.requireNonNullElseGet(funnelStates.poll(), FunnelState::new);
+  FunnelScan takeFunnelScan() {
+    return Objects.requireNonNullElseGet(funnelScans.poll(), FunnelScan::new);
   }
 
   /** Only a kernel that succeeds returns its memory, which is then in a consistent state. */
-  void returnFunnelState(FunnelState state) {
-    var _ = state.getSizeBytes() < MAX_POOLED_BYTES && funnelStates.offer(state);
+  void returnFunnelScan(FunnelScan scan) {
+    var _ = scan.getSizeBytes() < MAX_POOLED_BYTES && funnelScans.offer(scan);
   }
 
   CoveringScan takeCoveringScan() {

@@ -4,6 +4,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.ShortVector;
+import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
 /** Compares 64 codes in native memory at once. This is the only use of the Vector API here. */
@@ -14,8 +15,6 @@ public final class CodeMatcher {
           : ByteVector.SPECIES_PREFERRED;
   private static final VectorSpecies<Short> SHORTS = BYTES.withLanes(short.class);
   private static final MemorySegment MEMORY = NativeMemory.ALL;
-
-  private static final long LOW_BITS = 0x0101010101010101L;
 
   private CodeMatcher() {}
 
@@ -33,22 +32,19 @@ public final class CodeMatcher {
   }
 
   /**
-   * Returns a bit for each of {@code count} (up to 64) bytes at {@code address} that is below
-   * {@code limit} after a right shift by {@code shift}. Shifted bytes are below 128, and {@code
-   * limit} is 0 to 128. Plain words are faster here than an unsigned vector comparison.
+   * Returns a bit for each of the 64 bytes at {@code address} that is below {@code limit}. The bytes
+   * are below 128, and {@code limit} is 0 to 128.
    */
-  public static long matchBytesBelow(long address, int count, int shift, int limit) {
-    long valueMask = LOW_BITS * (0x7f & 0xff >>> shift);
-    long complement = LOW_BITS * (128 - limit);
+  public static long matchBytesBelow(long address, int limit) {
     long bits = 0;
-    for (int index = 0; Byte.SIZE * index < count; index++) {
+    for (int index = 0; index < Long.SIZE; index += BYTES.length()) {
       bits |=
-          Long.compress(
-                  (NativeMemory.getLong(address, index) >>> shift & valueMask) + complement,
-                  LOW_BITS << 7)
-              << (Byte.SIZE * index);
+          ByteVector.fromMemorySegment(BYTES, MEMORY, address + index, ByteOrder.nativeOrder())
+                  .compare(VectorOperators.LE, (byte) (limit - 1))
+                  .toLong()
+              << index;
     }
-    return ~bits;
+    return bits;
   }
 
   /** Copies the {@code count} shorts at {@code address}, rounded up to whole vectors. */

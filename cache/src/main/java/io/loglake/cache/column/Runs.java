@@ -61,12 +61,12 @@ public final class Runs {
 
   /** Returns which of the 64 runs from {@code 64 * word} start at a rank below {@code limit}. */
   public long matchMinRanksBelow(int word, int limit) {
-    return CodeMatcher.matchBytesBelow(minRanks + (long) word * Long.SIZE, Long.SIZE, 0, limit);
+    return CodeMatcher.matchBytesBelow(minRanks + (long) word * Long.SIZE, limit);
   }
 
   /** Returns which of the 64 runs from {@code 64 * word} end at a rank below {@code limit}. */
   public long matchMaxRanksBelow(int word, int limit) {
-    return CodeMatcher.matchBytesBelow(maxRanks + (long) word * Long.SIZE, Long.SIZE, 0, limit);
+    return CodeMatcher.matchBytesBelow(maxRanks + (long) word * Long.SIZE, limit);
   }
 
   public int getRunCount() {

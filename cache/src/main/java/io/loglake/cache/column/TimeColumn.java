@@ -77,9 +77,19 @@ public final class TimeColumn implements CachedColumn {
     prefetcher.addRange(offsets + (long) width * firstRow, width * rowCount);
   }
 
-  /** Loads the rows that are {@code distance} after {@code rows[0..count)} into the CPU cache. */
-  public void loadRows(int[] rows, int count, int distance, Prefetcher prefetcher) {
-    prefetcher.loadElements(offsets + (long) width * distance + width - 1, width, rows, 0, count);
+  /**
+   * Returns how many of the {@code length} rows from {@code firstRow} of one run have an offset of
+   * at most {@code maxOffset}. Up to 64 rows take no branch.
+   */
+  public int countRowsUpTo(int firstRow, int length, int maxOffset) {
+    int row = firstRow;
+    for (; length > Long.SIZE; length -= length >>> 1) {
+      row += ~(maxOffset - getOffset(row + (length >>> 1))) >> 31 & length >>> 1;
+    }
+    for (int step = 0; step < 6; step++, length -= length >>> 1) {
+      row += ~(maxOffset - getOffset(row + (length >>> 1))) >> 31 & length >>> 1;
+    }
+    return row - firstRow + (~(maxOffset - getOffset(row)) >>> 31);
   }
 
   @Override

@@ -8,13 +8,13 @@ import io.loglake.core.table.Buckets;
 import io.loglake.core.vector.ColumnVector;
 
 /** Keeps the runs of given bucket keys, which it finds by binary search. */
-final class KeyFilter implements RowFilter {
+public final class KeyFilter implements RowFilter {
   private final CachedColumn runKeys;
   private final int runCount;
   private final ColumnVector keys;
   private final RowRanges probe = new RowRanges();
 
-  KeyFilter(SegmentReader reader, ColumnVector keys) {
+  public KeyFilter(SegmentReader reader, ColumnVector keys) {
     this.keys = keys;
     runKeys = reader.getKeys();
     runCount = reader.getRuns().getRunCount();
