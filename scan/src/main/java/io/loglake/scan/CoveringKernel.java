@@ -104,7 +104,7 @@ final class CoveringKernel {
         valueColumns.stream().map(Column::fieldId).toList());
   }
 
-  private Batch computeRows() {
+  private @Nullable Batch computeRows() {
     List<Column> columns =
         Stream.of(
                 Stream.of(indexedColumn),
@@ -117,8 +117,11 @@ final class CoveringKernel {
     // A reader holds no block before its first use, and the loop below closes it after that.
     List<ShardReader> shards =
         task.shards.stream().map(shard -> task.openShard(shard, columns)).toList();
-    CoveringScan.Query query =
-        new CoveringScan.Query(task.getTimes(), createGroups(shards), valueColumns);
+    EntryGroups groups = createGroups(shards);
+    if (groups == null) {
+      return null;
+    }
+    CoveringScan.Query query = new CoveringScan.Query(task.getTimes(), groups, valueColumns);
     CoveringScan scan = task.resources.takeCoveringScan();
     try (MemoryAccount memory = new MemoryAccount(task.context)) {
       for (ShardReader shard : shards) {
@@ -133,10 +136,10 @@ final class CoveringKernel {
     task.resources.returnCoveringScan(scan);
     shards.forEach(task::recordFiles);
     task.context.addCount(QueryContext.Counter.ROWS_SCANNED, rowCount);
-    return buildBatch(query.groups());
+    return buildBatch(groups);
   }
 
-  private EntryGroups createGroups(List<ShardReader> shards) {
+  private @Nullable EntryGroups createGroups(List<ShardReader> shards) {
     for (GroupDimension dimension : dimensions) {
       if (dimension instanceof GroupDimension.Coded coded) {
         return coded.column.equals(indexedColumn)
@@ -152,7 +155,7 @@ final class CoveringKernel {
             maxMillis = Math.max(maxMillis, segment.getTimeBounds().maxMillis());
           }
         }
-        return new TimeGroups(
+        return TimeGroups.tryCreate(
             bin.widthMillis,
             bin.originMillis,
             new TimeRange(

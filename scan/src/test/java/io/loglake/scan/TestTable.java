@@ -49,6 +49,7 @@ final class TestTable implements AutoCloseable {
   final TableSchema schema;
   final CountingStore store = new CountingStore();
   MeterRegistry meters;
+  NodeContext node;
   ScanService service;
   private final Path directory;
   private final Map<String, String> settings;
@@ -107,18 +108,17 @@ final class TestTable implements AutoCloseable {
   private void startService() {
     meters = new SimpleMeterRegistry();
     InstantSource time = () -> Instant.ofEpochMilli(nowMillis.get());
-    service =
-        new ScanService(
-            new NodeContext(
-                "node",
-                directory,
-                new Settings(settings),
-                4,
-                4L << 30,
-                8L << 30,
-                time.withZone(ZoneOffset.UTC),
-                meters),
-            store);
+    node =
+        new NodeContext(
+            "node",
+            directory,
+            new Settings(settings),
+            4,
+            4L << 30,
+            8L << 30,
+            time.withZone(ZoneOffset.UTC),
+            meters);
+    service = new ScanService(node, store);
   }
 
   Snapshot getSnapshot() {

@@ -10,11 +10,11 @@ import io.loglake.cache.column.TimeColumn;
 import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.LongVector;
-import io.loglake.scan.KernelDeclinedException;
 import it.unimi.dsi.fastutil.chars.CharArrayList;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Groups by time bins of a fixed width. Its part of the index cuts each entry into pieces at the
@@ -35,18 +35,24 @@ public final class TimeGroups implements EntryGroups {
 
   private record ValueBinsName(Bins bins, int fieldId) {}
 
+  private TimeGroups(Bins bins, long firstBin, int binCount) {
+    this.bins = bins;
+    this.firstBin = firstBin;
+    this.binCount = binCount;
+  }
+
   /**
-   * @param originMillis from 0 to below {@code widthMillis}
-   * @param times contains the time of every selected row
+   * Returns null if {@code times}, which contains the time of every selected row, has NULL or too
+   * many bins. {@code originMillis} is from 0 to below {@code widthMillis}.
    */
-  public TimeGroups(long widthMillis, long originMillis, TimeRange times) {
-    bins = new Bins(widthMillis, originMillis);
-    firstBin = bins.findBin(times.minMillis());
-    long lastBin = bins.findBin(times.maxMillis());
-    if (times.minMillis() == Long.MIN_VALUE || lastBin - firstBin > Character.MAX_VALUE) {
-      throw new KernelDeclinedException("NULL times or too many time bins: times=" + times);
-    }
-    binCount = (int) Math.max(0, lastBin - firstBin + 1);
+  public static @Nullable TimeGroups tryCreate(
+      long widthMillis, long originMillis, TimeRange times) {
+    Bins bins = new Bins(widthMillis, originMillis);
+    long firstBin = bins.findBin(times.minMillis());
+    long binCount = Math.max(0, bins.findBin(times.maxMillis()) - firstBin + 1);
+    return times.minMillis() == Long.MIN_VALUE || binCount > 1 << Character.SIZE
+        ? null
+        : new TimeGroups(bins, firstBin, (int) binCount);
   }
 
   @Override
