@@ -7,9 +7,10 @@ import java.util.stream.IntStream;
 
 /**
  * Looks for a chain in the chunks of many slots at once. Each slot follows its latest chain
- * backwards, which starts with the rarest step of a typical funnel. No chain has a later row for any
- * step, so when this one gets longer than the window, the next attempt ends one window after its
- * last row. All slots take one step per iteration, in loops without branches. Reused between shards.
+ * backwards, which starts with the rarest step of a typical funnel. No chain has a later row for
+ * any step, so when this one gets longer than the window, the next attempt ends one window after
+ * its last row. All slots take one step per iteration, in loops without branches. Reused between
+ * shards.
  */
 final class ChainSearch {
   /** An iteration reads every chunk of a slot, so after this many, sorting its rows is cheaper. */
@@ -128,7 +129,8 @@ final class ChainSearch {
       long rows = candidateRows[index];
       latestTimes[slot] += gain & isBest;
       latestPositions[slot] ^=
-          (latestPositions[slot] ^ (chunk << 6 | 63 - Long.numberOfLeadingZeros(rows))) & (int) isBest;
+          (latestPositions[slot] ^ (chunk << 6 | 63 - Long.numberOfLeadingZeros(rows)))
+              & (int) isBest;
       rows &= Long.MAX_VALUE >>> Long.numberOfLeadingZeros(rows);
       candidates[laterCount] = chunk;
       candidateRows[laterCount] = rows;
@@ -179,7 +181,9 @@ final class ChainSearch {
       for (int index = 0; index < count; index++) {
         long rows = candidateRows[index];
         long earlierRows =
-            stepRows[candidates[index]] & -1L >>> Long.numberOfLeadingZeros(rows) & (rows | -rows) >> 63;
+            stepRows[candidates[index]]
+                & -1L >>> Long.numberOfLeadingZeros(rows)
+                & (rows | -rows) >> 63;
         candidateRows[index] =
             earlierRows ^ ((earlierRows ^ rows) & (candidateOffsets[index] - step) >> 31);
       }
@@ -192,7 +196,8 @@ final class ChainSearch {
       long time = chunks.getTime(candidates[index], 63 - Long.numberOfLeadingZeros(rows | 1));
       int isFound =
           (int)
-              (((rows | -rows) & ~((time - minTime) | (time + query.windowMillis() - endTimes[slot])))
+              (((rows | -rows)
+                      & ~((time - minTime) | (time + query.windowMillis() - endTimes[slot])))
                   >> 63);
       steps[slot] |= isFound;
       activeSlots[activeCount] = slot;

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of some runs, in chunks of up to 64 with a bit mask per step. The chunks of a run are
- * consecutive and in time order. A position is 64 times a chunk plus a bit. Each loop does one thing
- * for all chunks, without branches. Reused between batches.
+ * consecutive and in time order. A position is 64 times a chunk plus a bit. Each loop does one
+ * thing for all chunks, without branches. Reused between batches.
  */
 final class FunnelChunks {
   int count;
@@ -65,8 +65,8 @@ final class FunnelChunks {
   }
 
   /**
-   * Adds the selected rows of {@code someRuns[from..to)}, which {@code runOwners} names. With {@code
-   * query}, it also applies the time range.
+   * Adds the selected rows of {@code someRuns[from..to)}, which {@code runOwners} names. With
+   * {@code query}, it also applies the time range.
    */
   void addRuns(
       FunnelSegment segment,
@@ -356,7 +356,6 @@ final class FunnelChunks {
   }
 
   long getSizeBytes() {
-    return (36L + 8L * stepRows.length) * owners.length
-        + 28L * runTimes.length;
+    return (36L + 8L * stepRows.length) * owners.length + 28L * runTimes.length;
   }
 }

@@ -1,6 +1,5 @@
 package io.loglake.scan;
 
-
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;

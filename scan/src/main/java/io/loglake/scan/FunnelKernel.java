@@ -272,7 +272,8 @@ final class FunnelKernel {
     if (filter.keys() != null) {
       selection = selection.restrict(new KeyFilter(reader, filter.keys()));
     }
-    selection = ScanFilter.restrict(selection.selectWholeRuns(), filterConditions, reader, task.context);
+    selection =
+        ScanFilter.restrict(selection.selectWholeRuns(), filterConditions, reader, task.context);
     task.recordRows(reader, selection);
     if (selection.isEmpty()) {
       return;

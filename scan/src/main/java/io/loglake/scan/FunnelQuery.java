@@ -34,7 +34,8 @@ record FunnelQuery(
   }
 
   /**
-   * Adds a row to one entity's chains, and returns the rank that it proves. Rows come in time order.
+   * Adds a row to one entity's chains, and returns the rank that it proves. Rows come in time
+   * order.
    *
    * @param chainStarts from {@code offset}, per step, the latest start of a chain that reaches it
    */

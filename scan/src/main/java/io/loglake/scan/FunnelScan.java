@@ -70,7 +70,12 @@ final class FunnelScan {
         }
         chunks.clear(query.stepCount());
         chunks.addRuns(
-            records.segments.get(segment), records.runs, records.entities, record, record + 1, query);
+            records.segments.get(segment),
+            records.runs,
+            records.entities,
+            record,
+            record + 1,
+            query);
         for (int chunk = 0; chunk < chunks.count; chunk++) {
           for (long rows = chunks.rows[chunk]; rows != 0; rows &= rows - 1) {
             int bit = Long.numberOfTrailingZeros(rows);

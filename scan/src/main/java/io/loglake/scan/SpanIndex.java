@@ -72,8 +72,7 @@ final class SpanIndex {
       if (candidateRuns[word] != 0) {
         result[word] =
             candidateRuns[word]
-                & ~CodeMatcher.matchBytesBelow(
-                    ranks + (long) word * Long.SIZE, rank + 1);
+                & ~CodeMatcher.matchBytesBelow(ranks + (long) word * Long.SIZE, rank + 1);
       }
     }
     return result;

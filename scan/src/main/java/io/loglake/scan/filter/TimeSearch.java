@@ -71,7 +71,6 @@ public final class TimeSearch {
   }
 
   private void narrowToHeads(TimeColumn times, int count) {
-    times.loadRows(firstRows, count, 0, prefetcher);
     for (int index = 0; index < count; index++) {
       int headRows = Math.min(HEAD_ROWS, lengths[index]);
       int isLater = (times.getOffset(firstRows[index] + headRows - 1) - targets[index]) >> 31;
