@@ -34,7 +34,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public final class BlobObjectStore implements ObjectStore {
   /** Deletes and replica checks cover the target nodes and the first handoff nodes. */
-  private static final int NEARBY_NODE_COUNT = 2 * Placement.REPLICA_COUNT;
+  static final int NEARBY_NODE_COUNT = 2 * Placement.REPLICA_COUNT;
 
   private static final int MAX_CONCURRENT_UPLOADS = 8;
   private static final int MAX_RANGES_PER_PART = 256;

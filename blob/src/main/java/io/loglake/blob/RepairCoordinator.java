@@ -1,6 +1,7 @@
 package io.loglake.blob;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.RateLimiter;
 import io.loglake.blob.BlobProtocol.ReplicaState;
 import io.loglake.blob.BlobProtocol.StatRequest;
@@ -27,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -44,8 +46,8 @@ final class RepairCoordinator implements AutoCloseable {
   private static final int BATCH_SIZE = 2000;
 
   /**
-   * A starting node asks this many peers for a pass; the others find it through the membership or
-   * their next pass.
+   * A starting node asks this many peers for a pass, unless they are a small part of the cluster.
+   * The others find it through the membership or their next pass.
    */
   private static final int NOTIFIED_PEER_COUNT = 32;
 
@@ -64,12 +66,15 @@ final class RepairCoordinator implements AutoCloseable {
   private final AtomicBoolean isPassRequested = new AtomicBoolean(true);
   private final AtomicLong unsettledObjectCount = new AtomicLong();
   private final Map<String, Long> absentSinceNanos = new HashMap<>();
+  private final Set<String> changedNodeIds = new HashSet<>();
+  private Set<String> unsettledPaths = Set.of();
   private List<NodeInfo> lastNodes = List.of();
   private Set<String> excludedNodeIds = Set.of();
   private Set<String> knownCorruptPaths = Set.of();
   private boolean hasNotifiedPeers;
   private long earliestPassNanos = System.nanoTime();
   private long nextPassNanos = System.nanoTime();
+  private long nextRetryNanos = System.nanoTime();
 
   RepairCoordinator(
       NodeContext context,
@@ -146,28 +151,53 @@ final class RepairCoordinator implements AutoCloseable {
       return;
     }
     boolean hasNewCorruption = !knownCorruptPaths.containsAll(corruptPaths);
-    if (!isPassRequested.getAndSet(false) && !hasNewCorruption && startNanos - nextPassNanos < 0) {
+    boolean isFullPass =
+        isPassRequested.getAndSet(false) || hasNewCorruption || startNanos - nextPassNanos >= 0;
+    if (!isFullPass
+        && changedNodeIds.isEmpty()
+        && (unsettledPaths.isEmpty() || startNanos - nextRetryNanos < 0)) {
       return;
     }
     knownCorruptPaths = corruptPaths;
     corruptPaths.forEach(fetcher::enqueueFetch);
-    long unsettledCount = 0;
-    for (List<ObjectInfo> batch : Lists.partition(store.listObjects(""), BATCH_SIZE)) {
-      unsettledCount += repairBatch(batch);
+    List<ObjectInfo> objects =
+        store.listObjects("").stream()
+            .filter(object -> isFullPass || isCheckDue(object.path()))
+            .toList();
+    Set<String> stillUnsettled = new HashSet<>();
+    for (List<ObjectInfo> batch : Lists.partition(objects, BATCH_SIZE)) {
+      stillUnsettled.addAll(repairBatch(batch));
     }
-    unsettledObjectCount.set(unsettledCount);
+    changedNodeIds.clear();
+    unsettledPaths = stillUnsettled;
+    unsettledObjectCount.set(stillUnsettled.size());
     long endNanos = System.nanoTime();
     earliestPassNanos = endNanos + Math.min(4 * (endNanos - startNanos), repairInterval.toNanos());
-    nextPassNanos =
-        endNanos
-            + (unsettledCount > 0
-                ? Math.min(RETRY_INTERVAL.toNanos(), repairInterval.toNanos())
-                : repairInterval.toNanos());
+    nextRetryNanos = endNanos + RETRY_INTERVAL.toNanos();
+    if (isFullPass) {
+      // Nodes that started together drift apart.
+      nextPassNanos =
+          endNanos
+              + (long) (repairInterval.toNanos() * ThreadLocalRandom.current().nextDouble(0.75, 1));
+    }
+  }
+
+  /** A pass for a change of a few nodes calls only the peers that share objects with them. */
+  private boolean isCheckDue(String path) {
+    return unsettledPaths.contains(path)
+        || placement
+            .selectNodes(
+                path,
+                BlobObjectStore.NEARBY_NODE_COUNT,
+                node ->
+                    !excludedNodeIds.contains(node.nodeId())
+                        || changedNodeIds.contains(node.nodeId()))
+            .stream()
+            .anyMatch(node -> changedNodeIds.contains(node.nodeId()));
   }
 
   /**
-   * Requests a pass when a blob node has changed or has been absent for longer than the repair
-   * delay.
+   * Notes the blob nodes that have changed or have been absent for longer than the repair delay.
    */
   private void refreshMembership() {
     List<NodeInfo> nodes = placement.getNodes();
@@ -184,8 +214,15 @@ final class RepairCoordinator implements AutoCloseable {
             .filter(entry -> nowNanos - entry.getValue() >= repairDelay.toNanos())
             .map(Map.Entry::getKey)
             .collect(Collectors.toSet());
-    if (!nodes.equals(lastNodes) || !excludedIds.equals(excludedNodeIds)) {
-      requestPass();
+    changedNodeIds.addAll(Sets.symmetricDifference(excludedIds, excludedNodeIds));
+    if (!nodes.equals(lastNodes)) {
+      Set<String> nodeIds = nodes.stream().map(NodeInfo::nodeId).collect(Collectors.toSet());
+      for (NodeInfo node : Sets.symmetricDifference(Set.copyOf(nodes), Set.copyOf(lastNodes))) {
+        changedNodeIds.add(node.nodeId());
+        if (!nodeIds.contains(node.nodeId())) {
+          requestPass();
+        }
+      }
     }
     lastNodes = nodes;
     excludedNodeIds = excludedIds;
@@ -193,7 +230,9 @@ final class RepairCoordinator implements AutoCloseable {
       hasNotifiedPeers = true;
       placement
           .selectNodes(
-              context.nodeId(), NOTIFIED_PEER_COUNT, node -> node.state() != NodeInfo.State.DOWN)
+              context.nodeId(),
+              nodes.size() <= 4 * NOTIFIED_PEER_COUNT ? NOTIFIED_PEER_COUNT : 0,
+              node -> node.state() != NodeInfo.State.DOWN)
           .forEach(
               node -> {
                 var _ =
@@ -224,15 +263,15 @@ final class RepairCoordinator implements AutoCloseable {
     }
   }
 
-  /** Returns the number of objects that need another pass soon. */
-  private long repairBatch(List<ObjectInfo> objects) throws IOException {
+  /** Returns the paths of the objects that need another pass soon. */
+  private List<String> repairBatch(List<ObjectInfo> objects) throws IOException {
     List<ObjectCheck> checks = objects.stream().map(ObjectCheck::new).toList();
     // A full node is replaced by the next one in placement order.
     for (List<ObjectCheck> remaining = checks; !remaining.isEmpty(); ) {
       remaining = fetchStates(remaining);
     }
     Map<NodeInfo, List<String>> pathsToFetch = new HashMap<>();
-    long unsettledCount = 0;
+    List<String> unsettled = new ArrayList<>();
     for (ObjectCheck check : checks) {
       String path = check.object.path();
       if (check.statesByNodeId.containsValue(ReplicaState.DELETED)) {
@@ -254,13 +293,15 @@ final class RepairCoordinator implements AutoCloseable {
         store.evictReplica(path, () -> areReplicasIntact(path, check.targets));
         isSettled = store.getState(path) == ReplicaState.MISSING;
       }
-      unsettledCount += isSettled ? 0 : 1;
+      if (!isSettled) {
+        unsettled.add(path);
+      }
     }
     pathsToFetch.forEach(
         (node, paths) -> {
           var _ = BlobProtocol.callJson(client, node, BlobProtocol.REPLICATE, paths, Boolean.class);
         });
-    return unsettledCount;
+    return unsettled;
   }
 
   /** Asks each target once about all its objects, and returns the checks that found a full node. */

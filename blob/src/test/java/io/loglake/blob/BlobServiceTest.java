@@ -212,6 +212,28 @@ class BlobServiceTest {
   }
 
   @Test
+  void followsMembershipChangesBetweenFullPasses() throws Exception {
+    cluster.settings.put("blob.repair_interval", "1h");
+    cluster.startNodes(12);
+    writeObjects("t", 60);
+    Map<String, List<Integer>> holdersByPath = new TreeMap<>();
+    expectedObjects.keySet().forEach(path -> holdersByPath.put(path, cluster.listHolders(path)));
+
+    cluster.setState(1, NodeInfo.State.DRAINING);
+    waitUntil(
+        () ->
+            hasReplicaCount(3)
+                && holdersByPath.keySet().stream()
+                    .noneMatch(path -> cluster.listHolders(path).contains(1)));
+    cluster.setState(1, NodeInfo.State.UP);
+
+    waitUntil(
+        () ->
+            holdersByPath.entrySet().stream()
+                .allMatch(entry -> cluster.listHolders(entry.getKey()).equals(entry.getValue())));
+  }
+
+  @Test
   void staysReadableWhileAllOriginalNodesAreReplaced() throws Exception {
     cluster.startNodes(3);
     writeObjects("t", 30);
