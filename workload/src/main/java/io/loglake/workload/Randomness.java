@@ -21,9 +21,14 @@ final class Randomness {
     return (int) (((draw(seed, stream) >>> 32) * bound) >>> 32);
   }
 
-  /** Returns an index in [0, count) with probability about proportional to 1 / (index + 1). */
-  static int drawZipf(long seed, long stream, int count) {
-    return Math.min(
-        count - 1, (int) Math.exp(drawFraction(seed, stream) * Math.log(count + 1.0)) - 1);
+  /** Indexes in [0, count) with probability about proportional to 1 / (index + 1). */
+  record Zipf(int count, double logBound) {
+    Zipf(int count) {
+      this(count, Math.log(count + 1.0));
+    }
+
+    int drawIndex(long seed, long stream) {
+      return Math.min(count - 1, (int) Math.exp(drawFraction(seed, stream) * logBound) - 1);
+    }
   }
 }

@@ -3,8 +3,8 @@ package io.loglake.workload;
 import static io.loglake.workload.Randomness.draw;
 import static io.loglake.workload.Randomness.drawFraction;
 import static io.loglake.workload.Randomness.drawInteger;
-import static io.loglake.workload.Randomness.drawZipf;
 
+import io.loglake.workload.Randomness.Zipf;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -27,6 +27,14 @@ public final class Session {
   private static final double[] COMMON_TYPE_SHARES = {
     0.40, 0.15, 0.10, 0.08, 0.04, 0.015, 0.005, 0.003
   };
+  private static final Zipf CAMPAIGNS = new Zipf(EventSchema.CAMPAIGN_COUNT);
+  private static final Zipf PLATFORMS = new Zipf(EventSchema.PLATFORMS.size());
+  private static final Zipf APP_VERSIONS = new Zipf(EventSchema.APP_VERSIONS.size());
+  private static final Zipf REGIONS = new Zipf(EventSchema.REGIONS.size());
+  private static final Zipf PAGES = new Zipf(EventSchema.PAGES.size());
+  private static final Zipf ITEMS = new Zipf(EventSchema.ITEM_COUNT);
+  private static final Zipf DURATIONS = new Zipf(5000);
+  private static final Zipf AMOUNTS = new Zipf(200_000);
   private static final int ADD_TO_CART = 5;
   private static final int PURCHASE = 7;
   private static final int TYPE_TABLE_SIZE = 1 << 16;
@@ -118,7 +126,7 @@ public final class Session {
   public int getCampaignId() {
     return drawFraction(sessionSeed, 2) < 0.6
         ? NULL
-        : 1 + drawZipf(sessionSeed, 3, EventSchema.CAMPAIGN_COUNT);
+        : 1 + CAMPAIGNS.drawIndex(sessionSeed, 3);
   }
 
   public int getChannelIndex() {
@@ -126,15 +134,15 @@ public final class Session {
   }
 
   public int getPlatformIndex() {
-    return drawZipf(sessionSeed, 5, EventSchema.PLATFORMS.size());
+    return PLATFORMS.drawIndex(sessionSeed, 5);
   }
 
   public int getAppVersionIndex() {
-    return drawZipf(sessionSeed, 6, EventSchema.APP_VERSIONS.size());
+    return APP_VERSIONS.drawIndex(sessionSeed, 6);
   }
 
   public int getRegionIndex() {
-    return drawZipf(sessionSeed, 7, EventSchema.REGIONS.size());
+    return REGIONS.drawIndex(sessionSeed, 7);
   }
 
   /** Returns when the current event reaches the source. */
@@ -162,13 +170,13 @@ public final class Session {
   }
 
   public int getPageIndex() {
-    return drawZipf(eventSeed, 4, EventSchema.PAGES.size());
+    return PAGES.drawIndex(eventSeed, 4);
   }
 
   public int getItemId() {
     return drawInteger(eventSeed, 5, 5) == 0
         ? NULL
-        : 1 + drawZipf(eventSeed, 6, EventSchema.ITEM_COUNT);
+        : 1 + ITEMS.drawIndex(eventSeed, 6);
   }
 
   public static int getShopId(int itemId) {
@@ -180,14 +188,14 @@ public final class Session {
   }
 
   public int getDurationMillis() {
-    return drawZipf(eventSeed, 7, 5000);
+    return DURATIONS.drawIndex(eventSeed, 7);
   }
 
   public long getAmountCents() {
     int typeIndex = getEventTypeIndex();
     return typeIndex < ADD_TO_CART || typeIndex > PURCHASE
         ? NULL
-        : 99 + drawZipf(eventSeed, 8, 200_000);
+        : 99 + AMOUNTS.drawIndex(eventSeed, 8);
   }
 
   /** Returns how many of {@link EventSchema#PROPERTY_KEYS}, from the first, the event has. */

@@ -1,10 +1,14 @@
 package io.loglake.workload;
 
+import java.util.stream.LongStream;
 import io.loglake.core.vector.VectorBuilder;
 import java.util.Arrays;
 
 /** A reusable buffer of ASCII text, large enough for one event. */
 final class TextBuffer {
+  private static final long[] POWERS_OF_TEN =
+      LongStream.iterate(1, power -> power * 10).limit(19).toArray();
+
   private final byte[] bytes = new byte[1024];
   private int length;
 
@@ -18,15 +22,19 @@ final class TextBuffer {
 
   /** Appends a non-negative number in decimal. */
   TextBuffer append(long number) {
-    int digitCount = 1;
-    for (long bound = 10; digitCount < 19 && number >= bound; bound *= 10) {
-      digitCount++;
-    }
-    length += digitCount;
+    // 1233 / 4096 approximates log10(2), so the estimate is the digit count or one less.
+    int estimate = (Long.SIZE - Long.numberOfLeadingZeros(number | 1)) * 1233 >>> 12;
+    int start = length;
+    length += estimate + ((number | 1) >= POWERS_OF_TEN[estimate] ? 1 : 0);
     long remainder = number;
-    for (int index = 1; index <= digitCount; index++) {
-      bytes[length - index] = (byte) ('0' + remainder % 10);
-      remainder /= 10;
+    int position = length;
+    for (; position - start >= 2; remainder /= 100) {
+      int pair = (int) (remainder % 100);
+      bytes[--position] = (byte) ('0' + pair % 10);
+      bytes[--position] = (byte) ('0' + pair / 10);
+    }
+    if (position > start) {
+      bytes[start] = (byte) ('0' + remainder);
     }
     return this;
   }
