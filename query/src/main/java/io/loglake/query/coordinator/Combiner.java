@@ -78,7 +78,7 @@ public final class Combiner {
               request.suspectedNodeIds(),
               TaskSender.INLINE_BYTES_PER_LEVEL);
       return worker.encodeResponse(
-          task, account, combineResults(task, frames, results, account), sender.getSlowestTask());
+          task, account, combineResults(task, frames, results, account), sender.createReport());
     } catch (RuntimeException | Error failure) {
       return worker.encodeFailure(task, account, failure);
     } finally {

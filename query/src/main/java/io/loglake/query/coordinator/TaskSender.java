@@ -19,6 +19,7 @@ import io.loglake.query.worker.QueryAccount;
 import io.loglake.query.worker.TaskOutput;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +33,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +54,8 @@ final class TaskSender {
 
   /** For each node that must release outputs, the other nodes that it passes the request on to. */
   private final Map<String, Set<String>> holdersByAddress = new ConcurrentHashMap<>();
+
+  private volatile @Nullable String releasedQueryId;
 
   /**
    * What the tasks of a stage have in common.
@@ -77,6 +79,10 @@ final class TaskSender {
 
   TaskTime getSlowestTask() {
     return Objects.requireNonNull(slowestTask.get());
+  }
+
+  Protocol.GroupReport createReport() {
+    return new Protocol.GroupReport(getSlowestTask(), Set.copyOf(holdersByAddress.keySet()));
   }
 
   /**
@@ -174,8 +180,9 @@ final class TaskSender {
         });
   }
 
-  /** Tells all nodes that may hold outputs of {@code queryId} to drop them. */
+  /** Tells all nodes that may hold outputs of {@code queryId}, now or later, to drop them. */
   void releaseOutputs(String queryId) {
+    releasedQueryId = queryId;
     holdersByAddress.forEach(
         (address, holders) ->
             HeldOutputs.sendRelease(
@@ -259,7 +266,7 @@ final class TaskSender {
             (_, failure) -> {
               if (failure != null) {
                 // The task may have left outputs that no reply has named.
-                addHolders(node.rpcAddress(), members.stream().map(NodeInfo::rpcAddress));
+                addHolders(node.rpcAddress(), members.stream().map(NodeInfo::rpcAddress).toList());
                 call.cancel(false);
               }
             });
@@ -270,9 +277,12 @@ final class TaskSender {
     account.addCount(QueryContext.Counter.EXCHANGE_BYTES, reply.remaining());
     TaskResponse response = Protocol.readJson(reply, TaskResponse.class);
     services.router().recordLoad(node, tableId, response.load());
-    slowestTask.accumulateAndGet(
+    Protocol.GroupReport group =
         Objects.requireNonNullElse(
-            response.slowestTask(), new TaskTime(node.nodeId(), durationNanos)),
+            response.group(),
+            new Protocol.GroupReport(new TaskTime(node.nodeId(), durationNanos), Set.of()));
+    slowestTask.accumulateAndGet(
+        group.slowestTask(),
         BinaryOperator.maxBy(Comparator.comparingLong(TaskTime::durationNanos)));
     for (QueryContext.Counter counter : QueryContext.Counter.values()) {
       account.addCount(counter, response.counts().get(counter.ordinal()));
@@ -281,9 +291,8 @@ final class TaskSender {
     if (failure != null) {
       throw new LogLakeException(failure.errorCode(), failure.message());
     }
-    if (!response.outputs().isEmpty()) {
-      addHolders(
-          node.rpcAddress(), response.outputs().stream().map(Protocol.OutputLocation::address));
+    if (!response.outputs().isEmpty() || !group.holderAddresses().isEmpty()) {
+      addHolders(node.rpcAddress(), group.holderAddresses());
     }
     List<Batch> rows = Protocol.readRows(reply);
     account.reserveMemory(Protocol.computeSizeBytes(rows));
@@ -291,8 +300,12 @@ final class TaskSender {
         rows, response.outputs(), node.rpcAddress(), TaskOutput.readBounds(reply));
   }
 
-  private void addHolders(String address, Stream<String> holders) {
-    holders.forEach(
-        holdersByAddress.computeIfAbsent(address, _ -> ConcurrentHashMap.newKeySet())::add);
+  private void addHolders(String address, Collection<String> holders) {
+    holdersByAddress.computeIfAbsent(address, _ -> ConcurrentHashMap.newKeySet()).addAll(holders);
+    String queryId = releasedQueryId;
+    if (queryId != null) {
+      HeldOutputs.sendRelease(
+          services.rpc(), address, new Protocol.ReleaseRequest(queryId, Set.copyOf(holders)));
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.loglake.query.worker;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.Json;
@@ -18,6 +19,7 @@ import io.loglake.rpc.RpcServer;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -47,6 +49,15 @@ public final class HeldOutputs {
   private final MemoryPool memory;
   private final RpcClient rpc;
   private final Map<String, HeldOutput> outputs = new ConcurrentHashMap<>();
+
+  /** A release can overtake a task, because they may come through different combiners. */
+  private final Set<String> releasedQueryIds =
+      Collections.newSetFromMap(
+          Caffeine.newBuilder()
+              .expireAfterWrite(RELEASE_TIMEOUT)
+              .executor(Runnable::run)
+              .<String, Boolean>build()
+              .asMap());
 
   /** Encoding a page takes several times its size in heap that no query has reserved. */
   private final Semaphore encodingPermits;
@@ -150,6 +161,9 @@ public final class HeldOutputs {
     String outputId = Long.toHexString(ThreadLocalRandom.current().nextLong());
     outputs.put(
         outputId, new HeldOutput(request, account, buffer, new AtomicLong(System.nanoTime())));
+    if (releasedQueryIds.contains(request.queryId())) {
+      releaseOutputs(held -> held.request.queryId().equals(request.queryId()));
+    }
 
     return new TaskOutput(
         NO_ROWS, List.of(new OutputLocation(address, outputId, sizeBytes)), bounds);
@@ -250,6 +264,7 @@ public final class HeldOutputs {
 
   private void releaseQuery(Protocol.ReleaseRequest request) {
     forwardRelease(rpc, address, request);
+    releasedQueryIds.add(request.queryId());
     releaseOutputs(held -> held.request.queryId().equals(request.queryId()));
   }
 

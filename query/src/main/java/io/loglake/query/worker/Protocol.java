@@ -123,14 +123,17 @@ public final class Protocol {
    * The reply to {@link #RUN_TASK}. Without {@code failure}, the frames are a {@link TaskOutput}
    * whose other rows are in {@code outputs}.
    *
-   * @param slowestTask the slowest task of a combiner's group
+   * @param group present in the reply of a combiner
    */
   public record TaskResponse(
       @Nullable Failure failure,
       List<OutputLocation> outputs,
       List<Long> counts,
       WorkerLoad load,
-      @Nullable TaskTime slowestTask) {}
+      @Nullable GroupReport group) {}
+
+  /** {@code holderAddresses} are the workers that may hold outputs, those of failed tasks too. */
+  public record GroupReport(TaskTime slowestTask, Set<String> holderAddresses) {}
 
   /** The time from sending a task to its reply. */
   public record TaskTime(String nodeId, long durationNanos) {}

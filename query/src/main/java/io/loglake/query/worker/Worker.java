@@ -169,10 +169,10 @@ public final class Worker implements AutoCloseable {
       TaskRequest request,
       QueryAccount account,
       TaskOutput output,
-      Protocol.@Nullable TaskTime slowestTask) {
+      Protocol.@Nullable GroupReport group) {
     return Protocol.encodeMessage(
         new TaskResponse(
-            null, output.locations(), account.getCounts(), measureLoad(request), slowestTask),
+            null, output.locations(), account.getCounts(), measureLoad(request), group),
         output.encodeFrames());
   }
 
