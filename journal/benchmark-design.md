@@ -8,6 +8,16 @@
 - **Record time is not wall time.** A backfill that ends at "now" leaves a gap as long as the backfill took, and the shortest ranges (50 s) would be empty.
 - **The backfill writes compacted files.** Level-0 files would be read and rewritten twice, tripling the 2 TB that cross the network before a
   full-scale run can start. Measured: 1.25 billion rows in 123 s on 32 cores, and in 220 s on 13 two-core machines with three replicas.
+- **Backfill, second round.** Times are for one of 850 parts at scale 1, on one core of a busy machine, with one replica over loopback.
+  - The slowest part took 101 s. Every part planned all five windows, and a part with late rows advanced through 1.9 billion events for one file (45 s).
+    Now a part plans one window (2.5 s), late rows are found by bucket range, and files are assigned by estimated cost: 38 s for 23 million rows. At a worse
+    moment four parts took 49 to 58 s, the last with a late file. A first cost estimate for late files was a quarter of the truth and left that part at 81 s.
+  - A hot bucket's rows were all in memory, which took 1.25 GiB of heap. Sorting cursors instead fits 700 MiB.
+  - Tenuring at once halves the GC pauses, from 3.3 s to 1.6 s. Choosing paths that have a local replica avoids a third of the network bytes; its time was not measured.
+  - Parts do not take work from slower ones. A claim for each of 6,000 files would be a catalog change sent to every process, and helping without claims uploads files twice.
+  - `--backfill-level 0` only relabeled compacted files, so no merge would have shuffled anything. It now writes checkpoints through `CheckpointWriter`. For 30 million
+    rows, writing took 2.6 µs a row and the second of two merges 1.1, against 1.7 in all for compacted files; `verify` passed. That is why the default
+    shares only the sorter and the file writer with a merge.
 - **Lookups leave out the bots.** Drawn by traffic, a tenth of them would count up to a billion rows each, which is a scan and not a lookup.
 - **Peers.** The first ClickHouse table had 32-minute partitions on raw event time; late rows made 135 partitions and lookups cost 55 ms. Clamping late
   rows into the first window and offering time windows to DuckDB too made both faster. With 8 s of warm-up, LogLake's funnels measured mostly the JIT

@@ -47,3 +47,41 @@ that was JIT compilation and 7% garbage collection.
 | 2,000,000 (14 checkpoints per 10 s) | 227,800 | 1.999 | 112 MiB |
 
 Level 0 is 121,000 of the last figure and grows with the number of writer processes.
+
+## Second round: where the CPU went
+
+`bench ingest` gave 122,000 to 131,000 records a core-second with compaction, against 360,000 without. The guess was that the
+blob service and something outside the merge took the difference. That figure counts only writer processes, and a profile of
+the writer showed nothing hidden: the merge cost its 1.1 to 1.2 µs a row, once or twice, and the rest was ingest itself (9% of it young
+collections), JIT compilation after the restart that enables compaction, and a busy machine. So the work went into the merge.
+
+The load of the shared machine was 80 to 160 on 32 cores, which moved times by 50%. Each change is therefore given as its share of
+the merge's profile (`CompactionBenchmark 125000 8 1 6 8`, or `2000000 16 43 3 2` for 129 inputs).
+
+| Change | Alone |
+|---|---|
+| NULLs through a bitmap; dictionary codes decoded into the result; the repetition levels of map values skipped | Decoding without zstd from 11% to 8%. Paired runs, ns/row: `platform` 5.6 to 3.0, `page` 5.7 to 4.2, `campaign_id` 9.6 to 7.1, `properties` 38 to 29 |
+| Unpacking two or four deltas with one load | No gain above the noise |
+| Late rows are skipped by position, instead of copying every page that has one | 4.1% to under 0.5% |
+| Chunks of up to 262,144 rows are staged by `arraycopy`, without the scatter that ingest needs | 5.2% to 1.6% |
+| Chunks of 16 MiB instead of 32 | 795 to 730 ns/row in simultaneous runs. 8 MiB gave 730 and 4 MiB 740, and they would make dictionaries give up earlier |
+| Translating codes without a test for NULL | Nothing: the loop waits for cache misses |
+| The same in a loop without calls, with a second pass for new entries | 9.5% to 8.0% with 129 inputs |
+| The trials that make files smaller ([file-format.md](file-format.md#below-35-bytes-a-row-at-level-1)) | Cost about 3% |
+
+Faster encoders ([ingest-hot-path.md](ingest-hot-path.md)) serve merges too. zstd is now 49 to 57% of a merge, so the roofline at this
+file size is 1.8 to 2.0 times the present speed. Not built, with the share that each could save at most:
+
+- A tournament tree over runs in place of the sorter (5%). Runs at level 0 are three rows long, so it would pay seven comparisons for each.
+- Reusing the inputs' row checksums (6%). The checksum of the output would no longer be computed from the values that are written.
+- Sharing one dictionary among files (5 to 8%). Every task would need the dictionaries of all writers beforehand.
+- Faster and larger encodings at level 1 (9% by the times of single columns, for 0.7 B/row). A lone level-1 file is never rewritten.
+
+**A policy fault.** One baseline run stored 37.5 B/row with 1.0 rewrites. Level-1 files are grouped by their tree node, and a small level-0
+merge writes the root while a larger one writes its halves, so each file can stay alone for ever. That fits the run, although its file list was not kept.
+Groups that are idle or overdue now join the groups below them. This makes the benchmark rewrite more, not less.
+
+**Fifty one-core writers.** One writer with one core and 4 GiB planned and ran a job of 128 files and 51 million rows in 17 tasks: 1.25 µs/row
+once compiled, about 15 s more for the first task, 4.2 s of GC pauses in 88 s, and at most 362 MB live. At 2 million rows/s such a job arrives every 25 s, and
+takes 2.5 cores of that speed before network costs. Running merges at a lower OS priority was considered and left: ingest needs about a
+quarter of such a writer and gets at least half, and threads that a merge starts would inherit the priority.

@@ -50,6 +50,30 @@ Level 0 is now 40.2 and level 1 is 35.6 B/row, so the limit is met only at level
 0.2 B/row, and zstd level 5 gained 0.5 for about 1.6 times the CPU of a merge; neither is used. Dictionaries for
 integers (`duration_ms` is 1.73 against 1.30 before) were not tried.
 
+### Below 35 bytes a row at level 1
+
+`bench ingest` stores 40 s of traffic, in which sessions are short, and gave 35.7 B/row. Each column of such pages was compressed in every
+layout with 39 settings of zstd. No setting is best for all: a match must save more than its offset and length cost.
+The table gives each change by the columns that it touches (`CompactionBenchmark 125000 1 1 4 1`). All are within format version 1: the
+reader of `cf835a4`, pyarrow 25 and DuckDB 1.5.6 read a reference file, and the tests read random ones with parquet-java and DuckDB 1.4.4.
+
+| Change | Alone, B/row |
+|---|---|
+| Minimum match 4 for `event_id`, whose deltas have constant bytes | 0.17 less |
+| Minimum match 7 with a hash table of 2^6, which finds few matches: `item_id`, `duration_ms`, `event_type` | 0.16 less |
+| Minimum match 5 with a table of 2^8, which finds near matches: `url` | 0.11 less |
+| Omitting the page's common prefix instead of the longest shared one: `url`. It also compresses a fifth faster | 0.16 less |
+| Dictionary codes in order of frequency: `page` | 0.10 less |
+| Every code as a run: `channel`, `platform`, `app_version` | 0.09 less |
+| Separate frames for the repetition and definition levels of maps | 0.07 less |
+| Separate trials for pages within one key | 0.09 less |
+| Together, with small gains in other columns | 35.88 to 34.81; 8 minutes at level 2, 34.37 to 33.30 |
+| Not kept: a trial only when the page size changes by 12% | `event_id` 0.86 more. A choice made on a bot's page stayed, because bit-packed pages are equally large for both kinds of rows |
+| Not kept: zstd's greedy strategy for `url` | 0.26 less, for 190 ns/row |
+| Not kept: zstd level 5 | Larger than level 1 for `url` (11.4 against 10.3) and `event_id` |
+
+Pages still have 4,096 rows. Integer dictionaries would save about 0.4 by estimate, but a version 1 reader would take their codes for values, so they need a new version.
+
 ## Time
 
 The first profile was flat: zstd 30%, gathering rows into sort order 30%, row checksum 9%, sort 9%.
