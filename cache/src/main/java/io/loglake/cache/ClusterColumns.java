@@ -5,6 +5,8 @@ import io.loglake.core.Futures;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableSchema;
+import io.loglake.core.table.TableSnapshot;
+import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DictionaryVector;
@@ -18,9 +20,13 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Finds the cluster column of a table: the most selective column whose value stays the same over
@@ -28,6 +34,13 @@ import org.jspecify.annotations.Nullable;
  * interleaved sessions, so every attribute of a session becomes constant within a run.
  */
 final class ClusterColumns {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClusterColumns.class);
+  private static final int COMPACTED_FILE_WEIGHT = 16;
+  private static final int RESAMPLING_RATIO = 4;
+
+  /** A hot key interleaves many sessions, and could otherwise fill the whole sample. */
+  private static final int MAX_SAMPLED_KEY_ROWS = 256;
+
   private static final int MIN_FILE_ROWS = 1000;
   private static final int SAMPLE_RANGE_COUNT = 4;
   private static final int SAMPLE_RANGE_ROWS = 4096;
@@ -47,21 +60,49 @@ final class ClusterColumns {
   private final Set<String> sampledPaths = new HashSet<>();
   private long lastAttemptMillis;
   private volatile @Nullable Column column;
+  private volatile long sampledRank;
 
   ClusterColumns(FileReaders readers, Clock clock) {
     this.readers = readers;
     this.clock = clock;
   }
 
-  /** Returns the cluster column, or null. Samples one of {@code files} while none is known. */
-  @Nullable Column findColumn(TableSchema schema, List<DataFile> files) {
-    if (column == null) {
-      files.stream()
-          .filter(file -> file.rowCount() >= MIN_FILE_ROWS && file.buckets().getBucketCount() > 1)
-          .max(Comparator.comparingLong(DataFile::rowCount))
-          .ifPresent(file -> sampleFile(schema, file));
+  /** Returns the cluster column that was found last, or null. */
+  @Nullable Column getColumn() {
+    return column;
+  }
+
+  /**
+   * Returns the cluster column, or null. Takes a sample while none is known, and again if {@code
+   * segment} has a much better file than the one that decided.
+   */
+  @Nullable Column findColumn(TableSnapshot latest, Segment segment) {
+    DataFile file = findBestFile(segment.files.stream()).orElse(null);
+    if (file != null && needsSample(file)) {
+      // A segment may have only late or fresh rows, in which sessions are too short to show.
+      DataFile best =
+          findBestFile(latest.findFiles(segment.shard.buckets(), TimeRange.ALL).stream())
+              .filter(other -> computeFileRank(other) > computeFileRank(file))
+              .orElse(file);
+      sampleFile(latest.getDefinition().schema(), best);
+      sampleFile(latest.getDefinition().schema(), file);
     }
     return column;
+  }
+
+  private boolean needsSample(DataFile file) {
+    return column == null || computeFileRank(file) > RESAMPLING_RATIO * sampledRank;
+  }
+
+  private static Optional<DataFile> findBestFile(Stream<DataFile> files) {
+    return files
+        .filter(file -> file.rowCount() >= MIN_FILE_ROWS && file.buckets().getBucketCount() > 1)
+        .max(Comparator.comparingLong(ClusterColumns::computeFileRank));
+  }
+
+  /** A compacted file spans more time, and so has more rows of each key. */
+  private static long computeFileRank(DataFile file) {
+    return file.rowCount() * (file.level() == 0 ? 1 : COMPACTED_FILE_WEIGHT);
   }
 
   void restoreColumn(@Nullable Column earlierColumn) {
@@ -108,7 +149,7 @@ final class ClusterColumns {
     if (clock.millis() - lastAttemptMillis > RETRY_INTERVAL_MILLIS) {
       sampledPaths.clear();
     }
-    if (column != null
+    if (!needsSample(file)
         || sampledPaths.size() == MAX_PROMPT_ATTEMPTS
         || sampledPaths.contains(file.path())) {
       return;
@@ -153,7 +194,11 @@ final class ClusterColumns {
         bestCount = distinctCount;
       }
     }
-    column = best;
+    sampledRank = Math.max(sampledRank, computeFileRank(file));
+    if (best != null && !best.equals(column)) {
+      LOGGER.info("Found the cluster column: name={}, sampledFile={}", best.name(), file.path());
+      column = best;
+    }
   }
 
   private static boolean isStable(long[] keys, long[] values) {
@@ -161,7 +206,11 @@ final class ClusterColumns {
     int laterRowCount = 0;
     int adjacentCount = 0;
     int repeatedCount = 0;
-    for (int row = 0; row < keys.length; row++) {
+    for (int row = 0, keyStart = 0; row < keys.length; row++) {
+      keyStart = keys[row] == keys[keyStart] ? keyStart : row;
+      if (row - keyStart >= MAX_SAMPLED_KEY_ROWS) {
+        continue;
+      }
       boolean isRepeated = !pairs.add(keys[row] * 0x9e3779b97f4a7c15L + values[row]);
       if (row > 0 && keys[row] == keys[row - 1]) {
         laterRowCount++;

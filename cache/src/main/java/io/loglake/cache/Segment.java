@@ -137,12 +137,9 @@ final class Segment {
 
   /** Returns the cost that does not depend on the block's size, as an equivalent size. */
   private long estimateRebuildCost(Object name) {
-    long requestBytes = (long) REQUEST_COST_BYTES * files.size();
-    if (name instanceof Integer || name == Structure.TIMES) {
-      return requestBytes + COLUMN_COST_BYTES_PER_ROW * estimatedRowCount;
-    }
-    return name instanceof Structure
-        ? requestBytes + ORDER_COST_BYTES_PER_ROW * estimatedRowCount
-        : estimatedRowCount;
+    // Building an index is likely to need a column that is not cached either.
+    boolean isRowOrder = name instanceof Structure && name != Structure.TIMES;
+    return (long) REQUEST_COST_BYTES * files.size()
+        + (isRowOrder ? ORDER_COST_BYTES_PER_ROW : COLUMN_COST_BYTES_PER_ROW) * estimatedRowCount;
   }
 }

@@ -87,7 +87,7 @@ final class SegmentBuilder {
     Column clusterColumn =
         origin != null
             ? origin.clusterColumn()
-            : segment.keys != null ? null : table.clusterColumns.findColumn(schema, segment.files);
+            : segment.keys != null ? null : table.clusterColumns.findColumn(table.latest, segment);
     List<List<RowRange>> fileRows = origin != null ? origin.fileRows() : findFileRows();
     if (clusterColumn != null && !missing.contains(clusterColumn)) {
       missing.add(clusterColumn);

@@ -90,7 +90,7 @@ public final class TableCache {
   public List<Column> listPrefetchedColumns() {
     List<Column> columns = columnUsage.getColumnsInUse(clock.millis());
     TableSchema schema = getSchema();
-    Column clusterColumn = clusterColumns.findColumn(schema, List.of());
+    Column clusterColumn = clusterColumns.getColumn();
     return schema.columns().stream()
         .filter(
             column ->

@@ -302,7 +302,7 @@ final class FunnelKernel {
       return null;
     }
     if (!prefixNames.stream().allMatch(name -> reader.findBlock(name) != null)) {
-      if (!mayBuildIndex || !reader.isIndexWorthBuilding()) {
+      if (!mayBuildIndex || !reader.isIndexWorthBuilding(prefixNames.getLast())) {
         return null;
       }
       mayBuildIndex = false;

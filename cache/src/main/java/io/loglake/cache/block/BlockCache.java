@@ -57,8 +57,7 @@ public final class BlockCache implements AutoCloseable {
    */
   private static final float MAX_SHARED_SCORE = 8;
 
-  /** How long after a reused block was rebuilt its group counts as under cache pressure. */
-  private static final long PRESSURE_MILLIS = 60_000;
+  private static final double RESIDENT_SHARE = 0.8;
 
   private final Limits limits;
   private final Tier memory;
@@ -75,8 +74,11 @@ public final class BlockCache implements AutoCloseable {
   private final AtomicInteger sharedScanCount = new AtomicInteger();
   private boolean isClosed;
 
-  /** The sum of the durations that {@link #decayScores} has received. */
-  private volatile long ageMillis;
+  /**
+   * The least {@link #computeRebuildValue value} of the blocks that would fill both tiers if they
+   * held the best ones; 0 while a tier has free space.
+   */
+  private volatile double marginalValue;
 
   /** The native memory that readers leave beyond the capacity of the memory tier. */
   private long reserveBytes;
@@ -144,9 +146,6 @@ public final class BlockCache implements AutoCloseable {
             return;
           }
           CacheEntry entry = addEntry(group, name, block.getSizeBytes());
-          if (score > 0 && entry.score >= MIN_REUSED_SCORE && !group.contains(name)) {
-            group.lastRebuildMillis = ageMillis;
-          }
           entry.score += score;
           if (entry.block == null && block.tryRetain()) {
             entry.block = block;
@@ -230,8 +229,8 @@ public final class BlockCache implements AutoCloseable {
 
   /** Ages the scores and forgets evicted blocks that have not been requested for a while. */
   public synchronized void decayScores(Duration elapsed) {
-    ageMillis += elapsed.toMillis();
     float factor = (float) Math.pow(0.5, elapsed.toMillis() / 1000.0 / SCORE_HALF_LIFE_SECONDS);
+    marginalValue = hasFreeMemory() || hasFreeDisk() ? 0 : findMarginalValue();
     for (Iterator<CacheEntry> iterator = entries.iterator(); iterator.hasNext(); ) {
       CacheEntry entry = iterator.next();
       entry.score *= factor;
@@ -264,11 +263,23 @@ public final class BlockCache implements AutoCloseable {
     return memory.usedBytes < FREE_SPACE_THRESHOLD * memory.capacityBytes;
   }
 
-  /** Returns whether a block that is added to {@code group} is likely to stay in either tier. */
-  public boolean isLikelyToKeep(BlockGroup group) {
-    return group.lastRebuildMillis < ageMillis - PRESSURE_MILLIS
-        || hasFreeMemory()
-        || hasFreeDisk();
+  /** Returns whether both tiers are full, and too small for the blocks in repeated use. */
+  public boolean isUnderPressure() {
+    return marginalValue >= MIN_REUSED_SCORE;
+  }
+
+  /**
+   * Returns whether an optional block is cached, or has enough value to stay. The call counts as a
+   * request for a block that was evicted.
+   */
+  public boolean isWorthBuilding(BlockGroup group, Object name) {
+    CacheEntry entry = group.entries.get(name);
+    // The first build finds out the size.
+    if (entry == null || !isUnderPressure() || group.contains(name)) {
+      return true;
+    }
+    entry.score += 1;
+    return computeRebuildValue(entry) > marginalValue;
   }
 
   /** Notes that {@code count} shared scans have started, or ended if it is negative. */
@@ -394,7 +405,10 @@ public final class BlockCache implements AutoCloseable {
 
   private void evictBlock(CacheEntry entry, List<Runnable> cleanup) {
     Block block = Objects.requireNonNull(entry.block);
-    if (entry.diskCopy == null && getDiskCharge(block.getSizeBytes()) <= disk.capacityBytes) {
+    // A full disk tier would delete a block of little value before it is read.
+    if (entry.diskCopy == null
+        && getDiskCharge(block.getSizeBytes()) <= disk.capacityBytes
+        && computeRebuildValue(entry) >= marginalValue) {
       cleanup.add(() -> writeToDisk(entry, block));
     }
     entry.evictedBlock = block;
@@ -443,23 +457,46 @@ public final class BlockCache implements AutoCloseable {
     List<Victim> victims = new ArrayList<>();
     for (CacheEntry entry : entries) {
       if (filter.test(entry)) {
-        float score = Math.min(entry.score, maxScore);
-        double fixedCostBytes =
-            (double)
-                (movesToDisk
-                    ? DISK_READ_COST_BYTES
-                    : entry.group.rebuildCostBytes.applyAsLong(entry.name));
+        long fixedCostBytes =
+            movesToDisk
+                ? DISK_READ_COST_BYTES
+                : entry.group.rebuildCostBytes.applyAsLong(entry.name);
         victims.add(
-            new Victim(
-                entry,
-                getRetention(entry),
-                score < MIN_REUSED_SCORE
-                    ? score
-                    : score * (1 + fixedCostBytes / (entry.sizeBytes + ENTRY_OVERHEAD_BYTES))));
+            new Victim(entry, getRetention(entry), computeValue(entry, maxScore, fixedCostBytes)));
       }
     }
     Collections.sort(victims);
     return victims;
+  }
+
+  private double findMarginalValue() {
+    // Part of the memory holds the shards that shared scans are reading.
+    double freeBytes = RESIDENT_SHARE * memory.capacityBytes + disk.capacityBytes;
+    for (Victim block :
+        entries.stream()
+            .filter(entry -> entry.group.retention.get() != Retention.STANDBY)
+            .map(entry -> new Victim(entry, Retention.NORMAL, computeRebuildValue(entry)))
+            .sorted(Comparator.reverseOrder())
+            .toList()) {
+      freeBytes -= (double) block.entry.sizeBytes;
+      if (freeBytes < 0) {
+        return block.value;
+      }
+    }
+    return 0;
+  }
+
+  private static double computeRebuildValue(CacheEntry entry) {
+    return computeValue(
+        entry, MAX_SHARED_SCORE, entry.group.rebuildCostBytes.applyAsLong(entry.name));
+  }
+
+  /** Returns the work that a block saves per byte; below {@link #MIN_REUSED_SCORE}, its score. */
+  private static double computeValue(CacheEntry entry, float maxScore, long fixedCostBytes) {
+    float score = Math.min(entry.score, maxScore);
+    return score < MIN_REUSED_SCORE
+        ? score
+        : score * (1 + (double) fixedCostBytes / (entry.sizeBytes + ENTRY_OVERHEAD_BYTES));
   }
 
   /** A block that was requested once belongs to a one-off scan, whatever else reads its shard. */

@@ -13,9 +13,6 @@ public final class BlockGroup {
   final ToLongFunction<Object> rebuildCostBytes;
   volatile boolean isDropped;
 
-  /** The cache's age when a reused block last had to be built again. */
-  volatile long lastRebuildMillis = Long.MIN_VALUE;
-
   /** Why the blocks of a group are cached, in the order of eviction. */
   public enum Retention {
     /** Only for a failover. The blocks go straight to disk. */

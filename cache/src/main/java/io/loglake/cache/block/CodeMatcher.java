@@ -32,8 +32,8 @@ public final class CodeMatcher {
   }
 
   /**
-   * Returns a bit for each of the 64 bytes at {@code address} that is below {@code limit}. The bytes
-   * are below 128, and {@code limit} is 0 to 128.
+   * Returns a bit for each of the 64 bytes at {@code address} that is below {@code limit}. The
+   * bytes are below 128, and {@code limit} is 0 to 128.
    */
   public static long matchBytesBelow(long address, int limit) {
     long bits = 0;

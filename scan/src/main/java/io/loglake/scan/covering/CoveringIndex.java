@@ -86,7 +86,7 @@ public final class CoveringIndex {
 
   private static Block getOrBuildBlock(SegmentReader reader, Object name, Supplier<Block> builder) {
     Block block = reader.findBlock(name);
-    if (block == null && !reader.isIndexWorthBuilding()) {
+    if (block == null && !reader.isIndexWorthBuilding(name)) {
       throw new KernelDeclinedException("the cache has no room for an index");
     }
     return block != null ? block : reader.getDerivedBlock(name, builder);

@@ -93,6 +93,10 @@ final class CodeFilters {
         || (values.getEntryCount() == 0 && runs.getRunCount() <= MAX_SCANNED_RUNS)) {
       return new CodeSetFilter(values, codeSet.getBitmap());
     }
+    if (!RunIndex.isWorthBuilding(reader, column.fieldId())) {
+      RowFilter filter = new CodeSetFilter(values, codeSet.getBitmap());
+      return codes.length == 1 ? cacheAsBitmap(reader, column, codes[0], filter) : filter;
+    }
     RunIndex index = new RunIndex(reader, column.fieldId(), values);
     List<RowFilter> filters = new ArrayList<>();
     for (int code : codes) {
@@ -102,16 +106,22 @@ final class CodeFilters {
         filters.add(
             index.getListSize(list + 1) <= runs.getRowCount() / ROWS_PER_FREQUENT_POSTING
                 ? filter
-                : new BitmapFilter(
-                    reader.getDerivedBlock(
-                        new BitmapName(column.fieldId(), code),
-                        () -> BitmapFilter.buildBlock(runs, filter)),
-                    runs));
+                : cacheAsBitmap(reader, column, code, filter));
       }
     }
     return filters.size() == 1
         ? filters.getFirst()
         : new UnionFilter(filters.toArray(RowFilter[]::new));
+  }
+
+  private static RowFilter cacheAsBitmap(
+      SegmentReader reader, Column column, int code, RowFilter filter) {
+    BitmapName name = new BitmapName(column.fieldId(), code);
+    Runs runs = reader.getRuns();
+    return reader.isIndexWorthBuilding(name)
+        ? new BitmapFilter(
+            reader.getDerivedBlock(name, () -> BitmapFilter.buildBlock(runs, filter)), runs)
+        : filter;
   }
 
   /** Finds the runs of one code in the index, and compares the rows of mixed runs. */

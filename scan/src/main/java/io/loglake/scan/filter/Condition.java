@@ -161,7 +161,7 @@ public final class Condition {
             ? CodeFilters.createFilter(
                 reader, columns.getFirst(), this::findCodes, values == null ? null : findCodes())
             : null;
-    return filter == null || !isFrequent || !reader.isIndexWorthBuilding()
+    return filter == null || !isFrequent || !reader.isIndexWorthBuilding(name)
         ? filter
         : new BitmapFilter(
             reader.getDerivedBlock(name, () -> BitmapFilter.buildBlock(reader.getRuns(), filter)),

@@ -21,6 +21,10 @@ final class RunIndex {
 
   private record IndexName(int fieldId) {}
 
+  static boolean isWorthBuilding(SegmentReader reader, int fieldId) {
+    return reader.isIndexWorthBuilding(new IndexName(fieldId));
+  }
+
   RunIndex(SegmentReader reader, int fieldId, FixedColumn column) {
     Block block =
         reader.getDerivedBlock(new IndexName(fieldId), () -> buildBlock(reader.getRuns(), column));

@@ -114,6 +114,12 @@ public record ResourcePlan(Set<Role> roles, int coreCount, long memoryBytes) {
       options.addAll(
           List.of("-XX:+AlwaysTenure", "-XX:SurvivorRatio=200", "-XX:-UseAdaptiveSizePolicy"));
     }
+    if (roles.contains(Role.QUERY)) {
+      // The compiler otherwise spends a sixth of a node's warm-up on inlining the parser's
+      // lookahead.
+      options.add("-XX:CompileCommand=quiet");
+      options.add("-XX:CompileCommand=dontinline,io.loglake.sql.parser.generated.*::jj_*");
+    }
     if (coreCount == 1 && heapBytes <= 3 * GIB) {
       options.add("-XX:+UseSerialGC");
     } else if (roles.equals(Set.of(Role.WRITER))) {
