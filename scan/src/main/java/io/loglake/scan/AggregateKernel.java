@@ -6,6 +6,7 @@ import io.loglake.core.table.Column;
 import io.loglake.core.table.Shard;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ColumnVector;
+import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.PlanNode;

@@ -104,24 +104,28 @@ final class ColumnStatistics implements Accumulator {
           case "min" -> MIN;
           default -> MAX;
         };
+    if (call.type().kind() == TypeKind.NUMERIC) {
+      @Nullable Object[] decimals = new Object[groups.length];
+      for (int index = 0; index < groups.length; index++) {
+        if (hasValue(groups[index])) {
+          decimals[index] =
+              BigDecimal.valueOf(state[stride * groups[index] + field], column.type().scale());
+        }
+      }
+      return new ObjectVector(decimals, groups.length);
+    }
     long[] values = new long[groups.length];
     boolean[] nulls = new boolean[groups.length];
     for (int index = 0; index < groups.length; index++) {
-      boolean hasValue =
-          stride * (groups[index] + 1L) <= state.length
-              && state[stride * groups[index] + COUNT] != 0;
+      boolean hasValue = hasValue(groups[index]);
       values[index] = hasValue ? state[stride * groups[index] + field] : 0;
       nulls[index] = !hasValue && field != COUNT;
     }
-    if (call.type().kind() != TypeKind.NUMERIC) {
-      return new LongVector(values, nulls, groups.length);
-    }
-    @Nullable Object[] decimals = new Object[groups.length];
-    for (int index = 0; index < groups.length; index++) {
-      decimals[index] =
-          nulls[index] ? null : BigDecimal.valueOf(values[index], column.type().scale());
-    }
-    return new ObjectVector(decimals, groups.length);
+    return new LongVector(values, nulls, groups.length);
+  }
+
+  private boolean hasValue(int group) {
+    return stride * (group + 1L) <= state.length && state[stride * group + COUNT] != 0;
   }
 
   @Override

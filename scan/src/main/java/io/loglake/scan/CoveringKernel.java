@@ -10,6 +10,7 @@ import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.engine.QueryContext;
+import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.scan.ScanTask.ShardReader;
 import io.loglake.scan.covering.ColumnGroups;

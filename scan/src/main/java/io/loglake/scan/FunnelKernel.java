@@ -11,6 +11,7 @@ import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.Vectors;
+import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.PlanNode;

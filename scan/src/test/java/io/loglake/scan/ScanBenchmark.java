@@ -62,6 +62,20 @@ public final class ScanBenchmark {
           "add_to_cart",
           "checkout",
           "purchase");
+
+  /** The share of each shape in the campaign class. A drawn mix has few of its costly queries. */
+  private static final Map<String, Double> CAMPAIGN_SHAPE_SHARES =
+      Map.of(
+          "campaign/minute", 0.1625,
+          "campaign/page", 0.1625,
+          "campaign/region", 0.1625,
+          "campaign/event_type", 0.1625,
+          "channel/minute", 0.05,
+          "channel/page", 0.05,
+          "channel/region", 0.05,
+          "channel/event_type", 0.05,
+          "top", 0.15);
+
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   private final EventGenerator generator =
@@ -133,6 +147,17 @@ public final class ScanBenchmark {
       System.out.printf(
           "%-20s %6.3f ns/row  mean %8.1f us  min %7.1f us%n",
           name, nanos.getSum() / rowCount, nanos.getAverage() / 1e3, nanos.getMin() / 1e3);
+    }
+    if (nanosByShape.keySet().containsAll(CAMPAIGN_SHAPE_SHARES.keySet())) {
+      System.out.printf(
+          "%-20s %6.3f ns/row%n",
+          "weighted/campaign",
+          CAMPAIGN_SHAPE_SHARES.entrySet().stream()
+                  .mapToDouble(
+                      share ->
+                          share.getValue() * Arrays.stream(nanosByShape.get(share.getKey())).sum())
+                  .sum()
+              / rowCount);
     }
     System.out.printf(
         "cache: %.1f bytes/row%n",

@@ -33,6 +33,11 @@ public final class MemoryAccount implements AutoCloseable {
     usedBytes += bytes;
   }
 
+  /** Raises the memory in use to {@code totalBytes}, for a caller that measures its own arrays. */
+  public void updateUsage(long totalBytes) {
+    reserve(Math.max(0, totalBytes - usedBytes));
+  }
+
   public void release(long bytes) {
     usedBytes -= bytes;
     if (reservedBytes - usedBytes > 4 * RESERVATION_STEP_BYTES) {

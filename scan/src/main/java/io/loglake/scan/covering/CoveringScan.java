@@ -100,7 +100,7 @@ public final class CoveringScan {
     }
     prepareSlices(query, ordinals, true);
     IntArrayList rowOrdinals = new IntArrayList();
-    counter.drainKeyGroups(slices, valueLists, result, rowOrdinals);
+    counter.drainKeyGroups(slices, valueLists, query.groups.getGroupLimit(), result, rowOrdinals);
     slices.count = 0;
     slices.groupCount = 0;
     return rowOrdinals.toIntArray();

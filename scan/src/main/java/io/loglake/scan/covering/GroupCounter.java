@@ -113,12 +113,23 @@ final class GroupCounter {
 
   /** Moves the groups that have rows to {@code result}. */
   void drainGroups(int groupLimit, GroupCounts result) {
+    moveTotals(listGroups(groupLimit), result);
+  }
+
+  private int listGroups(int groupLimit) {
     int count = 0;
     for (int group = 0; group < groupLimit; group++) {
       keyGroups[count] = group;
       count += (int) (-totals[group] >>> 63);
     }
-    moveTotals(count, result);
+    return count;
+  }
+
+  private void countRows(char[] groups, int from, int count) {
+    long[] groupTotals = totals;
+    for (int position = from; position < from + count; position++) {
+      groupTotals[groups[position]]++;
+    }
   }
 
   /**
@@ -126,15 +137,31 @@ final class GroupCounter {
    * ordinals}. The group of each value becomes its row in {@code result}.
    */
   void drainKeyGroups(
-      Slices slices, List<ValueList> valueLists, GroupCounts result, IntArrayList ordinals) {
+      Slices slices,
+      List<ValueList> valueLists,
+      int groupLimit,
+      GroupCounts result,
+      IntArrayList ordinals) {
     long[] items = slices.items;
     for (int index = 0; index < slices.count; ) {
       int ordinal = Slices.getOrdinal(items[index]);
       int firstSlice = index;
-      int count = 0;
+      long elementCount = 0;
       for (; index < slices.count && Slices.getOrdinal(items[index]) == ordinal; index++) {
-        count = addKeySlice(slices, items[index], count);
+        elementCount +=
+            Slices.getKind(items[index]) == Slices.ROW_GROUPS ? Slices.getLength(items[index]) : 0;
       }
+      // A key with more rows than there are groups finds its groups faster in one pass afterwards.
+      boolean isLarge = elementCount > groupLimit;
+      int count = 0;
+      for (int item = firstSlice; item < index; item++) {
+        if (isLarge && Slices.getKind(items[item]) == Slices.ROW_GROUPS) {
+          countRows(slices.groups, Slices.getTarget(items[item]), Slices.getLength(items[item]));
+        } else {
+          count = addKeySlice(slices, items[item], count);
+        }
+      }
+      count = isLarge ? listGroups(groupLimit) : count;
       // Until they are cleared below, the stamps hold the result row of each group.
       for (int item = 0; item < count; item++) {
         stamps[keyGroups[item]] = result.groups.size() + item;
