@@ -2,7 +2,9 @@ package io.loglake.cache;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.loglake.cache.block.Block;
 import io.loglake.cache.block.BlockCache;
+import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.Buckets;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
@@ -23,6 +25,10 @@ import org.jspecify.annotations.Nullable;
 final class KeySegments {
   private static final int MAX_KEY_COUNT = 16;
   private static final int MAX_SEGMENT_COUNT = 2000;
+  private static final int MIN_MISS_COUNT = 32;
+
+  /** Loading this many rows of a segment costs about as much as one lookup on its pages. */
+  private static final int LOADED_ROWS_PER_MISS = 8192;
 
   /** Long enough for the passes of one lookup to share a segment. */
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
@@ -51,6 +57,7 @@ final class KeySegments {
         || isHot(set, keys)) {
       return set.segments;
     }
+    set.segments.forEach(segment -> recordMiss(segment, columns));
     Segment whole = set.segments.getFirst();
     TableSchema schema = whole.table.getSchema();
     DataType type = schema.getColumn(schema.bucketFieldId()).type();
@@ -61,6 +68,37 @@ final class KeySegments {
                 .mapToObj(position -> Vectors.getValue(keys, type, position))
                 .toList());
     return List.of(segments.get(name, _ -> whole.selectKeys(keys)));
+  }
+
+  /** Brings a segment into memory once reading its pages has cost as much as loading it. */
+  private static void recordMiss(Segment segment, List<Column> columns) {
+    int missCount = segment.lookupMissCount.incrementAndGet();
+    if (missCount != MIN_MISS_COUNT + segment.estimatedRowCount / LOADED_ROWS_PER_MISS) {
+      return;
+    }
+    List<Object> names = segment.listBlockNames(columns);
+    Object missingName =
+        names.stream()
+            .filter(name -> !segment.blocks.contains(name))
+            .findFirst()
+            .orElse(Segment.Structure.RUNS);
+    var _ =
+        segment
+            .table
+            .loader
+            .requestBuild(
+                segment,
+                ReadPriority.BACKGROUND,
+                missCount,
+                builder -> {
+                  builder.loadFromFiles(missingName, columns, ReadPriority.BACKGROUND);
+                  names.stream()
+                      .map(name -> segment.table.blocks.tryAcquire(segment.blocks, name, missCount))
+                      .filter(Objects::nonNull)
+                      .forEach(Block::release);
+                })
+            .thenAccept(SegmentLoader.Result::releaseBlocks)
+            .whenComplete((_, _) -> segment.lookupMissCount.set(0));
   }
 
   void dropExpiredSegments() {

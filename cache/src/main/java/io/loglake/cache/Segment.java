@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,9 @@ final class Segment {
   final AtomicReference<@Nullable CompletableFuture<Void>> runningBuild = new AtomicReference<>();
 
   final AtomicBoolean hasReadAhead = new AtomicBoolean();
+
+  /** The lookups that read pages instead since the segment was last loaded for them. */
+  final AtomicInteger lookupMissCount = new AtomicInteger();
 
   /** If not null, the segment has only the rows of the pages that may hold these bucket keys. */
   final @Nullable ColumnVector keys;

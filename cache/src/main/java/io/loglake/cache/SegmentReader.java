@@ -100,6 +100,12 @@ public final class SegmentReader implements AutoCloseable {
     return blocks.containsKey(name) || segment.blocks.contains(name);
   }
 
+  /** Returns whether a few rows of {@code column} cost less from its block than from pages. */
+  public boolean isQuickToRead(Column column) {
+    Object name = segment.getBlockName(column);
+    return blocks.containsKey(name) || segment.blocks.isQuickToRead(name);
+  }
+
   /** Returns the block {@code name}, which {@code builder} computes from this segment alone. */
   public Block getDerivedBlock(Object name, Supplier<Block> builder) {
     Block block = findBlock(name);

@@ -1,12 +1,28 @@
 package io.loglake.core;
 
+import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
 /** Blocking access to futures. */
 public final class Futures {
   private Futures() {}
+
+  /** Returns whether {@code future} completes, with any outcome, within {@code timeout}. */
+  public static boolean awaitCompletion(Future<?> future, Duration timeout) {
+    try {
+      future.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+      return true;
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+      throw LogLakeException.from(exception);
+    } catch (ExecutionException | CancellationException | TimeoutException _) {
+      return future.isDone();
+    }
+  }
 
   /** Waits for {@code future} and throws its failure as a {@link LogLakeException}. */
   public static <T> T await(Future<T> future) {

@@ -1,6 +1,8 @@
 package io.loglake.scan;
 
 import io.loglake.cache.SegmentReader;
+import io.loglake.cache.column.CachedColumn;
+import io.loglake.cache.column.FixedColumn;
 import io.loglake.cache.column.RowRanges;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
@@ -41,6 +43,7 @@ final class RowStream implements BatchStream {
   private final List<Column> outputColumns;
   private final List<Column> allColumns;
   private final boolean expectsFewRows;
+  private final boolean skipsDuplicates;
 
   /** Batches whose pages are being fetched, so that a lookup waits for all segments at once. */
   private final List<Supplier<Batch>> pendingBatches = new ArrayList<>();
@@ -51,11 +54,20 @@ final class RowStream implements BatchStream {
   private @Nullable ShardCursor cursor;
   private boolean hasOutput;
 
-  /** {@code expectsFewRows} keeps the output columns from being loaded ahead or prefetched. */
-  RowStream(ScanTask task, List<Column> outputColumns, boolean expectsFewRows) {
+  /** What the consumer does with the rows. */
+  enum Usage {
+    ALL_ROWS,
+    /** The output columns are neither loaded ahead nor prefetched. */
+    FEW_ROWS,
+    /** Rows that equal an earlier one may be omitted. */
+    DISTINCT_ROWS
+  }
+
+  RowStream(ScanTask task, List<Column> outputColumns, Usage usage) {
     this.task = task;
     this.outputColumns = outputColumns;
-    this.expectsFewRows = expectsFewRows || task.isLookup();
+    expectsFewRows = usage == Usage.FEW_ROWS || task.isLookup();
+    skipsDuplicates = usage == Usage.DISTINCT_ROWS;
     allColumns =
         Stream.concat(
                 outputColumns.stream(),
@@ -63,9 +75,7 @@ final class RowStream implements BatchStream {
             .distinct()
             .toList();
     task.table.recordUse(
-        this.expectsFewRows
-            ? List.of(task.schema.getColumn(task.schema.timeFieldId()))
-            : allColumns,
+        expectsFewRows ? List.of(task.schema.getColumn(task.schema.timeFieldId())) : allColumns,
         task.context);
   }
 
@@ -138,38 +148,69 @@ final class RowStream implements BatchStream {
    */
   private Batch filterRows(Rows rows, List<Condition> conditions) {
     for (Condition condition : conditions) {
-      int[] positions = new int[rows.getRowCount()];
+      int[] positions = new int[rows.rowCount];
       int count =
           condition.getEvaluator().selectRows(rows.readBatch(condition.getColumns()), positions);
       if (count == 0) {
         return new Batch(List.of(), 0);
       }
-      rows = count == positions.length ? rows : rows.selectRows(positions, count);
+      if (count < positions.length) {
+        rows.selectRows(positions, count);
+      }
     }
     return rows.readBatch(outputColumns);
   }
 
-  /** Rows whose columns are read on first use. {@code vectors} holds those read so far. */
-  private record Rows(SegmentReader reader, RowRanges ranges, Map<Column, ColumnVector> vectors) {
-    int getRowCount() {
-      return ranges.getRowCount();
+  /** Rows whose columns are read on first use. */
+  private static final class Rows {
+    /** Of a sparser selection, reading the selected rows costs less than gathering them. */
+    private static final int MAX_ROWS_PER_GATHERED_ROW = 8;
+
+    private final SegmentReader reader;
+    private final Map<Column, ColumnVector> vectors = new HashMap<>();
+    private RowRanges ranges;
+
+    /** The positions among {@code ranges} that remain, or null if all do. */
+    private int @Nullable [] positions;
+
+    private int rowCount;
+
+    Rows(SegmentReader reader, RowRanges ranges) {
+      this.reader = reader;
+      this.ranges = ranges;
+      rowCount = ranges.getRowCount();
     }
 
     Batch readBatch(List<Column> columns) {
       return new Batch(
           columns.stream()
-              .map(
-                  column ->
-                      vectors.computeIfAbsent(
-                          column, _ -> reader.getColumn(column).readValues(ranges)))
+              .map(column -> vectors.computeIfAbsent(column, this::readColumn))
               .toList(),
-          getRowCount());
+          rowCount);
     }
 
-    Rows selectRows(int[] positions, int count) {
-      Map<Column, ColumnVector> selected = new HashMap<>();
-      vectors.forEach((column, vector) -> selected.put(column, vector.gather(positions, count)));
-      return new Rows(reader, ranges.selectRows(positions, count), selected);
+    /** Keeps the rows at the ascending {@code selected[0..count)}, and takes over the array. */
+    void selectRows(int[] selected, int count) {
+      vectors.replaceAll((_, vector) -> vector.gather(selected, count));
+      for (int index = 0; positions != null && index < count; index++) {
+        selected[index] = positions[selected[index]];
+      }
+      positions = selected;
+      rowCount = count;
+    }
+
+    private ColumnVector readColumn(Column column) {
+      CachedColumn cached = reader.getColumn(column);
+      if (positions == null) {
+        return cached.readValues(ranges);
+      }
+      if (cached instanceof FixedColumn
+          && ranges.getRowCount() <= MAX_ROWS_PER_GATHERED_ROW * rowCount) {
+        return cached.readValues(ranges).gather(positions, rowCount);
+      }
+      ranges = ranges.selectRows(positions, rowCount);
+      positions = null;
+      return cached.readValues(ranges);
     }
   }
 
@@ -207,7 +248,7 @@ final class RowStream implements BatchStream {
       boolean isLastBatch = nextRun == reader.getRuns().getRunCount();
       if (ranges.getCount() > 0) {
         readRows(
-            new Rows(reader, ranges, new HashMap<>()),
+            new Rows(reader, ranges),
             remainingConditions,
             isFirstBatch
                 && isLastBatch
@@ -221,18 +262,44 @@ final class RowStream implements BatchStream {
       return true;
     }
 
+    /** Keeps one row of each range in which all output columns are constant. */
+    private Rows skipConstantRows(Rows rows) {
+      List<FixedColumn> columns = new ArrayList<>();
+      for (Column column : outputColumns) {
+        if (!(rows.reader.getColumn(column) instanceof FixedColumn fixed)) {
+          return rows;
+        }
+        columns.add(fixed);
+      }
+      RowRanges ranges = new RowRanges();
+      for (int range = 0; range < rows.ranges.getCount(); range++) {
+        int run = rows.ranges.getRun(range);
+        boolean isConstant = true;
+        for (FixedColumn column : columns) {
+          isConstant &= column.isConstant(run);
+        }
+        int length = rows.ranges.getLength(range);
+        ranges.addRange(
+            run, rows.ranges.getOffset(range), isConstant ? Math.min(1, length) : length);
+      }
+      return new Rows(rows.reader, ranges);
+    }
+
     private void readRows(Rows rows, List<Condition> conditions, boolean mayReadPages) {
       List<Column> missing =
           mayReadPages
-              ? allColumns.stream().filter(column -> !rows.reader.isCached(column)).toList()
+              ? allColumns.stream().filter(column -> !rows.reader.isQuickToRead(column)).toList()
               : List.of();
       if (missing.isEmpty()) {
-        addBatch(filterRows(rows, conditions));
+        addBatch(
+            filterRows(
+                skipsDuplicates && conditions.isEmpty() ? skipConstantRows(rows) : rows,
+                conditions));
         return;
       }
       Supplier<List<ColumnVector>> pages = rows.reader.fetchValues(missing, rows.ranges);
       rows.readBatch(allColumns.stream().filter(column -> !missing.contains(column)).toList());
-      pendingRowCount += rows.getRowCount() * rowWeight;
+      pendingRowCount += rows.rowCount * rowWeight;
       pendingBatches.add(
           () -> {
             List<ColumnVector> vectors = pages.get();

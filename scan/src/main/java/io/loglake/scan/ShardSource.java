@@ -63,7 +63,7 @@ final class ShardSource implements PlanSource {
       return tryOpenTopRows(sort);
     }
     ScanPipeline pipeline = tryMatchPipeline(node);
-    return pipeline == null ? null : openRows(pipeline, false);
+    return pipeline == null ? null : openRows(pipeline, RowStream.Usage.ALL_ROWS);
   }
 
   private @Nullable ScanPipeline tryMatchPipeline(PlanNode node) {
@@ -73,7 +73,7 @@ final class ShardSource implements PlanSource {
         : null;
   }
 
-  private BatchStream openRows(ScanPipeline pipeline, boolean expectsFewRows) {
+  private BatchStream openRows(ScanPipeline pipeline, RowStream.Usage usage) {
     BitSet used = new BitSet();
     pipeline.outputs().forEach(output -> used.or(Expressions.findColumns(output)));
     List<Integer> indexes = used.stream().boxed().toList();
@@ -90,8 +90,7 @@ final class ShardSource implements PlanSource {
                                 indexes.indexOf(reference.index()), reference.type())))
             .toList();
     return executeOver(
-        new PlanNode.Project(input, outputs),
-        new RowStream(createTask(pipeline), columns, expectsFewRows));
+        new PlanNode.Project(input, outputs), new RowStream(createTask(pipeline), columns, usage));
   }
 
   /** Narrows the time range of a small sort by time, so that only its result is materialized. */
@@ -138,7 +137,23 @@ final class ShardSource implements PlanSource {
     }
     return executeOver(
         sort.withChildren(List.of(new PlanNode.Input(0, sort.getOutputTypes()))),
-        openRows(pipeline, true));
+        openRows(pipeline, RowStream.Usage.FEW_ROWS));
+  }
+
+  /** Runs a SELECT DISTINCT in the engine, over one row of each run that is constant. */
+  private @Nullable BatchStream tryOpenDistinctRows(
+      PlanNode.Aggregate aggregate, ScanPipeline input) {
+    if (!aggregate.calls().isEmpty()
+        || !input.outputs().stream().allMatch(Expressions::isDeterministic)) {
+      return null;
+    }
+    return Engine.execute(
+        aggregate,
+        node -> {
+          ScanPipeline pipeline = tryMatchPipeline(node);
+          return pipeline == null ? null : openRows(pipeline, RowStream.Usage.DISTINCT_ROWS);
+        },
+        context);
   }
 
   private @Nullable BatchStream tryOpenAggregate(PlanNode.Aggregate aggregate) {
@@ -155,7 +170,7 @@ final class ShardSource implements PlanSource {
                           ? new FunnelKernel(task, aggregate).computeRows()
                           : computeAggregate(task, aggregate));
       return result == null
-          ? null
+          ? tryOpenDistinctRows(aggregate, pipeline)
           : BatchStream.of(result.rowCount() == 0 ? List.of() : List.of(result));
     }
     FunnelHistogram histogram = FunnelHistogram.tryMatch(aggregate);

@@ -149,6 +149,33 @@ class ScanServiceTest {
   }
 
   @Test
+  void loadsASegmentThatManyLookupsHaveMissed() throws InterruptedException {
+    appendSeconds(30);
+    long userId = 0;
+
+    // The load runs in the background, after 32 misses; a lookup has two passes.
+    while (countLookupMisses(userId++) > 0) {
+      assertThat(userId).isLessThan(1000);
+      Thread.sleep(userId > 40 ? 20 : 0);
+    }
+
+    assertThat(userId).isGreaterThan(16);
+  }
+
+  @Test
+  void selectsDistinctValuesOfColumnsThatAreConstantInSomeRuns() {
+    appendSeconds(100);
+
+    for (String column : List.of("session_id", "campaign_id", "item_id", "amount", "url")) {
+      checkResult(
+          Plans.aggregate(
+              plans.scan(List.of(plans.compare("event_time", ">", START_MILLIS + 40_000))),
+              List.of(plans.column("platform"), plans.column(column)),
+              List.of()));
+    }
+  }
+
+  @Test
   void answersAfterColumnOutgrowsItsDictionary() {
     PlanNode byEvent =
         Plans.aggregate(
@@ -205,6 +232,16 @@ class ScanServiceTest {
         .isEqualTo(TestTable.countRows(expected));
     assertThat(expected).isNotEmpty();
     return context;
+  }
+
+  private long countLookupMisses(long userId) {
+    SimpleQueryContext context = new SimpleQueryContext();
+    table.execute(
+        plans.latestRows(List.of(plans.compare("user_id", "=", userId)), true, true, 10),
+        table.getSnapshot(),
+        List.of(SHARD),
+        context);
+    return context.getCount(Counter.CACHE_MISSES);
   }
 
   private void appendSeconds(int seconds) {

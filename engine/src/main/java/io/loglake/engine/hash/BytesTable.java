@@ -7,22 +7,51 @@ import java.util.Arrays;
 /** Assigns dense ids, in order of first appearance, to byte strings and to NULL. */
 final class BytesTable extends SlotArray {
   private static final int PREFETCH_ROW_COUNT = 256;
-  private byte[] bytes = new byte[0];
-  private int[] offsets = new int[0];
+  private static final int LOCATION_WIDTH = 3;
+
+  /** Entries are stored in pages, so that growing copies little and allocates no huge array. */
+  private static final int PAGE_BYTES = 1 << 18;
+
+  private byte[][] pages = {new byte[0]};
+  private int pageCount = 1;
+  private int lastPageBytes;
+
+  /** For each id, its page, start and end. */
+  private int[] locations = new int[0];
+
   private int nullId = -1;
 
   BytesTable(MemoryAccount memory) {
     super(memory);
-    offsets = memory.grow(offsets, 16);
   }
 
   int getNullId() {
     return nullId;
   }
 
-  /** Returns the strings by id; the entry of NULL is empty. */
-  BytesVector getEntries() {
-    return new BytesVector(bytes, offsets, null, size);
+  /** Returns the strings of {@code ids}. */
+  BytesVector getEntries(int[] ids) {
+    int[] offsets = new int[ids.length + 1];
+    boolean[] nulls = nullId < 0 ? null : new boolean[ids.length];
+    for (int index = 0; index < ids.length; index++) {
+      int location = LOCATION_WIDTH * ids[index];
+      offsets[index + 1] =
+          Math.addExact(offsets[index], locations[location + 2] - locations[location + 1]);
+      if (nulls != null) {
+        nulls[index] = ids[index] == nullId;
+      }
+    }
+    byte[] bytes = new byte[offsets[ids.length]];
+    for (int index = 0; index < ids.length; index++) {
+      int location = LOCATION_WIDTH * ids[index];
+      System.arraycopy(
+          pages[locations[location]],
+          locations[location + 1],
+          bytes,
+          offsets[index],
+          offsets[index + 1] - offsets[index]);
+    }
+    return new BytesVector(bytes, offsets, nulls, ids.length);
   }
 
   /** Writes the id of each value; an absent value is inserted, or else gets -1. */
@@ -50,7 +79,7 @@ final class BytesTable extends SlotArray {
 
   int findNullId(boolean insertsAbsent) {
     if (nullId < 0 && insertsAbsent) {
-      appendEntry(bytes, 0, 0);
+      appendEntry(pages[0], 0, 0);
       nullId = size++;
     }
     return nullId;
@@ -74,17 +103,44 @@ final class BytesTable extends SlotArray {
         return occupySlot(index, hash);
       }
       int id = (int) slot - 1;
-      if (((slot ^ hash) & HASH_MASK) == 0
-          && Arrays.equals(bytes, offsets[id], offsets[id + 1], vector.bytes(), start, end)) {
+      if (((slot ^ hash) & HASH_MASK) == 0 && matchesEntry(id, vector.bytes(), start, end)) {
         return id;
       }
     }
   }
 
+  private boolean matchesEntry(int id, byte[] source, int start, int end) {
+    int location = LOCATION_WIDTH * id;
+    return Arrays.equals(
+        pages[locations[location]],
+        locations[location + 1],
+        locations[location + 2],
+        source,
+        start,
+        end);
+  }
+
   private void appendEntry(byte[] source, int start, int length) {
-    offsets = memory.grow(offsets, size + 2L);
-    bytes = memory.grow(bytes, (long) offsets[size] + length);
-    System.arraycopy(source, start, bytes, offsets[size], length);
-    offsets[size + 1] = offsets[size] + length;
+    if (length > pages[pageCount - 1].length - lastPageBytes) {
+      reserveBytes(length);
+    }
+    System.arraycopy(source, start, pages[pageCount - 1], lastPageBytes, length);
+    locations = memory.grow(locations, LOCATION_WIDTH * (size + 1L));
+    int location = LOCATION_WIDTH * size;
+    locations[location] = pageCount - 1;
+    locations[location + 1] = lastPageBytes;
+    lastPageBytes += length;
+    locations[location + 2] = lastPageBytes;
+  }
+
+  /** Grows the first page while it is small, and otherwise starts a new page. */
+  private void reserveBytes(int length) {
+    if (pageCount == 1 && length <= PAGE_BYTES - lastPageBytes) {
+      pages[0] = memory.grow(pages[0], lastPageBytes + length);
+      return;
+    }
+    pages = pageCount < pages.length ? pages : Arrays.copyOf(pages, 2 * pageCount);
+    pages[pageCount++] = memory.grow(new byte[0], Math.max(length, PAGE_BYTES));
+    lastPageBytes = 0;
   }
 }

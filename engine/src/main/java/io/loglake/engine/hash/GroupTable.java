@@ -6,7 +6,9 @@ import io.loglake.core.vector.ColumnVector;
 import io.loglake.engine.memory.Batches;
 import io.loglake.engine.memory.MemoryAccount;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Assigns dense group ids, in order of first appearance, to rows of key columns. NULL equals NULL.
@@ -20,9 +22,12 @@ public final class GroupTable {
   private final boolean usesCodesAsIds;
 
   private final Finder inserter;
+  private final MemoryAccount memory;
+  private @Nullable DirectIndex directIndex;
 
   /** Without key columns there is exactly one group. */
   public GroupTable(List<DataType> keyTypes, MemoryAccount memory) {
+    this.memory = memory;
     codecs = keyTypes.stream().map(type -> KeyCodec.create(type, memory)).toList();
     tuples = new TupleTable(codecs.size(), memory);
     usesCodesAsIds = codecs.size() == 1 && codecs.getFirst().getDenseCodeCount() >= 0;
@@ -72,19 +77,42 @@ public final class GroupTable {
     tuples.reserveSlots(usesCodesAsIds ? 0 : groupCount);
   }
 
+  /** Returns the number of groups that are found through the hash table. */
+  public int getHashedGroupCount() {
+    return getGroupCount() - (directIndex == null ? 0 : directIndex.getIndexedCount());
+  }
+
+  /**
+   * Lets an array of at most {@code maxBytes} replace hashing for the range of the keys so far,
+   * after enough further rows. Returns false if no array fits, or if it is already in use.
+   */
+  public boolean prepareDirectIndex(long maxBytes) {
+    if (directIndex == null && codecs.size() == 1 && !usesCodesAsIds) {
+      directIndex = DirectIndex.tryCreate(tuples, maxBytes);
+    }
+    return directIndex != null && !directIndex.isActive();
+  }
+
   public Finder createFinder() {
     return new Finder(false);
   }
 
   /** Returns the key columns of the groups {@code start..start + count}. */
   public List<ColumnVector> getKeys(int start, int count) {
+    int[] groups = new int[count];
+    Arrays.setAll(groups, index -> start + index);
+    return getKeys(groups);
+  }
+
+  /** Returns the key columns of {@code groups}. */
+  public List<ColumnVector> getKeys(int[] groups) {
     List<ColumnVector> columns = new ArrayList<>();
     for (int column = 0; column < codecs.size(); column++) {
-      long[] codes = new long[count];
-      for (int index = 0; index < count; index++) {
-        codes[index] = usesCodesAsIds ? start + index : tuples.getValue(start + index, column);
+      long[] codes = new long[groups.length];
+      for (int index = 0; index < groups.length; index++) {
+        codes[index] = usesCodesAsIds ? groups[index] : tuples.getValue(groups[index], column);
       }
-      columns.add(codecs.get(column).decode(codes, count));
+      columns.add(codecs.get(column).decode(codes, groups.length));
     }
     return columns;
   }
@@ -128,10 +156,16 @@ public final class GroupTable {
         for (int row = 0; row < count; row++) {
           groups[row] = (int) ids[row];
         }
+      } else if (directIndex != null && directIndex.isActive()) {
+        directIndex.findIds(codes, count, insertsAbsent, hashes, groups);
+        hashesEveryRow = true;
       } else if (!rangeCache.tryFindIds(tuples, codes, count, insertsAbsent, groups)
           && !runCompactor.tryFindIds(tuples, codes, count, insertsAbsent, hashes, groups)) {
         tuples.findIds(codes, count, insertsAbsent, hashes, groups);
         hashesEveryRow = count >= RunCompactor.SAMPLE_ROW_COUNT;
+        if (directIndex != null && insertsAbsent) {
+          directIndex.recordHashedRows(count, memory);
+        }
       }
       return groups;
     }

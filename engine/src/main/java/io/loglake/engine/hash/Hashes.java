@@ -14,6 +14,7 @@ import io.loglake.engine.value.ValueOrder;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 
@@ -85,6 +86,16 @@ public final class Hashes {
             mix(
                 hashes[position]
                     + (nulls != null && nulls[position] ? NULL_HASH : mix(values[position])));
+      }
+    } else if (vector instanceof DictionaryVector(int[] codes, BytesVector dictionary, _)
+        && dictionary.size() < hashes.length) {
+      long[] entryHashes = new long[dictionary.size()];
+      Arrays.setAll(entryHashes, code -> hashValue(dictionary, code));
+      for (int position = 0; position < hashes.length; position++) {
+        hashes[position] =
+            mix(
+                hashes[position]
+                    + (codes[position] < 0 ? NULL_HASH : entryHashes[codes[position]]));
       }
     } else {
       for (int position = 0; position < hashes.length; position++) {

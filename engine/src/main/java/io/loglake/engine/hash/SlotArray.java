@@ -10,6 +10,7 @@ abstract class SlotArray {
   static final long HASH_MASK = 0xFFFF_FFFF_0000_0000L;
   private static final int INITIAL_BITS = 6;
   private static final int MAX_CACHED_SLOT_COUNT = 1 << 16;
+  private static final int MAX_QUADRUPLED_SLOT_COUNT = 1 << 20;
   final MemoryAccount memory;
   long[] slots = new long[1 << INITIAL_BITS];
   int shift = Long.SIZE - INITIAL_BITS;
@@ -41,7 +42,7 @@ abstract class SlotArray {
   final int occupySlot(int slotIndex, long hash) {
     slots[slotIndex] = (hash & HASH_MASK) | ++size;
     if (size > slots.length / 8 * (isLarge() ? 5 : slots.length == MAX_CACHED_SLOT_COUNT ? 4 : 2)) {
-      growSlots(slots.length < MAX_CACHED_SLOT_COUNT ? 2 : 1);
+      growSlots(slots.length < MAX_QUADRUPLED_SLOT_COUNT ? 2 : 1);
     }
     return size - 1;
   }

@@ -4,10 +4,16 @@ import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DictionaryVector;
 import io.loglake.engine.memory.MemoryAccount;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Interns byte strings, hashing each entry of a dictionary at most once. */
 final class TextKeyCodec implements KeyCodec {
   private final BytesTable table;
+
+  /** All entries, shared by the batches that have more rows than there are entries. */
+  private @Nullable BytesVector dictionary;
 
   TextKeyCodec(MemoryAccount memory) {
     table = new BytesTable(memory);
@@ -60,10 +66,17 @@ final class TextKeyCodec implements KeyCodec {
   @Override
   public ColumnVector decode(long[] codes, int count) {
     int[] ids = new int[count];
+    if (table.size >= count) {
+      Arrays.setAll(ids, row -> (int) codes[row]);
+      return table.getEntries(ids);
+    }
+    if (dictionary == null || dictionary.size() != table.size) {
+      BytesVector entries = table.getEntries(IntStream.range(0, table.size).toArray());
+      dictionary = new BytesVector(entries.bytes(), entries.offsets(), null, table.size);
+    }
     for (int row = 0; row < count; row++) {
       ids[row] = codes[row] == table.getNullId() ? -1 : (int) codes[row];
     }
-    DictionaryVector vector = new DictionaryVector(ids, table.getEntries(), count);
-    return table.size < count ? vector : vector.flatten();
+    return new DictionaryVector(ids, dictionary, count);
   }
 }

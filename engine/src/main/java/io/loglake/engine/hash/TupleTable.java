@@ -110,13 +110,23 @@ final class TupleTable extends SlotArray {
     return difference == 0;
   }
 
+  /** Gives a tuple the next id but no slot, so only the caller can find it again. */
+  int appendUnhashed(long[][] columns, int row) {
+    storeTuple(columns, row);
+    return size++;
+  }
+
   private int insertTuple(long[][] columns, int row, long hash, int slotIndex) {
+    storeTuple(columns, row);
+    return occupySlot(slotIndex, hash);
+  }
+
+  private void storeTuple(long[][] columns, int row) {
     if ((size + 1L) * width > tuples.length) {
       tuples = memory.grow(tuples, (size + 1L) * width);
     }
     for (int column = 0; column < width; column++) {
       tuples[size * width + column] = columns[column][row];
     }
-    return occupySlot(slotIndex, hash);
   }
 }

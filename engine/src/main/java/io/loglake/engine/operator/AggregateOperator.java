@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Hash aggregation. Once the first table outgrows the CPU cache it takes no more groups: it goes on
  * serving its own, which tend to be the frequent ones, and other rows go to a {@link
- * PartitionedAggregation}.
+ * PartitionedAggregation}. One integer key with a bounded range indexes an array instead.
  */
 final class AggregateOperator extends Operator {
   private static final int MAX_CACHED_GROUP_COUNT = 1 << 14;
@@ -87,10 +87,12 @@ final class AggregateOperator extends Operator {
       }
       aggregation.addBatch(batch);
       // Partitioning pays only if it copies little: no text or objects.
-      if (aggregation.getTable().getGroupCount() > MAX_CACHED_GROUP_COUNT
+      if (aggregation.getTable().getHashedGroupCount() > MAX_CACHED_GROUP_COUNT
           && aggregation.getTable().hashesEveryRow()
           && batch.columns().stream()
-              .noneMatch(column -> column instanceof BytesVector || column instanceof MapVector)) {
+              .noneMatch(column -> column instanceof BytesVector || column instanceof MapVector)
+          && (node.calls().isEmpty()
+              || !aggregation.getTable().prepareDirectIndex(getMaxIndexBytes()))) {
         finder = aggregation.getTable().createFinder();
         otherGroups = new PartitionedAggregation(node, inputTypes, memory.getContext());
         if (node.calls().isEmpty()
@@ -105,6 +107,11 @@ final class AggregateOperator extends Operator {
     }
     input.close();
     return aggregation;
+  }
+
+  private long getMaxIndexBytes() {
+    return Math.min(
+        memory.getContext().getOperatorMemoryShare() / 4, Runtime.getRuntime().maxMemory() / 16);
   }
 
   private static LongVector getKeys(HashAggregation aggregation) {

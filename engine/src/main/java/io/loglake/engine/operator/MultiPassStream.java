@@ -160,6 +160,11 @@ final class MultiPassStream implements BatchStream {
     }
 
     @Override
+    public long getOperatorMemoryShare() {
+      return context.getOperatorMemoryShare();
+    }
+
+    @Override
     public void checkCanceled() {
       context.checkCanceled();
     }

@@ -47,6 +47,7 @@ final class QueryExecution implements PlanExecutor.Execution {
   private final Duration timeout;
   private final long startNanos = System.nanoTime();
   private final CompletableFuture<LogLakeException> cancellation = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> hasTimedOut = new CompletableFuture<>();
   private final List<StageRunner> attempts = new CopyOnWriteArrayList<>();
   private final Map<Long, ShardLayout> layoutByTable = new ConcurrentHashMap<>();
   private final AtomicBoolean isClosed = new AtomicBoolean();
@@ -65,11 +66,18 @@ final class QueryExecution implements PlanExecutor.Execution {
         request.timeout().isZero() || request.timeout().compareTo(MAX_TIMEOUT) > 0
             ? MAX_TIMEOUT
             : request.timeout();
-    cancellation.completeOnTimeout(
-        new LogLakeException(
-            ErrorCode.QUERY_CANCELED, "canceling statement due to statement timeout"),
-        timeout.toMillis(),
-        TimeUnit.MILLISECONDS);
+    var _ =
+        hasTimedOut
+            .completeOnTimeout(true, timeout.toMillis(), TimeUnit.MILLISECONDS)
+            .thenAccept(
+                isExpired -> {
+                  if (isExpired) {
+                    cancellation.complete(
+                        new LogLakeException(
+                            ErrorCode.QUERY_CANCELED,
+                            "canceling statement due to statement timeout"));
+                  }
+                });
   }
 
   @Override
@@ -166,7 +174,7 @@ final class QueryExecution implements PlanExecutor.Execution {
       if (!attempts.isEmpty()) {
         attempts.getLast().close();
       }
-      cancellation.cancel(false);
+      hasTimedOut.complete(false);
       onClose.run();
       if (rows != null) {
         rows.close();

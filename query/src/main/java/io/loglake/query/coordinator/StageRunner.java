@@ -264,7 +264,9 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
       boolean isStreamed,
       @Nullable Ranking ranking) {
     startProducers(stage, false);
-    byte[] fragment = FrameCompression.compress(Json.encode(stage.getFragment()));
+    byte[] json = Json.encode(stage.getFragment());
+    // A lookup sends its fragment once, which does not repay compression.
+    byte[] fragment = isLookup ? json : FrameCompression.compress(json);
     List<List<EncodedInput>> inputs =
         stage.getInputs().entrySet().stream()
             .map(input -> encodeInput(input.getKey(), input.getValue(), partitionCount))

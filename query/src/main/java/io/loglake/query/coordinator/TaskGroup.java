@@ -7,6 +7,7 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.engine.QueryContext;
 import io.loglake.query.worker.QueryAccount;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -75,10 +76,7 @@ final class TaskGroup<U> {
     List<Assignment> assignments = assignUnits(units, Set.of());
     CompletableFuture<List<TaskResult>> results = collectResults(assignments);
     account.addCancelAction(() -> results.cancel(false));
-    while (!account.await(
-        results
-            .handle((_, _) -> true)
-            .completeOnTimeout(false, HEDGE_CHECK_MILLIS, TimeUnit.MILLISECONDS))) {
+    while (!Futures.awaitCompletion(results, Duration.ofMillis(HEDGE_CHECK_MILLIS))) {
       long[] durations =
           assignments.stream().mapToLong(assignment -> assignment.durationNanos).sorted().toArray();
       long medianNanos = durations[(durations.length - 1) / 2];

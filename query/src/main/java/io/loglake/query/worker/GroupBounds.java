@@ -1,6 +1,5 @@
 package io.loglake.query.worker;
 
-import com.google.common.math.Quantiles;
 import com.google.common.primitives.Ints;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.PriorityQueue;
 import java.util.stream.IntStream;
 
 /**
@@ -29,15 +29,28 @@ import java.util.stream.IntStream;
  * @param groups the key columns of the listed groups, then their excess as a DOUBLE column
  */
 public record GroupBounds(Batch groups, double threshold) {
+  /** The groups from which the range of an integer key is estimated. */
+  private static final int MIN_INDEXED_GROUP_COUNT = 1 << 14;
+
+  private static final int MIN_FLAT_ROW_COUNT = 1 << 18;
+
   /** Bounds the groups of {@code rows}, and lists at most {@link Ranking#getBoundCount} of them. */
   public static GroupBounds summarizeRows(List<Batch> rows, Ranking ranking, QueryContext context) {
     try (MemoryAccount memory = new MemoryAccount(context)) {
       GroupTable table = new GroupTable(ranking.keyTypes(), memory);
+      if (hasFlatMeasure(rows, ranking, memory)) {
+        return listLargest(table, new double[0], Double.POSITIVE_INFINITY, 0);
+      }
       double[] sums = new double[0];
       boolean[] hasValues = new boolean[0];
       table.reserveSlots(Ints.saturatedCast(rows.stream().mapToLong(Batch::rowCount).sum()));
+      boolean isIndexRequested = false;
       for (Batch batch : rows) {
         int[] groups = table.insertRows(selectKeys(batch, ranking.keyTypes().size()));
+        if (!isIndexRequested && table.getGroupCount() > MIN_INDEXED_GROUP_COUNT) {
+          isIndexRequested = true;
+          table.prepareDirectIndex(Protocol.computeSizeBytes(rows));
+        }
         sums = memory.grow(sums, table.getGroupCount());
         hasValues = memory.grow(hasValues, table.getGroupCount());
         ColumnVector values = batch.getColumn(ranking.measure().column());
@@ -117,20 +130,52 @@ public record GroupBounds(Batch groups, double threshold) {
     return new Batch(rows.columns().subList(0, keyCount), rows.rowCount());
   }
 
+  /**
+   * Returns whether many rows have a measure that ties at the top, as counts of unique keys do.
+   * Bounds would cost a pass through a large hash table, and would rarely exclude a group.
+   */
+  private static boolean hasFlatMeasure(List<Batch> rows, Ranking ranking, MemoryAccount memory) {
+    long rowCount = rows.stream().mapToLong(Batch::rowCount).sum();
+    if (rowCount < MIN_FLAT_ROW_COUNT || ranking.measure().countsValues()) {
+      return false;
+    }
+    double[] measures = memory.grow(new double[0], rowCount);
+    int count = 0;
+    for (Batch batch : rows) {
+      ColumnVector values = batch.getColumn(ranking.measure().column());
+      for (int row = 0; row < batch.rowCount(); row++) {
+        measures[count++] = values.isNull(row) ? 0 : getValue(values, row);
+      }
+    }
+    memory.release((long) Double.BYTES * measures.length);
+    return findCutoff(measures, count, ranking.topGroupCount() - 1)
+        == findCutoff(measures, count, ranking.getBoundCount());
+  }
+
+  /** Returns the largest sum after the {@code skippedCount} largest. Most sums may be equal. */
+  private static double findCutoff(double[] sums, int groupCount, int skippedCount) {
+    PriorityQueue<Double> largest = new PriorityQueue<>();
+    Arrays.stream(sums, 0, skippedCount + 1).forEach(largest::add);
+    double cutoff = largest.element();
+    for (int group = skippedCount + 1; group < groupCount; group++) {
+      if (sums[group] > cutoff) {
+        largest.remove();
+        largest.add(sums[group]);
+        cutoff = largest.element();
+      }
+    }
+    return cutoff;
+  }
+
   private static GroupBounds listLargest(
       GroupTable table, double[] sums, double threshold, int maxGroupCount) {
     int groupCount = table.getGroupCount();
-    double cutoff =
-        groupCount <= maxGroupCount
-            ? 0
-            : Quantiles.scale(groupCount - 1)
-                .index(groupCount - 1 - maxGroupCount)
-                .computeInPlace(Arrays.copyOf(sums, groupCount));
+    double cutoff = groupCount <= maxGroupCount ? 0 : findCutoff(sums, groupCount, maxGroupCount);
     int[] listed = IntStream.range(0, groupCount).filter(group -> sums[group] > cutoff).toArray();
     double[] excesses = Arrays.stream(listed).mapToDouble(group -> sums[group] - cutoff).toArray();
     return new GroupBounds(
         Batches.appendColumns(
-            new Batch(table.getKeys(0, groupCount), groupCount).gather(listed, listed.length),
+            new Batch(table.getKeys(listed), listed.length),
             List.of(new DoubleVector(excesses, null, listed.length))),
         threshold + cutoff);
   }

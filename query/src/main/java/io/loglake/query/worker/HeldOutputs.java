@@ -32,6 +32,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The task outputs that are too large for a reply, until their query is released. Thread-safe. */
 public final class HeldOutputs {
@@ -196,6 +197,13 @@ public final class HeldOutputs {
 
   void releaseAll() {
     releaseOutputs(_ -> true);
+  }
+
+  /** Returns one partition of an output without encoding it, or null if another node holds it. */
+  @Nullable List<Batch> tryReadLocally(OutputLocation location, Protocol.Partition partition) {
+    return location.address().equals(address)
+        ? getBuffer(location.outputId()).readPartition(partition).rows()
+        : null;
   }
 
   private OutputBuffer getBuffer(String outputId) {

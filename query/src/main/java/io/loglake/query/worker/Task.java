@@ -60,6 +60,7 @@ final class Task implements AutoCloseable {
       Catalog catalog,
       ScanService scans,
       RpcClient rpc,
+      HeldOutputs outputs,
       SchedulingPolicy policy,
       SharedScans sharedScans,
       MemoryPool memory,
@@ -235,17 +236,26 @@ final class Task implements AutoCloseable {
     List<Supplier<BatchStream>> streams = new ArrayList<>();
     streams.add(() -> BatchStream.of(Objects.requireNonNull(inlineRows.get(inputId))));
     for (Protocol.OutputLocation location : input.outputs()) {
-      streams.add(
-          () ->
-              new OutputReader(
-                  resources.rpc(),
-                  location,
-                  input.partition(),
-                  Duration.ofMillis(request.timeoutMillis()),
-                  context));
+      streams.add(() -> openOutput(location, input.partition(), context));
     }
     Collections.shuffle(streams);
     return new ConcatenatedStream(streams, MAX_PARALLEL_FETCH_COUNT);
+  }
+
+  private BatchStream openOutput(
+      Protocol.OutputLocation location,
+      Protocol.@Nullable Partition partition,
+      DriverContext context) {
+    List<Batch> localRows =
+        partition == null ? null : resources.outputs().tryReadLocally(location, partition);
+    return localRows != null
+        ? BatchStream.of(localRows)
+        : new OutputReader(
+            resources.rpc(),
+            location,
+            partition,
+            Duration.ofMillis(request.timeoutMillis()),
+            context);
   }
 
   @Override

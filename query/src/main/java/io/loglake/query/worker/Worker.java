@@ -57,6 +57,7 @@ public final class Worker implements AutoCloseable {
             catalog,
             scans,
             rpc,
+            outputs,
             new SchedulingPolicy(node.coreCount(), scanThreads, driverThreads),
             new SharedScans(
                 node.coreCount(),

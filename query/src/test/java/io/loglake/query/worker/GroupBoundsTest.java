@@ -82,6 +82,17 @@ class GroupBoundsTest {
   }
 
   @Test
+  void givesNoBoundForManyRowsThatTieAtTheTop() {
+    List<List<Object>> rows =
+        LongStream.range(0, 300_000).mapToObj(key -> List.<Object>of(key, 1.0)).toList();
+
+    GroupBounds bounds = summarizeRows(rows, createRanking(false));
+
+    assertThat(bounds.threshold()).isInfinite();
+    assertThat(readExcesses(bounds)).isEmpty();
+  }
+
+  @Test
   void listsNoGroupOfAFlatDistribution() {
     List<List<Object>> rows =
         LongStream.range(0, 1000).mapToObj(key -> List.<Object>of(key, 7.0)).toList();

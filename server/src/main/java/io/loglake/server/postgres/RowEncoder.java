@@ -1,5 +1,6 @@
 package io.loglake.server.postgres;
 
+import com.fasterxml.jackson.core.io.NumberOutput;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.PostgresType;
 import io.loglake.core.type.TypeKind;
@@ -7,6 +8,7 @@ import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DictionaryVector;
+import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.Vectors;
 import io.loglake.engine.ValueText;
 import io.loglake.sql.SqlSession;
@@ -20,9 +22,11 @@ import org.jspecify.annotations.Nullable;
 /** Writes a result's RowDescription and DataRow messages, each column in text or binary format. */
 final class RowEncoder {
   private static final long MILLIS_PER_DAY = 86_400_000;
+  private static final int MAX_INTEGER_LENGTH = Long.toString(Long.MIN_VALUE).length();
 
   private final List<SqlSession.ResultColumn> columns;
   private final boolean[] isBinary;
+  private final byte[] digits = new byte[MAX_INTEGER_LENGTH];
 
   RowEncoder(List<SqlSession.ResultColumn> columns, boolean[] isBinary) {
     this.columns = columns;
@@ -67,6 +71,11 @@ final class RowEncoder {
             } else if (vector instanceof BytesVector bytes
                 && (isBinary[index] || type.kind() == TypeKind.VARCHAR)) {
               copyValue(output, bytes, position);
+            } else if (vector instanceof LongVector longs
+                && !isBinary[index]
+                && (type.kind() == TypeKind.BIGINT || type.kind() == TypeKind.INTEGER)) {
+              int length = NumberOutput.outputLong(longs.values()[position], digits, 0);
+              output.writeInt(length).writeBytes(digits, 0, length);
             } else {
               writeValue(output, Vectors.getValue(vector, type, position), type, isBinary[index]);
             }
