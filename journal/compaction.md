@@ -60,14 +60,14 @@ the merge's profile (`CompactionBenchmark 125000 8 1 6 8`, or `2000000 16 43 3 2
 
 | Change | Alone |
 |---|---|
-| NULLs through a bitmap; dictionary codes decoded into the result; the repetition levels of map values skipped | Decoding without zstd from 11% to 8%. Paired runs, ns/row: `platform` 5.6 to 3.0, `page` 5.7 to 4.2, `campaign_id` 9.6 to 7.1, `properties` 38 to 29 |
+| NULLs through a bitmap; dictionary codes decoded into the result; the repetition levels of map values skipped | Decoding without zstd from 1.26 to 0.9 times the time of decompression. Paired runs, ns/row: `platform` 5.6 to 3.0, `page` 5.7 to 4.2, `campaign_id` 9.6 to 7.1, `properties` 38 to 29 |
 | Unpacking two or four deltas with one load | No gain above the noise |
-| Late rows are skipped by position, instead of copying every page that has one | 4.1% to under 0.5% |
-| Chunks of up to 262,144 rows are staged by `arraycopy`, without the scatter that ingest needs | 5.2% to 1.6% |
+| Late rows are skipped by position, instead of copying every page that has one | 4.1% to 1.1% |
+| Chunks of up to 262,144 rows are staged by `arraycopy`, without the scatter that ingest needs | 5.4% to 2.1% |
 | Chunks of 16 MiB instead of 32 | 795 to 730 ns/row in simultaneous runs. 8 MiB gave 730 and 4 MiB 740, and they would make dictionaries give up earlier |
 | Translating codes without a test for NULL | Nothing: the loop waits for cache misses |
 | The same in a loop without calls, with a second pass for new entries | 9.5% to 8.0% with 129 inputs |
-| The trials that make files smaller ([file-format.md](file-format.md#below-35-bytes-a-row-at-level-1)) | Cost about 3% |
+| The trials that make files smaller ([file-format.md](file-format.md#below-35-bytes-a-row-at-level-1)) | All trials now take 5% in files of a million rows |
 
 Faster encoders ([ingest-hot-path.md](ingest-hot-path.md)) serve merges too. zstd is now 49 to 57% of a merge, so the roofline at this
 file size is 1.8 to 2.0 times the present speed. Not built, with the share that each could save at most:

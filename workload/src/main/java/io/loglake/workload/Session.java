@@ -124,9 +124,7 @@ public final class Session {
   }
 
   public int getCampaignId() {
-    return drawFraction(sessionSeed, 2) < 0.6
-        ? NULL
-        : 1 + CAMPAIGNS.drawIndex(sessionSeed, 3);
+    return drawFraction(sessionSeed, 2) < 0.6 ? NULL : 1 + CAMPAIGNS.drawIndex(sessionSeed, 3);
   }
 
   public int getChannelIndex() {
@@ -174,9 +172,7 @@ public final class Session {
   }
 
   public int getItemId() {
-    return drawInteger(eventSeed, 5, 5) == 0
-        ? NULL
-        : 1 + ITEMS.drawIndex(eventSeed, 6);
+    return drawInteger(eventSeed, 5, 5) == 0 ? NULL : 1 + ITEMS.drawIndex(eventSeed, 6);
   }
 
   public static int getShopId(int itemId) {

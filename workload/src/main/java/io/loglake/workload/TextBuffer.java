@@ -1,8 +1,8 @@
 package io.loglake.workload;
 
-import java.util.stream.LongStream;
 import io.loglake.core.vector.VectorBuilder;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 
 /** A reusable buffer of ASCII text, large enough for one event. */
 final class TextBuffer {
