@@ -117,11 +117,6 @@ public final class SegmentReader implements AutoCloseable {
     return block;
   }
 
-  /** Returns false if cache pressure is likely to evict a new index before it repays its cost. */
-  public boolean isIndexWorthBuilding() {
-    return !table.blocks.isUnderPressure();
-  }
-
   /** Returns false if the index {@code name} is not cached, and would be evicted before it pays. */
   public boolean isIndexWorthBuilding(Object name) {
     return blocks.containsKey(name) || table.blocks.isWorthBuilding(segment.blocks, name);

@@ -251,7 +251,7 @@ final class ShardMaintenance implements ReadContext {
                           || readers.stream().allMatch(reader -> reader.isCached(column)))
               .toList();
       // A loader thread must not wait for another load, so the inputs are acquired first.
-      Column clusterColumn = table.clusterColumns.getColumn();
+      Column clusterColumn = table.getClusterColumn();
       readers.forEach(
           reader ->
               reader.acquireBlocks(

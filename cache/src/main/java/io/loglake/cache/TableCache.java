@@ -106,6 +106,11 @@ public final class TableCache {
     return ownedShards;
   }
 
+  /** Returns the column by which new segments sort the rows of a key, or null. */
+  public @Nullable Column getClusterColumn() {
+    return clusterColumns.getColumn();
+  }
+
   public int getSegmentRows() {
     return segmentRows;
   }

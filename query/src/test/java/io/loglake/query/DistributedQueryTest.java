@@ -3,6 +3,7 @@ package io.loglake.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.ErrorCode;
@@ -21,10 +22,14 @@ import io.loglake.workload.EventBatchBuilder;
 import io.loglake.workload.EventGenerator;
 import io.loglake.workload.EventSchema;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -192,6 +197,41 @@ class DistributedQueryTest {
         faultyCluster.waitUntilMemoryIsFree();
       }
       faultyCluster.releaseOutputsOfStoppedNodes();
+    }
+  }
+
+  @Test
+  void answersConcurrentScansThroughACacheSmallerThanTheTable(@TempDir Path directory)
+      throws InterruptedException {
+    try (TestCluster smallCluster =
+            createCluster(
+                directory, 2, Map.of("cache.memory_size", "2MiB", "cache.disk_size", "0"));
+        ExecutorService clients = Executors.newCachedThreadPool()) {
+      Map<String, List<String>> expectedRowsByQuery =
+          Maps.toMap(
+              List.of(
+                  PAGE_QUERY,
+                  TOP_ITEMS_QUERY,
+                  "SELECT count(*) FROM (SELECT event_id FROM events LIMIT 70000) AS sample",
+                  "SELECT event_id FROM events WHERE event_type = 'purchase'"),
+              query -> TestCluster.runStatement(smallCluster.openReferenceSession(), query));
+
+      List<CompletableFuture<Void>> checks = new ArrayList<>();
+      for (int round = 0; round < 5; round++) {
+        expectedRowsByQuery.forEach(
+            (query, expectedRows) ->
+                checks.add(
+                    CompletableFuture.runAsync(
+                        () ->
+                            assertThat(TestCluster.runStatement(smallCluster.openSession(), query))
+                                .isEqualTo(expectedRows),
+                        clients)));
+      }
+
+      checks.forEach(CompletableFuture::join);
+      assertThat(smallCluster.registries)
+          .anyMatch(registry -> registry.counter("loglake.cache.evicted.bytes").count() > 0);
+      smallCluster.waitUntilMemoryIsFree();
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Buckets;
+import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableChange.Operation;
@@ -17,6 +18,7 @@ import io.loglake.scan.Plans.Measure;
 import io.loglake.workload.EventBatchBuilder;
 import io.loglake.workload.EventGenerator;
 import io.loglake.workload.EventSchema;
+import io.loglake.workload.Session;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -235,6 +237,59 @@ class CacheChurnTest {
                 .openReaders(List.of(), TimeRange.ALL, null))
         .hasSizeLessThan(4);
     assertThat(checkResult(report, shards)).isZero();
+  }
+
+  @Test
+  void storesColumnsWithoutCodesOnceDictionariesFillTheirBudget() {
+    createWarmTable();
+    double fullBytes = table.meters.get("loglake.cache.dictionary.bytes").gauge().value();
+    // The stored blocks have codes of dictionaries that no longer fit.
+    table.heapBytes = (long) (4 * fullBytes);
+    table.restartService();
+
+    assertThat(checkResult(report, WHOLE_TABLE)).isPositive();
+    for (String column : List.of("url", "item_id", "region", "shop_id")) {
+      checkResult(
+          Plans.aggregate(
+              plans.scan(List.of()), List.of(plans.column(column)), List.of(Measure.of("count"))),
+          WHOLE_TABLE);
+    }
+    assertThat(table.meters.get("loglake.cache.dictionary.bytes").gauge().value())
+        .isBetween(1.0, table.heapBytes / 16.0);
+  }
+
+  @Test
+  void keepsShardOfASharedScanInACacheThatIsTooSmallForIt() {
+    createTable(Map.of("cache.memory_size", "300KiB", "cache.disk_size", "0"), 8);
+    useReport(report, FIRST_HALF);
+    assertThat(checkResult(report, FIRST_HALF)).isPositive();
+
+    Runnable releaseShard = table.service.retainShard(TestTable.TABLE_ID, FIRST_HALF.getFirst());
+    useReport(report, FIRST_HALF);
+    assertThat(checkResult(report, FIRST_HALF)).isZero();
+
+    releaseShard.run();
+    runRounds(5);
+    assertThat(table.service.getCache().getMemoryBytes()).isLessThanOrEqualTo(300 << 10);
+  }
+
+  @Test
+  void clustersBySessionWhenTheFirstLoadedFileHasOnlyHotKeys() {
+    createTable(Map.of(), 1);
+    EventBatchBuilder rows = new EventBatchBuilder(100_000);
+    new EventGenerator(1, 20_000, 500_000, true, 0)
+        .generateEvents(
+            nowMillis,
+            nowMillis + 5000,
+            Session::isBot,
+            event -> rows.appendEvent(event, 1, rows.getRowCount()));
+    table.appendRows(rows.build());
+
+    checkResult(createFreshReport(), WHOLE_TABLE);
+
+    assertThat(table.service.getCache().getTable(table.getSnapshot()).getClusterColumn())
+        .extracting(Column::name)
+        .isEqualTo("session_id");
   }
 
   private void createTable(Map<String, String> settings, int fileCount) {

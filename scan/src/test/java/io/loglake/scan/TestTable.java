@@ -51,6 +51,10 @@ final class TestTable implements AutoCloseable {
   MeterRegistry meters;
   NodeContext node;
   ScanService service;
+
+  /** Takes effect at the next {@link #restartService}. */
+  long heapBytes = 4L << 30;
+
   private final Path directory;
   private final Map<String, String> settings;
   private final AtomicLong nowMillis = new AtomicLong(1_800_000_000_000L);
@@ -114,7 +118,7 @@ final class TestTable implements AutoCloseable {
             directory,
             new Settings(settings),
             4,
-            4L << 30,
+            heapBytes,
             8L << 30,
             time.withZone(ZoneOffset.UTC),
             meters);

@@ -263,11 +263,6 @@ public final class BlockCache implements AutoCloseable {
     return memory.usedBytes < FREE_SPACE_THRESHOLD * memory.capacityBytes;
   }
 
-  /** Returns whether both tiers are full, and too small for the blocks in repeated use. */
-  public boolean isUnderPressure() {
-    return marginalValue >= MIN_REUSED_SCORE;
-  }
-
   /**
    * Returns whether an optional block is cached, or has enough value to stay. The call counts as a
    * request for a block that was evicted.
@@ -275,7 +270,7 @@ public final class BlockCache implements AutoCloseable {
   public boolean isWorthBuilding(BlockGroup group, Object name) {
     CacheEntry entry = group.entries.get(name);
     // The first build finds out the size.
-    if (entry == null || !isUnderPressure() || group.contains(name)) {
+    if (entry == null || marginalValue < MIN_REUSED_SCORE || group.contains(name)) {
       return true;
     }
     entry.score += 1;

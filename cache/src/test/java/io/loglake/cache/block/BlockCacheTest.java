@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -40,6 +41,28 @@ class BlockCacheTest {
       assertThat(IntStream.range(0, 5).mapToObj(name -> readFirstValue(cache, name)))
           .containsExactly(0L, 1L, 2L, 3L, 4L);
       assertThat(cache.getMemoryBytes()).isLessThanOrEqualTo(10L * BLOCK_BYTES);
+    }
+  }
+
+  @Test
+  void refusesEvictedIndexThatWouldBeEvictedAgain() {
+    BlockGroup costlyGroup = new BlockGroup(() -> BlockGroup.Retention.NORMAL, _ -> 1 << 20);
+    try (BlockCache cache = createCache(10, 0)) {
+      insertBlock(cache, 0);
+      for (int name = 1; name < 20; name++) {
+        Block block = Block.create(new long[0], MemorySegment.ofArray(new byte[BLOCK_BYTES]));
+        cache.insertBlock(costlyGroup, name, block, 5);
+        block.release();
+      }
+      cache.decayScores(Duration.ZERO);
+
+      assertThat(IntStream.range(0, 20).mapToObj(_ -> cache.isWorthBuilding(group, 0)))
+          .containsOnly(false);
+      assertThat(cache.isWorthBuilding(group, "never built")).isTrue();
+
+      cache.dropGroup(costlyGroup);
+      cache.decayScores(Duration.ZERO);
+      assertThat(cache.isWorthBuilding(group, 0)).isTrue();
     }
   }
 

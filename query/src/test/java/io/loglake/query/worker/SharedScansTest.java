@@ -1,0 +1,180 @@
+package io.loglake.query.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.Shard;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Runs tasks over three shards on one core, which is the test's thread. */
+class SharedScansTest {
+  private static final List<Shard> SHARDS =
+      IntStream.range(0, 3).mapToObj(index -> Shard.of(new BucketRange(index, index + 1))).toList();
+  private static final long MAX_RESULT_BYTES = 1000;
+
+  private final Deque<Runnable> threads = new ArrayDeque<>();
+  private final SchedulingPolicy policy = new SchedulingPolicy(1, threads::add, threads::add);
+  private final AtomicLong missNanos = new AtomicLong();
+  private final Set<Shard> retainedShards = new HashSet<>();
+  private final SharedScans sharedScans =
+      new SharedScans(
+          1,
+          MAX_RESULT_BYTES,
+          missNanos::get,
+          (_, shard) -> {
+            retainedShards.add(shard);
+            return () -> retainedShards.remove(shard);
+          });
+
+  /** A task's name and the indexes of its shards for each step, and a name alone at its end. */
+  private final List<String> events = new ArrayList<>();
+
+  private long arrivalNanos;
+
+  @Test
+  void keepsArrivalOrderAndGroupsWhileTheCacheIsWarm() {
+    sharedScans.updateOrder(TimeUnit.SECONDS.toNanos(10));
+    startTasks("a", "b");
+
+    runThreads();
+
+    assertThat(events).containsExactly("a01", "a2", "a", "b01", "b2", "b");
+  }
+
+  @Test
+  void runsAllWaitingTasksOnOneShardAfterAMiss() {
+    sharedScans.updateOrder(TimeUnit.SECONDS.toNanos(10));
+    List<Set<Shard>> retainedAtSteps = new ArrayList<>();
+    startTask("a", 0, _ -> missNanos.addAndGet(TimeUnit.SECONDS.toNanos(1)) > 0);
+    startTask("b", 0, _ -> retainedAtSteps.add(Set.copyOf(retainedShards)));
+    startTasks("c");
+
+    runThreads();
+
+    assertThat(events)
+        .containsExactly("a01", "a2", "a", "b2", "c2", "b0", "c0", "b1", "b", "c1", "c");
+    assertThat(retainedAtSteps)
+        .containsExactly(Set.of(SHARDS.get(2)), Set.of(SHARDS.get(0)), Set.of(SHARDS.get(1)));
+    assertThat(retainedShards).isEmpty();
+  }
+
+  @Test
+  void addsLateTaskToTheRunningPassAndWrapsAround() {
+    startTask(
+        "a",
+        0,
+        shards -> {
+          if (shards.contains(SHARDS.get(1))) {
+            startTasks("c");
+          }
+          return true;
+        });
+    startTasks("b");
+
+    runThreads();
+
+    assertThat(events)
+        .containsExactly("a0", "b0", "a1", "b1", "c1", "a2", "a", "b2", "b", "c2", "c0", "c");
+  }
+
+  @Test
+  void finishesOldTaskWhileNewTasksKeepArriving() {
+    startTasks("old");
+    startTaskWithSuccessors(1000);
+
+    runThreads();
+
+    assertThat(events.indexOf("old")).isBetween(3, 100);
+    assertThat(events).filteredOn("new"::equals).hasSize(1001);
+  }
+
+  @Test
+  void defersTasksWhilePartialResultsExceedTheirLimit() {
+    Stream.of("a", "b", "c").forEach(name -> startTask(name, MAX_RESULT_BYTES / 5, _ -> true));
+
+    runThreads();
+
+    assertThat(events.subList(0, 2)).containsExactly("a0", "b0");
+    assertThat(events.indexOf("c0")).isGreaterThan(events.indexOf("a"));
+    assertThat(events).hasSize(12).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void leavesItsPassesWhenATaskNeedsNoMoreSteps() {
+    startTask("a", 0, _ -> false);
+    startTasks("b");
+
+    runThreads();
+
+    assertThat(events).containsExactly("a0", "a", "b0", "b1", "b2", "b");
+    assertThat(retainedShards).isEmpty();
+  }
+
+  private void startTaskWithSuccessors(int successorCount) {
+    AtomicBoolean needsSuccessor = new AtomicBoolean(successorCount > 0);
+    startTask(
+        "new",
+        0,
+        _ -> {
+          if (needsSuccessor.getAndSet(false)) {
+            startTaskWithSuccessors(successorCount - 1);
+          }
+          return true;
+        });
+  }
+
+  private void startTasks(String... names) {
+    Stream.of(names).forEach(name -> startTask(name, 0, _ -> true));
+  }
+
+  /** {@code step} returns whether the task needs more steps. */
+  private void startTask(String name, long resultBytesPerStep, Predicate<List<Shard>> step) {
+    ShardQueue.Runner runner =
+        new ShardQueue.Runner() {
+          private long resultBytes;
+
+          @Override
+          public ShardQueue.StepResult runStep(List<Shard> shards, OptionalLong deadlineNanos) {
+            events.add(
+                shards.stream()
+                    .map(shard -> String.valueOf(SHARDS.indexOf(shard)))
+                    .collect(Collectors.joining("", name, "")));
+            resultBytes += resultBytesPerStep;
+            return new ShardQueue.StepResult(step.test(shards), 0, resultBytes);
+          }
+
+          @Override
+          public void finishTask() {
+            events.add(name);
+          }
+        };
+    new ShardQueue(
+            sharedScans,
+            policy.openSchedule(arrivalNanos++, false),
+            1,
+            List.of(SHARDS.subList(0, 2), SHARDS.subList(2, 3)),
+            1,
+            runner)
+        .start();
+  }
+
+  private void runThreads() {
+    while (!threads.isEmpty()) {
+      threads.remove().run();
+    }
+  }
+}
