@@ -112,7 +112,7 @@ public record ResourcePlan(Set<Role> roles, int coreCount, long memoryBytes) {
     if (roles.equals(Set.of(Role.WRITER))) {
       // Buffered rows outlive a young collection, so survivor spaces only copy them again.
       options.addAll(
-          List.of("-XX:+AlwaysTenure", "-XX:SurvivorRatio=200", "-XX:-UseAdaptiveSizePolicy"));
+          List.of("-XX:+AlwaysTenure", "-XX:SurvivorRatio=50", "-XX:-UseAdaptiveSizePolicy"));
     }
     if (roles.contains(Role.QUERY)) {
       // The compiler otherwise spends a sixth of a node's warm-up on inlining the parser's
