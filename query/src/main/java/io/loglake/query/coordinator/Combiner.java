@@ -76,7 +76,7 @@ public final class Combiner {
                   task, Protocol.readRawFrames(frames.duplicate()), arrivalNanos),
               request.entries(),
               request.suspectedNodeIds(),
-              TaskSender.INLINE_BYTES_PER_LEVEL);
+              TaskSender.INLINE_BYTES_PER_GROUP);
       return worker.encodeResponse(
           task, account, combineResults(task, frames, results, account), sender.createReport());
     } catch (RuntimeException | Error failure) {

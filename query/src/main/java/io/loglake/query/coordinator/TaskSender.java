@@ -42,8 +42,11 @@ import org.jspecify.annotations.Nullable;
 final class TaskSender {
   static final TaskTime NO_TASK = new TaskTime("none", 0);
 
-  /** What a combiner receives in replies, and a coordinator from all combiners. */
-  static final int INLINE_BYTES_PER_LEVEL = 8 << 20;
+  /** What a combiner receives in the replies of its workers, before compression. */
+  static final int INLINE_BYTES_PER_GROUP = 8 << 20;
+
+  /** What a coordinator receives in the replies of all combiners. */
+  private static final int INLINE_BYTES_PER_TREE = 16 << 20;
 
   private static final int INLINE_BYTES_PER_STAGE = 2 << 20;
   private static final int MIN_INLINE_BYTES = 48 << 10;
@@ -111,7 +114,7 @@ final class TaskSender {
           public CompletableFuture<TaskResult> runTask(
               NodeInfo node, List<CombinerRouter.Group> units, int taskCount) {
             return sendGroupTask(
-                node, template, units.getFirst(), INLINE_BYTES_PER_LEVEL / groups.size());
+                node, template, units.getFirst(), INLINE_BYTES_PER_TREE / groups.size());
           }
         });
   }
