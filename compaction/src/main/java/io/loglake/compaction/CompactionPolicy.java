@@ -1,5 +1,6 @@
 package io.loglake.compaction;
 
+import com.google.common.collect.Maps;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TimeRange;
@@ -137,10 +138,11 @@ final class CompactionPolicy {
           Collections.max(
               remaining.keySet(), Comparator.comparingInt(key -> key.node.getBucketCount()));
       List<Candidate> group = new ArrayList<>(remaining.remove(widest));
-      List<GroupKey> nested = remaining.keySet().stream().filter(widest::encloses).toList();
-      if (group.size() + nested.stream().mapToInt(key -> groups.get(key).size()).sum()
+      Map<GroupKey, List<Candidate>> nested = Maps.filterKeys(remaining, widest::encloses);
+      if (group.size() + nested.values().stream().mapToInt(List::size).sum()
           <= Math.min(settings.getMaxInputCount(), settings.mergeFactor())) {
-        nested.forEach(key -> group.addAll(remaining.remove(key)));
+        nested.values().forEach(group::addAll);
+        nested.clear();
       }
       joined.add(group);
     }

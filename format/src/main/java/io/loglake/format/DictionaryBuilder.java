@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class DictionaryBuilder {
   private static final int MAX_ENTRY_COUNT = 1 << 16;
 
-  /** A larger dictionary is kept only while its entries are used twice on average. */
+  /** A larger dictionary is kept only while its entries are used about twice on average. */
   private static final int MAX_UNCONDITIONAL_ENTRY_COUNT = 64;
 
   private static final int UNTRANSLATED = -2;
@@ -74,7 +74,9 @@ final class DictionaryBuilder {
       position += slice.size();
     }
     valueCount += codes.length;
-    if (entryCount > MAX_UNCONDITIONAL_ENTRY_COUNT && entryCount > valueCount / 2) {
+    // A merge's first chunk is too short to use each entry of a large, useful dictionary twice.
+    long maxEntryCount = valueCount < MAX_ENTRY_COUNT / 2 ? valueCount / 2 : valueCount * 2 / 3;
+    if (entryCount > MAX_UNCONDITIONAL_ENTRY_COUNT && entryCount > maxEntryCount) {
       isFull = true;
       return null;
     }
