@@ -24,23 +24,27 @@ import io.loglake.scan.filter.Condition;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes an aggregate from {@link CoveringIndex covering indexes}. It takes a time range and one
- * condition on a coded column, and groups by a coded column or time bins, by the key, or by both.
+ * Computes an aggregate from {@link CoveringIndex covering indexes}. It takes a time range and at
+ * most one condition, on a coded column, and groups by a coded column or time bins, by the key, or
+ * by both.
  */
 final class CoveringKernel {
   private static final int[] NULL_RANGE = {
     ValueDictionary.NULL_CODE, ValueDictionary.NULL_CODE + 1
   };
 
+  private static final int[] ALL_CODES = {0, 1 << Character.SIZE};
+
   private final ScanTask task;
   private final PlanNode.Aggregate aggregate;
-  private final Condition condition;
+  private final @Nullable Condition condition;
   private final Column indexedColumn;
   private final List<GroupDimension> dimensions;
   private final List<KernelCall> calls;
@@ -52,15 +56,16 @@ final class CoveringKernel {
   private final List<ColumnVector> keyParts = new ArrayList<>();
   private long rowCount;
 
-  private CoveringKernel(ScanTask task, PlanNode.Aggregate aggregate) {
+  private CoveringKernel(
+      ScanTask task,
+      PlanNode.Aggregate aggregate,
+      List<GroupDimension> dimensions,
+      Column indexedColumn) {
     this.task = task;
     this.aggregate = aggregate;
-    condition = task.getConditions().getFirst();
-    indexedColumn = condition.getColumns().getFirst();
-    dimensions =
-        aggregate.groupColumns().stream()
-            .map(column -> Grouping.createDimension(task, task.pipeline.outputs().get(column)))
-            .toList();
+    this.dimensions = dimensions;
+    this.indexedColumn = indexedColumn;
+    condition = task.getConditions().isEmpty() ? null : task.getConditions().getFirst();
     calls = aggregate.calls().stream().map(call -> KernelCall.match(task, call)).toList();
     valueColumns =
         calls.stream().flatMap(call -> Stream.ofNullable(call.column())).distinct().toList();
@@ -77,12 +82,25 @@ final class CoveringKernel {
   /** Returns null if {@code aggregate} has another shape, or one that is not worth an index. */
   static @Nullable Batch tryComputeRows(ScanTask task, PlanNode.Aggregate aggregate) {
     if (task.isLookup()
-        || task.getConditions().size() != 1
-        || !task.getConditions().getFirst().isOnCodes()
+        || task.getConditions().size() > 1
+        || !task.getConditions().stream().allMatch(Condition::isOnCodes)
         || aggregate.calls().stream().anyMatch(call -> call.filterColumn() >= 0)) {
       return null;
     }
-    CoveringKernel kernel = new CoveringKernel(task, aggregate);
+    List<GroupDimension> dimensions =
+        aggregate.groupColumns().stream()
+            .map(column -> Grouping.createDimension(task, task.pipeline.outputs().get(column)))
+            .toList();
+    // Without a condition, the index of the group column serves.
+    Optional<Column> indexedColumn =
+        Stream.concat(
+                task.getConditions().stream().flatMap(condition -> condition.getColumns().stream()),
+                dimensions.stream().flatMap(GroupDimension::getColumns))
+            .findFirst();
+    if (indexedColumn.isEmpty()) {
+      return null;
+    }
+    CoveringKernel kernel = new CoveringKernel(task, aggregate, dimensions, indexedColumn.get());
     BlockName shape = kernel.describeShape();
     if (kernel.dimensions.size() > (kernel.isByKey ? 2 : 1)
         || (kernel.isByKey && kernel.countsKeys)
@@ -174,7 +192,7 @@ final class CoveringKernel {
       task.context.checkCanceled();
       CoveringIndex index = CoveringIndex.open(segment, ordinals, indexedColumn, false);
       // Opening the index has given each value of the segment its code.
-      int[] codeRanges = condition.findCodeRanges();
+      int[] codeRanges = condition == null ? ALL_CODES : condition.findCodeRanges();
       if (codeRanges == null) {
         throw new KernelDeclinedException("the condition raises an error");
       }

@@ -161,6 +161,9 @@ class CoveringKernelTest {
                     List.of(plans.column("screen")),
                     List.of(
                         Plans.call("date_trunc", Plans.text("minute"), plans.column("time"))))));
+    if (groups.equals(List.of(plans.column("source"))) && random.nextBoolean()) {
+      conjuncts.removeFirst();
+    }
     List<Measure> measures =
         new ArrayList<>(
             List.of(
