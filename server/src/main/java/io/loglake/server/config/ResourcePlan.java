@@ -104,6 +104,8 @@ public record ResourcePlan(Set<Role> roles, int coreCount, long memoryBytes) {
                 "-XX:+UseCompactObjectHeaders",
                 // Below this, loading classes starts full collections.
                 "-XX:MetaspaceSize=256m",
+                // At the default of 15%, compiled code starts a full collection during warm-up.
+                "-XX:SweeperThreshold=50",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:+PerfDisableSharedMem"));
     if (roles.contains(Role.QUERY) || roles.contains(Role.WRITER)) {
