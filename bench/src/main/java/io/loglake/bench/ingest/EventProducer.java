@@ -25,9 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Produces the reference events, keyed by user, on several threads that share the sessions. */
 final class EventProducer {
-  private static final int RECORDS_PER_SECOND_PER_THREAD = 50_000;
+  private static final int RECORDS_PER_SECOND_PER_THREAD = 70_000;
   private static final int MIN_THREAD_COUNT = 2;
-  private static final int MAX_UNPACED_THREAD_COUNT = 12;
 
   private final IngestCluster cluster;
   private final Dataset dataset;
@@ -83,12 +82,7 @@ final class EventProducer {
       ObjLongConsumer<Integer> listener) {
     int threadCount =
         Math.max(
-            isPaced
-                ? MIN_THREAD_COUNT
-                : Math.clamp(
-                    Runtime.getRuntime().availableProcessors() / 2,
-                    MIN_THREAD_COUNT,
-                    MAX_UNPACED_THREAD_COUNT),
+            MIN_THREAD_COUNT,
             (int)
                 Math.ceil(dataset.generator().recordsPerSecond() / RECORDS_PER_SECOND_PER_THREAD));
     long startMillis = System.currentTimeMillis();
