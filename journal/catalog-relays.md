@@ -1,0 +1,43 @@
+# The control plane at 1,000 nodes: relays and fewer deltas
+
+**Problem.** In `bench nodes` the leader used 0.4 to 0.6 core, and a one-core machine may be twice as slow and pays for every packet.
+By count, the members answered 1,000 heartbeats, 4,000 polls and 1,500 reads a second.
+
+Reading the roles' code showed that the benchmark was too kind. Each Kafka node changes a property every 2 s, so 40 of them make 20 deltas a second, and
+each delta completes every node's poll: over 20,000 polls a second. Each writer also tries the compaction lease. The benchmark now has both, and a 32 KiB layout every 10 s.
+
+| Option | Assessment |
+|---|---|
+| A longer `catalog.node_timeout` | Fewer heartbeats, but slower failure detection, and polls stay. |
+| Advance the Kafka counter less often | A shorter rollback of a disk would go unnoticed. |
+| Reads of the latest snapshot through relays | Adds a hop to every lookup. Reads stay direct, and are now most of the members' calls. |
+| Relays for polls and heartbeats, one per 32 nodes | Chosen. |
+| Entries 200 ms apart and a commit interval of 1 s, in large clusters only | Chosen. With 100 nodes and 40 entries a second, Ratis was most of the leader's profile. |
+| Relays hold property changes for up to 1 s | Chosen. They travel with the next snapshot. |
+
+**Result.** `bench nodes --duration 15s` on a quiet 32-core machine, three alternating runs. The three chosen changes were measured only together, and the
+new code under the heavier load. Both include JIT compilation, which was a third of the leader's CPU in a profile at 50 to 70 s.
+
+| | `cf835a4` | `121adaa` |
+|---|---|---|
+| Leader, percent of a core | 38, 42, 38 | 25, 27, 24 |
+| Calls a second to all members | about 6,500, by count | 1,780, of which 1,500 are reads |
+| MB/s from the members | 2.9 to 3.2 | 1.2 to 1.3 |
+| Read p99 (ms) | 39 to 41 | 5 to 7 |
+| Commit p50 (ms) | 152 to 159 | 517 to 521 |
+| Delivery p50 (ms) | 62, 18, 86 | 10, 204, 52 |
+| Calls a second in the 15 s after the leader's death | | 5,500 |
+
+The last two rows showed two faults:
+
+- A follower learns of a commit only with the next entry, so its pollers were an entry late, and each worker that a scan reached first would call all members.
+  Clients now poll the leader.
+- An election failed every relayed heartbeat, so all nodes left their relays just as the new leader started. A node now leaves after two failures in a row
+  while the leader is reachable.
+
+## Blob maintenance
+
+Placement costs one hash per node and call, about 3,000 operations at 850 nodes, and scrubbing is local. Two things grew with the square of the
+node count. Both were found by reading and not measured: any change of a blob node made every node call the peers of all its objects at the same moment, and again
+every 3 s while one object was unsettled; and each starting node called 32 peers. Passes are now limited to the affected objects.
+Left: proving that an object is missing asks every node, and so does the listing of orphans.
