@@ -131,7 +131,8 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
     store.complete(objectStoreFactory.apply(client));
     client.tasks.startTask("catalog-read", Duration.ZERO, client::serveNextRead);
     client.tasks.startTask("catalog-poll", Duration.ZERO, MAX_POLL_RETRY_DELAY, client::pollDeltas);
-    client.tasks.startTask("catalog-heartbeat", client.heartbeatInterval, client::sendHeartbeat);
+    client.tasks.startFixedRateTask(
+        "catalog-heartbeat", client.heartbeatInterval, client::sendHeartbeat);
     return client;
   }
 

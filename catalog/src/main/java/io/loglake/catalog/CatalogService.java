@@ -118,7 +118,8 @@ public final class CatalogService implements AutoCloseable {
   }
 
   private void registerHandlers(RpcServer rpcServer) {
-    registerHandler(rpcServer, CatalogProtocol.READ, this::handleRead);
+    // Every statement reads. Two thread switches would cost more than the work itself.
+    rpcServer.registerHandler(CatalogProtocol.READ, this::handleRead);
     registerHandler(rpcServer, CatalogProtocol.SUBMIT, this::handleSubmit);
     registerHandler(
         rpcServer,

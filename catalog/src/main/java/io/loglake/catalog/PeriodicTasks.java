@@ -7,6 +7,7 @@ import io.loglake.core.LogLakeException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +22,23 @@ final class PeriodicTasks implements AutoCloseable {
 
   void startTask(String name, Duration interval, Runnable task) {
     startTask(name, interval, RetryDelays.MIN_DELAY, task);
+  }
+
+  /** Starts a task whose own running time counts toward {@code period}. */
+  void startFixedRateTask(String name, Duration period, Runnable task) {
+    startTask(
+        name,
+        Duration.ZERO,
+        () -> {
+          long endNanos = System.nanoTime() + period.toNanos();
+          try {
+            task.run();
+          } finally {
+            while (!isClosed && endNanos - System.nanoTime() > 0) {
+              LockSupport.parkNanos(endNanos - System.nanoTime());
+            }
+          }
+        });
   }
 
   /** Starts a task whose consecutive failures back off up to {@code maxRetryDelay}. */

@@ -22,6 +22,11 @@ final class Part {
         "Expected 0 <= --part < --parts, got %d and %d".formatted(index, count));
   }
 
+  /** Returns the number of the first of this part's items. */
+  int getShareStart(int total) {
+    return index * (total / count) + Math.min(index, total % count);
+  }
+
   /** Returns this part's share of {@code total} items. */
   int getShare(int total) {
     return total / count + (index < total % count ? 1 : 0);

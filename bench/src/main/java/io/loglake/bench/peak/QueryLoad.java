@@ -98,7 +98,7 @@ final class QueryLoad implements AutoCloseable {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       for (int index = 0; index < scanClientCount; index++) {
         SqlClient client = clients.get(index);
-        int number = index * part.count + part.index;
+        int number = part.getShareStart(options.scanClientCount) + index;
         QueryClass queryClass = number % 5 % 2 == 0 ? QueryClass.CAMPAIGN : QueryClass.FUNNEL;
         executor.execute(
             () ->
