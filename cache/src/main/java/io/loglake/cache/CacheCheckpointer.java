@@ -57,7 +57,7 @@ final class CacheCheckpointer {
   }
 
   /** Does a bounded amount of work, or none if another round is running. */
-  void runRound(Collection<TableCache> tables, BlockCache blocks) {
+  void runRound(Collection<TableCache> tables, BlockCache blocks, boolean isWarm) {
     if (!roundLock.tryLock()) {
       return;
     }
@@ -69,7 +69,10 @@ final class CacheCheckpointer {
         restorableTables.clear();
         blocks.deleteUnclaimedFiles();
       }
-      storeBlocks(tables, blocks);
+      // Copies would take disk bandwidth and CPU from the loads that scans are waiting for.
+      if (isWarm) {
+        storeBlocks(tables, blocks);
+      }
       if (clock.millis() - lastManifestMillis >= MANIFEST_INTERVAL_MILLIS) {
         writeManifest(tables);
       }

@@ -186,7 +186,7 @@ public final class SegmentCache implements AutoCloseable {
       blocks.resizeTiers();
       rounds.add(
           CompletableFuture.runAsync(
-              () -> checkpointer.runRound(tables.values(), blocks), maintenanceThreads));
+              () -> checkpointer.runRound(tables.values(), blocks, isWarm()), maintenanceThreads));
       readers.updateWeights();
       keySegments.dropExpiredSegments();
       keyOrdinals.asMap().replaceAll((_, ordinals) -> ordinals);

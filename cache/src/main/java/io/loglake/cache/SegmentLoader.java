@@ -1,6 +1,7 @@
 package io.loglake.cache;
 
 import io.loglake.cache.block.Block;
+import io.loglake.cache.block.BlockGroup;
 import io.loglake.core.BackgroundThreads;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
@@ -20,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Builds segment blocks, most urgent first. A segment has one build at a time, and each skips what
@@ -88,7 +90,10 @@ final class SegmentLoader implements AutoCloseable {
   CompletableFuture<Result> requestLoad(
       Segment segment, Object name, List<Column> columns, ReadPriority priority, float score) {
     return requestBuild(
-        segment, priority, score, builder -> builder.loadFromFiles(name, columns, priority));
+        segment,
+        priority,
+        score,
+        builder -> builder.loadFromFiles(name, addSharedColumns(segment, columns), priority));
   }
 
   /** Starts a load that no reader waits for yet, unless the segment already has one. */
@@ -153,6 +158,18 @@ final class SegmentLoader implements AutoCloseable {
               segment.runningBuild.set(null);
               completion.complete(null);
             }));
+  }
+
+  /** While the cache fills, one request fetches what the other scans of the shard will need. */
+  private static List<Column> addSharedColumns(Segment segment, List<Column> columns) {
+    TableCache table = segment.table;
+    return segment.keys == null
+            && table.blocks.hasFreeMemory()
+            && table.getRetention(segment.shard) == BlockGroup.Retention.SHARED_SCAN
+        ? Stream.concat(
+                columns.stream(), table.columnUsage.getColumnsInUse(table.clock.millis()).stream())
+            .toList()
+        : columns;
   }
 
   private static boolean isSmall(Segment segment) {

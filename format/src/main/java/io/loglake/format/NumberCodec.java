@@ -1,6 +1,8 @@
 package io.loglake.format;
 
 import io.loglake.core.type.DataType;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.parquet.format.Encoding;
@@ -99,9 +101,10 @@ final class NumberCodec {
     } else if (encoding == Encoding.BYTE_STREAM_SPLIT) {
       joinStreams(bytes, start, valueBytes, values, offset, count);
     } else if (valueBytes == Long.BYTES) {
-      for (int index = 0; index < count; index++) {
-        values[offset + index] = (long) ByteSink.LONGS.get(bytes, start + index * Long.BYTES);
-      }
+      ByteBuffer.wrap(bytes, start, count * Long.BYTES)
+          .order(ByteOrder.LITTLE_ENDIAN)
+          .asLongBuffer()
+          .get(values, offset, count);
     } else if (valueBytes == Integer.BYTES) {
       for (int index = 0; index < count; index++) {
         values[offset + index] = (int) ByteSink.INTS.get(bytes, start + index * Integer.BYTES);

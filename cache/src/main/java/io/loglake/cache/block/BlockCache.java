@@ -265,16 +265,25 @@ public final class BlockCache implements AutoCloseable {
 
   /**
    * Returns whether an optional block is cached, or has enough value to stay. The call counts as a
-   * request for a block that was evicted.
+   * request for a block that is not cached.
    */
   public boolean isWorthBuilding(BlockGroup group, Object name) {
-    CacheEntry entry = group.entries.get(name);
-    // The first build finds out the size.
-    if (entry == null || marginalValue < MIN_REUSED_SCORE || group.contains(name)) {
+    if (marginalValue < MIN_REUSED_SCORE || group.contains(name)) {
       return true;
     }
+    CacheEntry entry = group.entries.get(name);
+    if (entry == null) {
+      synchronized (this) {
+        if (group.isDropped) {
+          return false;
+        }
+        // The size is unknown until its second request builds it.
+        entry = addEntry(group, name, 0);
+      }
+    }
+    boolean isRepeated = entry.score > 0;
     entry.score += 1;
-    return computeRebuildValue(entry) > marginalValue;
+    return entry.sizeBytes == 0 ? isRepeated : computeRebuildValue(entry) > marginalValue;
   }
 
   /** Notes that {@code count} shared scans have started, or ended if it is negative. */

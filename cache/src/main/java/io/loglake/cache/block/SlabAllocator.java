@@ -8,6 +8,7 @@ import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -42,6 +43,7 @@ final class SlabAllocator {
   private final TreeSet<Extent> freeBySize =
       new TreeSet<>(Comparator.comparingLong(Extent::size).thenComparingLong(Extent::address));
   private long freeBytes;
+  private long reservedBytes;
 
   private record Extent(long address, long size) {}
 
@@ -49,6 +51,8 @@ final class SlabAllocator {
     long size = roundUp(sizeBytes, LINE_BYTES);
     Extent extent = freeBySize.ceiling(new Extent(0, size));
     if (extent == null) {
+      // Empty slabs that are too small must not add to the peak.
+      freeEmptySlabs(0);
       extent = allocateSlab(Math.max(SLAB_BYTES, roundUp(size, HUGE_PAGE_BYTES)));
     } else {
       removeExtent(extent);
@@ -75,22 +79,32 @@ final class SlabAllocator {
       end += after.size;
       removeExtent(after);
     }
-    // An empty slab stays while little else is free, so that churn does not fault it in again.
-    if ((freeBytes >= SLAB_BYTES || end - start > SLAB_BYTES)
-        && slabSizeByAddress.remove(start, end - start)) {
-      try {
-        FREE.invokeExact(start);
-      } catch (Throwable failure) {
-        throw LogLakeException.from(failure);
-      }
-    } else {
-      addExtent(new Extent(start, end - start));
+    addExtent(new Extent(start, end - start));
+    // The first touch of a page costs more than filling it, so empty slabs stay for later blocks.
+    if (slabSizeByAddress.containsKey(start) && freeBytes > SLAB_BYTES + reservedBytes / 2) {
+      freeEmptySlabs(SLAB_BYTES);
     }
   }
 
   /** Returns the size of all slabs. */
   synchronized long getReservedBytes() {
-    return slabSizeByAddress.values().stream().mapToLong(Long::longValue).sum();
+    return reservedBytes;
+  }
+
+  /** Frees empty slabs for as long as at least {@code minFreeBytes} stay free. */
+  private void freeEmptySlabs(long minFreeBytes) {
+    for (Extent extent : List.copyOf(freeBySize.tailSet(new Extent(0, SLAB_BYTES)))) {
+      if (freeBytes - extent.size >= minFreeBytes
+          && slabSizeByAddress.remove(extent.address, extent.size)) {
+        removeExtent(extent);
+        reservedBytes -= extent.size;
+        try {
+          FREE.invokeExact(extent.address);
+        } catch (Throwable failure) {
+          throw LogLakeException.from(failure);
+        }
+      }
+    }
   }
 
   private Extent allocateSlab(long size) {
@@ -106,6 +120,7 @@ final class SlabAllocator {
           ErrorCode.OUT_OF_MEMORY, "Cannot allocate cache memory: sizeBytes=" + size);
     }
     slabSizeByAddress.put(address, size);
+    reservedBytes += size;
     return new Extent(address, size);
   }
 

@@ -58,6 +58,7 @@ class BlockCacheTest {
 
       assertThat(IntStream.range(0, 20).mapToObj(_ -> cache.isWorthBuilding(group, 0)))
           .containsOnly(false);
+      assertThat(cache.isWorthBuilding(group, "never built")).isFalse();
       assertThat(cache.isWorthBuilding(group, "never built")).isTrue();
 
       cache.dropGroup(costlyGroup);
