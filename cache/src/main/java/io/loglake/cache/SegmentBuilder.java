@@ -118,8 +118,11 @@ final class SegmentBuilder {
             origin.fileRows(),
             priority);
     Runs runs = new Runs(Objects.requireNonNull(blocks.get(Structure.RUNS)));
-    RowMapping rows =
-        RowMapping.decode(Objects.requireNonNull(blocks.get(Structure.SOURCE_ROWS)), runs);
+    RowMapping rows = table.loader.rowMappings.getIfPresent(segment);
+    if (rows == null) {
+      rows = RowMapping.decode(Objects.requireNonNull(blocks.get(Structure.SOURCE_ROWS)), runs);
+      table.loader.rowMappings.put(segment, rows);
+    }
     if (needsTimes) {
       insertBlock(
           Structure.TIMES,

@@ -188,6 +188,7 @@ public final class SegmentCache implements AutoCloseable {
           CompletableFuture.runAsync(
               () -> checkpointer.runRound(tables.values(), blocks, isWarm()), maintenanceThreads));
       readers.updateWeights();
+      loader.rowMappings.cleanUp();
       keySegments.dropExpiredSegments();
       keyOrdinals.asMap().replaceAll((_, ordinals) -> ordinals);
     }

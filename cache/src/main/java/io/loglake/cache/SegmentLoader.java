@@ -1,7 +1,11 @@
 package io.loglake.cache;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.primitives.Ints;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.BlockGroup;
+import io.loglake.cache.column.RowMapping;
 import io.loglake.core.BackgroundThreads;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
@@ -9,6 +13,7 @@ import io.loglake.core.table.Column;
 import io.micrometer.core.instrument.Counter;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +37,7 @@ import java.util.stream.Stream;
 final class SegmentLoader implements AutoCloseable {
   static final int SMALL_SEGMENT_ROWS = 100_000;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+  private static final Duration ROW_MAPPING_TIMEOUT = Duration.ofSeconds(5);
   private static final int HEAP_BYTES_PER_LOADED_ROW = 170;
 
   /** With the request that follows, a block still counts as requested once. */
@@ -42,6 +48,9 @@ final class SegmentLoader implements AutoCloseable {
   private final ThreadPoolExecutor largeLoads;
   private final AtomicLong nextSequence = new AtomicLong();
   private final Counter remoteBytes;
+
+  /** The decoded row order of recently built segments, whose other columns tend to follow. */
+  final Cache<Segment, RowMapping> rowMappings;
 
   /** The CPU time of large loads for scans, and the time of their disk reads. */
   final LongAdder missNanos = new LongAdder();
@@ -81,6 +90,14 @@ final class SegmentLoader implements AutoCloseable {
     node.meterRegistry()
         .more()
         .counter("loglake.cache.miss.seconds", List.of(), missNanos, nanos -> nanos.sum() / 1e9);
+    rowMappings =
+        Caffeine.newBuilder()
+            .weakKeys()
+            .maximumWeight(node.heapBytes() / 32)
+            .<Segment, RowMapping>weigher((_, rows) -> Ints.saturatedCast(rows.getSizeBytes()))
+            .expireAfterAccess(ROW_MAPPING_TIMEOUT)
+            .executor(Runnable::run)
+            .build();
     remoteBytes = node.meterRegistry().counter("loglake.cache.loaded.bytes");
     node.meterRegistry()
         .gauge("loglake.cache.queued.loads", largeLoads, executor -> executor.getQueue().size());

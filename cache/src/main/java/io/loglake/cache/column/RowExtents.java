@@ -2,7 +2,7 @@ package io.loglake.cache.column;
 
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.NativeMemory;
-import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.lang.foreign.MemorySegment;
 
 /**
@@ -14,6 +14,8 @@ final class RowExtents {
   private static final int DIGIT_BITS = 7;
   private static final int CONTINUATION_BIT = 1 << DIGIT_BITS;
 
+  private static final int MAX_EXTENT_BYTES = 8;
+
   private long address;
 
   private RowExtents(long address) {
@@ -22,26 +24,24 @@ final class RowExtents {
 
   static Block encode(RowMapping rows) {
     int[] firstBytes = new int[rows.runCount + 1];
-    ByteArrayList bytes = new ByteArrayList();
+    byte[] bytes = new byte[MAX_EXTENT_BYTES * rows.runCount + rows.entries.length];
     for (int run = 0; run < rows.runCount; run++) {
-      if (rows.isContiguous(run)) {
-        writeExtent(rows.firstPositions[run], rows.getLength(run), bytes);
-      }
-      for (int entry = rows.firstEntries[run], end = rows.firstEntries[run + 1], previousEnd = 0;
-          entry < end; ) {
-        int start = entry++;
-        while (entry < end && rows.entries[entry] == rows.entries[entry - 1] + 1) {
-          entry++;
-        }
-        writeExtent(rows.entries[start] - previousEnd, entry - start, bytes);
-        previousEnd = rows.entries[entry - 1] + 1;
-      }
-      firstBytes[run + 1] = bytes.size();
+      int maxExtentCount = rows.isContiguous(run) ? 1 : rows.getLength(run);
+      bytes = ByteArrays.grow(bytes, firstBytes[run] + MAX_EXTENT_BYTES * maxExtentCount);
+      firstBytes[run + 1] = encodeRun(rows, run, bytes, firstBytes[run]);
     }
     return Block.create(
         new long[0],
         MemorySegment.ofArray(firstBytes),
-        MemorySegment.ofArray(bytes.elements()).asSlice(0, bytes.size()));
+        MemorySegment.ofArray(bytes).asSlice(0, firstBytes[rows.runCount]));
+  }
+
+  /** Returns the position of the first row of {@code run} if it is one extent, and else -1. */
+  static int findContiguousStart(Block block, int run, int runLength) {
+    RowExtents extents =
+        new RowExtents(block.getSection(1) + NativeMemory.getInt(block.getSection(0), run));
+    int position = extents.readInteger() >>> 1;
+    return extents.readInteger() == runLength ? position : -1;
   }
 
   /** Writes the position of each row of {@code run} to {@code positions}. */
@@ -58,16 +58,35 @@ final class RowExtents {
     }
   }
 
-  private static void writeExtent(int distance, int length, ByteArrayList bytes) {
-    writeInteger((distance << 1) ^ (distance >> 31), bytes);
-    writeInteger(length, bytes);
+  /** As the methods below, writes to {@code bytes} at {@code offset} and returns the end. */
+  private static int encodeRun(RowMapping rows, int run, byte[] bytes, int offset) {
+    if (rows.isContiguous(run)) {
+      return writeExtent(rows.firstPositions[run], rows.getLength(run), bytes, offset);
+    }
+    int[] positions = rows.entries;
+    for (int entry = rows.firstEntries[run], end = rows.firstEntries[run + 1], previousEnd = 0;
+        entry < end; ) {
+      int start = entry++;
+      while (entry < end && positions[entry] == positions[entry - 1] + 1) {
+        entry++;
+      }
+      offset = writeExtent(positions[start] - previousEnd, entry - start, bytes, offset);
+      previousEnd = positions[entry - 1] + 1;
+    }
+    return offset;
   }
 
-  private static void writeInteger(int value, ByteArrayList bytes) {
+  private static int writeExtent(int distance, int length, byte[] bytes, int offset) {
+    return writeInteger(
+        length, bytes, writeInteger((distance << 1) ^ (distance >> 31), bytes, offset));
+  }
+
+  private static int writeInteger(int value, byte[] bytes, int offset) {
     for (; value >>> DIGIT_BITS != 0; value >>>= DIGIT_BITS) {
-      bytes.add((byte) (value | CONTINUATION_BIT));
+      bytes[offset++] = (byte) (value | CONTINUATION_BIT);
     }
-    bytes.add((byte) value);
+    bytes[offset] = (byte) value;
+    return offset + 1;
   }
 
   private int readInteger() {

@@ -41,8 +41,13 @@ public final class RowMapping {
     Builder builder = new Builder();
     int[] positions = new int[Runs.MAX_RUN_LENGTH];
     for (int run = 0; run < runs.getRunCount(); run++) {
-      RowExtents.decodeRun(block, run, positions);
-      builder.addRun(positions, 0, runs.getLength(run));
+      int length = runs.getLength(run);
+      int firstPosition = RowExtents.findContiguousStart(block, run, length);
+      if (firstPosition < 0) {
+        RowExtents.decodeRun(block, run, positions);
+        builder.entries.addElements(builder.entries.size(), positions, 0, length);
+      }
+      builder.finishRun(firstPosition < 0 ? positions[0] : firstPosition, length);
     }
     return builder.build();
   }
@@ -77,6 +82,10 @@ public final class RowMapping {
       builder.addRun(positions, 0, getLength(run));
     }
     return builder.build();
+  }
+
+  public long getSizeBytes() {
+    return Integer.BYTES * (3L * runCount + entries.length);
   }
 
   int getRowCount() {
@@ -129,8 +138,12 @@ public final class RowMapping {
       if (differences != 0) {
         entries.addElements(entries.size(), positions, start, end - start);
       }
-      runStarts.add(runStarts.topInt() + end - start);
-      firstPositions.add(positions[start]);
+      finishRun(positions[start], end - start);
+    }
+
+    private void finishRun(int firstPosition, int length) {
+      runStarts.add(runStarts.topInt() + length);
+      firstPositions.add(firstPosition);
       firstEntries.add(entries.size());
     }
 
