@@ -125,16 +125,15 @@ public final class CatalogService implements AutoCloseable {
         rpcServer,
         CatalogProtocol.POLL,
         request -> publisher.awaitUpdate(CatalogCodec.decode(request, Position.class)));
-    registerHandler(
-        rpcServer,
+    // A queued heartbeat would be canceled by its timeout, just when the leader is busiest.
+    rpcServer.registerHandler(
         CatalogProtocol.HEARTBEAT,
         request -> {
           Heartbeat heartbeat = CatalogCodec.decode(request, Heartbeat.class);
           getLeadership().recordHeartbeat(heartbeat);
           return encodeReply(publisher.createUpdate(heartbeat.position()));
         });
-    registerHandler(
-        rpcServer,
+    rpcServer.registerHandler(
         CatalogProtocol.HEARTBEAT_BATCH,
         request -> {
           var batch = CatalogCodec.decode(request, CatalogProtocol.HeartbeatBatch.class);
