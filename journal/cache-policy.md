@@ -81,4 +81,4 @@ was in the page cache.
 | 110 MiB (25%) | None | 34.9 s against 2.05 s uncapped, with 10 queries a shape; with 60, stopped unfinished after 3 minutes | 17 or more |
 
 With both tiers capped, the target of 2 is far out of reach for this design. With log-uniform ranges, about half of the scanned rows lie outside the newest quarter,
-and a miss costs 300 ns a row where a hit costs about 1. Only sharing each load among all waiting queries, as in a circular scan, could close that gap; not tried.
+and a miss costs 300 ns a row where a hit costs about 1. Only sharing each load among all waiting queries, as in a circular scan, could close that gap; see [shared-scans.md](shared-scans.md).

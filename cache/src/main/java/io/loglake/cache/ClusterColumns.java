@@ -2,6 +2,8 @@ package io.loglake.cache;
 
 import com.google.common.hash.Hashing;
 import io.loglake.core.Futures;
+import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.Buckets;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableSchema;
@@ -36,6 +38,7 @@ import org.slf4j.LoggerFactory;
 final class ClusterColumns {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterColumns.class);
   private static final int COMPACTED_FILE_WEIGHT = 16;
+  private static final int PROBED_BUCKET_COUNT = 4;
   private static final int RESAMPLING_RATIO = 4;
 
   /** A hot key interleaves many sessions, and could otherwise fill the whole sample. */
@@ -60,7 +63,7 @@ final class ClusterColumns {
   private final Set<String> sampledPaths = new HashSet<>();
   private long lastAttemptMillis;
   private volatile @Nullable Column column;
-  private volatile long sampledRank;
+  private volatile double sampledRank;
 
   ClusterColumns(FileReaders readers, Clock clock) {
     this.readers = readers;
@@ -79,13 +82,15 @@ final class ClusterColumns {
   @Nullable Column findColumn(TableSnapshot latest, Segment segment) {
     DataFile file = findBestFile(segment.files.stream()).orElse(null);
     if (file != null && needsSample(file)) {
-      // A segment may have only late or fresh rows, in which sessions are too short to show.
-      DataFile best =
-          findBestFile(latest.findFiles(segment.shard.buckets(), TimeRange.ALL).stream())
-              .filter(other -> computeFileRank(other) > computeFileRank(file))
-              .orElse(file);
-      sampleFile(latest.getDefinition().schema(), best);
-      sampleFile(latest.getDefinition().schema(), file);
+      // A segment may have only hot keys, or late or fresh rows, in which sessions do not show.
+      Stream<DataFile> otherFiles =
+          IntStream.range(0, PROBED_BUCKET_COUNT)
+              .map(index -> (2 * index + 1) * (Buckets.BUCKET_COUNT / PROBED_BUCKET_COUNT / 2))
+              .mapToObj(bucket -> new BucketRange(bucket, bucket + 1))
+              .flatMap(buckets -> latest.findFiles(buckets, TimeRange.ALL).stream());
+      TableSchema schema = latest.getDefinition().schema();
+      sampleFile(schema, findBestFile(Stream.concat(Stream.of(file), otherFiles)).orElseThrow());
+      sampleFile(schema, file);
     }
     return column;
   }
@@ -97,12 +102,18 @@ final class ClusterColumns {
   private static Optional<DataFile> findBestFile(Stream<DataFile> files) {
     return files
         .filter(file -> file.rowCount() >= MIN_FILE_ROWS && file.buckets().getBucketCount() > 1)
-        .max(Comparator.comparingLong(ClusterColumns::computeFileRank));
+        .max(Comparator.comparingDouble(ClusterColumns::computeFileRank));
   }
 
-  /** A compacted file spans more time, and so has more rows of each key. */
-  private static long computeFileRank(DataFile file) {
-    return file.rowCount() * (file.level() == 0 ? 1 : COMPACTED_FILE_WEIGHT);
+  /**
+   * Grows with the rows of each key, which are few in files of fresh or late rows. A sample in a
+   * hot bucket sees only one key, so the rows of such buckets count against a file.
+   */
+  private static double computeFileRank(DataFile file) {
+    long hotRowCount = file.hotBucketRowCounts().values().stream().mapToLong(count -> count).sum();
+    return Math.max(0.0, file.rowCount() - 2.0 * hotRowCount)
+        / file.buckets().getBucketCount()
+        * (file.level() == 0 ? 1 : COMPACTED_FILE_WEIGHT);
   }
 
   void restoreColumn(@Nullable Column earlierColumn) {

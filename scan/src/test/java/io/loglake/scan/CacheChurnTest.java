@@ -292,6 +292,37 @@ class CacheChurnTest {
         .isEqualTo("session_id");
   }
 
+  @Test
+  void clustersBySessionOnANodeWhoseShardHasOnlyALargeFileOfLateRows() {
+    table = new TestTable(EventSchema.TABLE_SCHEMA, directory, Map.of());
+    EventBatchBuilder lateRows = new EventBatchBuilder(100_000);
+    EventBatchBuilder rows = new EventBatchBuilder(100_000);
+    int bucketLimit = Buckets.BUCKET_COUNT / 4;
+    generator.generateEvents(
+        nowMillis,
+        nowMillis + 3_000_000,
+        _ -> true,
+        event -> {
+          if (event.getEventId() % 31 == 0) {
+            lateRows.appendEvent(event, 0, lateRows.getRowCount());
+          } else if (event.getEventTimeMillis() < nowMillis + 300_000
+              && Buckets.computeBucket(event.getUserId()) < bucketLimit) {
+            rows.appendEvent(event, 1, rows.getRowCount());
+          }
+        });
+    assertThat(lateRows.getRowCount()).isGreaterThan(rows.getRowCount());
+    table.commitChange(
+        Operation.APPEND,
+        Stream.of(lateRows, rows).map(file -> table.writeFile(2, List.of(file.build()))).toList(),
+        List.of());
+
+    checkResult(report, SECOND_HALF);
+
+    assertThat(table.service.getCache().getTable(table.getSnapshot()).getClusterColumn())
+        .extracting(Column::name)
+        .isEqualTo("session_id");
+  }
+
   private void createTable(Map<String, String> settings, int fileCount) {
     Map<String, String> allSettings = new HashMap<>(settings);
     allSettings.put("cache.segment_rows", "18000");

@@ -83,6 +83,9 @@ public final class BlockCache implements AutoCloseable {
   /** The native memory that readers leave beyond the capacity of the memory tier. */
   private long reserveBytes;
 
+  /** The part of the reserve that shared scans used at the last eviction. */
+  private long excessBytes;
+
   /**
    * The sizes of a cache.
    *
@@ -254,6 +257,7 @@ public final class BlockCache implements AutoCloseable {
                   limits.diskBytes, (long) (limits.diskShare * (usableBytes + disk.usedBytes)));
           evictFromDisk(cleanup);
           measurePinnedBytes();
+          excessBytes = 0;
           evictFromMemory(cleanup);
         });
   }
@@ -382,7 +386,7 @@ public final class BlockCache implements AutoCloseable {
   }
 
   private void evictFromMemory(List<Runnable> cleanup) {
-    if (memory.usedBytes <= memory.capacityBytes) {
+    if (memory.usedBytes <= memory.capacityBytes + (sharedScanCount.get() > 0 ? excessBytes : 0)) {
       return;
     }
     List<Victim> victims =
@@ -392,12 +396,10 @@ public final class BlockCache implements AutoCloseable {
             .filter(victim -> victim.retention == Retention.SHARED_SCAN)
             .mapToLong(victim -> victim.entry.sizeBytes)
             .sum();
-    double targetBytes =
-        EVICTION_TARGET * memory.capacityBytes
-            + Math.clamp(
-                sharedBytes - MAX_SHARED_SCAN_SHARE * memory.capacityBytes,
-                0,
-                (double) reserveBytes);
+    excessBytes =
+        Math.clamp(
+            sharedBytes - (long) (MAX_SHARED_SCAN_SHARE * memory.capacityBytes), 0, reserveBytes);
+    double targetBytes = EVICTION_TARGET * (memory.capacityBytes + excessBytes);
     for (Victim victim : victims) {
       if (memory.usedBytes <= targetBytes) {
         return;
