@@ -1,25 +1,28 @@
 package io.loglake.cache.block;
 
-import com.google.common.collect.Lists;
 import io.loglake.cache.block.BlockGroup.Retention;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import it.unimi.dsi.fastutil.objects.ReferenceOpenHashSet;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +39,7 @@ public final class BlockCache implements AutoCloseable {
   /** The fixed cost of reading a file, as an equivalent size. */
   private static final int DISK_READ_COST_BYTES = 64 << 10;
 
-  private static final double EVICTION_TARGET = 0.97;
+  private static final double EVICTION_TARGET = 0.95;
 
   /** Speculative work stops at this share of a tier. */
   private static final double FREE_SPACE_THRESHOLD = 0.85;
@@ -63,6 +66,7 @@ public final class BlockCache implements AutoCloseable {
   private final Tier memory;
   private final Tier disk;
   private final Set<CacheEntry> entries = new HashSet<>();
+  private final Set<CacheEntry> memoryEntries = new ReferenceOpenHashSet<>();
 
   /** Blocks that have left the cache, which readers may still reference. */
   private final Set<Block> removedBlocks = new HashSet<>();
@@ -152,6 +156,7 @@ public final class BlockCache implements AutoCloseable {
           entry.score += score;
           if (entry.block == null && block.tryRetain()) {
             entry.block = block;
+            memoryEntries.add(entry);
             removedBlocks.remove(block);
             memory.usedBytes += getMemoryCharge(block);
             if (group.retention.get() == Retention.STANDBY) {
@@ -298,7 +303,7 @@ public final class BlockCache implements AutoCloseable {
   /** Returns whether the block would be kept for a shared scan if it were loaded now. */
   public boolean isAwaitedBySharedScan(BlockGroup group, Object name) {
     CacheEntry entry = group.entries.get(name);
-    return entry != null && getRetention(entry) == Retention.SHARED_SCAN;
+    return entry != null && getRetention(entry, group.retention.get()) == Retention.SHARED_SCAN;
   }
 
   public boolean hasFreeDisk() {
@@ -389,8 +394,7 @@ public final class BlockCache implements AutoCloseable {
     if (memory.usedBytes <= memory.capacityBytes + (sharedScanCount.get() > 0 ? excessBytes : 0)) {
       return;
     }
-    List<Victim> victims =
-        listVictims(candidate -> candidate.block != null, disk.capacityBytes > 0);
+    List<Victim> victims = listVictims(memoryEntries, disk.capacityBytes > 0);
     long sharedBytes =
         victims.stream()
             .filter(victim -> victim.retention == Retention.SHARED_SCAN)
@@ -400,10 +404,10 @@ public final class BlockCache implements AutoCloseable {
         Math.clamp(
             sharedBytes - (long) (MAX_SHARED_SCAN_SHARE * memory.capacityBytes), 0, reserveBytes);
     double targetBytes = EVICTION_TARGET * (memory.capacityBytes + excessBytes);
-    for (Victim victim : victims) {
-      if (memory.usedBytes <= targetBytes) {
-        return;
-      }
+    // A heap is built in linear time, and only a few of the blocks are evicted.
+    Queue<Victim> queue = new PriorityQueue<>(victims);
+    while (memory.usedBytes > targetBytes && !queue.isEmpty()) {
+      Victim victim = queue.remove();
       evictedBytes.increment((double) victim.entry.sizeBytes);
       evictBlock(victim.entry, cleanup);
     }
@@ -444,9 +448,12 @@ public final class BlockCache implements AutoCloseable {
     }
     // Copies of blocks that are also in memory go first, so the two tiers add up.
     List<CacheEntry> victims =
-        new ArrayList<>(
-            Lists.transform(listVictims(entry -> entry.diskCopy != null, false), Victim::entry));
-    victims.sort(Comparator.comparing(entry -> entry.block == null));
+        listVictims(entries.stream().filter(entry -> entry.diskCopy != null).toList(), false)
+            .stream()
+            .sorted()
+            .map(Victim::entry)
+            .sorted(Comparator.comparing(entry -> entry.block == null))
+            .toList();
     for (CacheEntry entry : victims) {
       if (disk.usedBytes > EVICTION_TARGET * disk.capacityBytes) {
         removeDiskCopy(entry, cleanup);
@@ -455,23 +462,24 @@ public final class BlockCache implements AutoCloseable {
   }
 
   /**
-   * Lists entries in eviction order. {@code movesToDisk} says whether a miss would read a file or
-   * build the block again.
+   * Ranks {@code candidates} for eviction. {@code movesToDisk} says whether a miss would read a
+   * file or build the block again.
    */
-  private List<Victim> listVictims(Predicate<CacheEntry> filter, boolean movesToDisk) {
+  private List<Victim> listVictims(Collection<CacheEntry> candidates, boolean movesToDisk) {
     float maxScore = sharedScanCount.get() > 0 ? MAX_SHARED_SCORE : Float.MAX_VALUE;
-    List<Victim> victims = new ArrayList<>();
-    for (CacheEntry entry : entries) {
-      if (filter.test(entry)) {
-        long fixedCostBytes =
-            movesToDisk
-                ? DISK_READ_COST_BYTES
-                : entry.group.rebuildCostBytes.applyAsLong(entry.name);
-        victims.add(
-            new Victim(entry, getRetention(entry), computeValue(entry, maxScore, fixedCostBytes)));
-      }
+    Map<BlockGroup, Retention> retentionByGroup = new IdentityHashMap<>();
+    List<Victim> victims = new ArrayList<>(candidates.size());
+    for (CacheEntry entry : candidates) {
+      Retention groupRetention =
+          retentionByGroup.computeIfAbsent(entry.group, group -> group.retention.get());
+      long fixedCostBytes =
+          movesToDisk ? DISK_READ_COST_BYTES : entry.group.rebuildCostBytes.applyAsLong(entry.name);
+      victims.add(
+          new Victim(
+              entry,
+              getRetention(entry, groupRetention),
+              computeValue(entry, maxScore, fixedCostBytes)));
     }
-    Collections.sort(victims);
     return victims;
   }
 
@@ -506,8 +514,7 @@ public final class BlockCache implements AutoCloseable {
   }
 
   /** A block that was requested once belongs to a one-off scan, whatever else reads its shard. */
-  private static Retention getRetention(CacheEntry entry) {
-    Retention retention = entry.group.retention.get();
+  private static Retention getRetention(CacheEntry entry, Retention retention) {
     return retention == Retention.SHARED_SCAN && entry.score < MIN_REUSED_SCORE
         ? Retention.NORMAL
         : retention;
@@ -517,6 +524,7 @@ public final class BlockCache implements AutoCloseable {
     Block block = entry.block;
     if (block != null) {
       entry.block = null;
+      memoryEntries.remove(entry);
       memory.usedBytes -= getMemoryCharge(block);
       removedBlocks.add(block);
       cleanup.add(block::release);
