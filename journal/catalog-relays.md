@@ -35,6 +35,13 @@ The last two rows showed two faults:
 - An election failed every relayed heartbeat, so all nodes left their relays just as the new leader started. A node now leaves after two failures in a row
   while the leader is reachable.
 
+With both fixes and `--duration 30s` the leader used 23, 24 and 24%, delivery p50 was 10 to 11 ms, and the calls after an election stayed under 1,700 a second.
+Handling reads and heartbeats on the I/O thread, without two thread switches, gave 19, 20 and 18%.
+
+With 260 clients and the members on three cores at a load average above 200, live nodes were reported down in the first seconds, relays included. Timing each
+heartbeat showed calls with a 2 s timeout returning after 6 s, so the benchmark's threads were starved. Two weaknesses were removed anyway, and
+did not end it: a heartbeat that waited for its relay then also slept a whole interval, and the leader dropped a queued heartbeat when its call timed out.
+
 ## Blob maintenance
 
 Placement costs one hash per node and call, about 3,000 operations at 850 nodes, and scrubbing is local. Two things grew with the square of the
