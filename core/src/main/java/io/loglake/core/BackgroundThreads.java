@@ -1,9 +1,14 @@
 package io.loglake.core;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.ThreadFactory;
 
 /**
@@ -39,20 +44,42 @@ public final class BackgroundThreads {
     return task ->
         factory.newThread(
             () -> {
-              lowerPriority();
+              lowerPriority(CALLING_THREAD_ID, NICE_INCREMENT);
               task.run();
             });
   }
 
-  private static void lowerPriority() {
+  /**
+   * Places the JVM's optimizing compiler between lookups and background threads. It is busy for a
+   * node's first minutes, and scans gain from letting it finish. Its later threads inherit this.
+   */
+  public static void lowerCompilerPriority() {
+    try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
+      for (Path thread : threads) {
+        if (readThreadName(thread).startsWith("C2 Compiler")) {
+          lowerPriority(Integer.parseInt(thread.getFileName().toString()), NICE_INCREMENT / 2);
+        }
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Returns an empty name if the thread has ended. */
+  private static String readThreadName(Path thread) {
+    try {
+      return Files.readString(thread.resolve("comm"));
+    } catch (IOException _) {
+      return "";
+    }
+  }
+
+  private static void lowerPriority(int threadId, int niceIncrement) {
     try {
       int processNice =
           (int) GET_PRIORITY.invokeExact(PRIO_PROCESS, (int) ProcessHandle.current().pid());
       // The kernel clamps the value, and refuses it only if the thread has a higher one already.
-      int _ =
-          (int)
-              SET_PRIORITY.invokeExact(
-                  PRIO_PROCESS, CALLING_THREAD_ID, processNice + NICE_INCREMENT);
+      int _ = (int) SET_PRIORITY.invokeExact(PRIO_PROCESS, threadId, processNice + niceIncrement);
     } catch (Throwable failure) {
       throw LogLakeException.from(failure);
     }

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class BackgroundThreadsTest {
@@ -30,6 +31,26 @@ class BackgroundThreadsTest {
     assertThat(nestedNice).isEqualTo(runInBackground(BackgroundThreadsTest::readNiceValue));
   }
 
+  @Test
+  void lowersThePriorityOfTheOptimizingCompiler() throws IOException {
+    BackgroundThreads.lowerCompilerPriority();
+
+    // The JVM starts its first C2 thread before any application thread, and never ends it.
+    try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
+      Path compiler =
+          threads.filter(BackgroundThreadsTest::isCompilerThread).findFirst().orElseThrow();
+      assertThat(readNiceValue(compiler)).isEqualTo(Math.min(19, readNiceValue() + 5));
+    }
+  }
+
+  private static boolean isCompilerThread(Path thread) {
+    try {
+      return Files.readString(thread.resolve("comm")).startsWith("C2");
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   private static int runInBackground(Callable<Integer> action) {
     FutureTask<Integer> task = new FutureTask<>(action);
     BackgroundThreads.createFactory("test-").newThread(task).start();
@@ -37,7 +58,11 @@ class BackgroundThreadsTest {
   }
 
   private static int readNiceValue() throws IOException {
-    String stat = Files.readString(Path.of("/proc/thread-self/stat"));
+    return readNiceValue(Path.of("/proc/thread-self"));
+  }
+
+  private static int readNiceValue(Path thread) throws IOException {
+    String stat = Files.readString(thread.resolve("stat"));
     return Integer.parseInt(
         stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[NICE_FIELD_INDEX]);
   }

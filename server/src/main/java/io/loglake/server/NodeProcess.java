@@ -1,6 +1,7 @@
 package io.loglake.server;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.loglake.core.BackgroundThreads;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.Role;
@@ -42,6 +43,9 @@ public final class NodeProcess {
   /** Returns only by throwing, if the node cannot start. */
   public static void run(Set<Role> roles, Settings settings) {
     Logging.configureNode(settings, Node.getNodeId(settings));
+    if (roles.contains(Role.QUERY)) {
+      BackgroundThreads.lowerCompilerPriority();
+    }
     Node node = new Node(roles, settings);
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, failure) ->
