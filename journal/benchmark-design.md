@@ -36,7 +36,7 @@
 The oracle regenerated the events once per sample, 13 ns a row in range. It now generates a session once and passes it to every sample; bots and NULL,
 which cannot be divided by user, are divided by sample. With 240 samples at scale 0.05, on a busy machine, that took 982 core-seconds before and 402 after, with
 equal answers. At scale 1, where a user has 20 times the sessions, one part of 47 spent 114 core-seconds in its tasks, so the whole is about 5,000, against at least 20,000 by
-extrapolation. Generating events is now under a third of it.
+extrapolation. Generating events is now under a third of it. The largest bot with the longest ranges is the longest task: 3 minutes on that machine, in a 1 GiB heap.
 
 Each part also spends 80 core-seconds on finding the records below each snapshot's offsets. The producers could log that instead, but it is simpler to run the
 oracle offline on one machine, which costs no cluster time at all.
