@@ -38,10 +38,13 @@ final class Segment {
   record Origin(List<List<RowRange>> fileRows, @Nullable Column clusterColumn, TimeRange times) {}
 
   /** Fetching and decoding a column costs about the same however small its block is. */
-  private static final int COLUMN_COST_BYTES_PER_ROW = 4;
+  private static final int COLUMN_COST_BYTES_PER_ROW = 6;
+
+  /** An index may need a column that is not cached either, but scans can do without it. */
+  private static final int INDEX_COST_BYTES_PER_ROW = 3;
 
   /** The row order takes three columns and a sort. */
-  private static final int ORDER_COST_BYTES_PER_ROW = 24;
+  private static final int ORDER_COST_BYTES_PER_ROW = 36;
 
   private static final int REQUEST_COST_BYTES = 64 << 10;
 
@@ -141,9 +144,10 @@ final class Segment {
 
   /** Returns the cost that does not depend on the block's size, as an equivalent size. */
   private long estimateRebuildCost(Object name) {
-    // Building an index is likely to need a column that is not cached either.
-    boolean isRowOrder = name instanceof Structure && name != Structure.TIMES;
-    return (long) REQUEST_COST_BYTES * files.size()
-        + (isRowOrder ? ORDER_COST_BYTES_PER_ROW : COLUMN_COST_BYTES_PER_ROW) * estimatedRowCount;
+    int bytesPerRow =
+        name instanceof Integer || name == Structure.TIMES
+            ? COLUMN_COST_BYTES_PER_ROW
+            : name instanceof Structure ? ORDER_COST_BYTES_PER_ROW : INDEX_COST_BYTES_PER_ROW;
+    return (long) REQUEST_COST_BYTES * files.size() + bytesPerRow * estimatedRowCount;
   }
 }
