@@ -41,6 +41,7 @@ final class ManifestFile {
           "column/ColumnCodec",
           "column/FixedColumn",
           "column/NumberColumnEncoder",
+          "column/PackedCodes",
           "column/PackedIntegers",
           "column/RowExtents",
           "column/RowMapping",

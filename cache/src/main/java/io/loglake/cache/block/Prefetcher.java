@@ -18,20 +18,6 @@ public final class Prefetcher {
     }
   }
 
-  /**
-   * Loads the lines of a range. The hardware needs about ten serial misses to detect a stream,
-   * which is most of the cost of a few KiB.
-   */
-  public static void loadRange(long address, long byteCount) {
-    int sum = 0;
-    for (int line = 0, count = (int) ((byteCount + LINE_BYTES - 1) / LINE_BYTES);
-        line < count;
-        line++) {
-      sum += NativeMemory.getUnsignedByte(address, (long) LINE_BYTES * line);
-    }
-    keepLoads(sum);
-  }
-
   public void addAddress(long address) {
     if (count == CAPACITY) {
       loadLines();

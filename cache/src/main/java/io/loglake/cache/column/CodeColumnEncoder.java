@@ -3,10 +3,12 @@ package io.loglake.cache.column;
 import io.loglake.cache.block.Block;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /** Lays out dictionary codes as a {@link FixedColumn}. */
 final class CodeColumnEncoder {
+  /** Longer runs are compared from end to end, which is several times faster on whole bytes. */
+  private static final int MAX_PACKED_RUN_LENGTH = 256;
+
   private CodeColumnEncoder() {}
 
   /** Encodes the {@code codes} at the positions of {@code rows}. */
@@ -14,11 +16,13 @@ final class CodeColumnEncoder {
     long[] runValues = new long[rows.runCount];
     int[] firstEntries = new int[rows.runCount + 1];
     int allBits = 0;
+    int mixedRunCount = 0;
     for (int run = 0; run < rows.runCount; run++) {
       boolean isConstant = isConstant(codes, rows, run);
       int runValue = isConstant ? codes[rows.firstPositions[run]] : 0;
       runValues[run] = runValue;
       allBits |= runValue;
+      mixedRunCount += isConstant ? 0 : 1;
       firstEntries[run + 1] = firstEntries[run] + (isConstant ? 0 : rows.getLength(run));
     }
     char[] entries = new char[firstEntries[rows.runCount]];
@@ -27,14 +31,23 @@ final class CodeColumnEncoder {
         copyCodes(codes, rows, run, entries, firstEntries[run]);
       }
     }
-    byte[] narrowEntries = allBits >>> Byte.SIZE == 0 ? tryNarrow(entries) : null;
+    for (char code : entries) {
+      allBits |= code;
+    }
+    int bits = Math.max(Byte.SIZE, Integer.SIZE - Integer.numberOfLeadingZeros(allBits));
+    if (bits > PackedCodes.MAX_BITS
+        || (bits > Byte.SIZE && entries.length / MAX_PACKED_RUN_LENGTH > mixedRunCount)) {
+      bits = Character.SIZE;
+    }
     return FixedColumn.createBlock(
-        new FixedColumn.Layout(true, false, narrowEntries == null ? 2 : 1, 0),
+        new FixedColumn.Layout(true, false, Math.ceilDiv(bits, Byte.SIZE), bits, 0),
         runValues,
         firstEntries,
-        narrowEntries == null
-            ? MemorySegment.ofArray(entries)
-            : MemorySegment.ofArray(narrowEntries),
+        switch (bits) {
+          case Byte.SIZE -> MemorySegment.ofArray(narrowCodes(entries));
+          case Character.SIZE -> MemorySegment.ofArray(entries);
+          default -> PackedCodes.packCodes(entries, bits);
+        },
         new char[0]);
   }
 
@@ -64,13 +77,7 @@ final class CodeColumnEncoder {
     }
   }
 
-  /** Returns null if a code needs two bytes. */
-  private static byte @Nullable [] tryNarrow(char[] codes) {
-    for (char code : codes) {
-      if (code >>> Byte.SIZE != 0) {
-        return null;
-      }
-    }
+  private static byte[] narrowCodes(char[] codes) {
     byte[] bytes = new byte[codes.length];
     for (int index = 0; index < bytes.length; index++) {
       bytes[index] = (byte) codes[index];

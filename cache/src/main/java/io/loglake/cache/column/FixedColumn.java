@@ -15,7 +15,8 @@ import java.util.Arrays;
 /**
  * Fixed-width values as unsigned integers of 1, 2, 4 or 8 bytes in which 0 is NULL: dictionary
  * codes, or offsets from a base value. A run in which all rows are equal stores one value; the
- * other runs store one entry per row or, in a mostly NULL column, per non-NULL row.
+ * other runs store one entry per row or, in a mostly NULL column, per non-NULL row. Entries that
+ * are codes may be {@link PackedCodes}.
  */
 public final class FixedColumn implements CachedColumn {
   private final DataType type;
@@ -23,6 +24,8 @@ public final class FixedColumn implements CachedColumn {
   private final boolean isCoded;
   private final boolean isSparse;
   private final int width;
+  private final int entryBits;
+  private final long entryMask;
   private final long base;
   private final int entryCount;
   private final long runValues;
@@ -38,14 +41,18 @@ public final class FixedColumn implements CachedColumn {
     width = (int) block.getHeader(3);
     base = block.getHeader(4);
     entryCount = (int) block.getHeader(5);
+    entryBits = (int) block.getHeader(6);
+    entryMask = -1L >>> -entryBits;
     runValues = block.getSection(0);
     firstEntries = block.getSection(1);
     entries = block.getSection(2);
     entryOffsets = block.getSection(3);
   }
 
-  /** How the integers of a block are stored. */
-  record Layout(boolean isCoded, boolean isSparse, int width, long base) {}
+  /**
+   * How the integers of a block are stored: {@code width} bytes a run, {@code entryBits} an entry.
+   */
+  record Layout(boolean isCoded, boolean isSparse, int width, int entryBits, long base) {}
 
   /** {@code firstEntries} has an index for each run, followed by the number of {@code entries}. */
   static Block createBlock(
@@ -64,7 +71,8 @@ public final class FixedColumn implements CachedColumn {
           layout.isSparse ? 1 : 0,
           layout.width,
           layout.base,
-          entryCount
+          entryCount,
+          layout.entryBits
         },
         packedRunValues.toSegment(),
         MemorySegment.ofArray(entryCount == 0 ? new int[0] : firstEntries),
@@ -108,7 +116,7 @@ public final class FixedColumn implements CachedColumn {
   }
 
   public long getEntry(int entry) {
-    return NativeMemory.getUnsigned(entries, width, entry);
+    return PackedCodes.readWord(entries, entryBits, entry) & entryMask;
   }
 
   /** Returns the offset within its run of an entry of a sparse column. */
@@ -121,12 +129,20 @@ public final class FixedColumn implements CachedColumn {
     return base;
   }
 
-  /** Returns a bit for each of 64 rows from {@code offset} of {@code run} that has {@code code}. */
+  /**
+   * Returns a bit for each of 64 rows from {@code offset} of {@code run} that has {@code code}.
+   * Bits past the end of the run are unspecified.
+   */
   public long matchCode(int run, int offset, int code) {
     if (isConstant(run)) {
       return getRunValue(run) == code ? -1 : 0;
     }
-    long address = entries + (long) width * (getFirstEntry(run) + offset);
+    int entry = getFirstEntry(run) + offset;
+    if (isPacked()) {
+      return PackedCodes.matchCodes(
+          entries, entryBits, entry, Math.min(Long.SIZE, getFirstEntry(run + 1) - entry), code);
+    }
+    long address = entries + (long) width * entry;
     if (width == 1) {
       return code > 0xff ? 0 : CodeMatcher.matchBytes(address, code);
     }
@@ -137,7 +153,7 @@ public final class FixedColumn implements CachedColumn {
   public void prefetchRun(int run, Prefetcher prefetcher) {
     int firstEntry = getFirstEntry(run);
     int count = getFirstEntry(run + 1) - firstEntry;
-    prefetcher.addRange(entries + (long) width * firstEntry, width * count);
+    prefetchEntries(firstEntry, count, prefetcher);
     if (isSparse) {
       prefetcher.addRange(entryOffsets + 2L * firstEntry, 2 * count);
     }
@@ -157,33 +173,45 @@ public final class FixedColumn implements CachedColumn {
     for (int range = 0; range < ranges.getCount() && entryCount > 0; range++) {
       int run = ranges.getRun(range);
       if (!isConstant(run)) {
-        prefetcher.addRange(
-            entries + (long) width * (getFirstEntry(run) + ranges.getOffset(range)),
-            width * ranges.getLength(range));
+        prefetchEntries(
+            getFirstEntry(run) + ranges.getOffset(range), ranges.getLength(range), prefetcher);
       }
     }
     prefetcher.loadLines();
   }
 
   public void prefetchEntries(int firstEntry, int count, Prefetcher prefetcher) {
-    prefetcher.addRange(entries + (long) width * firstEntry, width * count);
+    // The last word that a reader of packed codes loads ends up to 8 bytes after them.
+    prefetcher.addRange(
+        entries + ((long) entryBits * firstEntry >>> 3),
+        (entryBits * count >>> 3) + (isPacked() ? Long.BYTES : 0));
   }
 
   /** Copies {@code count} entries of a coded column. May overwrite up to 64 more elements. */
   public void copyCodes(int firstEntry, int count, char[] target, int position) {
-    if (width == 2) {
+    if (isPacked()) {
+      PackedCodes.copyCodes(entries, entryBits, firstEntry, count, target, position);
+    } else if (width == 2) {
       CodeMatcher.copyShorts(entries + 2L * firstEntry, count, target, position);
-      return;
+    } else {
+      for (int index = 0; index < count; index++) {
+        target[position + index] = (char) NativeMemory.getUnsignedByte(entries, firstEntry + index);
+      }
     }
-    for (int index = 0; index < count; index++) {
-      target[position + index] = (char) NativeMemory.getUnsignedByte(entries, firstEntry + index);
-    }
+  }
+
+  private boolean isPacked() {
+    return entryBits % Byte.SIZE != 0;
   }
 
   /** Copies the codes of {@code length} rows from {@code offset} of {@code run}. */
   public void readCodes(int run, int offset, int length, int[] target, int position) {
     if (isConstant(run)) {
       Arrays.fill(target, position, position + length, (int) getRunValue(run));
+    } else if (isPacked()) {
+      for (int index = 0, first = getFirstEntry(run) + offset; index < length; index++) {
+        target[position + index] = (int) getEntry(first + index);
+      }
     } else if (width == 1) {
       long source = entries + getFirstEntry(run) + offset;
       for (int index = 0; index < length; index++) {

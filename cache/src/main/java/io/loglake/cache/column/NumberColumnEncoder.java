@@ -124,7 +124,7 @@ final class NumberColumnEncoder {
       firstEntries[run + 1] = entries.size();
     }
     return FixedColumn.createBlock(
-        new FixedColumn.Layout(false, isSparse, width, base),
+        new FixedColumn.Layout(false, isSparse, width, Byte.SIZE * width, base),
         runValues,
         firstEntries,
         entries.toSegment(),

@@ -2,7 +2,6 @@ package io.loglake.scan.covering;
 
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.NativeMemory;
-import io.loglake.cache.block.Prefetcher;
 import io.loglake.cache.column.FixedColumn;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.column.ValueDictionary;
@@ -76,7 +75,6 @@ public record ColumnGroups(Column column, ValueDictionary dictionary) implements
 
     @Override
     void describeEntries(EntryBatch batch, Slices slices) {
-      Prefetcher.loadRange(references + 4L * batch.firstEntry, 4L * batch.count);
       for (int position = 0; position < batch.count; position++) {
         int entry = batch.firstEntry + position;
         batch.slices[position] =

@@ -104,11 +104,6 @@ public final class CoveringIndex {
     return NativeMemory.getInt(listStarts, list);
   }
 
-  /** Loads the marks, lengths, codes and ordinals of {@code count} entries. */
-  void loadEntries(int firstEntry, int count) {
-    Prefetcher.loadRange(records + 16L * firstEntry, 16L * count);
-  }
-
   /** Returns the {@link TimeMarks} of the first three rows and the last, from the lowest lane. */
   long getMarks(int entry) {
     return NativeMemory.getLong(records, 2L * entry);

@@ -12,7 +12,7 @@ import io.loglake.scan.filter.TimeSearch;
  * entry decide it unless a bound falls after its third row; only then is the time column read.
  */
 final class EntryBatch {
-  static final int CAPACITY = 512;
+  static final int CAPACITY = 1024;
 
   /** Per entry: the offset of its first row in the time range, and how many rows are in it. */
   final int[] starts = new int[CAPACITY];
@@ -57,7 +57,6 @@ final class EntryBatch {
   void clipEntries(CoveringIndex index, int from, int to) {
     firstEntry = from;
     count = to - from;
-    index.loadEntries(from, count);
     int low = lowMark;
     int high = highMark;
     int undecidedCount = 0;

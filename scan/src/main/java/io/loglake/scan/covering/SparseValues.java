@@ -3,7 +3,6 @@ package io.loglake.scan.covering;
 import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.NativeMemory;
-import io.loglake.cache.block.Prefetcher;
 import io.loglake.cache.column.CachedColumn;
 import io.loglake.cache.column.RowRanges;
 import io.loglake.cache.column.Runs;
@@ -89,9 +88,6 @@ final class SparseValues implements EntryValues {
     int from = target.count;
     target.reserveValues(endValue - nextValue);
     int recordBytes = POSITION_BYTES + width;
-    Prefetcher.loadRange(
-        records + (long) recordBytes * nextValue,
-        (long) recordBytes * Math.min(endValue - nextValue, 2 * batch.count));
     selectValues(batch, target);
     findGroups(batch.slices, slices, target, from);
     long[] values = target.values;

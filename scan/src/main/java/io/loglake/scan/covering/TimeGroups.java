@@ -4,7 +4,6 @@ import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.CodeMatcher;
 import io.loglake.cache.block.NativeMemory;
-import io.loglake.cache.block.Prefetcher;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.column.TimeColumn;
 import io.loglake.core.table.TimeRange;
@@ -132,7 +131,6 @@ public final class TimeGroups implements EntryGroups {
 
     @Override
     void describeEntries(EntryBatch batch, Slices slices) {
-      Prefetcher.loadRange(firstPieces + 4L * batch.firstEntry, 4L * batch.count);
       int firstPiece = getFirstPiece(batch.firstEntry);
       int elementCount = 2 * (getFirstPiece(batch.firstEntry + batch.count) - firstPiece);
       slices.reserveGroups(elementCount);

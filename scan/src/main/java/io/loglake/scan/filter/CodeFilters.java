@@ -22,6 +22,9 @@ final class CodeFilters {
   /** A code gets a row bitmap if it is in more than one mixed run per this many rows. */
   private static final int ROWS_PER_FREQUENT_POSTING = 700;
 
+  private static final int SAMPLE_ROWS = 1 << 15;
+  private static final int SAMPLE_WINDOW_ROWS = 32;
+
   private record BitmapName(int fieldId, int code) {}
 
   /** Some of the codes below {@code codeLimit}. */
@@ -97,9 +100,22 @@ final class CodeFilters {
       RowFilter filter = new CodeSetFilter(values, codeSet.getBitmap());
       return codes.length == 1 ? cacheAsBitmap(reader, column, codes[0], filter) : filter;
     }
-    RunIndex index = new RunIndex(reader, column.fieldId(), values);
     List<RowFilter> filters = new ArrayList<>();
+    RunIndex index = null;
     for (int code : codes) {
+      Block bitmap = reader.findBlock(new BitmapName(column.fieldId(), code));
+      if (bitmap != null) {
+        filters.add(new BitmapFilter(bitmap, runs));
+        continue;
+      }
+      // A column whose queried codes all have bitmaps never needs the much larger index.
+      if (index == null
+          && !RunIndex.isCached(reader, column.fieldId())
+          && isFrequent(values, code)) {
+        filters.add(cacheAsBitmap(reader, column, code, new EqualityFilter(values, runs, code)));
+        continue;
+      }
+      index = index != null ? index : new RunIndex(reader, column.fieldId(), values);
       int list = index.findList(code);
       if (list >= 0) {
         RowFilter filter = new IndexFilter(values, code, index, list);
@@ -114,6 +130,18 @@ final class CodeFilters {
         : new UnionFilter(filters.toArray(RowFilter[]::new));
   }
 
+  /** Tells from a sample whether {@code code} has enough rows in mixed runs for a bitmap. */
+  private static boolean isFrequent(FixedColumn values, int code) {
+    int sampleCount = Math.min(values.getEntryCount(), SAMPLE_ROWS);
+    long stride = values.getEntryCount() / Math.max(1, sampleCount / SAMPLE_WINDOW_ROWS);
+    int matchCount = 0;
+    for (int sample = 0; sample < sampleCount / SAMPLE_WINDOW_ROWS * SAMPLE_WINDOW_ROWS; sample++) {
+      int entry = (int) (sample / SAMPLE_WINDOW_ROWS * stride) + sample % SAMPLE_WINDOW_ROWS;
+      matchCount += values.getEntry(entry) == code ? 1 : 0;
+    }
+    return matchCount > sampleCount / ROWS_PER_FREQUENT_POSTING;
+  }
+
   private static RowFilter cacheAsBitmap(
       SegmentReader reader, Column column, int code, RowFilter filter) {
     BitmapName name = new BitmapName(column.fieldId(), code);
@@ -122,6 +150,28 @@ final class CodeFilters {
         ? new BitmapFilter(
             reader.getDerivedBlock(name, () -> BitmapFilter.buildBlock(runs, filter)), runs)
         : filter;
+  }
+
+  /** Compares the rows of every mixed run with one code. */
+  private record EqualityFilter(FixedColumn values, Runs runs, int code) implements RowFilter {
+    @Override
+    public void restrictRuns(long[] anyRuns, long[] allRuns) {
+      for (int run = 0; run < runs.getRunCount(); run++) {
+        long rows = 0;
+        for (int offset = 0, length = runs.getLength(run);
+            offset < length && rows == 0;
+            offset += Long.SIZE) {
+          rows = matchRows(run, offset) & Bitmaps.getLowBits(length - offset);
+        }
+        anyRuns[run >>> 6] &= ~((rows == 0 ? 1L : 0L) << run);
+        allRuns[run >>> 6] &= ~((rows == 0 || !values.isConstant(run) ? 1L : 0L) << run);
+      }
+    }
+
+    @Override
+    public long matchRows(int run, int offset) {
+      return values.matchCode(run, offset, code);
+    }
   }
 
   /** Finds the runs of one code in the index, and compares the rows of mixed runs. */

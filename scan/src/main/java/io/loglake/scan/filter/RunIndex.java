@@ -6,6 +6,8 @@ import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.column.FixedColumn;
 import io.loglake.cache.column.Runs;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -13,8 +15,10 @@ import java.util.Arrays;
  * runs in which only some do.
  */
 final class RunIndex {
+  /** A posting is its run's distance from the previous one, or this byte and the run itself. */
+  private static final int ESCAPE = 0xff;
+
   private final int codeCount;
-  private final int postingWidth;
   private final long codes;
   private final long listStarts;
   private final long postings;
@@ -25,11 +29,14 @@ final class RunIndex {
     return reader.isIndexWorthBuilding(new IndexName(fieldId));
   }
 
+  static boolean isCached(SegmentReader reader, int fieldId) {
+    return reader.findBlock(new IndexName(fieldId)) != null;
+  }
+
   RunIndex(SegmentReader reader, int fieldId, FixedColumn column) {
     Block block =
         reader.getDerivedBlock(new IndexName(fieldId), () -> buildBlock(reader.getRuns(), column));
     codeCount = (int) block.getHeader(0);
-    postingWidth = (int) block.getHeader(1);
     codes = block.getSection(0);
     listStarts = block.getSection(1);
     postings = block.getSection(2);
@@ -51,16 +58,24 @@ final class RunIndex {
     return -1;
   }
 
+  /** Returns the bytes of {@code list}, which is about the number of its runs if they are many. */
   int getListSize(int list) {
     return NativeMemory.getInt(listStarts, list + 1) - NativeMemory.getInt(listStarts, list);
   }
 
   void markRuns(int list, long[] bitmap) {
-    for (int posting = NativeMemory.getInt(listStarts, list),
-            end = NativeMemory.getInt(listStarts, list + 1);
-        posting < end;
-        posting++) {
-      Bitmaps.setBit(bitmap, (int) NativeMemory.getUnsigned(postings, postingWidth, posting));
+    for (int position = NativeMemory.getInt(listStarts, list),
+            end = NativeMemory.getInt(listStarts, list + 1),
+            run = 0;
+        position < end; ) {
+      int gap = NativeMemory.getUnsignedByte(postings, position++);
+      if (gap == ESCAPE) {
+        run = NativeMemory.getInt(postings + position, 0);
+        position += Integer.BYTES;
+      } else {
+        run += gap;
+      }
+      Bitmaps.setBit(bitmap, run);
     }
   }
 
@@ -85,8 +100,13 @@ final class RunIndex {
       runEnds[run] = postingCount;
     }
     int[] nextPostings = new int[2 * codeLimit];
-    for (int posting = 0; posting < postingCount; posting++) {
-      nextPostings[lists[posting]]++;
+    int[] lastRuns = new int[2 * codeLimit];
+    for (int run = 0, posting = 0; run < runEnds.length; run++) {
+      for (; posting < runEnds[run]; posting++) {
+        int list = lists[posting];
+        nextPostings[list] += 1 + ((ESCAPE - 1 - run + lastRuns[list]) >> 31 & Integer.BYTES);
+        lastRuns[list] = run;
+      }
     }
     char[] codes = new char[Math.min(codeLimit, postingCount)];
     int[] listStarts = new int[2 * codes.length + 1];
@@ -100,22 +120,24 @@ final class RunIndex {
         }
       }
     }
-    boolean isNarrow = runEnds.length <= Character.MAX_VALUE;
-    char[] narrowPostings = new char[isNarrow ? postingCount : 0];
-    int[] widePostings = new int[isNarrow ? 0 : postingCount];
+    ByteBuffer postings = ByteBuffer.allocate(listStarts[listCount]).order(ByteOrder.nativeOrder());
+    Arrays.fill(lastRuns, 0);
     for (int run = 0, posting = 0; run < runEnds.length; run++) {
       for (; posting < runEnds[run]; posting++) {
-        if (isNarrow) {
-          narrowPostings[nextPostings[lists[posting]]++] = (char) run;
-        } else {
-          widePostings[nextPostings[lists[posting]]++] = run;
+        int list = lists[posting];
+        int gap = run - lastRuns[list];
+        lastRuns[list] = run;
+        postings.put(nextPostings[list]++, (byte) Math.min(gap, ESCAPE));
+        if (gap >= ESCAPE) {
+          postings.putInt(nextPostings[list], run);
+          nextPostings[list] += Integer.BYTES;
         }
       }
     }
     return Block.create(
-        new long[] {listCount / 2, isNarrow ? 2 : 4},
+        new long[] {listCount / 2},
         MemorySegment.ofArray(Arrays.copyOf(codes, listCount / 2)),
         MemorySegment.ofArray(Arrays.copyOf(listStarts, listCount + 1)),
-        isNarrow ? MemorySegment.ofArray(narrowPostings) : MemorySegment.ofArray(widePostings));
+        MemorySegment.ofBuffer(postings));
   }
 }
