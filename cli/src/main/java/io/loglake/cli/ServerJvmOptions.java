@@ -21,7 +21,8 @@ public final class ServerJvmOptions {
           .setCaseInsensitiveEnumValuesAllowed(true)
           .setExpandAtFiles(false)
           .parseArgs(Arrays.copyOfRange(arguments, 1, arguments.length));
-      options = ResourcePlan.create(command.getRoles(), command.loadSettings()).getJvmOptions();
+      options =
+          ResourcePlan.create(command.getRoles(), command.loadSettings()).getServerJvmOptions();
     } catch (CommandLine.ParameterException | LogLakeException reportedByMain) {
       options = List.of();
     }

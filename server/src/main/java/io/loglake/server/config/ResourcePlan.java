@@ -19,6 +19,8 @@ public record ResourcePlan(Set<Role> roles, int coreCount, long memoryBytes) {
   /** The largest heap with compressed object pointers. */
   private static final long MAX_HEAP_BYTES = 30 * GIB;
 
+  private static final long MAX_PRETOUCHED_HEAP_BYTES = 6 * GIB;
+
   /** A role's claim on memory relative to the others, and how it uses its share. */
   private record Profile(
       int weight,
@@ -139,6 +141,20 @@ public record ResourcePlan(Set<Role> roles, int coreCount, long memoryBytes) {
               "-XX:G1HeapRegionSize="
                   + Math.clamp(Long.highestOneBit(heapBytes / MIB / 128), 2, 32)
                   + "m"));
+    }
+    return options;
+  }
+
+  /**
+   * Returns the flags of a node that does not share its machine with a local cluster. A small query
+   * node touches its heap at start, because page faults otherwise lengthen its collection pauses
+   * sixfold on virtual machines; see journal/lookups.md.
+   */
+  public List<String> getServerJvmOptions() {
+    List<String> options = new ArrayList<>(getJvmOptions());
+    if (roles.contains(Role.QUERY)
+        && roles.stream().mapToLong(this::planHeapBytes).sum() <= MAX_PRETOUCHED_HEAP_BYTES) {
+      options.add("-XX:+AlwaysPreTouch");
     }
     return options;
   }
