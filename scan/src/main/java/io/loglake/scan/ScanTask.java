@@ -58,11 +58,13 @@ final class ScanTask implements ReadContext {
     schema = snapshot.getDefinition().schema();
     predicates = ScanPredicates.extract(schema, pipeline.scan().columns(), pipeline.getPredicate());
     this.shards = shards.stream().filter(shard -> predicates.canMatch(shard.buckets())).toList();
-    conditions = predicates.residual().stream().map(this::createCondition).toList();
+    conditions =
+        predicates.residual().stream().map(conjunct -> createCondition(conjunct, true)).toList();
   }
 
-  Condition createCondition(Expression predicate) {
-    return new Condition(table, pipeline.scan().columns(), predicate, this::recordUse);
+  private Condition createCondition(Expression predicate, boolean isInWhereClause) {
+    return new Condition(
+        table, pipeline.scan().columns(), predicate, isInWhereClause, this::recordUse);
   }
 
   /** Returns whether recent scans have used {@code name} often enough to index it. */
@@ -71,7 +73,9 @@ final class ScanTask implements ReadContext {
   }
 
   List<Condition> createConditions(Expression predicate) {
-    return Expressions.splitConjuncts(predicate).stream().map(this::createCondition).toList();
+    return Expressions.splitConjuncts(predicate).stream()
+        .map(conjunct -> createCondition(conjunct, false))
+        .toList();
   }
 
   List<Condition> getConditions() {

@@ -19,9 +19,6 @@ final class CodeFilters {
   /** A column of this few constant runs is scanned faster than its index is searched. */
   private static final int MAX_SCANNED_RUNS = 256;
 
-  /** A code gets a row bitmap if it is in more than one mixed run per this many rows. */
-  private static final int ROWS_PER_FREQUENT_POSTING = 700;
-
   private static final int SAMPLE_ROWS = 1 << 15;
   private static final int SAMPLE_WINDOW_ROWS = 32;
 
@@ -70,12 +67,16 @@ final class CodeFilters {
 
   private CodeFilters() {}
 
-  /** Returns null if the segment stores {@code column} without codes. */
+  /**
+   * Returns null if the segment stores {@code column} without codes. A code gets a row bitmap if it
+   * is in more than one mixed run per {@code maxRowsPerMatch} rows.
+   */
   static @Nullable RowFilter createFilter(
       SegmentReader reader,
       Column column,
       Supplier<@Nullable CodeSet> codeSupplier,
-      @Nullable CodeSet knownCodes) {
+      @Nullable CodeSet knownCodes,
+      int maxRowsPerMatch) {
     if (knownCodes != null && knownCodes.codes.length == 1) {
       // A cached bitmap is enough, even if the column itself has been evicted.
       Block bitmap = reader.findBlock(new BitmapName(column.fieldId(), knownCodes.codes[0]));
@@ -111,7 +112,7 @@ final class CodeFilters {
       // A column whose queried codes all have bitmaps never needs the much larger index.
       if (index == null
           && !RunIndex.isCached(reader, column.fieldId())
-          && isFrequent(values, code)) {
+          && isFrequent(values, code, maxRowsPerMatch)) {
         filters.add(cacheAsBitmap(reader, column, code, new EqualityFilter(values, runs, code)));
         continue;
       }
@@ -120,7 +121,7 @@ final class CodeFilters {
       if (list >= 0) {
         RowFilter filter = new IndexFilter(values, code, index, list);
         filters.add(
-            index.getListSize(list + 1) <= runs.getRowCount() / ROWS_PER_FREQUENT_POSTING
+            index.getListSize(list + 1) <= runs.getRowCount() / maxRowsPerMatch
                 ? filter
                 : cacheAsBitmap(reader, column, code, filter));
       }
@@ -131,7 +132,7 @@ final class CodeFilters {
   }
 
   /** Tells from a sample whether {@code code} has enough rows in mixed runs for a bitmap. */
-  private static boolean isFrequent(FixedColumn values, int code) {
+  private static boolean isFrequent(FixedColumn values, int code, int maxRowsPerMatch) {
     int sampleCount = Math.min(values.getEntryCount(), SAMPLE_ROWS);
     long stride = values.getEntryCount() / Math.max(1, sampleCount / SAMPLE_WINDOW_ROWS);
     int matchCount = 0;
@@ -139,7 +140,7 @@ final class CodeFilters {
       int entry = (int) (sample / SAMPLE_WINDOW_ROWS * stride) + sample % SAMPLE_WINDOW_ROWS;
       matchCount += values.getEntry(entry) == code ? 1 : 0;
     }
-    return matchCount > sampleCount / ROWS_PER_FREQUENT_POSTING;
+    return matchCount > sampleCount / maxRowsPerMatch;
   }
 
   private static RowFilter cacheAsBitmap(

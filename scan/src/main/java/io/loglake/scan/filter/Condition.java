@@ -28,6 +28,13 @@ import org.jspecify.annotations.Nullable;
 
 /** One conjunct of a query, which binds to each segment in turn. Not thread-safe. */
 public final class Condition {
+  /** A step or a FILTER clause is evaluated on every selected run, so a bitmap pays early. */
+  private static final int MAX_ROWS_PER_STEP_MATCH = 700;
+
+  /** The literals of a WHERE clause vary, and the bitmap of each takes 1/8 byte a row. */
+  private static final int MAX_ROWS_PER_WHERE_MATCH = 80;
+
+  private final int maxRowsPerMatch;
   private final TableCache table;
   private final List<Column> columns;
   private final Expression predicate;
@@ -48,7 +55,9 @@ public final class Condition {
       TableCache table,
       List<Column> scanColumns,
       Expression predicate,
+      boolean isInWhereClause,
       Predicate<BlockName> isFrequent) {
+    maxRowsPerMatch = isInWhereClause ? MAX_ROWS_PER_WHERE_MATCH : MAX_ROWS_PER_STEP_MATCH;
     this.table = table;
     List<Integer> indexes = Expressions.findColumns(predicate).stream().boxed().toList();
     columns = indexes.stream().map(scanColumns::get).toList();
@@ -159,7 +168,11 @@ public final class Condition {
     RowFilter filter =
         isOnCodes()
             ? CodeFilters.createFilter(
-                reader, columns.getFirst(), this::findCodes, values == null ? null : findCodes())
+                reader,
+                columns.getFirst(),
+                this::findCodes,
+                values == null ? null : findCodes(),
+                maxRowsPerMatch)
             : null;
     return filter == null || !isFrequent || !reader.isIndexWorthBuilding(name)
         ? filter
