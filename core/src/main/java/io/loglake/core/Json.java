@@ -45,16 +45,24 @@ public final class Json {
   }
 
   public static byte[] encode(Object value) {
+    return encode(MAPPER, value);
+  }
+
+  public static byte[] encode(ObjectMapper mapper, Object value) {
     try {
-      return MAPPER.writeValueAsBytes(value);
+      return mapper.writeValueAsBytes(value);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
   }
 
   public static <T> T decode(byte[] bytes, Class<T> type) {
+    return decode(MAPPER, bytes, type);
+  }
+
+  public static <T> T decode(ObjectMapper mapper, byte[] bytes, Class<T> type) {
     try {
-      return MAPPER.readValue(bytes, type);
+      return mapper.readValue(bytes, type);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

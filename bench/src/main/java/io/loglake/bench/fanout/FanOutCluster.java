@@ -3,6 +3,7 @@ package io.loglake.bench.fanout;
 import io.loglake.bench.ReferenceTable;
 import io.loglake.catalog.Checkpoint;
 import io.loglake.catalog.LocalCatalog;
+import io.loglake.core.Json;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
@@ -144,7 +145,7 @@ final class FanOutCluster implements AutoCloseable {
   private RpcClient createCountingClient(String localAddress) {
     return (address, method, request, timeout) -> {
       if (method.equals(Protocol.PING)) {
-        return CompletableFuture.completedFuture(request);
+        return CompletableFuture.completedFuture(Json.encode(0));
       }
       CompletableFuture<byte[]> call = rpc.call(address, method, request, timeout);
       if (!method.equals(Protocol.TAKE_LOAD)) {

@@ -4,7 +4,6 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.vector.Batch;
 import io.loglake.engine.plan.PlanNode;
-import io.loglake.query.plan.Fragment;
 import io.loglake.query.plan.Ranking;
 import io.loglake.query.worker.GroupBounds;
 import io.loglake.query.worker.PartialResults;
@@ -92,8 +91,7 @@ public final class Combiner {
       List<TaskResult> results,
       QueryAccount account) {
     List<Batch> rows = TaskResult.listRows(results);
-    PlanNode combinePlan =
-        results.size() == 1 ? null : Protocol.readJson(frames, Fragment.class).combinePlan();
+    PlanNode combinePlan = results.size() == 1 ? null : Protocol.readFragment(frames).combinePlan();
     TaskOutput local =
         worker
             .getOutputs()

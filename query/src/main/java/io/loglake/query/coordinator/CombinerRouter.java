@@ -1,6 +1,8 @@
 package io.loglake.query.coordinator;
 
+import com.google.common.collect.Comparators;
 import io.loglake.core.ErrorCode;
+import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.query.layout.NodeGroups;
@@ -21,12 +23,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Divides the shards of a stage among groups of workers, and selects the member of each group that
- * combines for this coordinator. The choice is stable, so a coordinator keeps few connections, and
- * differs between coordinators, so all members combine. Thread-safe.
+ * combines for this coordinator. It is one of two fixed members, so a coordinator keeps few
+ * connections, and differs between coordinators, so all members combine. Thread-safe.
  */
 public final class CombinerRouter {
   /** With a round every second, no connection is silent for the 30 s after which paths expire. */
   private static final int ROUNDS_PER_PING = 15;
+
+  /**
+   * The second choice combines if the first one's queue exceeds twice its own by this many tasks.
+   */
+  private static final int MIN_TASK_COUNT_DIFFERENCE = 8;
 
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(10);
 
@@ -82,14 +89,15 @@ public final class CombinerRouter {
             membersByIndex
                 .getOrDefault(findGroupIndex(router.getLocalNodeId(), workers), List.of())
                 .stream(),
-            membersByIndex.values().stream()
-                .flatMap(
-                    members ->
-                        Stream.ofNullable(selectCombiner(new Group(List.of(), members), Set.of()))))
+            membersByIndex.values().stream().flatMap(members -> listChoices(members).stream()))
+        .distinct()
         .filter(peer -> Math.floorMod(peer.nodeId().hashCode(), ROUNDS_PER_PING) == round)
         .forEach(
             peer -> {
-              var _ = rpc.call(peer.rpcAddress(), Protocol.PING, new byte[0], PING_TIMEOUT);
+              var _ =
+                  rpc.call(peer.rpcAddress(), Protocol.PING, new byte[0], PING_TIMEOUT)
+                      .thenAccept(
+                          reply -> router.recordTaskCount(peer, Json.decode(reply, Integer.class)));
             });
   }
 
@@ -108,12 +116,25 @@ public final class CombinerRouter {
         group.members.stream()
             .filter(member -> !excludedNodeIds.contains(member.nodeId()))
             .toList();
+    List<NodeInfo> choices =
+        listChoices(members.isEmpty() ? router.findCandidates(excludedNodeIds) : members);
+    if (choices.isEmpty()) {
+      return null;
+    }
+    return router.getTaskCount(choices.getFirst())
+            > 2 * router.getTaskCount(choices.getLast()) + MIN_TASK_COUNT_DIFFERENCE
+        ? choices.getLast()
+        : choices.getFirst();
+  }
+
+  /** Returns this coordinator's first and second choice of {@code nodes}, by rendezvous hashing. */
+  private List<NodeInfo> listChoices(List<NodeInfo> nodes) {
     long coordinatorKey = (long) router.getLocalNodeId().hashCode() << Integer.SIZE;
-    return (members.isEmpty() ? router.findCandidates(excludedNodeIds) : members)
-        .stream()
-            .max(
+    return nodes.stream()
+        .collect(
+            Comparators.greatest(
+                2,
                 Comparator.comparingLong(
-                    node -> HashCommon.murmurHash3(coordinatorKey ^ node.nodeId().hashCode())))
-            .orElse(null);
+                    node -> HashCommon.murmurHash3(coordinatorKey ^ node.nodeId().hashCode()))));
   }
 }

@@ -1,7 +1,6 @@
 package io.loglake.query.coordinator;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.table.Buckets;
@@ -264,7 +263,7 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
       boolean isStreamed,
       @Nullable Ranking ranking) {
     startProducers(stage, false);
-    byte[] json = Json.encode(stage.getFragment());
+    byte[] json = stage.getFragment().encode();
     // A lookup sends its fragment once, which does not repay compression.
     byte[] fragment = isLookup ? json : FrameCompression.compress(json);
     List<List<EncodedInput>> inputs =

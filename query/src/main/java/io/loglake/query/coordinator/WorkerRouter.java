@@ -36,6 +36,7 @@ public final class WorkerRouter {
   private final Worker localWorker;
   private final RpcClient rpc;
   private final Map<String, Long> failureNanosByNode = new ConcurrentHashMap<>();
+  private final Map<String, Integer> taskCountByNode = new ConcurrentHashMap<>();
   private final Cache<String, CompletableFuture<Boolean>> stallProbes =
       Caffeine.newBuilder().expireAfterWrite(PROBE_INTERVAL).build();
   private final Cache<LoadKey, WorkerLoad> loads =
@@ -85,6 +86,16 @@ public final class WorkerRouter {
 
   void recordLoad(NodeInfo worker, long tableId, WorkerLoad load) {
     loads.put(new LoadKey(worker.nodeId(), tableId), load);
+    recordTaskCount(worker, load.taskCount());
+  }
+
+  void recordTaskCount(NodeInfo worker, int taskCount) {
+    taskCountByNode.put(worker.nodeId(), taskCount);
+  }
+
+  /** Returns the length of the queue that {@code worker} last reported, or 0. */
+  int getTaskCount(NodeInfo worker) {
+    return taskCountByNode.getOrDefault(worker.nodeId(), 0);
   }
 
   /** Returns the usable workers, or this node if there is none and it is not excluded. */

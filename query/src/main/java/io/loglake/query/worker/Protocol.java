@@ -9,6 +9,7 @@ import io.loglake.engine.BatchCodec;
 import io.loglake.engine.HashPartitioner;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.query.layout.ShardLayout;
+import io.loglake.query.plan.Fragment;
 import io.loglake.query.plan.Ranking;
 import io.loglake.rpc.RpcMethod;
 import java.nio.ByteBuffer;
@@ -42,7 +43,9 @@ public final class Protocol {
   /** The reply is a JSON boolean: whether the worker has lately finished no scan task. */
   public static final RpcMethod CHECK_STALL = new RpcMethod("query.check_stall", false);
 
-  /** An empty call that keeps a connection and its network path in use. */
+  /**
+   * Keeps a connection and its network path in use. The reply is the JSON count of queued tasks.
+   */
   public static final RpcMethod PING = new RpcMethod("query.ping", false);
 
   private Protocol() {}
@@ -186,6 +189,10 @@ public final class Protocol {
 
   public static <T> T readJson(ByteBuffer message, Class<T> type) {
     return Json.decode(readFrame(message), type);
+  }
+
+  public static Fragment readFragment(ByteBuffer message) {
+    return Fragment.decode(readFrame(message));
   }
 
   public static List<Batch> readRows(ByteBuffer message) {

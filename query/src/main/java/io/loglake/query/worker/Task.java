@@ -99,7 +99,7 @@ final class Task implements AutoCloseable {
 
   /** Reads the frames after the request header and queues the steps. May wait for the snapshot. */
   void start(ByteBuffer frames) {
-    Fragment fragment = Protocol.readJson(frames, Fragment.class);
+    Fragment fragment = Protocol.readFragment(frames);
     Set<Integer> broadcastInputIds = new HashSet<>();
     for (TaskInput input : request.inputs()) {
       List<Batch> rows = Protocol.readRows(frames);

@@ -78,7 +78,9 @@ public final class Worker implements AutoCloseable {
         _ ->
             CompletableFuture.completedFuture(
                 Json.encode(System.nanoTime() - lastScanNanos > STALL_NANOS)));
-    server.registerHandler(Protocol.PING, CompletableFuture::completedFuture);
+    server.registerHandler(
+        Protocol.PING,
+        _ -> CompletableFuture.completedFuture(Json.encode(resources.policy().getTaskCount())));
     server.registerHandler(Protocol.RUN_TASK, this::runTask);
     server.registerHandler(
         Protocol.TAKE_LOAD,

@@ -2,6 +2,7 @@ package io.loglake.query.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.loglake.core.Json;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
 import io.loglake.core.table.BucketRange;
@@ -44,6 +45,7 @@ class CombinerRouterTest {
                       ""))
           .toList();
 
+  private final Set<String> busyAddresses = new HashSet<>();
   private final Set<String> pingedAddresses = new HashSet<>();
 
   @Test
@@ -78,8 +80,9 @@ class CombinerRouterTest {
   }
 
   @Test
-  void pingsItsCombinersAndItsOwnGroupOnly() {
+  void pingsTwoCombinersAGroupAndItsOwnGroupAndAvoidsLongQueues() {
     CombinerRouter router = createRouter(0, NODES);
+    busyAddresses.addAll(listCombiners(router));
     Set<String> expectedAddresses = new HashSet<>(listCombiners(router));
     router
         .groupEntries(ENTRIES.subList(0, 1))
@@ -89,6 +92,8 @@ class CombinerRouterTest {
 
     IntStream.range(0, 15).forEach(_ -> router.pingPeers());
 
+    assertThat(listCombiners(router)).doesNotContainAnyElementsOf(busyAddresses);
+    expectedAddresses.addAll(listCombiners(router));
     assertThat(pingedAddresses).isEqualTo(expectedAddresses);
   }
 
@@ -100,9 +105,10 @@ class CombinerRouterTest {
 
   private CombinerRouter createRouter(int nodeIndex, List<NodeInfo> nodes) {
     RpcClient rpc =
-        (address, _, request, _) -> {
+        (address, _, _, _) -> {
           pingedAddresses.add(address);
-          return CompletableFuture.completedFuture(request);
+          return CompletableFuture.completedFuture(
+              Json.encode(busyAddresses.contains(address) ? 300 : 0));
         };
     return new CombinerRouter(
         new WorkerRouter(NODES.get(nodeIndex), () -> nodes, null, rpc), rpc, 96);
