@@ -49,18 +49,17 @@ final class ChainSearch {
   }
 
   /**
-   * Searches each slot with a link count above 1 for a chain that ends with its element of {@code
-   * lastSteps}. The owners of the chunks are slots.
+   * Searches {@code slots[0..count)} for chains that end with their element of {@code lastSteps}.
+   * The owners of the chunks are slots, which are below {@code slotCount}.
    */
-  void findChains(FunnelQuery query, int[] lastSteps, int[] linkCounts, int slotCount) {
+  void findChains(FunnelQuery query, int[] lastSteps, int[] slots, int count, int slotCount) {
     ensureCapacity(slotCount, chunks.count);
-    activeSlotCount = 0;
-    for (int slot = 0; slot < slotCount; slot++) {
-      int isActive = (1 - linkCounts[slot]) >> 31;
-      steps[slot] = (lastSteps[slot] & isActive) | (FAILED & ~isActive);
-      activeSlots[activeSlotCount] = slot;
-      activeSlotCount -= isActive;
+    Arrays.fill(steps, 0, slotCount, FAILED);
+    for (int index = 0; index < count; index++) {
+      steps[slots[index]] = lastSteps[slots[index]];
     }
+    System.arraycopy(slots, 0, activeSlots, 0, count);
+    activeSlotCount = count;
     Arrays.fill(maxTimes, 0, slotCount, query.maxTime());
     Arrays.fill(latestTimes, 0, slotCount, FunnelQuery.NULL_TIME);
     activeChunkCount = chunks.count;

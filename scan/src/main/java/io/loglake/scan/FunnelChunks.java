@@ -100,10 +100,17 @@ final class FunnelChunks {
       }
     }
     int first = count;
-    divideRuns(someRuns, runOwners, from, to);
     if (hasPartialRuns(segment.filter(), someRuns, from, to)) {
-      matchRows(segment.filter(), first, rows);
-      removeEmptyChunks(first);
+      divideFilteredRuns(segment.filter(), someRuns, from, to);
+    } else {
+      divideRuns(to - from);
+    }
+    for (int chunk = first; chunk < count; chunk++) {
+      int index = runs[chunk];
+      owners[chunk] = runOwners[from + index];
+      runs[chunk] = someRuns[from + index];
+      firstRows[chunk] = runRows[index] + offsets[chunk];
+      baseTimes[chunk] = runTimes[index];
     }
     Arrays.fill(columns, first, count, columnCount++);
     readSteps(segment, first);
@@ -159,10 +166,10 @@ final class FunnelChunks {
     }
   }
 
-  private void divideRuns(int[] someRuns, int[] runOwners, int from, int to) {
-    int first = count;
+  /** Sets the offsets and rows of new chunks, and their runs to indexes of the batch. */
+  private void divideRuns(int runCount) {
     int end = count;
-    for (int index = 0; index < to - from; index++) {
+    for (int index = 0; index < runCount; index++) {
       int start = runStarts[index];
       int chunkCount = (runEnds[index] - start + 63) >> 6;
       runs[end] = index;
@@ -175,13 +182,27 @@ final class FunnelChunks {
       }
       end += chunkCount;
     }
-    for (int chunk = first; chunk < end; chunk++) {
-      int index = runs[chunk];
-      owners[chunk] = runOwners[from + index];
-      runs[chunk] = someRuns[from + index];
-      firstRows[chunk] = runRows[index] + offsets[chunk];
-      baseTimes[chunk] = runTimes[index];
-      rows[chunk] = Bitmaps.getLowBits(runEnds[index] - offsets[chunk]);
+    for (int chunk = count; chunk < end; chunk++) {
+      rows[chunk] = Bitmaps.getLowBits(runEnds[runs[chunk]] - offsets[chunk]);
+    }
+    count = end;
+  }
+
+  /** Like {@link #divideRuns}, but only for the chunks that have a row of {@code filter}. */
+  private void divideFilteredRuns(Selection filter, int[] someRuns, int from, int to) {
+    for (int index = from; index < to; index++) {
+      filter.prefetchRows(someRuns[index], prefetcher);
+    }
+    prefetcher.loadLines();
+    int end = count;
+    for (int index = 0; index < to - from; index++) {
+      for (int offset = runStarts[index]; offset < runEnds[index]; offset += Long.SIZE) {
+        long selected = filter.matchRows(someRuns[from + index], offset, runEnds[index]);
+        runs[end] = index;
+        offsets[end] = offset;
+        rows[end] = selected;
+        end += (int) ((selected | -selected) >>> 63);
+      }
     }
     count = end;
   }
@@ -215,21 +236,6 @@ final class FunnelChunks {
               ? rows[chunk] & selection.matchRows(runs[chunk], offsets[chunk], end)
               : 0;
     }
-  }
-
-  private void removeEmptyChunks(int first) {
-    int end = first;
-    for (int chunk = first; chunk < count; chunk++) {
-      long selected = rows[chunk];
-      owners[end] = owners[chunk];
-      runs[end] = runs[chunk];
-      offsets[end] = offsets[chunk];
-      firstRows[end] = firstRows[chunk];
-      baseTimes[end] = baseTimes[chunk];
-      rows[end] = selected;
-      end += (int) ((selected | -selected) >>> 63);
-    }
-    count = end;
   }
 
   private void readSteps(FunnelSegment segment, int first) {

@@ -69,7 +69,7 @@ final class FunnelKernel {
   private final List<Condition> filterConditions;
   private final boolean isImpliedExactly;
 
-  /** Names the span index block of each prefix of the steps; empty if the funnel is not indexed. */
+  /** Names the span index block of each prefix of the steps that is in repeated use. */
   private final List<BlockName> prefixNames = new ArrayList<>();
 
   /** A query indexes one segment per shard, which bounds what building adds to its latency. */
@@ -109,14 +109,13 @@ final class FunnelKernel {
     keyPosition = keyPositions[0];
     keyType = groupExpressions.remove(keyPosition).type();
     grouping = new Grouping(task, groupExpressions);
-    query =
-        FunnelQuery.create(
-            funnel.arguments().size() - 1, window, task.getTimes(), aggregate.calls().size() > 1);
     stepConditions =
         funnel.arguments().stream()
             .skip(1)
             .map(column -> task.createConditions(outputs.get(column)))
             .toList();
+    query =
+        FunnelQuery.create(stepConditions, window, task.getTimes(), aggregate.calls().size() > 1);
     impliedConditions =
         task.getConditions().stream()
             .filter(
@@ -133,7 +132,7 @@ final class FunnelKernel {
             .toList();
     isImpliedExactly =
         impliedConditions.size() == 1
-            && stepConditions.stream().allMatch(step -> step.size() == 1)
+            && query.hasSimpleSteps()
             && stepConditions.stream()
                 .flatMap(step -> Objects.requireNonNull(step.getFirst().getValues()).stream())
                 .collect(Collectors.toSet())
@@ -142,12 +141,11 @@ final class FunnelKernel {
     boolean isIndexed = aggregate.calls().size() == 1;
     for (List<Condition> step : stepConditions) {
       stepNames.add(step.stream().map(Condition::getName).toList());
-      prefixNames.add(BlockName.of(stepNames.toArray()));
-      isIndexed &=
-          step.stream().allMatch(Condition::isOnCodes) && task.recordUse(prefixNames.getLast());
-    }
-    if (!isIndexed) {
-      prefixNames.clear();
+      BlockName name = BlockName.of(stepNames.toArray());
+      isIndexed &= step.stream().allMatch(Condition::isOnCodes) && task.recordUse(name);
+      if (isIndexed) {
+        prefixNames.add(name);
+      }
     }
   }
 
@@ -252,22 +250,30 @@ final class FunnelKernel {
           KeyOrdinals ordinals = reader.view().getKeyOrdinals();
           ScanFilter filter = task.createFilter(shard);
           mayBuildIndex = true;
+          List<RunBounds> segments = new ArrayList<>();
           for (SegmentReader segment : reader.segments()) {
-            addSegment(scan, segment, filter, ordinals);
-            progressListener.run();
+            task.context.checkCanceled();
+            RunBounds bounds = computeBounds(segment, filter, ordinals, scan.chunks);
+            if (bounds != null) {
+              segments.add(bounds);
+            }
           }
-          scan.computeLevels(query, grouping, ordinals, progressListener);
+          scan.computeShard(
+              query,
+              grouping,
+              new FunnelScan.ShardSegments(shard.buckets(), ordinals, segments),
+              consumer,
+              progressListener);
           task.recordFiles(reader);
         }
-        consumer.accept(scan.state);
-        scan.clear();
       }
     }
     task.resources.returnFunnelScan(scan);
   }
 
-  private void addSegment(
-      FunnelScan scan, SegmentReader reader, ScanFilter filter, KeyOrdinals ordinals) {
+  /** Returns null if no run is selected. */
+  private @Nullable RunBounds computeBounds(
+      SegmentReader reader, ScanFilter filter, KeyOrdinals ordinals, FunnelChunks chunks) {
     RunTimeFilter times = new RunTimeFilter(reader.getRuns(), query);
     Selection selection = Selection.selectAll(reader.getRuns()).restrict(times);
     if (filter.keys() != null) {
@@ -277,7 +283,7 @@ final class FunnelKernel {
         ScanFilter.restrict(selection.selectWholeRuns(), filterConditions, reader, task.context);
     task.recordRows(reader, selection);
     if (selection.isEmpty()) {
-      return;
+      return null;
     }
     if (keys != null) {
       keys.bind(ordinals, reader, selection);
@@ -286,12 +292,8 @@ final class FunnelKernel {
         isImpliedExactly
             ? null
             : ScanFilter.restrict(selection, impliedConditions, reader, task.context);
-    scan.addSegment(
-        bindSteps(reader, selection, existence),
-        times,
-        findIndex(reader, selection, scan.chunks),
-        grouping,
-        ordinals);
+    return new RunBounds(
+        bindSteps(reader, selection, existence), times, findIndex(reader, selection, chunks));
   }
 
   private @Nullable SpanIndex findIndex(
@@ -302,15 +304,20 @@ final class FunnelKernel {
         || Bitmaps.countBits(selection.getAllRuns()) <= runs.getRunCount() / MIN_INDEXED_SHARE) {
       return null;
     }
-    if (!prefixNames.stream().allMatch(name -> reader.findBlock(name) != null)) {
-      if (!mayBuildIndex || !reader.isIndexWorthBuilding(prefixNames.getLast())) {
-        return null;
-      }
+    List<BlockName> names =
+        prefixNames.stream().takeWhile(name -> reader.findBlock(name) != null).toList();
+    if (names.size() < prefixNames.size()
+        && mayBuildIndex
+        && reader.isIndexWorthBuilding(prefixNames.getLast())) {
       mayBuildIndex = false;
+      names = prefixNames;
+    }
+    if (names.isEmpty()) {
+      return null;
     }
     return new SpanIndex(
         reader,
-        prefixNames,
+        names,
         query.windowMillis(),
         Suppliers.memoize(() -> bindSteps(reader, Selection.selectAll(runs), null)),
         chunks);

@@ -8,13 +8,10 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The selected runs of one shard, as parallel arrays in segment order. What is known about a run
- * without its rows is computed on bitmaps, 64 runs at a time, and then transposed. Reused between
- * shards and queries.
+ * The selected runs of some keys, as parallel arrays in segment order. Reused between shards and
+ * queries.
  */
 final class FunnelRecords {
   private static final long LOW_BIT_OF_EACH_BYTE = 0x0101010101010101L;
@@ -61,38 +58,38 @@ final class FunnelRecords {
     return segment == 0 ? 0 : segmentEnds.getInt(segment - 1);
   }
 
-  /** {@code runOrdinals} is the address of each run's key ordinal. */
-  void addSegment(
-      FunnelSegment segment, RunTimeFilter times, @Nullable SpanIndex index, long runOrdinals) {
-    long[] selectedRuns =
-        segment.existence() != null
-            ? segment.existence().getAnyRuns()
-            : new long[times.earlyRuns.length];
-    for (int step = 0; segment.existence() == null && step < segment.steps().length; step++) {
-      long[] stepRuns = segment.steps()[step].getAnyRuns();
-      for (int word = 0; word < stepRuns.length; word++) {
-        selectedRuns[word] |= stepRuns[word];
-      }
-    }
-    listRuns(selectedRuns);
-    for (int record = count; record < count + addedCount; record++) {
-      entities[record] = NativeMemory.getInt(runOrdinals, runs[record]);
+  /** Returns the end of a segment's records among the ascending {@code someRecords[from..to)}. */
+  int findSegmentEnd(int[] someRecords, int from, int to, int segment) {
+    int position = Arrays.binarySearch(someRecords, from, to, segmentEnds.getInt(segment));
+    return position >= 0 ? position : ~position;
+  }
+
+  /** Adds the runs {@code [fromRun..toRun)}. {@code runOrdinals} is the address of their keys. */
+  void addRuns(RunBounds bounds, long runOrdinals, int fromRun, int toRun) {
+    FunnelSegment segment = bounds.segment;
+    listRuns(bounds.selectedRuns, fromRun, toRun);
+    int[] ordinals = entities;
+    for (int record = count, end = count + addedCount; record < end; record++) {
+      ordinals[record] = NativeMemory.getInt(runOrdinals, runs[record]);
     }
     addSteps(segment.steps());
-    addRanks(segment, times, index);
+    countBitmaps(bounds.certainRuns, 0, minRanks);
+    countBitmaps(bounds.possibleRuns, 1, maxRanks);
     count += addedCount;
     segments.add(segment);
     segmentEnds.add(count);
   }
 
-  private void listRuns(long[] selectedRuns) {
-    addedCount = Bitmaps.countBits(selectedRuns);
-    ensureCapacity(selectedRuns.length);
+  private void listRuns(long[] selectedRuns, int fromRun, int toRun) {
+    ensureCapacity(toRun - fromRun);
     int[] target = runs;
     int record = count;
     wordCount = 0;
-    for (int word = 0; word < selectedRuns.length; word++) {
-      long selected = selectedRuns[word];
+    for (int word = fromRun >>> 6; Long.SIZE * word < toRun; word++) {
+      long selected =
+          selectedRuns[word]
+              & -1L << Math.max(0, fromRun - Long.SIZE * word)
+              & Bitmaps.getLowBits(toRun - Long.SIZE * word);
       words[wordCount] = word;
       wordRuns[wordCount] = selected;
       wordStarts[wordCount] = record - count;
@@ -105,6 +102,7 @@ final class FunnelRecords {
       }
       record = end;
     }
+    addedCount = record - count;
   }
 
   private void addSteps(Selection[] stepRows) {
@@ -123,57 +121,13 @@ final class FunnelRecords {
     }
   }
 
-  private void addRanks(FunnelSegment segment, RunTimeFilter times, @Nullable SpanIndex index) {
-    Selection[] stepRows = segment.steps();
-    long[] allRuns = segment.filter().getAllRuns();
-    long[] wholeRuns = new long[allRuns.length];
-    long[] earlyRuns = new long[allRuns.length];
-    for (int word = 0; word < allRuns.length; word++) {
-      wholeRuns[word] = allRuns[word] & ~times.lateRuns[word] & ~times.earlyRuns[word];
-      earlyRuns[word] = allRuns[word] & ~times.lateRuns[word] & times.earlyRuns[word];
+  /** Writes {@code base} plus the number of {@code bitmaps} that have each record's run. */
+  private void countBitmaps(long[][] bitmaps, int base, byte[] target) {
+    clearBytes(base * LOW_BIT_OF_EACH_BYTE);
+    for (long[] someRuns : bitmaps) {
+      addToBytes(someRuns, 0);
     }
-    long[] certainRuns = new long[allRuns.length];
-    long[][] possibleRuns = new long[stepRows.length][];
-    clearBytes(0);
-    if (index != null) {
-      long[] bodyRuns = index.findBodiesAfter(earlyRuns, times.startRank);
-      for (int step = stepRows.length - 1; step >= 0; step--) {
-        possibleRuns[step] = new long[allRuns.length];
-        index.matchRuns(step, wholeRuns, bodyRuns, certainRuns, possibleRuns[step]);
-        addToBytes(certainRuns, 0);
-      }
-    } else {
-      for (int step = 0; step < stepRows.length; step++) {
-        Selection rows = stepRows[step];
-        possibleRuns[step] = rows.getAnyRuns().clone();
-        Bitmaps.intersect(possibleRuns[step], possibleRuns[Math.max(0, step - 1)]);
-        for (int word = 0; word < wholeRuns.length; word++) {
-          wholeRuns[word] &= ~rows.getUncertainRuns()[word];
-        }
-      }
-      addCertainRuns(stepRows[0], wholeRuns, certainRuns);
-      addToBytes(certainRuns, 0);
-    }
-    for (Selection rows :
-        segment.existence() == null ? stepRows : new Selection[] {segment.existence()}) {
-      addCertainRuns(Objects.requireNonNull(rows), wholeRuns, certainRuns);
-    }
-    addToBytes(certainRuns, 0);
-    copyBytes(minRanks);
-    clearBytes(LOW_BIT_OF_EACH_BYTE);
-    for (long[] runsOfLevel : possibleRuns) {
-      addToBytes(runsOfLevel, 0);
-    }
-    copyBytes(maxRanks);
-  }
-
-  /** Adds to {@code target} those of {@code wholeRuns} that certainly have one of {@code rows}. */
-  private static void addCertainRuns(Selection rows, long[] wholeRuns, long[] target) {
-    long[] anyRuns = rows.getAnyRuns();
-    long[] uncertainRuns = rows.getUncertainRuns();
-    for (int word = 0; word < target.length; word++) {
-      target[word] |= anyRuns[word] & ~uncertainRuns[word] & wholeRuns[word];
-    }
+    copyBytes(target);
   }
 
   private void clearBytes(long value) {
@@ -209,7 +163,8 @@ final class FunnelRecords {
         MemorySegment.ofArray(bytes), 0, MemorySegment.ofArray(target), count, addedCount);
   }
 
-  private void ensureCapacity(int runWordCount) {
+  private void ensureCapacity(int runCount) {
+    int runWordCount = runCount / Long.SIZE + 2;
     if (words.length < runWordCount) {
       words = new int[2 * runWordCount];
       wordRuns = new long[words.length];
@@ -217,7 +172,7 @@ final class FunnelRecords {
       bits = new long[words.length + 1];
       bytes = new long[Long.BYTES * words.length];
     }
-    int limit = count + addedCount + Byte.SIZE;
+    int limit = count + runCount + Byte.SIZE;
     if (runs.length < limit) {
       runs = Arrays.copyOf(runs, limit + limit / 2);
       entities = Arrays.copyOf(entities, runs.length);

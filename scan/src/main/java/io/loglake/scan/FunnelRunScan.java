@@ -137,7 +137,9 @@ final class FunnelRunScan {
       runState &= FunnelState.encodeRank(records.maxRanks[record]) | 0xffffffffL;
       batchStates[index] = runState;
       long isLong = (query.windowMillis() - chunks.runSpans[index]) >> 63;
-      long known = states[entity] | (runState & ~(isLong & -1L << Integer.SIZE + 2));
+      long certain = runState & ~(isLong & -1L << (Integer.SIZE + 2));
+      long known = states[entity] | certain;
+      records.minRanks[record] = (byte) FunnelState.getRank(certain);
       states[entity] = known;
       records.steps[record] = (int) runState;
       timedIndexes[timedCount] = index;

@@ -1,14 +1,20 @@
 package io.loglake.scan;
 
 import io.loglake.cache.KeyOrdinals;
+import io.loglake.cache.SegmentReader;
+import io.loglake.core.table.BucketRange;
+import io.loglake.scan.filter.Bitmaps;
 import java.util.BitSet;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Computes the funnels of one shard in stages. Each stage works only on the entities whose level
  * the cheaper ones before it have left below its upper bound. Reused between shards and queries.
  */
 final class FunnelScan {
+  private static final int PART_RUNS = 10_000;
+
   final FunnelState state = new FunnelState();
   final FunnelRecords records = new FunnelRecords();
   final FunnelGroups groups = new FunnelGroups(state, records);
@@ -17,21 +23,45 @@ final class FunnelScan {
   private final FunnelSolver solver = new FunnelSolver(state, records, chunks);
   private FunnelEventSort events = new FunnelEventSort();
 
-  void addSegment(
-      FunnelSegment segment,
-      RunTimeFilter times,
-      @Nullable SpanIndex index,
+  record ShardSegments(BucketRange buckets, KeyOrdinals ordinals, List<RunBounds> bounds) {}
+
+  /**
+   * Passes the states of the entities of {@code segments} to {@code consumer}, in parts whose
+   * arrays fit the CPU's cache. Calls {@code progressListener} as memory use grows.
+   */
+  void computeShard(
+      FunnelQuery query,
       Grouping grouping,
-      KeyOrdinals ordinals) {
-    records.addSegment(segment, times, index, ordinals.getRunOrdinals(segment.reader()));
-    if (!grouping.isEmpty()) {
-      grouping.bind(ordinals, segment.reader(), segment.filter());
-      groups.addSegment(grouping);
+      ShardSegments segments,
+      Consumer<FunnelState> consumer,
+      Runnable progressListener) {
+    long runCount =
+        segments.bounds.stream().mapToLong(bounds -> Bitmaps.countBits(bounds.selectedRuns)).sum();
+    int partCount = Math.clamp(runCount / PART_RUNS, 1, BucketParts.COUNT);
+    for (int part = 0; part < partCount; part++) {
+      for (RunBounds bounds : segments.bounds) {
+        SegmentReader reader = bounds.segment.reader();
+        records.addRuns(
+            bounds,
+            segments.ordinals.getRunOrdinals(reader),
+            BucketParts.findFirstRun(
+                reader, segments.buckets, BucketParts.COUNT * part / partCount),
+            BucketParts.findFirstRun(
+                reader, segments.buckets, BucketParts.COUNT * (part + 1) / partCount));
+        if (!grouping.isEmpty()) {
+          grouping.bind(segments.ordinals, reader, bounds.segment.filter());
+          groups.addSegment(grouping);
+        }
+      }
+      computeLevels(query, grouping, segments.ordinals, progressListener);
+      consumer.accept(state);
+      state.clear();
+      records.clear();
+      groups.clear();
     }
   }
 
-  /** Leaves the result in {@link #state}. Calls {@code progressListener} as memory use grows. */
-  void computeLevels(
+  private void computeLevels(
       FunnelQuery query, Grouping grouping, KeyOrdinals ordinals, Runnable progressListener) {
     if (grouping.isEmpty()) {
       state.ensureEntities(ordinals.getLimit());
@@ -86,12 +116,6 @@ final class FunnelScan {
         progressListener.run();
       }
     }
-  }
-
-  void clear() {
-    state.clear();
-    records.clear();
-    groups.clear();
   }
 
   long getSizeBytes() {

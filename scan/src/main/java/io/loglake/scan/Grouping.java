@@ -2,6 +2,7 @@ package io.loglake.scan;
 
 import io.loglake.cache.KeyOrdinals;
 import io.loglake.cache.SegmentReader;
+import io.loglake.cache.column.FixedColumn;
 import io.loglake.cache.column.RowRanges;
 import io.loglake.cache.column.Runs;
 import io.loglake.core.table.Column;
@@ -12,6 +13,7 @@ import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.scan.filter.Bitmaps;
+import io.loglake.scan.filter.RunIndex;
 import io.loglake.scan.filter.Selection;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -115,6 +117,14 @@ final class Grouping {
       codes = codes << dimension.getCodeBits() | code;
     }
     return findGroup(codes);
+  }
+
+  /** Returns the groups that the bound segment has, or none if only its rows can tell. */
+  int[] listGroups(SegmentReader reader) {
+    return dimensions.length == 1 && dimensions[0] instanceof GroupDimension.Coded coded
+        ? new RunIndex(reader, coded.column.fieldId(), (FixedColumn) reader.getColumn(coded.column))
+            .listCodes()
+        : new int[0];
   }
 
   /** Fills in the entries of the ranges of {@code batch}. */

@@ -4,7 +4,9 @@ import io.loglake.cache.KeyOrdinals;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.stream.IntStream;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the runs of one shard whose rows belong to different groups. The first pass follows each
@@ -12,7 +14,8 @@ import java.util.stream.IntStream;
  * everything the run can give. A second pass collects the rows of the entities that stay undecided.
  */
 final class MixedRunScan {
-  private static final int BATCH_RUNS = 16;
+  private static final int BATCH_RUNS = 256;
+  private static final int BATCH_ROWS = 4096;
 
   /** The entities that have a row in a mixed run. */
   final BitSet entities = new BitSet();
@@ -37,6 +40,11 @@ final class MixedRunScan {
 
   private long[] lastTimes = new long[0];
   private int keyOrdinal = -1;
+  private long keyRowCount;
+  private @Nullable FunnelSegment segment;
+
+  /** The result of {@link Grouping#listGroups} for {@link #segment}, once a hot key needs it. */
+  private int @Nullable [] segmentGroups;
 
   private interface ChunkConsumer {
     /** {@link #groups} has the groups of the chunk's rows. */
@@ -55,8 +63,7 @@ final class MixedRunScan {
 
   /** Adds the existence and the steps of every entity, and a lower bound of its level. */
   void addBounds(Runnable progressListener) {
-    readRuns(
-        IntStream.range(0, mixed.mixedRuns.size()).toArray(), this::addChunk, progressListener);
+    readRuns(index -> !isSaturated(index), this::addChunk, progressListener);
   }
 
   /** Adds the rows of {@code someEntities} to {@code events}. */
@@ -64,9 +71,7 @@ final class MixedRunScan {
     BitSet keys = new BitSet();
     someEntities.stream().forEach(entity -> keys.set((int) state.keys[entity]));
     readRuns(
-        IntStream.range(0, mixed.mixedRuns.size())
-            .filter(index -> keys.get(mixed.mixedOrdinals.getInt(index)))
-            .toArray(),
+        index -> keys.get(mixed.mixedOrdinals.getInt(index)),
         (chunk, _) -> {
           int index = 0;
           for (long rows = chunks.rows[chunk]; rows != 0; rows &= rows - 1) {
@@ -80,37 +85,77 @@ final class MixedRunScan {
         progressListener);
   }
 
-  private void readRuns(int[] indexes, ChunkConsumer consumer, Runnable progressListener) {
-    int[] runs = Arrays.stream(indexes).map(mixed.mixedRuns::getInt).toArray();
-    for (int from = 0, to = 0, boundSegment = -1; from < indexes.length; from = to) {
-      int segmentIndex = mixed.mixedSegments.getInt(indexes[from]);
-      FunnelSegment segment = records.segments.get(segmentIndex);
-      if (segmentIndex != boundSegment) {
-        boundSegment = segmentIndex;
-        grouping.bind(ordinals, segment.reader(), segment.filter());
+  /** Reads the mixed runs whose indexes {@code isNeeded} accepts when their batch starts. */
+  private void readRuns(IntPredicate isNeeded, ChunkConsumer consumer, Runnable progressListener) {
+    int[] indexes = new int[BATCH_RUNS];
+    int[] runs = new int[BATCH_RUNS];
+    segment = null;
+    for (int index = 0; index < mixed.mixedRuns.size(); ) {
+      int segmentIndex = mixed.mixedSegments.getInt(index);
+      FunnelSegment current = records.segments.get(segmentIndex);
+      if (!current.equals(segment)) {
+        segment = current;
+        segmentGroups = null;
+        grouping.bind(ordinals, current.reader(), current.filter());
       }
-      while (to < Math.min(indexes.length, from + BATCH_RUNS)
-          && mixed.mixedSegments.getInt(indexes[to]) == segmentIndex) {
-        to++;
-      }
-      chunks.clear(query.stepCount());
-      chunks.addRuns(segment, runs, indexes, from, to, query);
-      for (int chunk = 0; chunk < chunks.count; chunk++) {
-        if (chunks.rows[chunk] != 0) {
-          openKey(mixed.mixedOrdinals.getInt(chunks.owners[chunk]));
-          grouping.readGroups(
-              chunks.runs[chunk], chunks.offsets[chunk], chunks.rows[chunk], groups, 0);
-          ensureGroupCapacity();
-          consumer.accept(chunk, mixed.mixedSteps.getInt(chunks.owners[chunk]));
+      int size = 0;
+      for (int rowCount = 0;
+          size < BATCH_RUNS
+              && rowCount < BATCH_ROWS
+              && index < mixed.mixedRuns.size()
+              && mixed.mixedSegments.getInt(index) == segmentIndex;
+          index++) {
+        if (isNeeded.test(index)) {
+          indexes[size] = index;
+          runs[size] = mixed.mixedRuns.getInt(index);
+          rowCount += current.getRuns().getLength(runs[size++]);
         }
       }
+      chunks.clear(query.stepCount());
+      chunks.addRuns(current, runs, indexes, 0, size, query);
+      readChunks(consumer);
       progressListener.run();
     }
   }
 
+  private void readChunks(ChunkConsumer consumer) {
+    for (int chunk = 0; chunk < chunks.count; chunk++) {
+      if (chunks.rows[chunk] != 0) {
+        openKey(mixed.mixedOrdinals.getInt(chunks.owners[chunk]));
+        grouping.readGroups(
+            chunks.runs[chunk], chunks.offsets[chunk], chunks.rows[chunk], groups, 0);
+        ensureGroupCapacity();
+        consumer.accept(chunk, mixed.mixedSteps.getInt(chunks.owners[chunk]));
+      }
+    }
+  }
+
+  /** Returns whether each group of the segment has everything that a mixed run can give. */
+  private boolean isSaturated(int index) {
+    if (mixed.mixedOrdinals.getInt(index) != keyOrdinal || keyRowCount < BATCH_ROWS) {
+      return false;
+    }
+    if (segmentGroups == null) {
+      segmentGroups = grouping.listGroups(Objects.requireNonNull(segment).reader());
+      ensureGroupCapacity();
+    }
+    long maxState = computeMaxState(mixed.mixedSteps.getInt(index));
+    for (int group : segmentGroups) {
+      if ((maxState & ~stateByGroup[group]) != 0) {
+        return false;
+      }
+    }
+    return segmentGroups.length > 0;
+  }
+
+  private static long computeMaxState(int runSteps) {
+    return runSteps | FunnelState.encodeRank(FunnelState.countLeadingSteps(runSteps) + 1);
+  }
+
   private void addChunk(int chunk, int runSteps) {
-    long maxState = runSteps | FunnelState.encodeRank(FunnelState.countLeadingSteps(runSteps) + 1);
+    long maxState = computeMaxState(runSteps);
     long rows = chunks.rows[chunk];
+    keyRowCount += Long.SIZE;
     long openIndexes = 0;
     for (int index = Long.bitCount(rows) - 1; index >= 0; index--) {
       openIndexes = openIndexes << 1 | -(maxState & ~stateByGroup[groups[index]]) >>> 63;
@@ -158,6 +203,7 @@ final class MixedRunScan {
       keyGroups.forEach(group -> stateByGroup[group] = 0);
       keyGroups.clear();
       keyOrdinal = ordinal;
+      keyRowCount = 0;
     }
   }
 

@@ -64,6 +64,11 @@ final class SpanIndex {
     possibleLimit = Math.min(SPAN_LIMITS.length, position >= 0 ? position + 1 : ~position + 1);
   }
 
+  /** Returns the number of leading steps that the index covers. */
+  int getStepCount() {
+    return blocks.length;
+  }
+
   /** Returns those of {@code candidateRuns} whose body starts at a time rank above {@code rank}. */
   long[] findBodiesAfter(long[] candidateRuns, int rank) {
     long ranks = reader.getDerivedBlock(BODY_RANKS, this::buildBodyRanks).getSection(0);

@@ -14,7 +14,7 @@ import java.util.Arrays;
  * An inverted index of a coded column: for each code, the runs in which all rows have it and the
  * runs in which only some do.
  */
-final class RunIndex {
+public final class RunIndex {
   /** A posting is its run's distance from the previous one, or this byte and the run itself. */
   private static final int ESCAPE = 0xff;
 
@@ -33,7 +33,7 @@ final class RunIndex {
     return reader.findBlock(new IndexName(fieldId)) != null;
   }
 
-  RunIndex(SegmentReader reader, int fieldId, FixedColumn column) {
+  public RunIndex(SegmentReader reader, int fieldId, FixedColumn column) {
     Block block =
         reader.getDerivedBlock(new IndexName(fieldId), () -> buildBlock(reader.getRuns(), column));
     codeCount = (int) block.getHeader(0);
@@ -56,6 +56,13 @@ final class RunIndex {
       }
     }
     return -1;
+  }
+
+  /** Returns the codes that the segment has. */
+  public int[] listCodes() {
+    int[] result = new int[codeCount];
+    Arrays.setAll(result, index -> NativeMemory.getUnsignedShort(codes, index));
+    return result;
   }
 
   /** Returns the bytes of {@code list}, which is about the number of its runs if they are many. */
