@@ -91,6 +91,7 @@ Result: sort about 95, encode 810 to 1,100 and decode of all 21 columns 190 to 2
 encoding, so the roofline at this size is near 350 ns/row and we are at 2.6 times that at best. What remains is spread over
 some thirty loops of 1 to 5% each. Not tried: packing all narrow columns of a row into one cache line before the
 gather, and larger level-0 pages (Huffman tables are 5% of encoding, but thin slices would read more).
+[ingest-hot-path.md](ingest-hot-path.md#the-second-pass) has the later work on these loops.
 
 ## Faults that tests found
 

@@ -1,7 +1,8 @@
 # The writer's hot path
 
-Target: 500,000 reference records (453 bytes of JSON) per writer core-second from Kafka to commit. **Missed: about
-360,000.** `loglake bench ingest --no-compaction` measures the whole writer process on a backlog of zstd batches.
+Target: 500,000 reference records (453 bytes of JSON) per writer core-second from Kafka to commit, and a goal of 1 million.
+`loglake bench ingest --no-compaction` measures the whole writer process on a backlog of zstd batches. Release 0.1.0 reached
+about 360,000; the sections up to "The second pass" describe it.
 
 ## Roofline
 
@@ -45,8 +46,6 @@ order costs two word comparisons a name. Best of 50 passes on the shared host: 4
 against 850 to 970 ns for Jackson to only tokenize. Jackson as a fallback for unusual records was rejected: the record
 rules would exist twice. It is the oracle of `RecordConverterFuzzTest` instead.
 
-Not tried: generating a parser class per table, which would remove the dispatch on type; the Vector API for strings.
-
 ## Peers
 
 `bench ingest --duration 24s --cores 4 --rounds 1 --peers clickhouse,paimon`: 3 million records, one round after a warm-up,
@@ -74,10 +73,66 @@ catalog.snapshot_retention=10s`: 5 million records on a host at load 70. Both ro
 
 The medians give 1.47 times ClickHouse and 3.31 times Flink (2.8 times its better round).
 
-## A 10-minute backlog
+## A 10-minute backlog, estimated
 
 `bench ingest --rate 62500 --duration 600s --cores 1 --rounds 0 --no-compaction`: 37.5 million records, the peak share of
 one writer core for 10 minutes. One run on a host at load 30 to 55, timed from the progress messages and the writer's
 process CPU time. It drained within 60 s, but `--cores` only sizes a writer, and the process used about 2.2 cores. Per
 core-second that is about 290,000 records, or 4.6 times the peak rate, without compaction or new traffic. With both rewrites
 (126,000 above) it would be 2.0 times, below the target of 3; that drain was not run.
+
+## The second pass
+
+**Method.** `HotPathBenchmark 8 10` (ingest test sources) takes a million records from zstd batches to a level-0 file on one
+thread, and prints the best of ten passes for each stage. The host was shared, at load 20 to 300. Decompression did not change
+and took 315 to 390 ns, so it shows each run's speed; differences under 10% are noise. The whole process was profiled with
+async-profiler through `--writer-java-option`.
+
+| Stage | Share of the process before | After | ns a record alone, before | After | Bound |
+|---|---|---|---|---|---|
+| Kafka's zstd | 12% | 16 to 21% | 350 | 350 | The same: it is the library |
+| Parse | 26% | 21 to 23% | 610 | 310 | 200: about 2,000 instructions at 10 a nanosecond |
+| Sort | 3% | 4% | 70 | 65 | 30: two passes over 24-byte entries |
+| zstd of pages | 13% | 16 to 17% | 340 | 315 | The same, at this file size |
+| Gather, checksum, bounds, encodings | 19% | 18 to 21% | 520 | 325 | 150: 23 columns, one memory pass and four cached ones |
+| Garbage collector | 7% | 3% | | | 0 with pooled buffers |
+| JIT compiler | 12% | 7% | | | 0 in a long run |
+| Sockets, copies, CRCs: 92 bytes in, 126 out | 8% | 8% | | | 130 |
+
+The bounds add up to about 1,175 ns, or 850,000 records a core-second. **The goal of 1 million is below this roofline**: the two
+zstd stages alone take two thirds of its 1,000 ns.
+
+| Change, alone | Effect | Kept |
+|---|---|---|
+| Short strings looked up by their source text, which needs no validation; a shorter path for plain integers | Parse from 1.7 to 1.4 times the decompression time | Yes |
+| **Groups of 64 records, parsed one field at a time** | Parse from 1.4 to 1.0 times; 352 ns | Yes |
+| Groups of 256; of 32; of 512 | 284 to 309 ns against 332; 352; 314 | 256 |
+| 4 cache slots an entry, not 16 | 394 against 332 ns | No |
+| String lookup in three loops, to overlap its cache misses | 381 and 411 against 363 and 319 ns. The loop is bound by instructions, not by misses as guessed. | No |
+| Levels as bytes, packed with `Long.compress`; text bounds from dictionary ranks and 8-byte sort keys | Encode 841 to 721 ns, with the same bytes | Yes |
+| Deltas packed in pairs or whole bytes | Encode to about 650 ns, measured with a longer trial interval | Yes |
+| Both codes of a map entry gathered as one integer; staging blocks of 16,384 rows | Within the noise: 610 to 644 ns. The map's gather fell from 1.5% to 0.4% of the process. | Yes |
+| Staging blocks of 4,096; of 32,768 rows | 695; 673 against 629 ns | No |
+| Raw frames at level 0 where zstd saves under 1/8; 1/4; 1/3 of its input (commit 70f6e88) | 57; 122; 161 ns less, for 2.4; 5.3; 5.9 bytes a row more | No |
+| Level-0 pages of 4,096 rows; of 512, which large clusters use | 0.8 bytes less and no clear time gain; 4 bytes and about 300 ns more | Unchanged |
+| Promoting survivors at once, with fixed generation sizes | Collector from 4.5% to 2.6 to 3.2% of the process | Yes |
+| G1, with less inlining | Collector 4.1%, JIT 5.0% against 7.5%, and no more records a core-second | No |
+| `-XX:UseAVX=2`, `-XX:-UseFPUForSpilling`, less loop unrolling | No gain in time or in total CPU | No |
+
+**Groups.** One record is one chain: each field starts where the last ended, and the type of the next field is a branch. The
+records of a group are independent, so a loop over one field has one name, one type and no chain. The general parser learns the
+field order, and still converts any record that fails in a group, so the rules and error messages exist once. A failure wastes the
+work on the rest of the attempt; the attempt size therefore halves, and after a failure of one record the next 256 are parsed alone.
+The fuzz test has a second mode, with one field order and few faults, because its random records rarely stay in a group.
+
+**Less compression at level 0** would have raised this benchmark's figure by 3 to 9%, because loopback is cheap. Between machines a
+byte costs 9 ns to send, and it goes to three replicas: 27 ns against the 23 to 27 ns that it saved, before any reader fetches it.
+
+**JIT.** About 18 CPU seconds in the first 50 s under load, spread over 1,300 methods, most of them in Netty, Kafka and the JDK.
+Later rounds of the benchmark are faster for that reason.
+
+A first survivor ratio of 1,000 was above the JVM's maximum for heaps under 2 GiB, and such writers did not start.
+
+Not built: a parser class generated for each field order (about 30% fewer instructions by count); a zstd encoder for columns (about
+90 ns by estimate, for an entropy coder of our own); rows packed into cache lines while parsing (about 150 ns, and nothing for
+compaction); pooled row buffers (at most 3%).
