@@ -60,6 +60,11 @@ public final class BlockCache implements AutoCloseable {
    */
   private static final float MAX_SHARED_SCORE = 8;
 
+  /** A small index that many scans of one pass read pays even if it is evicted after the pass. */
+  private static final float MIN_PASS_INDEX_SCORE = 16;
+
+  private static final double MIN_PASS_INDEX_VALUE = 16 * MAX_SHARED_SCORE;
+
   private static final double RESIDENT_SHARE = 0.8;
 
   private final Limits limits;
@@ -273,8 +278,8 @@ public final class BlockCache implements AutoCloseable {
   }
 
   /**
-   * Returns whether an optional block is cached, or has enough value to stay. The call counts as a
-   * request for a block that is not cached.
+   * Returns whether an optional block is cached, has enough value to stay, or pays within a pass.
+   * The call counts as a request for a block that is not cached.
    */
   public boolean isWorthBuilding(BlockGroup group, Object name) {
     if (marginalValue < MIN_REUSED_SCORE || group.contains(name)) {
@@ -292,7 +297,12 @@ public final class BlockCache implements AutoCloseable {
     }
     boolean isRepeated = entry.score > 0;
     entry.score += 1;
-    return entry.sizeBytes == 0 ? isRepeated : computeRebuildValue(entry) > marginalValue;
+    if (entry.sizeBytes == 0) {
+      return isRepeated;
+    }
+    double value = computeRebuildValue(entry);
+    return value > marginalValue
+        || (entry.score >= MIN_PASS_INDEX_SCORE && value >= MIN_PASS_INDEX_VALUE);
   }
 
   /** Notes that {@code count} shared scans have started, or ended if it is negative. */
