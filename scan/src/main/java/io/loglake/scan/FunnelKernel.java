@@ -48,7 +48,9 @@ final class FunnelKernel {
   private static final int MIN_INDEXED_ROWS = 1 << 16;
 
   /** The index is read as a whole, which pays if one in this many runs is selected. */
-  private static final int MIN_INDEXED_SHARE = 128;
+  private static final int MAX_RUNS_PER_SELECTED_TO_READ = 128;
+
+  private static final int MAX_RUNS_PER_SELECTED_TO_BUILD = 8;
 
   private static final long OUTPUT_BYTES_PER_KEY = 48;
 
@@ -71,9 +73,6 @@ final class FunnelKernel {
 
   /** Names the span index block of each prefix of the steps that is in repeated use. */
   private final List<BlockName> prefixNames = new ArrayList<>();
-
-  /** A query indexes one segment per shard, which bounds what building adds to its latency. */
-  private boolean mayBuildIndex;
 
   /** Numbers the keys if the output has them. */
   private GroupDimension.@Nullable Key keys;
@@ -249,7 +248,6 @@ final class FunnelKernel {
         try (ShardReader reader = task.openShard(shard, columns)) {
           KeyOrdinals ordinals = reader.view().getKeyOrdinals();
           ScanFilter filter = task.createFilter(shard);
-          mayBuildIndex = true;
           List<RunBounds> segments = new ArrayList<>();
           for (SegmentReader segment : reader.segments()) {
             task.context.checkCanceled();
@@ -299,25 +297,27 @@ final class FunnelKernel {
   private @Nullable SpanIndex findIndex(
       SegmentReader reader, Selection selection, FunnelChunks chunks) {
     Runs runs = reader.getRuns();
-    if (prefixNames.isEmpty()
-        || runs.getRowCount() < Math.min(MIN_INDEXED_ROWS, task.table.getSegmentRows() / 4)
-        || Bitmaps.countBits(selection.getAllRuns()) <= runs.getRunCount() / MIN_INDEXED_SHARE) {
+    int runCount = Bitmaps.countBits(selection.getAllRuns());
+    if (runs.getRowCount() < Math.min(MIN_INDEXED_ROWS, task.table.getSegmentRows() / 4)
+        || runCount <= runs.getRunCount() / MAX_RUNS_PER_SELECTED_TO_READ) {
       return null;
     }
-    List<BlockName> names =
-        prefixNames.stream().takeWhile(name -> reader.findBlock(name) != null).toList();
-    if (names.size() < prefixNames.size()
-        && mayBuildIndex
-        && reader.isIndexWorthBuilding(prefixNames.getLast())) {
-      mayBuildIndex = false;
-      names = prefixNames;
+    int stepCount = 0;
+    while (stepCount < prefixNames.size() && reader.findBlock(prefixNames.get(stepCount)) != null) {
+      stepCount++;
     }
-    if (names.isEmpty()) {
+    // A query builds one block a segment, which costs about as much as reading its runs once.
+    if (stepCount < prefixNames.size()
+        && runCount > runs.getRunCount() / MAX_RUNS_PER_SELECTED_TO_BUILD
+        && reader.isIndexWorthBuilding(prefixNames.get(stepCount))) {
+      stepCount++;
+    }
+    if (stepCount == 0) {
       return null;
     }
     return new SpanIndex(
         reader,
-        names,
+        prefixNames.subList(0, stepCount),
         query.windowMillis(),
         Suppliers.memoize(() -> bindSteps(reader, Selection.selectAll(runs), null)),
         chunks);

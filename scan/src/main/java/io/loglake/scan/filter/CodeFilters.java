@@ -120,10 +120,13 @@ final class CodeFilters {
       int list = index.findList(code);
       if (list >= 0) {
         RowFilter filter = new IndexFilter(values, code, index, list);
-        filters.add(
-            index.getListSize(list + 1) <= runs.getRowCount() / maxRowsPerMatch
-                ? filter
-                : cacheAsBitmap(reader, column, code, filter));
+        int postingCount = index.getListSize(list + 1);
+        // In the long runs of a hot key, the postings of a frequent code understate its rows.
+        boolean needsBitmap =
+            postingCount > runs.getRowCount() / maxRowsPerMatch
+                || (postingCount > runs.getRunCount() / 2
+                    && isFrequent(values, code, maxRowsPerMatch));
+        filters.add(needsBitmap ? cacheAsBitmap(reader, column, code, filter) : filter);
       }
     }
     return filters.size() == 1
