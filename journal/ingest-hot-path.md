@@ -99,7 +99,7 @@ async-profiler through `--writer-java-option`.
 | JIT compiler | 12% | 7% | | | 0 in a long run |
 | Sockets, copies, CRCs: 92 bytes in, 126 out | 8% | 8% | | | 130 |
 
-The bounds add up to about 1,175 ns, or 850,000 records a core-second. **The goal of 1 million is below this roofline**: the two
+The bounds add up to about 1,175 ns, or 850,000 records a core-second. **The goal of 1 million is beyond this roofline**: the two
 zstd stages alone take two thirds of its 1,000 ns.
 
 | Change, alone | Effect | Kept |
