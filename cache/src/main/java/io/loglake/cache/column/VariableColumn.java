@@ -2,6 +2,7 @@ package io.loglake.cache.column;
 
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.NativeMemory;
+import io.loglake.cache.block.Prefetcher;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.MapVector;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class VariableColumn {
   private static final int SEQUENCE_SECTION_COUNT = 3;
+  private static final long SPARSE_ROW_SPACING = 4;
   private static final MemorySegment EMPTY = MemorySegment.ofArray(new byte[0]);
 
   private VariableColumn() {}
@@ -106,6 +108,9 @@ final class VariableColumn {
     long sourceBytes = block.getSection(firstSection + 2);
     int[] offsets = readOffsets(sourceOffsets, rows);
     byte[] bytes = new byte[offsets[rows.length]];
+    if (rows.length > 0 && rows[rows.length - 1] - rows[0] > SPARSE_ROW_SPACING * rows.length) {
+      prefetchText(sourceOffsets, sourceBytes, rows, offsets);
+    }
     for (int start = 0, end = 1; start < rows.length; start = end++) {
       while (end < rows.length && rows[end] == rows[end - 1] + 1) {
         end++;
@@ -118,6 +123,18 @@ final class VariableColumn {
     }
     return new BytesVector(
         bytes, offsets, readNullFlags(block.getSection(firstSection), rows), rows.length);
+  }
+
+  /** Loads scattered values in one loop, so that their cache misses overlap. */
+  private static void prefetchText(
+      long sourceOffsets, long sourceBytes, int[] rows, int[] offsets) {
+    Prefetcher prefetcher = new Prefetcher();
+    for (int position = 0; position < rows.length; position++) {
+      prefetcher.addRange(
+          sourceBytes + NativeMemory.getInt(sourceOffsets, rows[position]),
+          offsets[position + 1] - offsets[position]);
+    }
+    prefetcher.loadLines();
   }
 
   private static int[] readOffsets(long sourceOffsets, int[] rows) {

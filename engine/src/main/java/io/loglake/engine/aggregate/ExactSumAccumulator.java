@@ -51,9 +51,17 @@ final class ExactSumAccumulator implements Accumulator {
           hasSums[groups[row]] = true;
         }
       } else {
+        // Listing the values first avoids both a branch and a store for each NULL.
+        int[] rows = new int[rowCount + 1];
+        int count = 0;
         for (int row = 0; row < rowCount; row++) {
-          addLong(groups[row], values[row] & ((nulls[row] ? 1 : 0) - 1));
-          hasSums[groups[row]] |= !nulls[row];
+          rows[count] = row;
+          count += nulls[row] ? 0 : 1;
+        }
+        for (int index = 0; index < count; index++) {
+          int group = groups[rows[index]];
+          addLong(group, values[rows[index]]);
+          hasSums[group] = true;
         }
       }
       return;

@@ -2,7 +2,9 @@ package io.loglake.engine.operator;
 
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
+import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.LongVector;
+import io.loglake.core.vector.Vectors;
 import io.loglake.engine.QueryContext;
 import io.loglake.engine.memory.Batches;
 import io.loglake.engine.memory.MemoryAccount;
@@ -101,6 +103,7 @@ final class SortOperator extends Operator {
           selected[candidateCount++] = row;
         }
       }
+      candidateCount = dropLaterTexts(batch, boundary, selected, candidateCount);
     } else {
       Arrays.setAll(selected, row -> row);
       candidateCount = selected.length;
@@ -112,6 +115,45 @@ final class SortOperator extends Operator {
       }
     }
     return count == 0 ? NO_ROWS : batch.gather(selected, count);
+  }
+
+  /**
+   * Drops the candidates that tie with {@code boundary} in an integer first key and follow it in a
+   * text second key, as most do in a top-N by a count. Returns the number that remain.
+   */
+  private int dropLaterTexts(Batch batch, Batch boundary, int[] candidates, int candidateCount) {
+    if (node.keys().size() < 2) {
+      return candidateCount;
+    }
+    int firstColumn = node.keys().getFirst().column();
+    SortKey key = node.keys().get(1);
+    if (!(batch.getColumn(key.column()) instanceof BytesVector texts)
+        || boundary.getColumn(key.column()).isNull(0)) {
+      return candidateCount;
+    }
+    LongVector numbers = (LongVector) batch.getColumn(firstColumn);
+    long boundNumber = ((LongVector) boundary.getColumn(firstColumn)).values()[0];
+    BytesVector bound = Vectors.flatten(boundary.getColumn(key.column()));
+    int direction = key.descending() ? -1 : 1;
+    int count = 0;
+    for (int index = 0; index < candidateCount; index++) {
+      int row = candidates[index];
+      if (numbers.values()[row] != boundNumber
+          || numbers.isNull(row)
+          || texts.isNull(row)
+          || direction
+                  * Arrays.compareUnsigned(
+                      texts.bytes(),
+                      texts.offsets()[row],
+                      texts.offsets()[row + 1],
+                      bound.bytes(),
+                      bound.offsets()[0],
+                      bound.offsets()[1])
+              <= 0) {
+        candidates[count++] = row;
+      }
+    }
+    return count;
   }
 
   @Override

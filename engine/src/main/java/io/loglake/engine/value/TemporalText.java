@@ -65,6 +65,9 @@ public final class TemporalText {
   }
 
   private static StringBuilder appendPadded(StringBuilder text, long value, int digitCount) {
+    if (digitCount == 2 && value >= 0 && value < 100) {
+      return text.append((char) ('0' + (int) value / 10)).append((char) ('0' + (int) value % 10));
+    }
     for (int exponent = digitCount - 1;
         exponent > 0 && value < Numbers.getPowerOfTen(exponent);
         exponent--) {

@@ -17,11 +17,13 @@ import org.slf4j.LoggerFactory;
 /** Encodes and buffers the messages to one client. One thread at a time may use it. */
 final class BackendWriter {
   private static final int FLUSH_BYTES = 64 * 1024;
+  private static final int INITIAL_BUFFER_BYTES = 1024;
   private static final Duration WRITE_TIMEOUT = Duration.ofMinutes(5);
   private static final Logger LOG = LoggerFactory.getLogger(BackendWriter.class);
 
   private final Channel channel;
   private @Nullable ByteBuf buffer;
+  private int nextBufferBytes = INITIAL_BUFFER_BYTES;
 
   BackendWriter(Channel channel) {
     this.channel = channel;
@@ -34,7 +36,8 @@ final class BackendWriter {
   /** Appends a message. If {@code bodyWriter} throws, nothing is appended. */
   void writeMessage(char type, Consumer<ByteBuf> bodyWriter) {
     if (buffer == null) {
-      buffer = channel.alloc().ioBuffer(1024);
+      buffer = channel.alloc().ioBuffer(nextBufferBytes);
+      nextBufferBytes = INITIAL_BUFFER_BYTES;
     }
     ByteBuf output = buffer;
     int start = output.writerIndex();
@@ -95,6 +98,8 @@ final class BackendWriter {
   void flushIfFull() {
     if (buffer != null && buffer.readableBytes() >= FLUSH_BYTES) {
       flushWithBackpressure();
+      // More rows are likely to follow, and growing a buffer copies it.
+      nextBufferBytes = 2 * FLUSH_BYTES;
     }
   }
 

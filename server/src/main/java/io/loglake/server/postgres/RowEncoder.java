@@ -15,6 +15,7 @@ import io.loglake.sql.SqlSession;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -96,7 +97,7 @@ final class RowEncoder {
       if (isBinary) {
         writeBinaryValue(output, value, type);
       } else {
-        ByteBufUtil.writeUtf8(output, ValueText.format(value, type));
+        output.writeBytes(ValueText.format(value, type).getBytes(StandardCharsets.UTF_8));
       }
       output.setInt(start, output.writerIndex() - start - 4);
     }
