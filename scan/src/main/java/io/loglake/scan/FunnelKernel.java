@@ -52,6 +52,9 @@ final class FunnelKernel {
 
   private static final int MAX_RUNS_PER_SELECTED_TO_BUILD = 8;
 
+  /** The arrays for this many runs fit the second cache of a CPU core. */
+  private static final int PART_RUNS = 10_000;
+
   private static final long OUTPUT_BYTES_PER_KEY = 48;
 
   private final ScanTask task;
@@ -259,7 +262,11 @@ final class FunnelKernel {
           scan.computeShard(
               query,
               grouping,
-              new FunnelScan.ShardSegments(shard.buckets(), ordinals, segments),
+              new FunnelScan.ShardSegments(
+                  shard.buckets(),
+                  ordinals,
+                  segments,
+                  Math.clamp(task.table.getSegmentRows() / 32, 1, PART_RUNS)),
               consumer,
               progressListener);
           task.recordFiles(reader);

@@ -13,8 +13,6 @@ import java.util.function.Consumer;
  * the cheaper ones before it have left below its upper bound. Reused between shards and queries.
  */
 final class FunnelScan {
-  private static final int PART_RUNS = 10_000;
-
   final FunnelState state = new FunnelState();
   final FunnelRecords records = new FunnelRecords();
   final FunnelGroups groups = new FunnelGroups(state, records);
@@ -23,7 +21,9 @@ final class FunnelScan {
   private final FunnelSolver solver = new FunnelSolver(state, records, chunks);
   private FunnelEventSort events = new FunnelEventSort();
 
-  record ShardSegments(BucketRange buckets, KeyOrdinals ordinals, List<RunBounds> bounds) {}
+  /** {@code partRunCount} is the least mean number of selected runs in a part. */
+  record ShardSegments(
+      BucketRange buckets, KeyOrdinals ordinals, List<RunBounds> bounds, int partRunCount) {}
 
   /**
    * Passes the states of the entities of {@code segments} to {@code consumer}, in parts whose
@@ -37,7 +37,7 @@ final class FunnelScan {
       Runnable progressListener) {
     long runCount =
         segments.bounds.stream().mapToLong(bounds -> Bitmaps.countBits(bounds.selectedRuns)).sum();
-    int partCount = Math.clamp(runCount / PART_RUNS, 1, BucketParts.COUNT);
+    int partCount = Math.clamp(runCount / segments.partRunCount, 1, BucketParts.COUNT);
     for (int part = 0; part < partCount; part++) {
       for (RunBounds bounds : segments.bounds) {
         SegmentReader reader = bounds.segment.reader();

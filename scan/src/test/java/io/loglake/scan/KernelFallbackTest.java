@@ -78,6 +78,25 @@ class KernelFallbackTest {
   }
 
   @Test
+  void findsChainAcrossRunsBeforeManyChainsThatExceedTheWindow() {
+    for (long key = 1; key <= 2; key++) {
+      for (int row = 0; row < Runs.MAX_RUN_LENGTH; row++) {
+        addRow(key, row, "view", 0);
+      }
+      addRow(key, Runs.MAX_RUN_LENGTH - 1 + 9 + key, "buy", 0);
+      for (int row = 0; row < 1000; row++) {
+        addRow(key, 10_000 + 100 * row, row % 2 == 0 ? "view" : "buy", 0);
+      }
+    }
+    List<Expression> steps =
+        Stream.of("view", "buy").map(kind -> plans.compare("kind", "=", kind)).toList();
+
+    List<List<Object>> levels = execute(plans.funnel(List.of(), List.of(), 10, steps));
+
+    assertThat(levels).containsExactlyInAnyOrder(List.of(1L, 2L), List.of(2L, 1L));
+  }
+
+  @Test
   void sumsBeyondSixtyFourBits() {
     addRow(1, 0, "view", Long.MAX_VALUE);
     addRow(2, 0, "view", Long.MAX_VALUE);

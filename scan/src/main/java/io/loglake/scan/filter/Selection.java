@@ -98,7 +98,7 @@ public final class Selection {
   }
 
   /** Returns one word of the bitmap of runs that may have rows outside the time range. */
-  public long getClippedRuns(int word) {
+  private long getClippedRuns(int word) {
     return clip == null ? 0 : clip.clippedRuns[word];
   }
 
@@ -112,11 +112,6 @@ public final class Selection {
     return clip != null && Bitmaps.isSet(clip.clippedRuns, run)
         ? clip.getEnd(run)
         : runs.getLength(run);
-  }
-
-  /** Returns whether the last row of a clipped run is outside the time range. */
-  public boolean hasClippedEnd(int run) {
-    return clip != null && clip.hasEnd && clip.getEnd(run) < runs.getLength(run);
   }
 
   public boolean isEmpty() {
@@ -154,19 +149,6 @@ public final class Selection {
         filter.prefetchRows(run, prefetcher);
       }
     }
-  }
-
-  /** Returns whether {@code run} has a selected row. */
-  public boolean hasRows(int run) {
-    if (!Bitmaps.isSet(uncertainRuns, run)) {
-      return Bitmaps.isSet(anyRuns, run);
-    }
-    for (int offset = getStart(run), end = getEnd(run); offset < end; offset += Long.SIZE) {
-      if (matchRows(run, offset, end) != 0) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /**
