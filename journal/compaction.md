@@ -77,6 +77,18 @@ file size is 1.8 to 2.0 times the present speed. Not built, with the share that 
 - Sharing one dictionary among files (5 to 8%). Every task would need the dictionaries of all writers beforehand.
 - Faster and larger encodings at level 1 (9% by the times of single columns, for 0.7 B/row). A lone level-1 file is never rewritten.
 
+**Together,** on a quiet machine, three alternating runs of `cf835a4` and `55bbd95`: a level-1 merge went from 1,047-1,109 to 879-966 ns/row, and
+a level-2 merge from 982-1,077 to 851-878, with files 3 to 4% smaller. That is only 17% and 13%, less than the shares above add up to, because the smaller encodings
+spend more time in zstd. Most of the gain in `bench ingest` comes from faster ingest, and from rounds in which one level-0 merge takes the whole backlog:
+
+| `bench ingest --duration 40s --rounds 2 --cores 4` | Records a core-second, with compaction | Rewrites | B/row | ClickHouse | Ratio |
+|---|---|---|---|---|---|
+| Run 1 (5.3 times Flink with Paimon) | 209,000; 242,000 | 1; 1 | 34.75 | 82,000; 94,000 | 2.56 |
+| Run 2 | 266,000; 312,000 | 1; 1 | 34.58 | 96,000; 102,000 | 2.93 |
+| Run 3 | 235,000; 222,000 | 1; 2 | 34.69 | 107,000; 96,000 | 2.25 |
+
+ClickHouse merges once in that benchmark. A table under steady load is rewritten twice; three such rounds, two of them on a busy machine, gave 172,000, 222,000 and 226,000.
+
 **A policy fault.** One baseline run stored 37.5 B/row with 1.0 rewrites. Level-1 files are grouped by their tree node, and a small level-0
 merge writes the root while a larger one writes its halves, so each file can stay alone for ever. That fits the run, although its file list was not kept.
 Groups that are idle or overdue now join the groups below them. This makes the benchmark rewrite more, not less.
