@@ -35,6 +35,7 @@ inherit the low priority; lookups use none.
 | Page reads of up to 512 KiB, not 128, use the control connection. One page of all columns is about 200 KB, so it queued behind bulk reads or opened a second connection. | Not measurable on loopback | Yes |
 
 With nice 10 and the other changes of that hour, but before the three JVM changes, a 120 s run gave p50 8 ms and p99 48 ms, against 24 and 150 ms in a 60 s run at the start.
+The final code gave 6 and 29 ms, and in the next 120 s 4 and 18 ms, at a load average of about 40 and with faster scans. Its longest pause was 40 ms.
 Ordinary young pauses are 10 to 35 ms and under 1% of the time.
 
 **Wrong guess:** that a key's many files cost many requests. A warm segment holds its keys, times and file positions, so a lookup reads only the
