@@ -200,7 +200,9 @@ public final class AggregateSplitter {
                 .toList();
     // Only a funnel's state depends on a constant; percentiles of one column share their state.
     List<Literal> mergeConstants =
-        stateFunction.equals("window_funnel") ? constants : List.of(constants.getLast());
+        stateFunction.equals(AggregateCall.FUNNEL_FUNCTION)
+            ? constants
+            : List.of(constants.getLast());
     AggregateCall partialCall =
         deriveCall(
             call,

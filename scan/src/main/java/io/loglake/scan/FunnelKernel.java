@@ -41,8 +41,6 @@ import org.jspecify.annotations.Nullable;
  * dimensions.
  */
 final class FunnelKernel {
-  private static final String LEVEL_FUNCTION = "window_funnel";
-  private static final String STEPS_FUNCTION = "window_funnel_steps";
 
   /** Smaller segments are merged before an index repays its cost. */
   private static final int MIN_INDEXED_ROWS = 1 << 16;
@@ -105,7 +103,7 @@ final class FunnelKernel {
                 call -> call.filterColumn() < 0 && call.arguments().equals(funnel.arguments()))
         || !aggregate.calls().stream()
             .skip(1)
-            .allMatch(call -> call.function().equals(STEPS_FUNCTION))) {
+            .allMatch(call -> call.function().equals(AggregateCall.FUNNEL_STEPS_FUNCTION))) {
       throw new KernelDeclinedException("unsupported funnel");
     }
     keyPosition = keyPositions[0];
@@ -153,7 +151,7 @@ final class FunnelKernel {
 
   static boolean isFunnel(PlanNode.Aggregate aggregate) {
     return !aggregate.calls().isEmpty()
-        && aggregate.calls().getFirst().function().equals(LEVEL_FUNCTION);
+        && aggregate.calls().getFirst().function().equals(AggregateCall.FUNNEL_FUNCTION);
   }
 
   /** Returns the aggregate's output. */
@@ -185,7 +183,8 @@ final class FunnelKernel {
             call ->
                 columns.add(
                     new LongVector(
-                        (call.function().equals(LEVEL_FUNCTION) ? levels : steps).elements(),
+                        (call.function().equals(AggregateCall.FUNNEL_FUNCTION) ? levels : steps)
+                            .elements(),
                         null,
                         groups.size())));
     return new Batch(columns, groups.size());

@@ -110,7 +110,7 @@ record Plans(TableSchema schema) {
     return aggregate(
         scan(conjuncts),
         Stream.concat(groups.stream(), Stream.of(column("user_id"))).toList(),
-        List.of(new Measure("window_funnel", false, arguments, null)));
+        List.of(new Measure(AggregateCall.FUNNEL_FUNCTION, false, arguments, null)));
   }
 
   /** Counts the keys of a {@link #funnel} by group and level. */
@@ -142,7 +142,7 @@ record Plans(TableSchema schema) {
         List.of(
             level,
             new AggregateCall(
-                "window_funnel_steps",
+                AggregateCall.FUNNEL_STEPS_FUNCTION,
                 level.arguments(),
                 List.of(),
                 false,

@@ -61,7 +61,7 @@ public final class AggregateRegistry {
                   "avg",
                   "array_agg",
                   "single_value",
-                  "window_funnel",
+                  AggregateCall.FUNNEL_FUNCTION,
                   "approx_count_distinct",
                   "approx_percentile"))
           .flatMap(Collection::stream)
@@ -75,7 +75,8 @@ public final class AggregateRegistry {
 
   public static boolean isConstantArgument(String name, int argumentIndex) {
     return switch (name) {
-      case "window_funnel", "percentile_cont", "percentile_disc" -> argumentIndex == 0;
+      case AggregateCall.FUNNEL_FUNCTION, "percentile_cont", "percentile_disc" ->
+          argumentIndex == 0;
       case "string_agg", "approx_percentile" -> argumentIndex == 1;
       default -> false;
     };
@@ -120,7 +121,7 @@ public final class AggregateRegistry {
                   name,
                   List.of(DOUBLE, last.elementType() == null ? DOUBLE : FRACTION_ARRAY),
                   last.elementType() == null ? DOUBLE : FRACTION_ARRAY);
-          case "window_funnel" -> resolveFunnel(types.size() - 2);
+          case AggregateCall.FUNNEL_FUNCTION -> resolveFunnel(types.size() - 2);
           default ->
               MomentsState.UNARY_NAMES.contains(name)
                   ? new Signature(name, List.of(DOUBLE), DOUBLE)
@@ -151,7 +152,7 @@ public final class AggregateRegistry {
               + Math.max(0, conditionCount));
     }
     return new Signature(
-        "window_funnel",
+        AggregateCall.FUNNEL_FUNCTION,
         Stream.concat(
                 Stream.of(INTERVAL, TIMESTAMP),
                 Collections.nCopies(conditionCount, BOOLEAN).stream())
@@ -195,7 +196,9 @@ public final class AggregateRegistry {
     return MomentsState.UNARY_NAMES.contains(function)
             || MomentsState.BINARY_NAMES.contains(function)
         ? "corr"
-        : function.startsWith("approx_") || function.equals("window_funnel") ? function : null;
+        : function.startsWith("approx_") || function.equals(AggregateCall.FUNNEL_FUNCTION)
+            ? function
+            : null;
   }
 
   /** Returns whether the result depends on the order in which rows arrive. */
@@ -281,8 +284,8 @@ public final class AggregateRegistry {
       case "bit_and" -> new LongFoldAccumulator(Operator.AND, memory);
       case "bit_or" -> new LongFoldAccumulator(Operator.OR, memory);
       case "bit_xor" -> new LongFoldAccumulator(Operator.XOR, memory);
-      case "window_funnel" -> new FunnelAccumulator(call, memory);
-      case "window_funnel_steps" -> new FunnelStepsAccumulator(memory);
+      case AggregateCall.FUNNEL_FUNCTION -> new FunnelAccumulator(call, memory);
+      case AggregateCall.FUNNEL_STEPS_FUNCTION -> new FunnelStepsAccumulator(memory);
       default ->
           new StateAccumulator(
               createStateFactory(call, function, type, constant, memory),

@@ -20,6 +20,12 @@ public record AggregateCall(
     int filterColumn,
     List<SortKey> ordering,
     DataType type) {
+  /** The function that returns the number of funnel steps that a group completes. */
+  public static final String FUNNEL_FUNCTION = "window_funnel";
+
+  /** The internal function that returns a bit mask of the funnel steps that occur in a group. */
+  public static final String FUNNEL_STEPS_FUNCTION = "window_funnel_steps";
+
   /**
    * Returns this call over an input that has only {@code columns}; an absent sort column becomes
    * -1.

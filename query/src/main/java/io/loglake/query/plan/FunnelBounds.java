@@ -50,7 +50,7 @@ final class FunnelBounds {
         Relation.findIndexes(aggregate.groupColumns(), keyColumns::contains);
     boolean isFunnel =
         aggregate.calls().size() == 1
-            && aggregate.calls().getFirst().function().equals("window_funnel")
+            && aggregate.calls().getFirst().function().equals(AggregateCall.FUNNEL_FUNCTION)
             && aggregate.calls().getFirst().filterColumn() < 0;
     boolean hasPlainGroups =
         aggregate.getOutputTypes().stream()
@@ -68,7 +68,9 @@ final class FunnelBounds {
     return new PlanNode.Aggregate(
         funnel.input(),
         funnel.groupColumns(),
-        List.of(level, createCall("window_funnel_steps", level.arguments(), DataType.BIGINT)));
+        List.of(
+            level,
+            createCall(AggregateCall.FUNNEL_STEPS_FUNCTION, level.arguments(), DataType.BIGINT)));
   }
 
   /** Merges the stripes' rows, and appends to each group the number of stripes that have it. */

@@ -2,6 +2,7 @@ package io.loglake.sql.plan;
 
 import io.loglake.core.type.DataType;
 import io.loglake.engine.FunctionCatalog;
+import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Literal;
 import java.util.ArrayList;
@@ -52,6 +53,6 @@ public record AggregateFunction(
 
   /** Returns whether the result over no rows is 0; otherwise it is NULL. */
   boolean isZeroOnEmptyInput() {
-    return name.contains("count") || name.equals("window_funnel");
+    return name.contains("count") || name.equals(AggregateCall.FUNNEL_FUNCTION);
   }
 }
