@@ -57,6 +57,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
   private static final long MIN_MANIFEST_CACHE_BYTES = 64 << 20;
 
   private final List<String> addresses;
+  private final @Nullable NodeInfo self;
   private final RpcClient rpcClient;
   private final QuorumReader quorumReader;
   private final Duration requestTimeout;
@@ -69,7 +70,6 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
   private final Semaphore readSignal = new Semaphore(0);
   private final AtomicReference<@Nullable CompletableFuture<Void>> nextRead =
       new AtomicReference<>();
-  private volatile @Nullable NodeInfo self;
   private volatile @Nullable String leaderAddress;
   private volatile boolean isClosed;
   private int pollIndex;
@@ -150,20 +150,14 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
     return objectStore.get();
   }
 
-  /** Replaces the registration that later heartbeats carry. */
-  public void updateSelf(NodeInfo node) {
-    self = node;
-  }
-
   /** Returns whether the replica is loaded and lists this node as live. Never blocks. */
   public boolean isReady() {
-    NodeInfo node = self;
-    NodeInfo registered = node == null ? null : state.findNode(node.nodeId());
+    NodeInfo registered = self == null ? null : state.findNode(self.nodeId());
     return state.getHeader().isInitialized()
-        && (node == null
+        && (self == null
             || (registered != null
                 && registered.state() != NodeInfo.State.DOWN
-                && Nodes.withState(registered, node.state()).equals(node)));
+                && Nodes.withState(registered, self.state()).equals(self)));
   }
 
   /** Waits until {@link #isReady}; throws {@code UNAVAILABLE} after {@code timeout}. */
@@ -223,7 +217,6 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
     tasks.close();
     relay.close();
     String leader = leaderAddress;
-    NodeInfo node = self;
     if (leader != null) {
       try {
         call(
@@ -232,7 +225,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
             new Heartbeat(
                 Position.of(state),
                 nodeId,
-                node == null ? null : Nodes.withState(node, NodeInfo.State.DOWN),
+                self == null ? null : Nodes.withState(self, NodeInfo.State.DOWN),
                 OpenSnapshots.Usage.NONE),
             heartbeatInterval,
             Update.class);
@@ -410,8 +403,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
   }
 
   private @Nullable String findRelayAddress() {
-    NodeInfo node = self;
-    return node != null && node.roles().contains(Role.CATALOG)
+    return self != null && self.roles().contains(Role.CATALOG)
         ? null
         : relaySelector.findRelayAddress(state.getNodes());
   }

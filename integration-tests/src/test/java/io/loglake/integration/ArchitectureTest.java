@@ -42,7 +42,7 @@ class ArchitectureTest {
       cache:      core format
       scan:       core format cache engine
       slices:     core rpc format
-          ingest:     core rpc format catalog slices
+      ingest:     core rpc format catalog slices
       compaction: core rpc blob format catalog
       iceberg:    core format catalog
       query:      core rpc catalog engine scan slices

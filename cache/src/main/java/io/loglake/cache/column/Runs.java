@@ -127,13 +127,6 @@ public final class Runs {
     prefetcher.loadElements(records + RECORD_BYTES + Long.BYTES, RECORD_BYTES, runs, from, to);
   }
 
-  /** Returns the first row of every run, followed by the row count. */
-  public int[] copyStarts() {
-    int[] result = new int[runCount + 1];
-    Arrays.setAll(result, this::getStart);
-    return result;
-  }
-
   public RowRanges getAllRows() {
     RowRanges ranges = new RowRanges();
     for (int run = 0; run < runCount; run++) {

@@ -62,10 +62,6 @@ public enum PostgresType {
     };
   }
 
-  public int getArrayOid() {
-    return arrayOid;
-  }
-
   /** Returns {@code pg_type.typlen}: the size of a value, or -1 if it varies. */
   public int getLengthBytes() {
     return lengthBytes;

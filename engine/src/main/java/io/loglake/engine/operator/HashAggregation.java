@@ -42,10 +42,6 @@ final class HashAggregation {
     return table;
   }
 
-  MemoryAccount getMemory() {
-    return memory;
-  }
-
   void addBatch(Batch batch) {
     addRows(table.insertRows(Batches.selectColumns(batch, node.groupColumns())), batch);
   }

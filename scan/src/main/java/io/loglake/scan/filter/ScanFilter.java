@@ -16,10 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param keys the only bucket keys that can match, or null
  */
 public record ScanFilter(TimeRange times, @Nullable ColumnVector keys, List<Condition> conditions) {
-  public ScanFilter withConditions(List<Condition> newConditions) {
-    return new ScanFilter(times, keys, newConditions);
-  }
-
   public Stream<Column> getColumns() {
     return conditions.stream().flatMap(condition -> condition.getColumns().stream());
   }
