@@ -117,7 +117,10 @@ public final class SegmentReader implements AutoCloseable {
     return block;
   }
 
-  /** Returns false if the index {@code name} is not cached, and would be evicted before it pays. */
+  /**
+   * Returns false if the index {@code name} is not cached, and would be evicted before its build is
+   * amortized.
+   */
   public boolean isIndexWorthBuilding(Object name) {
     return blocks.containsKey(name) || table.blocks.isWorthBuilding(segment.blocks, name);
   }

@@ -421,8 +421,8 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
   private void pollMember() {
     int index = pollIndex;
     pollIndex = (index + 1) % addresses.size();
-    // Followers learn of a commit only with the next entry. A suspended relay's group spares the
-    // leader.
+    // Followers learn of a commit only with the next entry. The clients of a suspended relay
+    // poll all members in turn, which limits the leader's load.
     String leader = leaderAddress;
     String address = leader == null || relaySelector.isSuspended() ? addresses.get(index) : leader;
     Update update =

@@ -7,7 +7,6 @@ import java.util.TreeMap;
 
 /** The most recent encoded deltas, for replicas that follow. Thread-safe. */
 final class DeltaLog {
-
   private static final int MAX_BUFFERED_COUNT = 20_000;
 
   private final NavigableMap<Long, byte[]> deltas = new TreeMap<>();

@@ -36,8 +36,8 @@ final class NodeTracker {
   }
 
   /**
-   * Ignores a heartbeat that a later, direct one has overtaken. A client reports each change of its
-   * registration, and its shutdown, directly.
+   * Ignores a heartbeat that arrives after a later, direct one. A client sends its registration and
+   * its shutdown directly.
    */
   synchronized void recordRelayedHeartbeat(
       String nodeId, @Nullable NodeInfo node, Usage usage, long nowMillis) {

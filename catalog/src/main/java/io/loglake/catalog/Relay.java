@@ -21,7 +21,10 @@ import java.util.function.Consumer;
  * deltas pass through it, and no linearizable read does. Thread-safe.
  */
 final class Relay implements AutoCloseable {
-  /** Property changes wait this long for a snapshot to travel with; Kafka nodes make many. */
+  /**
+   * Property changes are sent with the next snapshot, or after this interval; Kafka nodes make
+   * many.
+   */
   static final Duration FLUSH_INTERVAL = Duration.ofSeconds(1);
 
   private static final long MAX_BUFFERED_BYTES = 2 << 20;

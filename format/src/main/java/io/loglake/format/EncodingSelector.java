@@ -22,7 +22,7 @@ final class EncodingSelector {
   private MatchSearch search = MatchSearch.DEFAULT;
   private int pageCount;
 
-  /** Rows stay in a level-0 file for a minute, so its size does not repay a wider search. */
+  /** Rows stay in a level-0 file for a minute, so only the default match search is tried. */
   EncodingSelector(int level) {
     searches = level == 0 ? List.of(MatchSearch.DEFAULT) : List.of(MatchSearch.values());
   }

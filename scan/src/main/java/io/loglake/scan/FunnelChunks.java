@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of some runs, in chunks of up to 64 with a bit mask per step. The chunks of a run are
- * consecutive and in time order. A position is 64 times a chunk plus a bit. Each loop does one
- * thing for all chunks, without branches. Reused between batches.
+ * consecutive and in time order. A position is 64 times a chunk plus a bit. Each loop applies one
+ * operation to all chunks, without branches. Reused between batches.
  */
 final class FunnelChunks {
   int count;

@@ -42,10 +42,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class FunnelKernel {
 
-  /** Smaller segments are merged before an index repays its cost. */
+  /** Smaller segments are merged before the cost of an index is amortized. */
   private static final int MIN_INDEXED_ROWS = 1 << 16;
 
-  /** The index is read as a whole, which pays if one in this many runs is selected. */
+  /** The index is read as a whole, which is faster if one in this many runs is selected. */
   private static final int MAX_RUNS_PER_SELECTED_TO_READ = 128;
 
   private static final int MAX_RUNS_PER_SELECTED_TO_BUILD = 8;

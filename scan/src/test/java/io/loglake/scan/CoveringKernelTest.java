@@ -136,7 +136,7 @@ class CoveringKernelTest {
     Expression isNull = Plans.call("is_null", plans.column("source"));
     List<Expression> conjuncts = new ArrayList<>();
     conjuncts.add(
-        pick(
+        selectRandom(
             random,
             List.of(
                 plans.compare("source", "=", 0L),
@@ -152,7 +152,7 @@ class CoveringKernelTest {
     }
     List<Expression> groups =
         new ArrayList<>(
-            pick(
+            selectRandom(
                 random,
                 List.of(
                     List.of(),
@@ -169,7 +169,8 @@ class CoveringKernelTest {
             List.of(
                 Measure.of("count"),
                 Measure.of("sum", plans.column("price")),
-                Measure.of(pick(random, List.of("min", "max", "sum")), plans.column("size"))));
+                Measure.of(
+                    selectRandom(random, List.of("min", "max", "sum")), plans.column("size"))));
     switch (random.nextInt(4)) {
       case 0 -> groups.add(plans.column("account"));
       case 1 -> measures.add(Measure.of("count", plans.column("price")));
@@ -243,7 +244,7 @@ class CoveringKernelTest {
         : TestTable.countRows(Vectors.toRows(plan.getOutputTypes(), result));
   }
 
-  private static <T> T pick(Random random, List<T> candidates) {
+  private static <T> T selectRandom(Random random, List<T> candidates) {
     return candidates.get(random.nextInt(candidates.size()));
   }
 }

@@ -51,7 +51,7 @@ class FunnelDifferentialTest {
   @MethodSource("getSeeds")
   void matchesGenericEngine(long seed, @TempDir Path directory) {
     random.setSeed(seed * 0x9e3779b97f4a7c15L);
-    timeUnitMillis = pick(1, 1, 1000, 10_000);
+    timeUnitMillis = selectRandom(1, 1, 1000, 10_000);
     Map<String, String> settings =
         Map.of("cache.segment_rows", "8000", "scan.adaptive_indexes", "" + (seed % 4 != 3));
     try (TestTable table = new TestTable(SCHEMA, directory, settings)) {
@@ -74,7 +74,8 @@ class FunnelDifferentialTest {
   private void checkFunnels(TestTable table, Shard shard, int sequenceCount) {
     List<Batch> rows = table.readRows(table.getSnapshot().files(), shard);
     for (int sequence = 0; sequence < sequenceCount; sequence++) {
-      List<Long> kinds = random.longs(pick(1, 2, 3, 3, 4, 5, 9), 0, KIND_COUNT).boxed().toList();
+      List<Long> kinds =
+          random.longs(selectRandom(1, 2, 3, 3, 4, 5, 9), 0, KIND_COUNT).boxed().toList();
       // The steps stay the same, so that later plans find an index of every segment.
       for (int repetition = 0; repetition < 14; repetition++) {
         PlanNode plan = createPlan(kinds);
@@ -99,31 +100,34 @@ class FunnelDifferentialTest {
       conjuncts.add(plans.compare("event_time", "<=", Math.max(firstTime, secondTime)));
     }
     if (random.nextInt(3) == 0) {
-      conjuncts.add(plans.compare(pick("device", "page"), pick("=", "<>"), random.nextLong(3)));
+      conjuncts.add(
+          plans.compare(
+              selectRandom("device", "page"), selectRandom("=", "<>"), random.nextLong(3)));
     }
     PlanNode funnel =
         plans.funnel(
             conjuncts,
-            Stream.ofNullable(pick(null, null, null, "device", "device", "page"))
+            Stream.ofNullable(selectRandom(null, null, null, "device", "device", "page"))
                 .map(plans::column)
                 .toList(),
-            pick(0L, 3000L, 10_000L, 45_000L, 60_000L, 300_000L, 1_800_000L, Long.MAX_VALUE / 2),
+            selectRandom(
+                0L, 3000L, 10_000L, 45_000L, 60_000L, 300_000L, 1_800_000L, Long.MAX_VALUE / 2),
             kinds.stream().map(kind -> plans.compare("kind", "=", kind)).toList());
-    return pick(funnel, funnel, Plans.countLevels(funnel), Plans.addStepMask(funnel));
+    return selectRandom(funnel, funnel, Plans.countLevels(funnel), Plans.addStepMask(funnel));
   }
 
   /** Returns rows in order of arrival. Key 0 is NULL, and key 1 is hot. */
   private List<List<Object>> createRows() {
-    int keyCount = pick(20, 150, 400);
-    int meanLength = pick(8, 60, 60, 150);
-    int hotShare = pick(2, 10, 50);
+    int keyCount = selectRandom(20, 150, 400);
+    int meanLength = selectRandom(8, 60, 60, 150);
+    int hotShare = selectRandom(2, 10, 50);
     boolean hasNullTimes = random.nextBoolean();
     List<Arrival> arrivals = new ArrayList<>();
     while (arrivals.size() < ROW_COUNT) {
       long key = random.nextInt(hotShare) == 0 ? 1 : random.nextInt(keyCount);
       long session = random.nextLong();
       long arrivalMillis = START_MILLIS + random.nextInt(HISTORY_MILLIS);
-      int kindLimit = pick(KIND_COUNT - 3, KIND_COUNT);
+      int kindLimit = selectRandom(KIND_COUNT - 3, KIND_COUNT);
       for (int left = (int) (meanLength * random.nextExponential()); left >= 0; left--) {
         arrivalMillis += random.nextInt(4000);
         long time = arrivalMillis - (random.nextInt(30) == 0 ? random.nextInt(600_000) : 0);
@@ -170,7 +174,7 @@ class FunnelDifferentialTest {
   }
 
   @SafeVarargs
-  private <T> T pick(T... candidates) {
+  private <T> T selectRandom(T... candidates) {
     return candidates[random.nextInt(candidates.length)];
   }
 }

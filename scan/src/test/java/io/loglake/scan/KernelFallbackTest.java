@@ -39,9 +39,9 @@ class KernelFallbackTest {
           Stream.concat(
                   Stream.of(
                       new Column(10, "user_id", DataType.BIGINT, true),
-                          new Column(13, "event_time", DataType.TIMESTAMP, true),
+                      new Column(13, "event_time", DataType.TIMESTAMP, true),
                       new Column(16, "kind", DataType.VARCHAR, true),
-                          new Column(19, "number", DataType.BIGINT, true)),
+                      new Column(19, "number", DataType.BIGINT, true)),
                   Column.HIDDEN_COLUMNS.stream())
               .toList(),
           10,

@@ -42,11 +42,11 @@ final class RandomWorkload {
 
   RandomWorkload(long seed) {
     random = new Random(seed * 0x9e3779b97f4a7c15L);
-    keyType = pick(DataType.BIGINT, DataType.VARCHAR, DataType.INTEGER);
-    keyCount = pick(5, 60, 600);
-    timeUnitMillis = pick(1, 1, 1000, 5000);
+    keyType = selectRandom(DataType.BIGINT, DataType.VARCHAR, DataType.INTEGER);
+    keyCount = selectRandom(5, 60, 600);
+    timeUnitMillis = selectRandom(1, 1, 1000, 5000);
     hasNullTimes = random.nextBoolean();
-    sessionLength = pick(2, 40, 40, 300);
+    sessionLength = selectRandom(2, 40, 40, 300);
     List<Column> columns = new ArrayList<>();
     Map<String, DataType> types = new LinkedHashMap<>();
     types.put("user_id", keyType);
@@ -91,7 +91,9 @@ final class RandomWorkload {
       nowMillis += random.nextInt(100);
       long time =
           nowMillis
-              - (random.nextInt(30) == 0 ? random.nextLong(pick(600_000L, 3_000_000_000L)) : 0);
+              - (random.nextInt(30) == 0
+                  ? random.nextLong(selectRandom(600_000L, 3_000_000_000L))
+                  : 0);
       rows.add(
           Arrays.asList(
               createKey(sessions[slot][0]),
@@ -106,10 +108,10 @@ final class RandomWorkload {
                   : KINDS.get(random.nextInt((session & 16) == 0 ? 6 : KINDS.size())),
               (long) random.nextInt(1500) - 5,
               random.nextInt(10) == 0 ? (Object) (random.nextLong(100_000) - 500) : null,
-              pick((Object) Long.MIN_VALUE, Long.MAX_VALUE, random.nextLong(), null),
-              pick((Object) 0.5, -0.0, random.nextGaussian(), Double.NaN, null),
+              selectRandom((Object) Long.MIN_VALUE, Long.MAX_VALUE, random.nextLong(), null),
+              selectRandom((Object) 0.5, -0.0, random.nextGaussian(), Double.NaN, null),
               random.nextInt(9) == 0 ? null : "https://example.org/" + "p".repeat(300) + nextOffset,
-              pick(
+              selectRandom(
                   (Object) Map.of(),
                   Map.of("a", "v" + random.nextInt(3)),
                   Collections.singletonMap("b", null),
@@ -130,7 +132,8 @@ final class RandomWorkload {
     return switch (random.nextInt(8)) {
       case 0 -> plans.scan(conjuncts);
       case 1 ->
-          plans.latestRows(conjuncts, random.nextBoolean(), random.nextBoolean(), pick(1, 10, 100));
+          plans.latestRows(
+              conjuncts, random.nextBoolean(), random.nextBoolean(), selectRandom(1, 10, 100));
       case 2, 3, 4 -> createAggregate(conjuncts, true);
       default -> createFunnel(conjuncts);
     };
@@ -140,14 +143,15 @@ final class RandomWorkload {
   PlanNode createFilteredAggregate() {
     List<Expression> conjuncts = new ArrayList<>();
     conjuncts.add(
-        pick(
-            plans.compare("device", pick("=", "<>"), "device" + random.nextInt(5)),
+        selectRandom(
+            plans.compare("device", selectRandom("=", "<>"), "device" + random.nextInt(5)),
             plans.compare(
                 "campaign", "in", random.nextLong(32), random.nextLong(32), random.nextLong(40)),
-            plans.compare("category", pick("=", "<", ">"), random.nextLong(1500)),
-            plans.compare("kind", pick("=", "<>"), pick("view", "buy", "absent")),
-            Plans.call("is_null", plans.column(pick("campaign", "kind"))),
-            Plans.call("not", Plans.call("is_null", plans.column(pick("campaign", "kind")))),
+            plans.compare("category", selectRandom("=", "<", ">"), random.nextLong(1500)),
+            plans.compare("kind", selectRandom("=", "<>"), selectRandom("view", "buy", "absent")),
+            Plans.call("is_null", plans.column(selectRandom("campaign", "kind"))),
+            Plans.call(
+                "not", Plans.call("is_null", plans.column(selectRandom("campaign", "kind")))),
             Plans.call(
                 "or",
                 Plans.call("is_null", plans.column("device")),
@@ -158,10 +162,10 @@ final class RandomWorkload {
 
   private void addTimeBounds(List<Expression> conjuncts) {
     if (random.nextInt(3) > 0) {
-      conjuncts.add(plans.compare("event_time", pick(">=", ">"), createTime()));
+      conjuncts.add(plans.compare("event_time", selectRandom(">=", ">"), createTime()));
     }
     if (random.nextInt(4) == 0) {
-      conjuncts.add(plans.compare("event_time", pick("<=", "<"), createTime()));
+      conjuncts.add(plans.compare("event_time", selectRandom("<=", "<"), createTime()));
     }
   }
 
@@ -169,13 +173,13 @@ final class RandomWorkload {
     List<Measure> measures = new ArrayList<>();
     for (int count = 1 + random.nextInt(3); count > 0; count--) {
       Measure measure =
-          pick(
+          selectRandom(
               Measure.of("count"),
               new Measure("count", true, List.of(plans.column("user_id")), null),
-              Measure.of("sum", plans.column(pick("amount", "amount", "category", "wide"))),
+              Measure.of("sum", plans.column(selectRandom("amount", "amount", "category", "wide"))),
               Measure.of(
-                  pick("min", "max", "count"),
-                  plans.column(pick("amount", "event_time", "wide", "campaign"))));
+                  selectRandom("min", "max", "count"),
+                  plans.column(selectRandom("amount", "event_time", "wide", "campaign"))));
       measures.add(
           new Measure(
               measure.function(),
@@ -193,7 +197,7 @@ final class RandomWorkload {
   private PlanNode createFunnel(List<Expression> conjuncts) {
     List<String> kinds =
         Stream.generate(() -> KINDS.get(random.nextInt(KINDS.size())))
-            .limit(pick(1, 2, 3, 4, 5, 12, 30))
+            .limit(selectRandom(1, 2, 3, 4, 5, 12, 30))
             .toList();
     List<Expression> steps =
         kinds.stream()
@@ -217,11 +221,11 @@ final class RandomWorkload {
         plans.funnel(
             conjuncts,
             random.nextBoolean() ? List.of() : createGroups(),
-            pick(0L, 1000L, 5000L, 20_000L, 120_000L, Long.MAX_VALUE / 2),
+            selectRandom(0L, 1000L, 5000L, 20_000L, 120_000L, Long.MAX_VALUE / 2),
             steps);
     Expression level = Expressions.createReferences(funnel.getOutputTypes()).getLast();
     Expression isDeep = Plans.call(">=", level, new Literal(2L, level.type()));
-    return pick(
+    return selectRandom(
         funnel,
         Plans.addStepMask(funnel),
         Plans.countLevels(funnel),
@@ -237,35 +241,36 @@ final class RandomWorkload {
   private List<Expression> createGroups() {
     return Stream.generate(
             () ->
-                pick(
+                selectRandom(
                     plans.column("device"),
                     plans.column("campaign"),
-                    plans.column(pick("kind", "category")),
+                    plans.column(selectRandom("kind", "category")),
                     Plans.call(
                         "date_trunc",
-                        Plans.text(pick("second", "minute", "day")),
+                        Plans.text(selectRandom("second", "minute", "day")),
                         plans.column("event_time")),
                     Plans.call(
                         "date_bin",
                         new Literal(7000L, DataType.INTERVAL),
                         plans.column("event_time"),
                         new Literal(1234L, DataType.TIMESTAMP))))
-        .limit(pick(0, 1, 1, 1, 2))
+        .limit(selectRandom(0, 1, 1, 1, 2))
         .collect(Collectors.toList());
   }
 
   private Expression createPredicate() {
     return switch (random.nextInt(13)) {
-      case 0 -> plans.compare("device", pick("=", "<>"), "device" + random.nextInt(5));
+      case 0 -> plans.compare("device", selectRandom("=", "<>"), "device" + random.nextInt(5));
       case 1 ->
           plans.compare(
               "campaign", "in", random.nextLong(32), random.nextLong(32), random.nextLong(40));
-      case 2 -> plans.compare("category", pick("=", "<", ">"), random.nextLong(1500));
-      case 3 -> plans.compare("kind", pick("=", "<>"), pick("view", "buy", "absent"));
+      case 2 -> plans.compare("category", selectRandom("=", "<", ">"), random.nextLong(1500));
+      case 3 ->
+          plans.compare("kind", selectRandom("=", "<>"), selectRandom("view", "buy", "absent"));
       case 4 ->
           Plans.call(
-              pick("is_null", "is_not_null"),
-              plans.column(pick("campaign", "user_id", "event_time", "amount")));
+              selectRandom("is_null", "is_not_null"),
+              plans.column(selectRandom("campaign", "user_id", "event_time", "amount")));
       case 5 -> plans.compare("amount", ">", 30_000L);
       case 6 -> plans.compare("url", "like", "%" + random.nextInt(10));
       case 7 ->
@@ -302,7 +307,7 @@ final class RandomWorkload {
   }
 
   @SafeVarargs
-  private <T> T pick(T... candidates) {
+  private <T> T selectRandom(T... candidates) {
     return candidates[random.nextInt(candidates.length)];
   }
 }

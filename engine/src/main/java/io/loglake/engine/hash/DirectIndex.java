@@ -63,7 +63,7 @@ final class DirectIndex {
     return indexedCount;
   }
 
-  /** Builds the array once hashing has cost as much, so that a small input does not pay for it. */
+  /** Builds the array once hashing has cost as much, so that a small input does not allocate it. */
   void recordHashedRows(int rowCount, MemoryAccount memory) {
     hashedRowCount += rowCount;
     if (hashedRowCount * SLOTS_PER_HASHED_ROW >= range) {

@@ -40,7 +40,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the stages of one attempt of a query, independent stages concurrently. */
 final class StageRunner implements StageEvaluator, AutoCloseable {
-
   private static final long MAX_BROADCAST_BYTES = 64 << 20;
   private static final long MAX_BROADCAST_TOTAL_BYTES = 512 << 20;
   private static final long MIN_PARTITION_BYTES = 4 << 20;
@@ -264,7 +263,7 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
       @Nullable Ranking ranking) {
     startProducers(stage, false);
     byte[] json = stage.getFragment().encode();
-    // A lookup sends its fragment once, which does not repay compression.
+    // A lookup sends its fragment once, so compression would cost more time than it saves.
     byte[] fragment = isLookup ? json : FrameCompression.compress(json);
     List<List<EncodedInput>> inputs =
         stage.getInputs().entrySet().stream()

@@ -244,7 +244,6 @@ final class LayoutPlanner {
 
   /** Selects one of {@code candidates} by rendezvous hashing. */
   static NodeInfo selectNode(Shard shard, List<NodeInfo> candidates) {
-
     return Collections.max(
         candidates,
         Comparator.comparingLong(

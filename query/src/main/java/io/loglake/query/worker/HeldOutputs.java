@@ -51,7 +51,7 @@ public final class HeldOutputs {
   private final RpcClient rpc;
   private final Map<String, HeldOutput> outputs = new ConcurrentHashMap<>();
 
-  /** A release can overtake a task, because they may come through different combiners. */
+  /** A release can arrive before its task, because they may come through different combiners. */
   private final Set<String> releasedQueryIds =
       Collections.newSetFromMap(
           Caffeine.newBuilder()
@@ -165,7 +165,6 @@ public final class HeldOutputs {
     if (releasedQueryIds.contains(request.queryId())) {
       releaseOutputs(held -> held.request.queryId().equals(request.queryId()));
     }
-
     return new TaskOutput(
         NO_ROWS, List.of(new OutputLocation(address, outputId, sizeBytes)), bounds);
   }

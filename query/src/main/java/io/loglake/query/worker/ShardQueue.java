@@ -27,7 +27,7 @@ final class ShardQueue {
   private final List<Step> steps = new ArrayList<>();
 
   /** Identifies the scheduler's entry for the first step. Entries that it replaced do nothing. */
-  private @Nullable Object ticket;
+  private @Nullable Object queuedEntryId;
 
   private int runningCount;
   private int startedShardCount;
@@ -97,7 +97,7 @@ final class ShardQueue {
     List<Shard> shards = steps.stream().flatMap(step -> step.shards.stream()).toList();
     steps.forEach(this::leavePass);
     steps.clear();
-    ticket = null;
+    queuedEntryId = null;
     return shards;
   }
 
@@ -108,9 +108,9 @@ final class ShardQueue {
   }
 
   private void submitFirstStep() {
-    if (ticket == null && !steps.isEmpty() && runningCount < maxRunningCount) {
-      Object submitted = new Object();
-      ticket = submitted;
+    if (queuedEntryId == null && !steps.isEmpty() && runningCount < maxRunningCount) {
+      Object entryId = new Object();
+      queuedEntryId = entryId;
       Step step = steps.getFirst();
       schedule
           .getScheduler()
@@ -118,12 +118,12 @@ final class ShardQueue {
               step.pass != null
                   ? step.deadlineNanos
                   : Math.max(step.deadlineNanos, schedule.getStepDeadlineNanos()),
-              () -> runFirstStep(submitted));
+              () -> runFirstStep(entryId));
     }
   }
 
-  private void runFirstStep(Object submitted) {
-    Step step = takeFirstStep(submitted);
+  private void runFirstStep(Object entryId) {
+    Step step = takeFirstStep(entryId);
     if (step != null
         && finishStep(
             step,
@@ -134,15 +134,15 @@ final class ShardQueue {
     }
   }
 
-  private @Nullable Step takeFirstStep(Object submitted) {
+  private @Nullable Step takeFirstStep(Object entryId) {
     synchronized (lock) {
       if (canShare) {
         sharedScans.updateOrder(0);
       }
-      if (!submitted.equals(ticket)) {
+      if (!entryId.equals(queuedEntryId)) {
         return null;
       }
-      ticket = null;
+      queuedEntryId = null;
       Step step = null;
       if (steps.getFirst().pass != null && startedShardCount == 0 && sharedScans.tryDefer(this)) {
         long deadlineNanos = sharedScans.getNextPassDeadlineNanos();

@@ -49,7 +49,6 @@ public final class Worker implements AutoCloseable {
       MemoryPool memory,
       RpcServer server,
       RpcClient rpc) {
-
     this.ownership = ownership;
     outputs = new HeldOutputs(node, catalog, memory, server, rpc, driverThreads);
     resources =

@@ -28,7 +28,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One conjunct of a query, which binds to each segment in turn. Not thread-safe. */
 public final class Condition {
-  /** A step or a FILTER clause is evaluated on every selected run, so a bitmap pays early. */
+  /**
+   * A step or a FILTER clause is evaluated on every selected run, so even a sparse bitmap saves
+   * time.
+   */
   private static final int MAX_ROWS_PER_STEP_MATCH = 700;
 
   /** The literals of a WHERE clause vary, and the bitmap of each takes 1/8 byte a row. */
