@@ -1,6 +1,7 @@
 package io.loglake.cache.block;
 
 import io.loglake.cache.block.BlockGroup.Retention;
+import io.loglake.cache.block.EvictionPolicy.Victim;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.micrometer.core.instrument.Counter;
@@ -10,13 +11,10 @@ import it.unimi.dsi.fastutil.objects.ReferenceOpenHashSet;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -26,18 +24,14 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Blocks in native memory over local disk. Each tier evicts standby blocks first, then those that
- * were requested once, so that a one-off scan displaces only its like, and then those that save the
- * least work per byte. Thread-safe.
+ * Blocks in native memory over local disk. Each tier evicts in the order of {@link EvictionPolicy}.
+ * Thread-safe.
  */
 public final class BlockCache implements AutoCloseable {
   /** The heap and allocator overhead that a block is charged for. */
-  private static final int ENTRY_OVERHEAD_BYTES = 256;
+  static final int ENTRY_OVERHEAD_BYTES = 256;
 
   private static final int DISK_PAGE_BYTES = 4096;
-
-  /** The fixed cost of reading a file, as an equivalent size. */
-  private static final int DISK_READ_COST_BYTES = 64 << 10;
 
   private static final double EVICTION_TARGET = 0.95;
 
@@ -46,7 +40,6 @@ public final class BlockCache implements AutoCloseable {
 
   private static final double SCORE_HALF_LIFE_SECONDS = 60;
   private static final float MIN_REMEMBERED_SCORE = 0.25f;
-  private static final float MIN_REUSED_SCORE = 2;
 
   /**
    * The blocks of shared scans displace others from at most this share of the memory tier. The rest
@@ -54,17 +47,7 @@ public final class BlockCache implements AutoCloseable {
    */
   private static final double MAX_SHARED_SCAN_SHARE = 0.8;
 
-  /**
-   * A shared scan loads a block once however many queries read it, so requests beyond about one in
-   * every pass add nothing to its value.
-   */
-  private static final float MAX_SHARED_SCORE = 8;
-
-  /** A small index that many scans of one pass read pays even if it is evicted after the pass. */
-  private static final float MIN_PASS_INDEX_SCORE = 16;
-
-  private static final double MIN_PASS_INDEX_VALUE = 16 * MAX_SHARED_SCORE;
-
+  /** The rest of the memory holds the shards that shared scans are reading. */
   private static final double RESIDENT_SHARE = 0.8;
 
   private final Limits limits;
@@ -84,8 +67,8 @@ public final class BlockCache implements AutoCloseable {
   private boolean isClosed;
 
   /**
-   * The least {@link #computeRebuildValue value} of the blocks that would fill both tiers if they
-   * held the best ones; 0 while a tier has free space.
+   * The least {@link EvictionPolicy#computeRebuildValue value} of the blocks that would fill both
+   * tiers if they held the best ones; 0 while a tier has free space.
    */
   private volatile double marginalValue;
 
@@ -243,7 +226,11 @@ public final class BlockCache implements AutoCloseable {
   /** Ages the scores and forgets evicted blocks that have not been requested for a while. */
   public synchronized void decayScores(Duration elapsed) {
     float factor = (float) Math.pow(0.5, elapsed.toMillis() / 1000.0 / SCORE_HALF_LIFE_SECONDS);
-    marginalValue = hasFreeMemory() || hasFreeDisk() ? 0 : findMarginalValue();
+    marginalValue =
+        hasFreeMemory() || hasFreeDisk()
+            ? 0
+            : EvictionPolicy.findMarginalValue(
+                entries, RESIDENT_SHARE * memory.capacityBytes + disk.capacityBytes);
     for (Iterator<CacheEntry> iterator = entries.iterator(); iterator.hasNext(); ) {
       CacheEntry entry = iterator.next();
       entry.score *= factor;
@@ -278,11 +265,11 @@ public final class BlockCache implements AutoCloseable {
   }
 
   /**
-   * Returns whether an optional block is cached, has enough value to stay, or pays within a pass.
-   * The call counts as a request for a block that is not cached.
+   * Returns whether an optional block is cached, or has enough value to be built. The call counts
+   * as a request for a block that is not cached.
    */
   public boolean isWorthBuilding(BlockGroup group, Object name) {
-    if (marginalValue < MIN_REUSED_SCORE || group.contains(name)) {
+    if (marginalValue < EvictionPolicy.MIN_REUSED_SCORE || group.contains(name)) {
       return true;
     }
     CacheEntry entry = group.entries.get(name);
@@ -300,9 +287,7 @@ public final class BlockCache implements AutoCloseable {
     if (entry.sizeBytes == 0) {
       return isRepeated;
     }
-    double value = computeRebuildValue(entry);
-    return value > marginalValue
-        || (entry.score >= MIN_PASS_INDEX_SCORE && value >= MIN_PASS_INDEX_VALUE);
+    return EvictionPolicy.isWorthRebuilding(entry, marginalValue);
   }
 
   /** Notes that {@code count} shared scans have started, or ended if it is negative. */
@@ -313,7 +298,8 @@ public final class BlockCache implements AutoCloseable {
   /** Returns whether the block would be kept for a shared scan if it were loaded now. */
   public boolean isAwaitedBySharedScan(BlockGroup group, Object name) {
     CacheEntry entry = group.entries.get(name);
-    return entry != null && getRetention(entry, group.retention.get()) == Retention.SHARED_SCAN;
+    return entry != null
+        && EvictionPolicy.getRetention(entry, group.retention.get()) == Retention.SHARED_SCAN;
   }
 
   public boolean hasFreeDisk() {
@@ -404,11 +390,13 @@ public final class BlockCache implements AutoCloseable {
     if (memory.usedBytes <= memory.capacityBytes + (sharedScanCount.get() > 0 ? excessBytes : 0)) {
       return;
     }
-    List<Victim> victims = listVictims(memoryEntries, disk.capacityBytes > 0);
+    List<Victim> victims =
+        EvictionPolicy.listVictims(
+            memoryEntries, disk.capacityBytes > 0, sharedScanCount.get() > 0);
     long sharedBytes =
         victims.stream()
-            .filter(victim -> victim.retention == Retention.SHARED_SCAN)
-            .mapToLong(victim -> victim.entry.sizeBytes)
+            .filter(victim -> victim.retention() == Retention.SHARED_SCAN)
+            .mapToLong(victim -> victim.entry().sizeBytes)
             .sum();
     excessBytes =
         Math.clamp(
@@ -418,8 +406,8 @@ public final class BlockCache implements AutoCloseable {
     Queue<Victim> queue = new PriorityQueue<>(victims);
     while (memory.usedBytes > targetBytes && !queue.isEmpty()) {
       Victim victim = queue.remove();
-      evictedBytes.increment((double) victim.entry.sizeBytes);
-      evictBlock(victim.entry, cleanup);
+      evictedBytes.increment((double) victim.entry().sizeBytes);
+      evictBlock(victim.entry(), cleanup);
     }
   }
 
@@ -428,7 +416,7 @@ public final class BlockCache implements AutoCloseable {
     // A full disk tier would delete a block of little value before it is read.
     if (entry.diskCopy == null
         && getDiskCharge(block.getSizeBytes()) <= disk.capacityBytes
-        && computeRebuildValue(entry) >= marginalValue) {
+        && EvictionPolicy.computeRebuildValue(entry) >= marginalValue) {
       cleanup.add(() -> writeToDisk(entry, block));
     }
     entry.evictedBlock = block;
@@ -458,7 +446,10 @@ public final class BlockCache implements AutoCloseable {
     }
     // Copies of blocks that are also in memory go first, so the two tiers add up.
     List<CacheEntry> victims =
-        listVictims(entries.stream().filter(entry -> entry.diskCopy != null).toList(), false)
+        EvictionPolicy.listVictims(
+                entries.stream().filter(entry -> entry.diskCopy != null).toList(),
+                false,
+                sharedScanCount.get() > 0)
             .stream()
             .sorted()
             .map(Victim::entry)
@@ -469,65 +460,6 @@ public final class BlockCache implements AutoCloseable {
         removeDiskCopy(entry, cleanup);
       }
     }
-  }
-
-  /**
-   * Ranks {@code candidates} for eviction. {@code movesToDisk} says whether a miss would read a
-   * file or build the block again.
-   */
-  private List<Victim> listVictims(Collection<CacheEntry> candidates, boolean movesToDisk) {
-    float maxScore = sharedScanCount.get() > 0 ? MAX_SHARED_SCORE : Float.MAX_VALUE;
-    Map<BlockGroup, Retention> retentionByGroup = new IdentityHashMap<>();
-    List<Victim> victims = new ArrayList<>(candidates.size());
-    for (CacheEntry entry : candidates) {
-      Retention groupRetention =
-          retentionByGroup.computeIfAbsent(entry.group, group -> group.retention.get());
-      long fixedCostBytes =
-          movesToDisk ? DISK_READ_COST_BYTES : entry.group.rebuildCostBytes.applyAsLong(entry.name);
-      victims.add(
-          new Victim(
-              entry,
-              getRetention(entry, groupRetention),
-              computeValue(entry, maxScore, fixedCostBytes)));
-    }
-    return victims;
-  }
-
-  private double findMarginalValue() {
-    // Part of the memory holds the shards that shared scans are reading.
-    double freeBytes = RESIDENT_SHARE * memory.capacityBytes + disk.capacityBytes;
-    for (Victim block :
-        entries.stream()
-            .filter(entry -> entry.group.retention.get() != Retention.STANDBY)
-            .map(entry -> new Victim(entry, Retention.NORMAL, computeRebuildValue(entry)))
-            .sorted(Comparator.reverseOrder())
-            .toList()) {
-      freeBytes -= (double) block.entry.sizeBytes;
-      if (freeBytes < 0) {
-        return block.value;
-      }
-    }
-    return 0;
-  }
-
-  private static double computeRebuildValue(CacheEntry entry) {
-    return computeValue(
-        entry, MAX_SHARED_SCORE, entry.group.rebuildCostBytes.applyAsLong(entry.name));
-  }
-
-  /** Returns the work that a block saves per byte; below {@link #MIN_REUSED_SCORE}, its score. */
-  private static double computeValue(CacheEntry entry, float maxScore, long fixedCostBytes) {
-    float score = Math.min(entry.score, maxScore);
-    return score < MIN_REUSED_SCORE
-        ? score
-        : score * (1 + (double) fixedCostBytes / (entry.sizeBytes + ENTRY_OVERHEAD_BYTES));
-  }
-
-  /** A block that was requested once belongs to a one-off scan, whatever else reads its shard. */
-  private static Retention getRetention(CacheEntry entry, Retention retention) {
-    return retention == Retention.SHARED_SCAN && entry.score < MIN_REUSED_SCORE
-        ? Retention.NORMAL
-        : retention;
   }
 
   private void removeBlock(CacheEntry entry, List<Runnable> cleanup) {
@@ -556,16 +488,6 @@ public final class BlockCache implements AutoCloseable {
 
   private static long getDiskCharge(long sizeBytes) {
     return sizeBytes + DISK_PAGE_BYTES;
-  }
-
-  private record Victim(CacheEntry entry, Retention retention, double value)
-      implements Comparable<Victim> {
-    @Override
-    public int compareTo(Victim other) {
-      return retention != other.retention
-          ? retention.compareTo(other.retention)
-          : Double.compare(value, other.value);
-    }
   }
 
   /** The size of one tier. Writers lock the cache. */
