@@ -5,8 +5,10 @@ import com.fasterxml.jackson.databind.AnnotationIntrospector;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.NopAnnotationIntrospector;
 import io.loglake.core.Json;
+import io.loglake.core.type.DataType;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.PlanNode;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +54,12 @@ public record Fragment(PlanNode plan, @Nullable PlanNode combinePlan, long rowLi
 
     @Override
     public JsonFormat.@Nullable Value findFormat(Annotated annotated) {
+      // Jackson cannot read a positional record that directly contains its own type.
+      if (annotated instanceof AnnotatedMember member
+          && member.getDeclaringClass() == DataType.class
+          && member.getRawType() == DataType.class) {
+        return JsonFormat.Value.forShape(JsonFormat.Shape.OBJECT);
+      }
       // The JSON properties of a literal are not its components.
       return annotated instanceof AnnotatedClass
               && annotated.getRawType().isRecord()
