@@ -1,5 +1,6 @@
 package io.loglake.blob;
 
+import com.google.common.collect.Maps;
 import io.loglake.blob.BlobProtocol.ReadRequest;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
@@ -183,7 +184,7 @@ final class ReplicaRead {
 
   private synchronized Set<String> listCorruptNodeIds() {
     return Set.copyOf(
-        com.google.common.collect.Maps.filterValues(
+        Maps.filterValues(
                 failuresByNodeId, failure -> failure.getErrorCode() == ErrorCode.DATA_CORRUPTED)
             .keySet());
   }
@@ -194,7 +195,7 @@ final class ReplicaRead {
         "No reachable blob node has an intact replica: path=%s, failures=%s"
             .formatted(
                 request.path(),
-                com.google.common.collect.Maps.transformValues(
+                Maps.transformValues(
                     failuresByNodeId, failure -> String.valueOf(failure.getMessage()))));
   }
 }

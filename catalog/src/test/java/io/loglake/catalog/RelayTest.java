@@ -3,6 +3,7 @@ package io.loglake.catalog;
 import static io.loglake.catalog.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.catalog.OpenSnapshots.Usage;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
@@ -104,8 +105,7 @@ class RelayTest {
       cluster.silenceRelay("node-11");
       cluster.cutLink("node-12", 0);
       waitUntil(() -> downNodeIds.contains("node-12"));
-      com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly(
-          Duration.ofSeconds(2));
+      Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2));
       observer.compareAndSetProperty("key", 0, "value");
 
       waitUntil(

@@ -41,7 +41,6 @@ import org.jspecify.annotations.Nullable;
  * dimensions.
  */
 final class FunnelKernel {
-
   /** Smaller segments are merged before the cost of an index is amortized. */
   private static final int MIN_INDEXED_ROWS = 1 << 16;
 

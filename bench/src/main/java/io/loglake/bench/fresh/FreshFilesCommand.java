@@ -18,6 +18,7 @@ import io.loglake.workload.EventBatchBuilder;
 import io.loglake.workload.EventGenerator;
 import io.loglake.workload.EventSchema;
 import io.loglake.workload.Session;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -223,6 +224,6 @@ public final class FreshFilesCommand implements Callable<Integer> {
         1L << 30,
         1L << 30,
         Clock.systemUTC(),
-        new io.micrometer.core.instrument.composite.CompositeMeterRegistry());
+        new CompositeMeterRegistry());
   }
 }

@@ -143,7 +143,7 @@ final class ReaderCluster implements AutoCloseable {
             / Buckets.BUCKET_COUNT;
     if (rowCount != expectedRowCount) {
       throw new IllegalStateException(
-          "The readers got other rows than the file has: rowCount=%d, expectedRowCount=%d"
+          "The readers read a different number of rows than expected: rowCount=%d, expectedRowCount=%d"
               .formatted(rowCount, expectedRowCount));
     }
     Predicate<Thread> isReader =

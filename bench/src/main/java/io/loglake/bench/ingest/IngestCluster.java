@@ -1,5 +1,6 @@
 package io.loglake.bench.ingest;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.bench.ReferenceTable;
 import io.loglake.bench.peak.NodeCounters;
 import io.loglake.catalog.Catalog;
@@ -27,6 +28,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -69,7 +71,7 @@ final class IngestCluster implements AutoCloseable {
                   nodeId,
                   values.entrySet().stream()
                       .collect(
-                          java.util.stream.Collectors.toMap(
+                          Collectors.toMap(
                               Map.Entry::getKey,
                               series ->
                                   series.getValue()
@@ -208,8 +210,7 @@ final class IngestCluster implements AutoCloseable {
       if (System.nanoTime() - deadlineNanos > 0) {
         throw new LogLakeException(ErrorCode.UNAVAILABLE, "Timed out waiting for " + description);
       }
-      com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly(
-          Duration.ofMillis(100));
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
     }
   }
 

@@ -2,6 +2,7 @@ package io.loglake.bench.ingest;
 
 import com.google.common.collect.Lists;
 import com.google.common.math.Stats;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.bench.peak.Latencies;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
@@ -219,8 +220,7 @@ final class SteadyBenchmark {
       if (isLast) {
         return;
       }
-      com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly(
-          Duration.ofMillis(100));
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.loglake.bench.oracle;
 
+import com.google.common.primitives.Ints;
 import io.loglake.bench.query.Attribute;
 import io.loglake.bench.query.Dataset;
 import io.loglake.bench.query.WorkloadQuery.Condition;
@@ -26,10 +27,7 @@ final class RowFilter {
     Attribute attribute = condition == null ? null : condition.attribute();
     sessionAttribute = attribute != null && attribute.isFixedInSession() ? attribute : null;
     eventAttribute = sessionAttribute == null ? attribute : null;
-    conditionValues =
-        condition == null
-            ? new int[0]
-            : com.google.common.primitives.Ints.toArray(condition.values());
+    conditionValues = condition == null ? new int[0] : Ints.toArray(condition.values());
     firstSessionIndex = findFirstSessionIndex(dataset, range);
     endSessionIndex = dataset.generator().findSessionIndex(snapshot.lastArrivalMillis() + 1);
   }
@@ -66,6 +64,6 @@ final class RowFilter {
   private boolean isAccepted(int value) {
     return conditionValues.length == 0
         ? value != Session.NULL
-        : com.google.common.primitives.Ints.contains(conditionValues, value);
+        : Ints.contains(conditionValues, value);
   }
 }

@@ -5,7 +5,9 @@ import io.loglake.bench.query.Dataset;
 import io.loglake.workload.EventSchema;
 import io.loglake.workload.Session;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.Set;
+import java.util.function.ObjIntConsumer;
 
 /**
  * The events of one session that reached the table, in arrival order. They are generated on first
@@ -24,8 +26,8 @@ final class SessionEvents {
   private final int[] countsByType = new int[EventSchema.EVENT_TYPES.size()];
   private final int[][] valuesByAttribute = new int[ATTRIBUTE_COUNT][Session.MAX_EVENT_COUNT];
   private final int[] sessionValues = new int[ATTRIBUTE_COUNT];
-  private final Set<Attribute> knownValues = java.util.EnumSet.noneOf(Attribute.class);
-  private final Set<Attribute> knownSessionValues = java.util.EnumSet.noneOf(Attribute.class);
+  private final Set<Attribute> knownValues = EnumSet.noneOf(Attribute.class);
+  private final Set<Attribute> knownSessionValues = EnumSet.noneOf(Attribute.class);
   private Session session;
   private int eventCount;
   private boolean isGenerated;
@@ -104,7 +106,7 @@ final class SessionEvents {
   }
 
   /** Generates the first {@code count} events again, and passes each with its index. */
-  void forEachEvent(int count, java.util.function.ObjIntConsumer<Session> consumer) {
+  void forEachEvent(int count, ObjIntConsumer<Session> consumer) {
     Session event = dataset.generator().openSession(session.getSessionIndex());
     for (int index = 0; index < count && event.advance(); ) {
       if (event.getArrivalMillis() >= dataset.getStartMillis()) {

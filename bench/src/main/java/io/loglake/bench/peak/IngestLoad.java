@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -65,7 +66,7 @@ final class IngestLoad {
     acknowledgedOffsets = new AtomicLongArray(startOffsets);
     partitions = selectPartitions(dataset, part);
     pendingProbes =
-        Stream.<Queue<Acknowledgement>>generate(java.util.concurrent.ConcurrentLinkedQueue::new)
+        Stream.<Queue<Acknowledgement>>generate(ConcurrentLinkedQueue::new)
             .limit(dataset.partitionCount())
             .toList();
     int threadCount =

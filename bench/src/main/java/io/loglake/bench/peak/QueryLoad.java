@@ -1,5 +1,7 @@
 package io.loglake.bench.peak;
 
+import com.google.common.base.Suppliers;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.bench.oracle.Sample;
 import io.loglake.bench.peak.LoadResult.QueryTiming;
 import io.loglake.bench.query.Dataset;
@@ -11,11 +13,13 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -37,10 +41,9 @@ final class QueryLoad implements AutoCloseable {
   private final ErrorLog errors;
   private final List<SqlClient> clients = new ArrayList<>();
   private final int scanClientCount;
-  private final Queue<QueryTiming> timings = new java.util.concurrent.ConcurrentLinkedQueue<>();
-  private final Queue<Sample> samples = new java.util.concurrent.ConcurrentLinkedQueue<>();
-  private final Map<QueryClass, AtomicInteger> sampleCounts =
-      new java.util.EnumMap<>(QueryClass.class);
+  private final Queue<QueryTiming> timings = new ConcurrentLinkedQueue<>();
+  private final Queue<Sample> samples = new ConcurrentLinkedQueue<>();
+  private final Map<QueryClass, AtomicInteger> sampleCounts = new EnumMap<>(QueryClass.class);
   private final AtomicInteger runningCount = new AtomicInteger();
   private volatile boolean isStopped;
 
@@ -160,16 +163,12 @@ final class QueryLoad implements AutoCloseable {
       WorkloadQuery query =
           generator.drawQuery(
               QueryClass.LOOKUP, schedule.getArrivalMillis(System.currentTimeMillis()));
-      com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly(
-          dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+      Uninterruptibles.sleepUninterruptibly(dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
       long startNanos = dueNanos;
       Thread.startVirtualThread(
           () -> {
             Supplier<SqlClient> client =
-                com.google.common.base.Suppliers.memoize(
-                    () ->
-                        com.google.common.util.concurrent.Uninterruptibles.takeUninterruptibly(
-                            idleClients));
+                Suppliers.memoize(() -> Uninterruptibles.takeUninterruptibly(idleClients));
             runQuery(client, query, startNanos, schedule);
             idleClients.add(client.get());
           });

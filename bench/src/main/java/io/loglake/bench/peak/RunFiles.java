@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -88,8 +89,7 @@ final class RunFiles {
   }
 
   /** Returns all parts, or none if part 0 is missing. */
-  private <T> List<T> readParts(
-      String kind, Class<T> type, java.util.function.ToIntFunction<T> getPartCount)
+  private <T> List<T> readParts(String kind, Class<T> type, ToIntFunction<T> getPartCount)
       throws IOException {
     Map<String, Path> localFiles = listLocalFiles();
     Optional<T> first =

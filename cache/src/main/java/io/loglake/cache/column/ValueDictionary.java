@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Assigns 16-bit codes to the values of one column, shared by all segments of a table on this node,
  * so a kernel evaluates a predicate once per value and indexes its groups by code. Code 0 is NULL.
  * Codes never change. A dictionary that overflows, or for which the {@link DictionaryBudget} has no
- * room, stays readable and accepts nothing more. Thread-safe.
+ * capacity, stays readable and accepts nothing more. Thread-safe.
  */
 public final class ValueDictionary {
   public static final int NULL_CODE = 0;

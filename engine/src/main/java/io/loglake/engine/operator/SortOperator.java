@@ -1,5 +1,6 @@
 package io.loglake.engine.operator;
 
+import com.google.common.math.LongMath;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.core.vector.BytesVector;
@@ -33,9 +34,7 @@ final class SortOperator extends Operator {
     super(input, context);
     this.node = node;
     keptRowCount =
-        node.limit() < 0
-            ? Long.MAX_VALUE
-            : com.google.common.math.LongMath.saturatedAdd(node.offset(), node.limit());
+        node.limit() < 0 ? Long.MAX_VALUE : LongMath.saturatedAdd(node.offset(), node.limit());
     nextIndex = node.offset();
   }
 

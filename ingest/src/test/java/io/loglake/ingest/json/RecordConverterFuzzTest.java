@@ -2,6 +2,7 @@ package io.loglake.ingest.json;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.type.DataType;
@@ -10,6 +11,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -197,10 +199,7 @@ class RecordConverterFuzzTest {
                       type.scale() - (random.nextInt(12) == 0 ? random.nextInt(-1, 3) : 0))
                   .toPlainString()
               + quote;
-      case DATE ->
-          '"'
-              + java.time.LocalDate.ofEpochDay(random.nextInt(-700_000, 2_900_000)).toString()
-              + '"';
+      case DATE -> '"' + LocalDate.ofEpochDay(random.nextInt(-700_000, 2_900_000)).toString() + '"';
       case TIMESTAMP ->
           random.nextBoolean()
               ? quote + random.nextLong(300_000_000_000L, 7_300_000_000_000L) + quote
@@ -271,7 +270,7 @@ class RecordConverterFuzzTest {
             };
     int tailStart =
         kind == 0 ? record.length : Math.min(record.length, kind < 7 ? position + 1 : position);
-    return com.google.common.primitives.Bytes.concat(
+    return Bytes.concat(
         Arrays.copyOf(record, position),
         inserted,
         Arrays.copyOfRange(record, tailStart, record.length));
