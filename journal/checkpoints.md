@@ -79,6 +79,27 @@ compaction.level0_delay=10s`, quiet host, writers not pinned to a core:
 A third run of b991adf exceeded a 110 s timeout without figures; the others took 100 to 105 s. Lag stayed under 5 s of
 traffic, but its maximum rose in four of five runs, and runs this short cannot show that it is bounded.
 
+**That rise was the measurement.** Lag is a sawtooth of one stripe, up to a million records, plus what arrives while the stripe is encoded,
+and each half held only a few stripes. The benchmark now reports the mean and the maximum for each fifth of the time, pins writers, and
+trims the topic. The assignment code did not change. All runs have compaction on and one CPU a writer:
+
+| Run | Hot records/s | Highest lag by fifth, millions | Busiest CPU over mean |
+|---|---|---|---|
+| Five writers, quiet host, commit 0deb5fb, 80 to 100 s, 800,000/s asked | 404,000 | 3.5, 1.9, 2.4, 2.5, 2.1 | 1.14 |
+| | 515,000 | 4.5, 2.6, 1.6, 3.0, 2.1 | 1.10 |
+| | 495,000 | 3.3, 2.0, 2.2, 2.3, 2.6 | 1.09 |
+| Three writers, busy host, 200 s | 78,000 | 0.9, 0.8, 1.0, 1.0, 1.0 | 1.06 |
+| Three writers slowed with `-XX:TieredStopAtLevel=3`, busy host, 200 s | 142,000 | 2.6, 2.4, 1.6, 1.5, 1.4 | 1.12 |
+| The same without stripes (`writer.split_rate` raised), 40 s; the producers reached only 125,000/s in all | 114,000 | 1.0, 1.4, 1.6, 1.5, 1.2 | 1.99 |
+
+One partition never took much over 500,000 records/s, with 16 producers; the broker's validation and fsync of that partition are the likely limit.
+That is about what one writer core now converts, so the writers were slowed to exceed it. In the last row the partition's writer was 98% busy,
+which makes 114,000 its limit; the row does not show lag growing, because the producers fell short. A 240 s run at 400,000/s on the busy
+host gave no figures: its producers fell behind and the run timed out. A steady load now ends on time and reports the rate that it reached.
+
+With `--add-writer` (100,000 records/s, 80% on one partition, 60 s), a third writer joined and left again. The longest wait of a record was
+12.1 s both in the 6 partitions that moved and in the 10 that stayed.
+
 When a partition moves, both writers briefly read it and one commit conflicts. Dropping the whole checkpoint would have
 delayed the other partitions, so rows stay in memory until the commit, and a conflict rewrites the file without the lost
 partition.

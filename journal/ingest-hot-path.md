@@ -81,6 +81,20 @@ process CPU time. It drained within 60 s, but `--cores` only sizes a writer, and
 core-second that is about 290,000 records, or 4.6 times the peak rate, without compaction or new traffic. With both rewrites
 (126,000 above) it would be 2.0 times, below the target of 3; that drain was not run.
 
+## A 10-minute backlog, measured
+
+`bench ingest --scenario drain --rate 62500 --cores 1 --writer-cpus 25 --blob-nodes 1` starts a table behind a backlog while traffic
+continues, with compaction on. 62,500 records/s is the peak at scale 1/32, whose 16 cores include about one writer core. The writer
+starts cold and is pinned to that core. One run each on a busy host:
+
+| Backlog | Committed after | Over the arrival rate | Under 120 s of traffic left in level 0 after | Over the arrival rate | Rewrites of a row by then |
+|---|---|---|---|---|---|
+| 300 s, with a profiler | 66 s | 5.4 | 128 s | 3.3 | 0.86 |
+| 600 s | 144 s | 5.1 | 186 s | 4.2 | 0.85 |
+
+Ingest takes most of the core at first, so nearly all rows were still in level 0 when the lag was gone. The later merge to level 2 is
+not in these times.
+
 ## The second pass
 
 **Method.** `HotPathBenchmark 8 10` (ingest test sources) takes a million records from zstd batches to a level-0 file on one
@@ -118,6 +132,12 @@ zstd stages alone take two thirds of its 1,000 ns.
 | Promoting survivors at once, with fixed generation sizes | Collector from 4.5% to 2.6 to 3.2% of the process | Yes |
 | G1, with less inlining | Collector 4.1%, JIT 5.0% against 7.5%, and no more records a core-second | No |
 | `-XX:UseAVX=2`, `-XX:-UseFPUForSpilling`, less loop unrolling | No gain in time or in total CPU | No |
+
+**Result.** `bench ingest --no-compaction` on a quiet host, three alternating runs of three rounds: 499,854, 482,780 and 529,866 records
+a core-second at commit 1e218ee, against 364,445, 381,480 and 418,303 at cf835a4. That is 1.31 times, and at the floor, not safely
+above it. On four cores of a busy host: 408,000, 483,000 and 572,000 against 368,000, 364,000 and 443,000. The stages alone add up to
+about 1,370 ns and the process takes 2,000: the rest is JIT, collector, sockets, and caches that five threads share. The host's
+speed varied too much to time the process for each change, so the table above compares shares and single stages.
 
 **Groups.** One record is one chain: each field starts where the last ended, and the type of the next field is a branch. The
 records of a group are independent, so a loop over one field has one name, one type and no chain. The general parser learns the

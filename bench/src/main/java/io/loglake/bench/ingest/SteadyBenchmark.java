@@ -118,9 +118,15 @@ final class SteadyBenchmark {
                   duration, () -> nodes.startNodes(lastWriter), () -> nodes.stopNodes(lastWriter));
         };
     List<Long> lags = new ArrayList<>();
-    observeUntil(production::isDone, producer, lags);
+    observeUntil(
+        () -> System.nanoTime() - startNanos >= duration.toNanos() || production.isDone(),
+        producer,
+        lags);
+    // A producer that is behind would otherwise continue; the measured rate shows its shortfall.
+    producer.stop();
     isMeasuring = false;
     double seconds = (System.nanoTime() - startNanos) / 1e9;
+    double recordCount = producer.getRecordCount() - startCount;
     long hotRecordCount = getFirstPartitionOffset() - startHotOffset;
     IngestCluster.Sample sample = cluster.takeSample().subtract(start);
     Futures.await(production);
@@ -135,7 +141,6 @@ final class SteadyBenchmark {
           ErrorCode.DATA_CORRUPTED,
           "LogLake saved %d rows of %d records".formatted(rowCount, producer.getRecordCount()));
     }
-    double recordCount = producer.getRecordCount() - startCount;
     figures.addValue("Records a second", recordCount / seconds);
     figures.addValue("Records a second committed from partition 0", hotRecordCount / seconds);
     for (List<Long> period : Lists.partition(lags, Math.ceilDiv(lags.size(), LAG_PERIOD_COUNT))) {
