@@ -82,3 +82,34 @@ with several buckets are probably those of late rows; a test with such a file re
 Boxed keys took an estimated 50 to 100 bytes a value, and each column could also keep 256 translation arrays. A value now takes 17 to 34 bytes plus its text, and
 all dictionaries and translations share a sixteenth of the heap; the reference queries use 1.8 MB. Evicting a dictionary would invalidate every block that has its codes,
 so one that cannot grow stops accepting values instead, as one that overflows does. A manifest whose dictionaries no longer fit is not restored.
+
+## Final figures
+
+At 161f255, with the flags above, `--warmup 60s --duration 25s --lookups 20`, empty caches at each start and 113 to 124 million rows. The five caps ran in turn,
+three times, on the shared machine. Uncapped, the cache held 1,529 MiB; 25% is 382 MiB. The disk tier was in the page cache, and the blob node on the same machine.
+Every sampled answer of the runs that finished scans equalled the oracle.
+
+| Memory | Disk | Scan p99 (s), rounds 1, 2, 3 | Over uncapped, rounds 1 and 3 | Core-seconds a scan, rounds 1 and 3 |
+|---|---|---|---|---|
+| Uncapped | None | 2.18, 69.9, 1.82 | | 0.020, 0.017 |
+| 25% | Uncapped | 2.83, 95.9, 2.27 | 1.3, 1.25 | 0.024, 0.020 |
+| 50% | None | 4.24, 6.72, 5.51 | 1.9, 3.0 | 0.040, 0.051 |
+| 25% | 25% | 4.88, 7.48, 22.9 | 2.2, 12.6 | 0.053, 0.088 |
+| 25% | None | 7.70, 8.66, 8.23 | 3.5, 4.5 | 0.082, 0.104 |
+
+Round 1 had a load average of 30 to 40, the others 60 to 170. In the first two runs of round 2 the node got 1.5 cores and was still cold when the measurement began,
+so that round has no ratios. The 22.9 s of round 3 had a p50 of 8.7 s, and was not diagnosed.
+
+**The target of 2 is met only with an uncapped disk tier.** A closed loop has p99 ≈ (300 scans + loads of a cycle) ÷ cores. In round 1 the 300 scans take 6.1 core-seconds uncapped.
+At 25% without disk, a cycle fetches 750 MB (6.4 bytes a row) and decodes it in 7.2 core-seconds, so even free indexes would give 2.2; the rest of 3.5 is scans without
+their indexes, garbage collection, and compilation spread over fewer scans. The four columns that vary within sessions are at least 4.9 bytes a row to fetch. On separate machines the network adds 9 ms of CPU per MB,
+about as much again as decoding.
+
+`CacheBenchmark cold` at cf835a4 and at the final code, side by side on two cores each, three times; CPU in ns a row:
+
+| | Loader threads, compiled (median of the last five rounds) | Loader threads, first round | Process, first round |
+|---|---|---|---|
+| Before | 219, 222, 234 | 952, 600, 998 | 1,481, 1,040, 1,656 |
+| After | 146, 147, 151 | 373, 318, 300 | 964, 789, 768 |
+
+The goal of 80 is missed. Decompression alone is about 23 of these nanoseconds.
