@@ -72,7 +72,9 @@ The same build cost 4.5 ms in a run of three shapes and 7.0 ms in a run of all, 
 | No exception is built for each query's timeout and close; the wait for tasks needs no timer; a lookup's fragment is not compressed | 2.5%, 2% and 3% of the profile |
 
 Left: a thread hand-off on each side of the catalog read (7%), the plan's JSON (6%), and a second driver thread for each task. The goal of 5 times
-DuckDB's rate is 1.4 ms, and needs a path that skips most hand-offs. The benchmark's method is unchanged.
+DuckDB's rate is about 1.6 ms; meeting it in every run needs a path that skips most hand-offs. The benchmark's method is unchanged.
+Its final runs gave 2.0, 2.3 and 1.5 ms against DuckDB's 8.1, 8.1 and 11.4. Two earlier runs on a quiet machine, with fewer shapes, gave 3.3 and 2.6 times DuckDB's rate;
+the second also gave only 0.50 on grouping by URL and 0.54 on the large result, before the last row of the table below.
 
 ## Queries off the tuned path
 
