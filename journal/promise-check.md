@@ -79,3 +79,60 @@ The history of the fault tests and the fault runner was read up to 16:08 on the 
 | eabbce2 | Catalog tests took the default election and node timeouts, and their deadlines were tripled | The deadlines were a weakening and are restored. The tests also pass with all the earlier values. The default timeouts stay, as do a 5 s request timeout and a 12 s upload timeout (were 3 s and 4 s). |
 | fd9bdc3 | The runner probes on new connections while all readers wait | As strict: it only adds reads, which pass through the same checks. |
 | 8f0248b | More rows on the hot keys of `DistributedQueryTest` | As strict: the assertions are unchanged. |
+
+## Third pass: after the speed and scale changes
+
+This pass covers cf835a4 to 901fd7a. It found no loss, duplicate, wrong answer or node exit, and changed no product code.
+
+The record now has sessions, negative sums, two shapes for covering indexes and three top-N shapes, from 10 clients on 5 query
+nodes. The checker again reported each planted violation. Two paths do not start in a small cluster, so some runs used a patched build:
+**R** sets `RelaySelector.GROUP_SIZE` to 3 (five nodes then served polls), and **S** sends 40% of the shards to their standby whatever the queues are.
+
+| Schedule | Faults |
+|---|---|
+| Stale writers | The catalog pauses while checkpoints and their slices are in flight; a writer then pauses until it is replaced. The logs show its refused commits. |
+| E | Stale writers; minority killed, paused for 65 s, rolled back; query nodes paused and killed in turn; 120 extra clients; bits flipped; random pauses; all nodes killed |
+| F | B, C and D; two catalog and two blob nodes killed; stale writers |
+| G | E without the 65 s pause, the turns of query nodes and the flipped bits |
+
+| Commit | Schedule | `query.max_fan_out`, `cache.memory_size` | Records saved | Aborted | Answers checked | Freshness p50 / p99 / max, worse table | Violations |
+|---|---|---|---|---|---|---|---|
+| 71051fb R | E | 2, 4 MiB | 1,452,435 | 76,954 | 7,041 | 3.1 / 41.8 / 48.3 s | 0 |
+| c285c11 R | F | 4, 96 MiB | 1,346,400 | 82,473 | 7,851 | 2.8 / 29.8 / 44.3 s | 0 |
+| 901fd7a R S | G | 2, 8 MiB | 678,794 | 29,917 | 6,580 | 2.6 / 31.7 / 34.8 s | 0 |
+
+| `bench faults` seed | Commit | Settings | Faults | Records | Reads checked | Freshness max | Violations |
+|---|---|---|---|---|---|---|---|
+| 101 | 71051fb | | 20 | 1,058,797 | 13,531 | 48.1 s | 0 |
+| 102 | 71051fb R | Fan-out 2 | 20 | 1,061,015 | 11,581 | 27.5 s | 0 |
+| 103 | 71051fb R | Fan-out 2, cache 4 MiB | 20 | 1,060,343 | 7,797 | 31.0 s | 0 |
+| 104 | 71051fb | | 20 | 932,837 | 12,357 | 42.1 s | 0 |
+| 105 | c285c11 R | Fan-out 2; chosen faults, mostly on writer, query and blob nodes | 16 | 491,216 | 8,285 | 11.7 s | 0 |
+| 106 | 901fd7a | | 17 | 677,949 | 11,937 | 29.9 s | 0 |
+
+| Further check | Result |
+|---|---|
+| Random queries during ingest against DuckDB (funnels: NumPy), each run 3 or 5 times so that indexes are built. 13 tables of 0.5 to 3.3 million rows with NULLs, ties, negative sums and late rows; top-N also under unions, joins and `ROLLUP`. | 4,164 queries and 20,158 answers, all equal. DuckDB failed on one more. |
+| Parser and encoders against those of cf835a4: 150 random schemas with mutated records, written at levels 0 to 2 and read by DuckDB | 4,111,653 rows and 63,575 rejections with their reasons, all equal |
+| A cluster directory that cf835a4 wrote and stopped, with 699,240 rows in two tables, opened by 71051fb and 901fd7a | The same digest of all rows; `verify` passes |
+| Retention through the new merge, with expired, late, future and NULL times | Exactly the 116,420 unexpired rows of 120,000 remain |
+| The overload of pass 2 through combiners, and 100 clients on 14 text columns of up to 60,000 values, on three small nodes | Answers, `53000` or `53200`; no node exits |
+
+From 37255b7 until c285c11 every fragment with an array type failed on the workers. This check did not find that: it had no arrays before the fix.
+Once, `cluster stop` took 63 s, because the last Kafka node kept calling the controllers that had stopped.
+
+Not covered:
+
+- Relays with real group sizes, and the commit pacing above 256 nodes or the repair notifications above 128. Clusters had at most 16 nodes, on one machine.
+- Combiner groups of more than a few nodes. Diversion by real queue lengths was enabled but not counted; only build S forces it.
+- Which kernel or top-N round answered a given query. The shapes meet the documented conditions, but no counter confirms it.
+- Shards above about 2 million rows, and so the limits at which the covering kernel declines.
+- Power loss, S3, TLS, mixed versions, and an upgrade after a crash.
+
+No commit up to 901fd7a changed the fault runner, or the limits, timing, workload or seed of an existing fault test. Other tests whose inputs changed:
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 4f31e85, da56c18 | `RandomWorkload` draws time bounds and key groups more often, so the same seeds give other plans; `ScanDifferentialTest` runs 10 plans instead of 6 | As strict. The generator and the test of cf835a4 also pass on 901fd7a. |
+| 9d7d17c | `WarmStandbysTest` uses cache shares of 0.8 and 0.98 (were 0.7 and 0.95) | It follows the product's thresholds, which rose from 0.75 and 0.9 to 0.85 and 0.95. |
+| 0ee8243, 247b9d2, 3d44f34 | More seeds, record forms and cluster shapes | The earlier cases are unchanged. |
