@@ -42,6 +42,23 @@ With 260 clients and the members on three cores at a load average above 200, liv
 heartbeat showed calls with a 2 s timeout returning after 6 s, so the benchmark's threads were starved. Two weaknesses were removed anyway, and
 did not end it: a heartbeat that waited for its relay then also slept a whole interval, and the leader dropped a queued heartbeat when its call timed out.
 
+## A simultaneous start of 940 nodes
+
+With three one-core members, about a quarter of 940 nodes were ready after 100 s; the members themselves took almost 4 minutes. 66 nodes took 31 s.
+
+The Raft log excludes the first suspects. 935 nodes were UP 32 s after the start, in 13 `UpdateNodes` commands without a repeated entry. One live node was
+DOWN for a second, and commits did not stall. The members' logs show that heartbeats were answered, but that no linearizable read of their clients
+completed, so the replicas had no image. That includes the leader's own client, which calls over loopback. The leader's two threads for `catalog.catch_up` used
+0.15 CPU-s in 108 s, so few requests reached them.
+
+The probable cause is the accept queue. Heartbeats use an existing connection, but the image needs a new one for bulk methods. Netty accepts 16 connections
+per iteration of the event loop, and on one core that loop also answers every waiting node, each of which sent up to four additional heartbeats a second. A client
+whose connection is not accepted within `rpc.silence_timeout` closes it and queues another behind it. The length of the queue was not recorded, so this is an inference.
+
+The server now accepts up to 4,096 connections per iteration, and a node sends only its periodic heartbeats while it loads the image. The startup warning names
+the last read failure. `AcceptQueueTest` queues 120 connections and allows four iterations: 48 were accepted before, and all 120 are now.
+The start of 940 nodes has not been repeated with these changes.
+
 ## Blob maintenance
 
 Placement costs one hash per node and call, about 3,000 operations at 850 nodes, and scrubbing is local. Two things grew with the square of the

@@ -71,6 +71,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
   private final AtomicReference<@Nullable CompletableFuture<Void>> nextRead =
       new AtomicReference<>();
   private volatile @Nullable String leaderAddress;
+  private volatile @Nullable String lastReadFailure;
   private volatile boolean isClosed;
   private int pollIndex;
 
@@ -160,18 +161,27 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
                 && Nodes.withState(registered, self.state()).equals(self)));
   }
 
+  public boolean isClosed() {
+    return isClosed;
+  }
+
   /** Waits until {@link #isReady}; throws {@code UNAVAILABLE} after {@code timeout}. */
   public void awaitReady(Duration timeout) {
     retryUntilTimeout(
         timeout,
         () -> {
-          if (!isReady()) {
+          // While the image loads, additional heartbeats would only add to the leader's load.
+          if (!isReady() && (leaderAddress == null || state.getHeader().isInitialized())) {
             sendHeartbeat();
           }
           if (!isReady()) {
             throw new LogLakeException(
                 ErrorCode.UNAVAILABLE,
-                "The catalog has not registered this node: nodeId=" + nodeId);
+                state.getHeader().isInitialized()
+                    ? "The catalog replica does not list this node as live: nodeId=%s, position=%s"
+                        .formatted(nodeId, Position.of(state))
+                    : "The catalog image is not loaded: leaderAddress=%s, lastReadFailure=%s"
+                        .formatted(leaderAddress, lastReadFailure));
           }
           return true;
         });
@@ -338,6 +348,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
       }
       read.complete(null);
     } catch (RuntimeException exception) {
+      lastReadFailure = exception.getMessage();
       read.completeExceptionally(
           new LogLakeException(
               ErrorCode.UNAVAILABLE, String.valueOf(exception.getMessage()), exception));

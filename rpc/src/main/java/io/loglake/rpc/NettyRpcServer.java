@@ -10,6 +10,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -23,6 +24,12 @@ import java.util.function.Function;
 
 /** An RPC listener. It accepts connections from construction until {@link #close}. */
 public final class NettyRpcServer implements RpcServer, AutoCloseable {
+  /**
+   * Netty's default of 16 lets connections exceed {@code rpc.silence_timeout} in the accept queue
+   * when one iteration of the event loop serves a thousand clients. See journal/catalog-relays.md.
+   */
+  private static final int MAX_ACCEPTS_PER_ITERATION = 4096;
+
   private final Map<Long, Function<byte[], CompletableFuture<byte[]>>> handlers =
       new ConcurrentHashMap<>();
   private final EventLoopGroup eventLoops;
@@ -53,6 +60,10 @@ public final class NettyRpcServer implements RpcServer, AutoCloseable {
             .group(eventLoops)
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator()
+                    .maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION))
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override

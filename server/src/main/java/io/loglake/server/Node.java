@@ -294,10 +294,10 @@ public final class Node implements AutoCloseable {
         client.awaitReady(Duration.ofSeconds(10));
         return;
       } catch (LogLakeException failure) {
-        if (failure.getErrorCode() != ErrorCode.UNAVAILABLE) {
+        if (failure.getErrorCode() != ErrorCode.UNAVAILABLE || client.isClosed()) {
           throw failure;
         }
-        LOG.warn("Waiting for a majority of catalog.addresses: {}", failure.getMessage());
+        LOG.warn("Waiting for the catalog: {}", failure.getMessage());
       }
     }
   }
