@@ -73,9 +73,47 @@ work, no loading, and 5 to 11% steal time. A fixed loop ran 2.3 times slower on 
 of seconds and cannot follow that. Cache memory was also full on the median node, so fast nodes had no room for more shards.
 The balancer's 10 s samples may add noise of their own; that was not separated from the machines' noise.
 
-Not tried, in order of expected gain:
+## Warm standbys: routing by queue length
 
-1. Route each task to owner or standby by queue length. It needs standbys in memory, so first about half the bytes a cached row.
-2. Share work between queries: partial aggregates of immutable segments, or shared scans. At 6.8 core-seconds a scan, perfect balance gives only 62 scans/s.
-3. Average load over a minute before moving shards.
-4. Lower the operating system priority of scan threads, for lookup p99.
+**Options.** Moving shards faster was rejected, because each move costs a load and index builds. A worker that declines tasks knows its queue without delay,
+but each declined task becomes one more task elsewhere, and fixed cost per task is what limits one-core nodes. So replies carry the queue length, and the sender
+adds a shard to the standby's task with a probability proportional to the difference. By calculation, that is stable while reports are younger than about one scan latency.
+
+**Alone**, at `b7883f4` on 32 cores (scale 1/16, 90 s measured), in the order run:
+
+| Run | Cache memory | Scans/s | p99 (s) | Busy query cores of 26 |
+|---|---|---|---|---|
+| Off, cold start and still warming | 3.0 GB | 47.8 | 11.0 | 18.9 |
+| On | 4.6 GB | 69.1 | 8.0 | 21.9 |
+| Off | 4.6 GB | 60.7 | 7.9 | 20.0 |
+| On | 4.6 GB | 68.0 | 6.7 | 22.0 |
+
+The like-for-like gain is 12 to 14%, from two runs against one. The first pair suggested 45%, which was mostly warm-up. It needed the larger cache, because owned shards
+took 25 bytes a row; at 14 the default has room. Averaging the balancer's load over a minute was not tried.
+
+**All changes together** ([kernels](funnel-kernel.md), [covering indexes](aggregate-kernel.md), [fan-out](fan-out.md), [priorities](lookups.md)), in scans/s and p99:
+
+| Commit | Warm-up | 32 cores | 32 cores, no skew | 64 cores |
+|---|---|---|---|---|
+| `9d7d17c` | 150 s, first scans after 140 s | 38.7, 17.5 s | | |
+| `602dad1` | 90 s after an earlier load | 65.7, 7.4 s | | |
+| `f27d749`, 12 lookups/s, mixed JVM flags | 150 s | 78.9, 6.7 s | | |
+| `71b5f25` | 240 s | 78.5, 10.7 s | 85.0, 6.6 s | 99.2, 4.8 s |
+| `5f9e347` | 230 s | 101.4, 7.0 s | 103.0, 5.2 s | 102.6, 4.9 s |
+
+In the last 32-core run, the node with the longest queue was most often one with 8 to 20% steal time that was still compiling, five minutes after its start.
+
+**Compilation.** The optimizing compiler takes 50 to 100 CPU-seconds a node. Reading native memory through `Unsafe` instead of a memory segment changed nothing
+(57 against 54 s in the first 200 s, four or five nodes each). Less unrolling, unswitching and inlining cut it to 36 s. That was not adopted, because its cost in warm speed was not measured.
+
+## 1,000 one-core machines: one attempt, no measurement
+
+A rehearsal with 57 one-core query nodes at scale 1/16 (`d03c141`, 13 lookups/s) gave 48.7 scans/s and p99 12.4 s in its fourth minute, then 70.7 and 7.1 s. It showed that nodes
+with stripes chose a wrong cluster column, and that combining, compiling and two tasks a query starve a slow node's scans.
+
+The budget allowed 30 minutes of 1,000 machines, and starting and provisioning them took 14. Then 940 nodes were started at the same moment, and after 100 s only about a quarter
+were registered; [catalog-relays.md](catalog-relays.md) has the cause. The start command's timeout then killed a catalog member, which was an operating error. With 13 minutes left,
+against about 10 for a backfill, a warm-up and a minimal measurement, I gave the machines back and spent the rest on the 512-core run. The last sample, read only afterwards,
+showed the catalog ready with heartbeats from all 940 nodes, about four minutes after their start. No row was loaded and no query ran.
+
+For the next attempt: start the catalog first, allow 45 minutes of machine time, and expect lookups to suffer from the delay of first packets between machines.
