@@ -112,7 +112,7 @@ A rehearsal with 57 one-core query nodes at scale 1/16 (`d03c141`, 13 lookups/s)
 with stripes chose a wrong cluster column, and that combining, compiling and two tasks a query starve a slow node's scans.
 
 The budget allowed 30 minutes of 1,000 machines, and starting and provisioning them took 14. Then 940 nodes were started at the same moment, and after 100 s only about a quarter
-were registered; [catalog-relays.md](catalog-relays.md) has the cause. The start command's timeout then killed a catalog member, which was an operating error. With 13 minutes left,
+were ready; [catalog-relays.md](catalog-relays.md) has the probable cause. The start command's timeout then killed a catalog member, which was an operating error. With 13 minutes left,
 against about 10 for a backfill, a warm-up and a minimal measurement, I gave the machines back and spent the rest on the 512-core run. The last sample, read only afterwards,
 showed the catalog ready with heartbeats from all 940 nodes, about four minutes after their start. No row was loaded and no query ran.
 

@@ -24,6 +24,16 @@ final class CatalogBackups {
     this.objectStore = objectStore;
   }
 
+  /** Throws {@code DUPLICATE_OBJECT} if {@code state} has tables, which a restore would replace. */
+  static void checkRestorable(CatalogState state) {
+    int tableCount = state.getLatestSnapshot().tables().size();
+    if (tableCount > 0) {
+      throw new LogLakeException(
+          ErrorCode.DUPLICATE_OBJECT,
+          "Restore needs a catalog without tables: tableCount=" + tableCount);
+    }
+  }
+
   /** Writes {@code image} and deletes older backups. Paths sort by sequence. */
   void writeBackup(CatalogState.Image image) {
     String prefix = ObjectPaths.BACKUP_PREFIX + image.header().storageId() + "/";

@@ -194,6 +194,9 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
    */
   public String restoreBackup(@Nullable String backupPath) {
     synchronizeReplica();
+    // A catalog with tables rotates its backups, so reading one first could fail for another
+    // reason.
+    CatalogBackups.checkRestorable(state);
     var backups = new CatalogBackups(objectStore.get());
     String path =
         backupPath == null ? backups.findNewestBackup(state.getHeader().storageId()) : backupPath;

@@ -458,12 +458,7 @@ final class CatalogStateMachine {
   }
 
   private CommandResult restoreBackup(Command.Restore restore) {
-    if (!state.getLatestSnapshot().tables().isEmpty()) {
-      throw new LogLakeException(
-          ErrorCode.DUPLICATE_OBJECT,
-          "Restore needs a catalog without tables: tableCount="
-              + state.getLatestSnapshot().tables().size());
-    }
+    CatalogBackups.checkRestorable(state);
     CatalogState.Image backup = restore.backup();
     long snapshotId =
         Math.max(getNextSnapshotId(), backup.baseSnapshot().snapshotId()) + RESTORE_ID_GAP;
