@@ -1,6 +1,7 @@
 // Sign-in and navigation.
 import { setCredentials } from "./api.js";
 import { getElement, showError } from "./elements.js";
+import { deleteHistory, openHistory } from "./history.js";
 import { loadSchema } from "./query-page.js";
 import { refreshStatus } from "./status-page.js";
 
@@ -40,7 +41,14 @@ async function signIn(event) {
   window.onhashchange = showPage;
   showPage();
   setTimeout(pollStatus, STATUS_INTERVAL_MILLIS);
+  openHistory(getElement("user").value);
 }
 
 getElement("sign-in-page").onsubmit = signIn;
-getElement("sign-out").onclick = () => location.reload();
+getElement("sign-out").onclick = () => {
+  try {
+    deleteHistory();
+  } finally {
+    location.reload();
+  }
+};

@@ -2,6 +2,7 @@ import { callApi, runQuery } from "./api.js";
 import { createChart } from "./charts.js";
 import { formatCsv } from "./csv.js";
 import { createElement, createNote, createTable, getElement, showError } from "./elements.js";
+import { recordStatement } from "./history.js";
 
 const MAX_FETCHED_ROWS = 100_000;
 const MAX_TABLE_ROWS = 1_000;
@@ -15,7 +16,7 @@ let runningRequestId = null;
 
 function createResultView(width, height) {
   if (result.columns.length === 0) {
-    return [createNote(result.command)];
+    return [result.command, ...(result.notices ?? [])].map((text) => createNote(text));
   }
   if (view === "table") {
     const note = `Showing the first ${MAX_TABLE_ROWS.toLocaleString("en")} rows.`;
@@ -51,19 +52,24 @@ function setRunningRequest(requestId) {
   getElement("cancel").hidden = requestId === null;
 }
 
-async function executeEditorText() {
-  if (runningRequestId !== null) {
-    return;
+function executeEditorText() {
+  if (runningRequestId === null) {
+    const selection = editor.value.slice(editor.selectionStart, editor.selectionEnd);
+    const sql = selection || editor.value;
+    executeStatement(sql, selection ? editor.selectionStart : 0);
+    recordStatement(sql.trim());
   }
-  const selection = editor.value.slice(editor.selectionStart, editor.selectionEnd);
-  const [sql, offset] = selection ? [selection, editor.selectionStart] : [editor.value, 0];
+}
+
+/** `offset` is the index of `sql` in the editor's text, or null if it is not from the editor. */
+async function executeStatement(sql, offset) {
   setRunningRequest(crypto.getRandomValues(new Uint32Array(4)).join("-"));
   result = null;
   showError("query-error", null);
   getElement("result").replaceChildren();
   getElement("summary").textContent = "Running…";
   try {
-    result = await runQuery(sql, { max_rows: MAX_FETCHED_ROWS, request_id: runningRequestId });
+    result = { ...(await runQuery(sql, { max_rows: MAX_FETCHED_ROWS, request_id: runningRequestId })), sql };
     getElement("summary").textContent = summarizeResult(result);
     if (result.command !== "SELECT") {
       await loadSchema();
@@ -71,7 +77,7 @@ async function executeEditorText() {
   } catch (error) {
     getElement("summary").textContent = "";
     showError("query-error", error);
-    if (error.position) {
+    if (error.position && offset !== null) {
       const index = offset + [...sql].slice(0, error.position - 1).join("").length;
       editor.focus();
       editor.setSelectionRange(index, index);
@@ -88,16 +94,17 @@ function exportCsv() {
   setTimeout(() => URL.revokeObjectURL(url), 60_000);
 }
 
-function createTableEntry({ name, columns }, index) {
+function createTableEntry({ name, columns, isView }, index) {
   const previewTable = () => {
-    editor.value = `SELECT * FROM "${name.replaceAll('"', '""')}" LIMIT 100`;
-    view = "table";
-    executeEditorText();
+    if (runningRequestId === null) {
+      view = "table";
+      executeStatement(`SELECT * FROM "${name.replaceAll('"', '""')}" LIMIT 100`, null);
+    }
   };
   return createElement(
     "details",
     { open: index === 0 },
-    createElement("summary", {}, name),
+    createElement("summary", {}, name, isView ? createElement("span", { className: "muted" }, " view") : ""),
     ...columns.map((column) =>
       createElement("div", { className: "column" }, column.name, createElement("span", { className: "muted", title: column.type }, column.type)),
     ),
@@ -107,8 +114,10 @@ function createTableEntry({ name, columns }, index) {
 
 /** Fills the table list. Throws if the credentials are wrong. */
 export async function loadSchema() {
-  const { tables } = await callApi("v1/tables");
-  getElement("schema").replaceChildren(...(tables.length > 0 ? tables.map(createTableEntry) : [createNote("No tables yet. Run CREATE TABLE.")]));
+  const { tables, views } = await callApi("v1/tables");
+  const relations = [...tables, ...views.map((definition) => ({ ...definition, isView: true }))];
+  const emptyNote = createNote("No table is visible to you. An administrator can run CREATE TABLE or GRANT SELECT.");
+  getElement("schema").replaceChildren(...(relations.length > 0 ? relations.map(createTableEntry) : [emptyNote]));
 }
 
 getElement("run").onclick = executeEditorText;

@@ -1,10 +1,12 @@
 import { callApi, runQuery } from "./api.js";
 import { createElement, createNote, createTable, getElement, showError } from "./elements.js";
 
-const RUNNING_QUERIES_SQL = `SELECT query_id, user_name, elapsed_ms, rows_scanned, sql_text FROM system.queries
-  WHERE lower(state) IN ('running', 'queued') AND coalesce(sql_text, '') NOT LIKE '%system.queries%' ORDER BY elapsed_ms DESC LIMIT 1000`;
-const CACHE_HITS_SQL = "SELECT sum(cache_hits)::float8 / nullif(sum(cache_hits + cache_misses), 0) FROM system.queries";
+const RUNNING_QUERIES_SQL = `SELECT pid, node_id, user_name, elapsed_ms, rows_scanned, sql_text, query_id FROM system.recent_queries
+  WHERE state = 'running' AND coalesce(sql_text, '') NOT LIKE '%system.recent_queries%' ORDER BY elapsed_ms DESC LIMIT 1000`;
+const CACHE_HITS_SQL = "SELECT sum(cache_hits)::float8 / nullif(sum(cache_hits + cache_misses), 0) FROM system.recent_queries";
+const CANCEL_SQL = "SELECT pg_cancel_backend(pid) FROM system.recent_queries WHERE query_id = $1 AND state = 'running'";
 const UNKNOWN = "–";
+const TIMEOUT_SECONDS = 8;
 
 function formatCount(count) {
   return count === null ? UNKNOWN : count.toLocaleString("en");
@@ -46,15 +48,42 @@ function renderList(id, items, fields, emptyText) {
   getElement(id).replaceChildren(rows.length > 0 ? createTable(columns, rows) : createNote(emptyText));
 }
 
+function cancelQuery(queryId) {
+  runQuery(CANCEL_SQL, { parameters: [queryId] }).then(refreshStatus, (error) => showError("status-error", error));
+}
+
+/** A user may cancel exactly the queries whose text is visible to that user. */
+function createQueryTable({ columns, rows }) {
+  const table = createTable(columns, rows);
+  table.tHead.rows[0].prepend(createElement("th", {}));
+  for (const [index, row] of rows.entries()) {
+    const [sqlText, queryId] = row.slice(-2);
+    const button = createElement("button", { disabled: sqlText === null, onclick: () => cancelQuery(queryId) }, "Cancel");
+    table.tBodies[0].rows[index].prepend(createElement("td", {}, button));
+  }
+  return table;
+}
+
+/** The nodes that are down are the first rows of the list. */
+function highlightDownNodes(downNodes) {
+  const rows = getElement("status-nodes").querySelectorAll("tbody tr");
+  downNodes.forEach((_, index) => rows[index].classList.add("down"));
+  getElement("tiles").lastChild.classList.toggle("down", downNodes.length > 0);
+  const message = `Down: ${downNodes.map((node) => node.id).join(", ")}.`;
+  const hint = "Read the node's log and start it again. docs/operations.md describes how to replace a node.";
+  showError("down-nodes", downNodes.length > 0 ? { message, hint } : null);
+}
+
 function renderStatus({ tables, nodes }, queries, { rows: [[cacheHitRatio]] }) {
   const add = (left, right) => left + right;
+  const downNodes = nodes.filter((node) => node.state === "down");
   getElement("tiles").replaceChildren(
     createTile("Freshness", formatAge(combineField(tables, "freshness_ms", Math.max)), "age of the oldest waiting record"),
     createTile("Lag", formatCount(combineField(tables, "lag_records", add)), "records not yet saved"),
     createTile("Files", formatCount(combineField(tables, "file_count", add)), "live in all tables"),
-    createTile("Cache hits", formatPercent(cacheHitRatio), "of this node's recent queries"),
-    createTile("Running queries", formatCount(queries.rows.length), "that this node coordinates"),
-    createTile("Nodes", `${nodes.filter((node) => node.state !== "down").length} of ${nodes.length}`, "are up"),
+    createTile("Cache hits", formatPercent(cacheHitRatio), "of recent queries"),
+    createTile("Running queries", formatCount(queries.rows.length), "on all nodes"),
+    createTile("Nodes", `${nodes.length - downNodes.length} of ${nodes.length}`, "are up"),
   );
   const tableFields = [
     ["Table", false, (table) => table.name],
@@ -72,15 +101,27 @@ function renderStatus({ tables, nodes }, queries, { rows: [[cacheHitRatio]] }) {
     field === "cores",
     (node) => String(node[field]),
   ]);
-  renderList("status-nodes", nodes, nodeFields, "No nodes.");
-  getElement("status-queries").replaceChildren(queries.rows.length > 0 ? createTable(queries.columns, queries.rows) : createNote("None."));
+  renderList("status-nodes", [...new Set([...downNodes, ...nodes])], nodeFields, "No nodes.");
+  highlightDownNodes(downNodes);
+  getElement("status-queries").replaceChildren(queries.rows.length > 0 ? createQueryTable(queries) : createNote("None."));
+}
+
+function rejectAfterTimeout() {
+  const message = `No status within ${TIMEOUT_SECONDS} s: this node does not answer, or the catalog has no majority. Check the catalog nodes, or open the console of another query node.`;
+  return new Promise((_, reject) => setTimeout(() => reject(new Error(message)), TIMEOUT_SECONDS * 1000));
 }
 
 export async function refreshStatus() {
   try {
-    renderStatus(...(await Promise.all([callApi("v1/status"), runQuery(RUNNING_QUERIES_SQL), runQuery(CACHE_HITS_SQL)])));
+    const responses = Promise.all([callApi("v1/status"), runQuery(RUNNING_QUERIES_SQL), runQuery(CACHE_HITS_SQL)]);
+    renderStatus(...(await Promise.race([responses, rejectAfterTimeout()])));
     showError("status-error", null);
   } catch (error) {
+    // The previous figures would pass for current ones.
+    for (const id of ["tiles", "status-tables", "status-queries", "status-nodes"]) {
+      getElement(id).replaceChildren();
+    }
+    showError("down-nodes", null);
     showError("status-error", error);
   }
 }

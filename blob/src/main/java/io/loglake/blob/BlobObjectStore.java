@@ -11,6 +11,8 @@ import io.loglake.core.cluster.Membership;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.storage.ByteRange;
 import io.loglake.core.storage.ObjectStore;
+import io.loglake.core.storage.ObjectStore.ObjectInfo;
+import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.rpc.RpcClient;
 import io.loglake.rpc.RpcMethod;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -33,8 +35,6 @@ import java.util.concurrent.atomic.AtomicInteger;
  * closing.
  */
 public final class BlobObjectStore implements ObjectStore {
-  /** Deletes and replica checks cover the target nodes and the first handoff nodes. */
-  static final int NEARBY_NODE_COUNT = 2 * Placement.REPLICA_COUNT;
 
   private static final int MAX_CONCURRENT_UPLOADS = 8;
   private static final int MAX_RANGES_PER_PART = 256;
@@ -66,9 +66,9 @@ public final class BlobObjectStore implements ObjectStore {
     readQueue = new ReadQueue(new ReplicaLocator(placement, peers, client), peers);
   }
 
-  /** Returns the nodes that hold the replicas of {@code path} while all nodes are up. */
-  public List<NodeInfo> listTargetNodes(String path) {
-    return placement.selectNodes(path, Placement.REPLICA_COUNT, _ -> true);
+  /** Reads the replicas of {@code service}, which runs in this process, without a socket. */
+  public void attachLocalService(BlobService service) {
+    peers.attachLocalService(service);
   }
 
   @Override
@@ -209,6 +209,12 @@ public final class BlobObjectStore implements ObjectStore {
             .formatted(path, Iterables.limit(ranges, 10)));
   }
 
+  @Override
+  public boolean isLocal(String path) {
+    return placement.selectTargets(path, _ -> true).stream()
+        .anyMatch(node -> peers.getPeer(node).isLocal());
+  }
+
   /** A node that misses the delete removes its replica in a repair pass. */
   @Override
   public CompletableFuture<Void> deleteObject(String path) {
@@ -216,8 +222,7 @@ public final class BlobObjectStore implements ObjectStore {
             () -> {
               BlobProtocol.validatePath(path);
               List<NodeInfo> nodes =
-                  placement.selectNodes(
-                      path, NEARBY_NODE_COUNT, node -> node.state() != NodeInfo.State.DOWN);
+                  placement.selectNearbyNodes(path, node -> node.state() != NodeInfo.State.DOWN);
               return callNodes(nodes, BlobProtocol.DELETE, path, Boolean.class);
             })
         .thenAccept(_ -> {});
@@ -225,6 +230,17 @@ public final class BlobObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<List<ObjectInfo>> listObjects(String prefix) {
+    return listObjects(prefix, 1);
+  }
+
+  /** Either of two nodes is a quorum, because a write needs both. */
+  @Override
+  public CompletableFuture<List<ObjectInfo>> listObjectsFromQuorum(String prefix) {
+    int nodeCount = placement.getNodes().size();
+    return listObjects(prefix, nodeCount == 2 ? 1 : nodeCount / 2 + 1);
+  }
+
+  private CompletableFuture<List<ObjectInfo>> listObjects(String prefix, int requiredNodeCount) {
     return runBlocking(
         () -> {
           List<NodeInfo> nodes =
@@ -232,7 +248,14 @@ public final class BlobObjectStore implements ObjectStore {
                   .filter(node -> node.state() != NodeInfo.State.DOWN)
                   .toList();
           Map<String, Long> sizesByPath = new TreeMap<>();
-          for (ObjectList list : callNodes(nodes, BlobProtocol.LIST, prefix, ObjectList.class)) {
+          List<ObjectList> lists = callNodes(nodes, BlobProtocol.LIST, prefix, ObjectList.class);
+          if (lists.size() < requiredNodeCount) {
+            throw new LogLakeException(
+                ErrorCode.UNAVAILABLE,
+                "Too few blob nodes answered a listing: prefix=%s, answeredCount=%d, requiredCount=%d"
+                    .formatted(prefix, lists.size(), requiredNodeCount));
+          }
+          for (ObjectList list : lists) {
             list.objects()
                 .forEach(object -> sizesByPath.merge(object.path(), object.sizeBytes(), Math::max));
           }
@@ -273,9 +296,9 @@ public final class BlobObjectStore implements ObjectStore {
     return runBlocking(
         () -> {
           BlobProtocol.validatePath(path);
-          ReplicaReport nearby =
-              checkNodes(path, placement.selectNodes(path, NEARBY_NODE_COUNT, _ -> true));
-          return nearby.isFullyReplicated() || placement.getNodes().size() <= NEARBY_NODE_COUNT
+          ReplicaReport nearby = checkNodes(path, placement.selectNearbyNodes(path, _ -> true));
+          return nearby.isFullyReplicated()
+                  || placement.getNodes().size() <= 2 * nearby.expectedCount()
               ? nearby
               : checkNodes(path, placement.getNodes());
         });
@@ -293,7 +316,7 @@ public final class BlobObjectStore implements ObjectStore {
     ReplicaReport report =
         new ReplicaReport(
             path,
-            placement.getReplicaCount(),
+            placement.getReplicaCount(path),
             new ArrayList<>(),
             new ArrayList<>(),
             new ArrayList<>());

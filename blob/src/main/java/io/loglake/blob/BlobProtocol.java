@@ -35,12 +35,12 @@ final class BlobProtocol {
   static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
 
   static final RpcMethod WRITE = new RpcMethod("blob.write", true);
-  static final RpcMethod READ = new RpcMethod("blob.read", true);
-  static final RpcMethod READ_SMALL = new RpcMethod("blob.read_small", false);
-  static final RpcMethod STAT = new RpcMethod("blob.stat", false);
+  static final RpcMethod READ = new RpcMethod("blob.read", true).withRelay();
+  static final RpcMethod READ_SMALL = new RpcMethod("blob.read_small", false).withRelay();
+  static final RpcMethod STAT = new RpcMethod("blob.stat", false).withRelay();
   static final RpcMethod LIST = new RpcMethod("blob.list", true);
   static final RpcMethod DELETE = new RpcMethod("blob.delete", false);
-  static final RpcMethod REPLICATE = new RpcMethod("blob.replicate", false);
+  static final RpcMethod REPLICATE = new RpcMethod("blob.replicate", false).withRelay();
   static final RpcMethod START_REPAIR = new RpcMethod("blob.start_repair", false);
 
   private static final Pattern PATH_SEGMENT = Pattern.compile("[\\w=-][\\w=.-]{0,199}");
@@ -64,6 +64,10 @@ final class BlobProtocol {
 
   record StatRequest(List<String> paths, boolean verifiesChecksums) {}
 
+  /** Asks a node to copy an object. An urgent copy does not yield to queries. */
+  record FetchRequest(String path, boolean isUrgent) {}
+
+  /** {@code availableBytes} is the space that repair may use. */
   record StatResponse(List<ReplicaState> states, long availableBytes) {}
 
   record ObjectList(List<ObjectInfo> objects) {}

@@ -1,5 +1,6 @@
 package io.loglake.blob;
 
+import io.loglake.blob.BlobProtocol.FetchRequest;
 import io.loglake.blob.BlobProtocol.ObjectList;
 import io.loglake.blob.BlobProtocol.ReadRequest;
 import io.loglake.blob.BlobProtocol.ReplicaState;
@@ -49,12 +50,12 @@ public final class BlobService implements AutoCloseable {
       Setting.ofDuration(
           "blob.repair_delay",
           "1m",
-          "How long a node is down or draining before its replicas are rebuilt elsewhere.");
+          "How long a node is down or draining before its replicas are rebuilt elsewhere. While over a fifth of the blob nodes are down, objects with two live replicas wait 15 times as long.");
   public static final Setting<Long> REPAIR_RATE =
       Setting.ofBytes(
           "blob.repair_rate",
           "24MiB",
-          "Bytes per second that a node fetches for repair and rebalancing.");
+          "Bytes per second that a node fetches for repair and rebalancing while scans are fast; see `query.target_latency`. Objects with one replica left have the same rate again.");
   public static final Setting<Duration> SCRUB_INTERVAL =
       Setting.ofDuration(
           "blob.scrub_interval",
@@ -103,6 +104,7 @@ public final class BlobService implements AutoCloseable {
     fetcher =
         new ReplicaFetcher(
             context,
+            membership,
             store,
             new BlobObjectStore(
                 membership, client, server.getAddress(), context.meterRegistry(), "repair"));
@@ -173,7 +175,7 @@ public final class BlobService implements AutoCloseable {
     server.registerHandler(
         BlobProtocol.REPLICATE,
         bytes -> {
-          Arrays.stream(Json.decode(bytes, String[].class)).forEach(fetcher::enqueueFetch);
+          Arrays.stream(Json.decode(bytes, FetchRequest[].class)).forEach(fetcher::enqueueFetch);
           return CompletableFuture.completedFuture(Json.encode(true));
         });
     server.registerHandler(
@@ -189,7 +191,7 @@ public final class BlobService implements AutoCloseable {
     for (String path : request.paths()) {
       states.add(request.verifiesChecksums() ? store.confirmReplica(path) : store.getState(path));
     }
-    return Json.encode(new StatResponse(states, store.getAvailableBytes()));
+    return Json.encode(new StatResponse(states, store.getAvailableRepairBytes()));
   }
 
   private CompletableFuture<byte[]> handleWrite(byte[] bytes) {
@@ -212,6 +214,18 @@ public final class BlobService implements AutoCloseable {
               }
             })
         .copy();
+  }
+
+  /**
+   * Serves a read of a client in this process. Like a remote call, it fails only through its
+   * future.
+   */
+  CompletableFuture<byte[]> readLocally(byte[] bytes) {
+    ReadRequest request = ReadRequest.decode(bytes);
+    return submitTask(
+        request.priority() == ReadPriority.LOOKUP ? lookupPool : readPool,
+        request.priority().ordinal(),
+        () -> store.readRanges(request));
   }
 
   private CompletableFuture<byte[]> handleRead(byte[] bytes) {
@@ -240,7 +254,8 @@ public final class BlobService implements AutoCloseable {
     try {
       pool.execute(task);
     } catch (java.util.concurrent.RejectedExecutionException exception) {
-      throw new LogLakeException(ErrorCode.UNAVAILABLE, "The blob service is stopping", exception);
+      return CompletableFuture.failedFuture(
+          new LogLakeException(ErrorCode.UNAVAILABLE, "The blob service is stopping", exception));
     }
     return task.result();
   }

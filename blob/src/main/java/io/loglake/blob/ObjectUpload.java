@@ -41,20 +41,20 @@ final class ObjectUpload {
   }
 
   /**
-   * Blocks until the object is durable on three nodes, or on two if no third healthy node accepts
-   * it.
+   * Blocks until the object is durable on all its target nodes, or on two if no further healthy
+   * node accepts it.
    */
   void writeReplicas() throws InterruptedException {
-    int requiredCount = Math.clamp(placement.getReplicaCount(), 1, MIN_REPLICA_COUNT);
+    int requiredCount = Math.clamp(placement.getReplicaCount(path), 1, MIN_REPLICA_COUNT);
     int pendingCount = 0;
     int writtenCount = 0;
     while (true) {
-      while (writtenCount + pendingCount < Placement.REPLICA_COUNT
+      while (writtenCount + pendingCount < placement.getReplicaCount(path)
           && startReplica(
               node -> node.state() == NodeInfo.State.UP && !peers.getPeer(node).isSuspect())) {
         pendingCount++;
       }
-      while (writtenCount + pendingCount < Placement.REPLICA_COUNT
+      while (writtenCount + pendingCount < placement.getReplicaCount(path)
           && startReplica(node -> node.state() != NodeInfo.State.DOWN)) {
         pendingCount++;
       }
@@ -99,9 +99,8 @@ final class ObjectUpload {
   private boolean startReplica(Predicate<NodeInfo> isEligible) {
     Optional<NodeInfo> next =
         placement
-            .selectNodes(
+            .selectTargets(
                 path,
-                Placement.REPLICA_COUNT,
                 node ->
                     !failuresByNodeId.containsKey(node.nodeId())
                         && (startedNodeIds.contains(node.nodeId()) || isEligible.test(node)))

@@ -3,12 +3,14 @@ package io.loglake.blob;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.RateLimiter;
+import io.loglake.blob.BlobProtocol.FetchRequest;
 import io.loglake.blob.BlobProtocol.ReplicaState;
 import io.loglake.blob.BlobProtocol.StatRequest;
 import io.loglake.blob.BlobProtocol.StatResponse;
 import io.loglake.core.BackgroundThreads;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.AbsenceTracker;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.storage.ObjectStore.ObjectInfo;
@@ -59,17 +61,18 @@ final class RepairCoordinator implements AutoCloseable {
   private final ReplicaFetcher fetcher;
   private final RpcClient client;
   private final Duration repairInterval;
-  private final Duration repairDelay;
+  private final AbsenceTracker absences;
   private final RateLimiter scrubLimiter;
   private final ScheduledExecutorService executor =
       Executors.newScheduledThreadPool(2, BackgroundThreads.createFactory("blob-repair-"));
   private final AtomicBoolean isPassRequested = new AtomicBoolean(true);
   private final AtomicLong unsettledObjectCount = new AtomicLong();
-  private final Map<String, Long> absentSinceNanos = new HashMap<>();
+
   private final Set<String> changedNodeIds = new HashSet<>();
   private Set<String> unsettledPaths = Set.of();
   private List<NodeInfo> lastNodes = List.of();
   private Set<String> excludedNodeIds = Set.of();
+  private Set<String> overdueNodeIds = Set.of();
   private Set<String> knownCorruptPaths = Set.of();
   private boolean hasNotifiedPeers;
   private long earliestPassNanos = System.nanoTime();
@@ -88,7 +91,7 @@ final class RepairCoordinator implements AutoCloseable {
     this.fetcher = fetcher;
     this.client = client;
     repairInterval = context.settings().get(BlobService.REPAIR_INTERVAL);
-    repairDelay = context.settings().get(BlobService.REPAIR_DELAY);
+    absences = new AbsenceTracker(context.settings().get(BlobService.REPAIR_DELAY));
     scrubLimiter = RateLimiter.create((double) context.settings().get(BlobService.SCRUB_RATE));
     context.meterRegistry().gauge("loglake.blob.unsettled.objects", unsettledObjectCount);
   }
@@ -131,7 +134,7 @@ final class RepairCoordinator implements AutoCloseable {
     for (ObjectInfo object : objects) {
       try {
         if (store.verifyReplica(object.path(), scrubLimiter::acquire) == ReplicaState.CORRUPT) {
-          fetcher.enqueueFetch(object.path());
+          fetcher.enqueueFetch(new FetchRequest(object.path(), true));
         }
       } catch (IOException | LogLakeException exception) {
         if (executor.isShutdown()) {
@@ -159,7 +162,7 @@ final class RepairCoordinator implements AutoCloseable {
       return;
     }
     knownCorruptPaths = corruptPaths;
-    corruptPaths.forEach(fetcher::enqueueFetch);
+    corruptPaths.forEach(path -> fetcher.enqueueFetch(new FetchRequest(path, true)));
     List<ObjectInfo> objects =
         store.listObjects("").stream()
             .filter(object -> isFullPass || isCheckDue(object.path()))
@@ -186,9 +189,8 @@ final class RepairCoordinator implements AutoCloseable {
   private boolean isCheckDue(String path) {
     return unsettledPaths.contains(path)
         || placement
-            .selectNodes(
+            .selectNearbyNodes(
                 path,
-                BlobObjectStore.NEARBY_NODE_COUNT,
                 node ->
                     !excludedNodeIds.contains(node.nodeId())
                         || changedNodeIds.contains(node.nodeId()))
@@ -201,19 +203,10 @@ final class RepairCoordinator implements AutoCloseable {
    */
   private void refreshMembership() {
     List<NodeInfo> nodes = placement.getNodes();
-    long nowNanos = System.nanoTime();
-    Set<String> absentIds =
-        nodes.stream()
-            .filter(node -> node.state() != NodeInfo.State.UP)
-            .map(NodeInfo::nodeId)
-            .collect(Collectors.toSet());
-    absentSinceNanos.keySet().retainAll(absentIds);
-    absentIds.forEach(nodeId -> absentSinceNanos.putIfAbsent(nodeId, nowNanos));
-    Set<String> excludedIds =
-        absentSinceNanos.entrySet().stream()
-            .filter(entry -> nowNanos - entry.getValue() >= repairDelay.toNanos())
-            .map(Map.Entry::getKey)
-            .collect(Collectors.toSet());
+    absences.updateNodes(nodes, System.nanoTime());
+    Set<String> excludedIds = absences.getReplacedNodeIds();
+    changedNodeIds.addAll(Sets.symmetricDifference(absences.getOverdueNodeIds(), overdueNodeIds));
+    overdueNodeIds = absences.getOverdueNodeIds();
     changedNodeIds.addAll(Sets.symmetricDifference(excludedIds, excludedNodeIds));
     if (!nodes.equals(lastNodes)) {
       Set<String> nodeIds = nodes.stream().map(NodeInfo::nodeId).collect(Collectors.toSet());
@@ -253,13 +246,18 @@ final class RepairCoordinator implements AutoCloseable {
       this.object = object;
     }
 
+    /** During an outage, an object waits for its nodes to return only while it has two others. */
     void selectTargets() {
-      targets =
-          placement.selectNodes(
-              object.path(),
-              Placement.REPLICA_COUNT,
-              node ->
-                  !excludedNodeIds.contains(node.nodeId()) && !fullNodeIds.contains(node.nodeId()));
+      targets = selectTargetsWithout(excludedNodeIds);
+      if (targets.stream().filter(node -> node.state() != NodeInfo.State.DOWN).count() < 2) {
+        targets = selectTargetsWithout(overdueNodeIds);
+      }
+    }
+
+    private List<NodeInfo> selectTargetsWithout(Set<String> nodeIds) {
+      return placement.selectTargets(
+          object.path(),
+          node -> !nodeIds.contains(node.nodeId()) && !fullNodeIds.contains(node.nodeId()));
     }
   }
 
@@ -270,7 +268,7 @@ final class RepairCoordinator implements AutoCloseable {
     for (List<ObjectCheck> remaining = checks; !remaining.isEmpty(); ) {
       remaining = fetchStates(remaining);
     }
-    Map<NodeInfo, List<String>> pathsToFetch = new HashMap<>();
+    Map<NodeInfo, List<FetchRequest>> fetchesByNode = new HashMap<>();
     List<String> unsettled = new ArrayList<>();
     for (ObjectCheck check : checks) {
       String path = check.object.path();
@@ -279,16 +277,26 @@ final class RepairCoordinator implements AutoCloseable {
         continue;
       }
       int presentCount = 0;
+      // Only the copy that gives an object its second replica is urgent.
+      boolean isUrgent =
+          check.statesByNodeId.entrySet().stream()
+              .noneMatch(
+                  entry ->
+                      entry.getValue() == ReplicaState.PRESENT
+                          && !entry.getKey().equals(context.nodeId()));
       boolean isSettled = true;
       for (NodeInfo target : check.targets) {
         ReplicaState state = check.statesByNodeId.get(target.nodeId());
         presentCount += state == ReplicaState.PRESENT ? 1 : 0;
         isSettled &= state == ReplicaState.PRESENT || target.state() != NodeInfo.State.UP;
         if (state == ReplicaState.MISSING && target.state() == NodeInfo.State.UP) {
-          pathsToFetch.computeIfAbsent(target, _ -> new ArrayList<>()).add(path);
+          fetchesByNode
+              .computeIfAbsent(target, _ -> new ArrayList<>())
+              .add(new FetchRequest(path, isUrgent));
+          isUrgent = false;
         }
       }
-      if (presentCount >= Placement.REPLICA_COUNT
+      if (presentCount >= Math.max(Placement.REPLICA_COUNT, check.targets.size())
           && check.targets.stream().noneMatch(node -> node.nodeId().equals(context.nodeId()))) {
         store.evictReplica(path, () -> areReplicasIntact(path, check.targets));
         isSettled = store.getState(path) == ReplicaState.MISSING;
@@ -297,9 +305,10 @@ final class RepairCoordinator implements AutoCloseable {
         unsettled.add(path);
       }
     }
-    pathsToFetch.forEach(
-        (node, paths) -> {
-          var _ = BlobProtocol.callJson(client, node, BlobProtocol.REPLICATE, paths, Boolean.class);
+    fetchesByNode.forEach(
+        (node, fetches) -> {
+          var _ =
+              BlobProtocol.callJson(client, node, BlobProtocol.REPLICATE, fetches, Boolean.class);
         });
     return unsettled;
   }

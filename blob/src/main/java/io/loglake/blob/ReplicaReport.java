@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * The result of verifying every checksum of an object's replicas.
  *
- * @param expectedCount three, or the number of registered blob nodes if that is lower
+ * @param expectedCount the number of replicas that the object should have
  */
 public record ReplicaReport(
     String path,

@@ -10,6 +10,7 @@ import io.loglake.blob.BlobProtocol.WritePart;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.storage.ByteRange;
+import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.storage.ObjectStore.ObjectInfo;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -39,6 +40,8 @@ import org.slf4j.LoggerFactory;
 final class ReplicaStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaStore.class);
   private static final Duration UPLOAD_TIMEOUT = BlobProtocol.CALL_TIMEOUT.multipliedBy(2);
+
+  private static final double INGEST_RESERVE_SHARE = 0.15;
 
   private final Path objectDirectory;
   private final Path uploadDirectory;
@@ -92,6 +95,12 @@ final class ReplicaStore {
         - reservedBytes;
   }
 
+  /** Like {@link #getAvailableBytes}, but for a copy, which must leave space for new objects. */
+  long getAvailableRepairBytes() {
+    long availableBytes = getAvailableBytes();
+    return availableBytes - (long) (INGEST_RESERVE_SHARE * (usedBytes.get() + availableBytes));
+  }
+
   /** Appends a part to its upload. After the last part, the replica is durable and visible. */
   void writePart(WritePart part) throws IOException {
     Path target = resolvePath(part.path());
@@ -129,7 +138,10 @@ final class ReplicaStore {
 
   private void startUpload(WritePart part, Path uploadFile) throws IOException {
     synchronized (uploads) {
-      long availableBytes = getAvailableBytes();
+      long availableBytes =
+          part.path().startsWith(ObjectStore.CATALOG_PREFIX)
+              ? objectDirectory.toFile().getUsableSpace()
+              : getAvailableBytes();
       if (part.sizeBytes() > availableBytes) {
         throw new LogLakeException(
             ErrorCode.DISK_FULL,

@@ -1,5 +1,8 @@
 package io.loglake.blob;
 
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.Membership;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
@@ -15,8 +18,11 @@ import java.time.Clock;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /**
@@ -46,8 +52,21 @@ final class BlobCluster implements AutoCloseable {
               "1GiB",
               "blob.min_free_space",
               "0"));
+  final Map<String, String> properties = new ConcurrentHashMap<>();
+  private final Membership membership =
+      new Membership() {
+        @Override
+        public List<NodeInfo> getNodes() {
+          return nodes;
+        }
+
+        @Override
+        public Optional<String> findPropertyValue(String key) {
+          return Optional.ofNullable(properties.get(key));
+        }
+      };
   final MeterRegistry meterRegistry = new SimpleMeterRegistry();
-  final BlobObjectStore store = new BlobObjectStore(() -> nodes, client, "", meterRegistry);
+  final BlobObjectStore store = new BlobObjectStore(membership, client, "", meterRegistry);
 
   BlobCluster(Path directory) {
     this.directory = directory;
@@ -70,7 +89,7 @@ final class BlobCluster implements AutoCloseable {
             Clock.systemUTC(),
             new SimpleMeterRegistry());
     runningNodes.put(
-        index, new RunningNode(server, BlobService.start(context, () -> nodes, server, client)));
+        index, new RunningNode(server, BlobService.start(context, membership, server, client)));
     registerNode(index, server.getAddress(), NodeInfo.State.UP);
   }
 
@@ -79,6 +98,20 @@ final class BlobCluster implements AutoCloseable {
     RunningNode node = runningNodes.remove(index);
     node.server().close();
     node.service().close();
+  }
+
+  /** Returns a client in the process of a node, whose calls over the network all fail. */
+  BlobObjectStore createDisconnectedClient(int index) {
+    BlobObjectStore localStore =
+        new BlobObjectStore(
+            membership,
+            (_, _, _, _) ->
+                CompletableFuture.failedFuture(
+                    new LogLakeException(ErrorCode.UNAVAILABLE, "No network")),
+            getServer(index).getAddress(),
+            meterRegistry);
+    localStore.attachLocalService(runningNodes.get(index).service());
+    return localStore;
   }
 
   NettyRpcServer getServer(int index) {
@@ -93,7 +126,13 @@ final class BlobCluster implements AutoCloseable {
     registeredNodes.put(
         index,
         new NodeInfo(
-            "blob-" + index, Set.of(Role.BLOB), "zone-" + index % 3, address, 1, state, Map.of()));
+            "blob-" + index,
+            Set.of(Role.BLOB, Role.QUERY),
+            "zone-" + index % 3,
+            address,
+            1,
+            state,
+            Map.of()));
     nodes = List.copyOf(registeredNodes.values());
   }
 

@@ -7,10 +7,14 @@ import com.google.common.io.MoreFiles;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.BackgroundSlowdown;
+import io.loglake.core.cluster.BucketRing;
 import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.storage.BucketPaths;
 import io.loglake.core.storage.ByteRange;
 import io.loglake.core.storage.ObjectStore.ObjectInfo;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
+import io.loglake.core.table.BucketRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +29,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -307,6 +312,120 @@ class BlobServiceTest {
     expectedObjects.remove("a");
     writeObject("b", 2 * MIB);
     assertAllReadable();
+  }
+
+  @Test
+  void acceptsCatalogBackupOnFullDisks() {
+    cluster.settings.put("blob.max_size", "1");
+    cluster.startNodes(3);
+    assertFails(() -> writeObject("a", MIB), ErrorCode.DISK_FULL);
+    writeObject("catalog-backups/a", MIB);
+    assertAllReadable();
+  }
+
+  @Test
+  void refusesQuorumListingWithoutMajority() {
+    cluster.startNodes(3);
+    writeObject("a", 100);
+    cluster.stopNode(0);
+    assertThat(Futures.await(cluster.store.listObjectsFromQuorum(""))).hasSize(1);
+    cluster.stopNode(1);
+    assertFails(
+        () -> Futures.await(cluster.store.listObjectsFromQuorum("")), ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void readsReplicasOfItsOwnProcessWithoutTheNetwork() {
+    cluster.startNodes(3);
+    byte[] content = writeObject("a", 2 * MIB);
+    assertThat(Futures.await(cluster.createDisconnectedClient(1).readObject("a")))
+        .isEqualTo(content);
+  }
+
+  @Test
+  void movesFilesOfABucketRangeWhenTheStoredRingChanges() throws Exception {
+    cluster.startNodes(9);
+    String path = BucketPaths.addBuckets("t/a.parquet", new BucketRange(10_240, 11_264));
+    writeObject(path, 1000);
+    assertThat(cluster.listHolders(path)).containsExactly(0, 1, 2);
+
+    cluster.properties.put(
+        BucketRing.BLOB_RING_PROPERTY,
+        BucketRing.create(
+                IntStream.range(6, 9)
+                    .mapToObj(
+                        index -> new BucketRing.Member("blob-" + index, "zone-" + index % 3, 1))
+                    .toList())
+            .encode());
+    assertAllReadable();
+    waitUntil(() -> cluster.listHolders(path).equals(List.of(6, 7, 8)));
+  }
+
+  @Test
+  void keepsManifestsReadableWithAnyMinorityDown() {
+    cluster.startNodes(7);
+    IntStream.range(0, 60).forEach(index -> writeObject("t/" + index + ".manifest", 100));
+    takeNodesDown(0, 1, 2);
+    assertAllReadable();
+  }
+
+  @Test
+  void repairsOnlyObjectsWithOneReplicaDuringAnOutage() throws Exception {
+    cluster.settings.put("blob.repair_delay", "2s");
+    cluster.startNodes(9);
+    writeObjects("t", 60);
+    takeNodesDown(0, 3, 6, 1);
+    Map<Integer, List<String>> pathsByReplicaCount =
+        expectedObjects.keySet().stream()
+            .collect(Collectors.groupingBy(path -> cluster.listHolders(path).size()));
+
+    waitUntil(
+        () ->
+            pathsByReplicaCount.get(1).stream()
+                .allMatch(path -> cluster.listHolders(path).size() == 3));
+    assertThat(pathsByReplicaCount.get(2)).allMatch(path -> cluster.listHolders(path).size() == 2);
+  }
+
+  @Test
+  void copiesAnObjectWithOneReplicaBeforeOthers() throws Exception {
+    cluster.settings.put("blob.repair_rate", "8KiB");
+    cluster.properties.put(BackgroundSlowdown.PROPERTY, "8");
+    cluster.startNodes(3);
+    writeObjects("t", 60);
+    for (int index = 0; index < 60; index++) {
+      Files.delete(cluster.getReplicaFile(index % 2, "t/" + index));
+    }
+    waitUntil(() -> countReplicas(0) >= 32 && countReplicas(1) >= 32);
+    writeObject("last", 1000);
+    Files.delete(cluster.getReplicaFile(0, "last"));
+    Files.delete(cluster.getReplicaFile(1, "last"));
+
+    waitUntil(() -> cluster.listHolders("last").size() >= 2);
+    assertThat(List.of(countReplicas(0), countReplicas(1))).allMatch(count -> count < 55);
+  }
+
+  @Test
+  void leavesSpaceForNewObjectsWhenRepairing() throws Exception {
+    cluster.settings.put("blob.max_size", "1000KiB");
+    cluster.startNodes(6);
+    IntStream.range(0, 120).forEach(index -> writeObject("t/" + index, 10 << 10));
+    takeNodesDown(0, 3, 4);
+    waitUntil(() -> IntStream.of(1, 2, 5).allMatch(node -> countReplicas(node) >= 84));
+    Thread.sleep(1000);
+
+    writeObject("new", 120 << 10);
+    assertThat(cluster.listHolders("new")).hasSize(3);
+  }
+
+  private void takeNodesDown(int... nodes) {
+    IntStream.of(nodes).forEach(cluster::stopNode);
+    IntStream.of(nodes).forEach(node -> cluster.setState(node, NodeInfo.State.DOWN));
+  }
+
+  private long countReplicas(int node) {
+    return expectedObjects.keySet().stream()
+        .filter(path -> Files.exists(cluster.getReplicaFile(node, path)))
+        .count();
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.loglake.catalog;
 
+import io.loglake.catalog.Catalog.ColumnDefinition;
+import io.loglake.catalog.Catalog.Property;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
@@ -8,6 +10,7 @@ import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TableChange.Operation;
 import io.loglake.core.table.TableDefinition;
+import io.loglake.core.type.DataType;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +40,12 @@ abstract class AbstractCatalog implements Catalog {
   /** Returns once the local replica holds every commit acknowledged before this call. */
   abstract void synchronizeReplica();
 
+  /** As {@link #synchronizeReplica}; throws {@code UNAVAILABLE} if the catalog is suspended. */
+  void synchronizeActiveReplica() {
+    synchronizeReplica();
+    state.getHeader().checkNotSuspended();
+  }
+
   /** Waits briefly for a snapshot that is on its way to the local replica. */
   void awaitDelivery(long snapshotId) {}
 
@@ -50,7 +59,7 @@ abstract class AbstractCatalog implements Catalog {
 
   @Override
   public CatalogSnapshot openLatestSnapshot() {
-    synchronizeReplica();
+    synchronizeActiveReplica();
     return openLocalSnapshot();
   }
 
@@ -68,8 +77,9 @@ abstract class AbstractCatalog implements Catalog {
     if (snapshotId > state.getLatestSnapshot().snapshotId()) {
       awaitDelivery(snapshotId);
     }
-    if (snapshotId > state.getLatestSnapshot().snapshotId()) {
-      synchronizeReplica();
+    if (snapshotId > state.getLatestSnapshot().snapshotId()
+        || state.getHeader().suspension() != null) {
+      synchronizeActiveReplica();
       long latestId = state.getLatestSnapshot().snapshotId();
       if (snapshotId > latestId) {
         throw new LogLakeException(
@@ -113,6 +123,11 @@ abstract class AbstractCatalog implements Catalog {
   }
 
   @Override
+  public void alterColumnType(String tableName, String columnName, DataType type) {
+    submitCommand(new Command.AlterColumnType(tableName, columnName, type));
+  }
+
+  @Override
   public void setTableOptions(String tableName, Map<String, String> options) {
     submitCommand(new Command.SetTableOptions(tableName, options));
   }
@@ -120,6 +135,55 @@ abstract class AbstractCatalog implements Catalog {
   @Override
   public void dropTable(String tableName) {
     submitCommand(new Command.DropTable(tableName));
+  }
+
+  @Override
+  public void renameTable(String tableName, String newName) {
+    submitCommand(new Command.RenameTable(tableName, newName));
+  }
+
+  @Override
+  public void renameColumn(String tableName, String columnName, String newName) {
+    submitCommand(new Command.RenameColumn(tableName, columnName, newName));
+  }
+
+  @Override
+  public void dropColumn(String tableName, String columnName) {
+    submitCommand(new Command.DropColumn(tableName, columnName));
+  }
+
+  @Override
+  public long restoreTable(String tableName, long snapshotId) {
+    return submitCommand(new Command.RestoreTable(tableName, snapshotId)).snapshotId();
+  }
+
+  @Override
+  public long reserveId() {
+    return submitCommand(new Command.ReserveId()).snapshotId();
+  }
+
+  @Override
+  public CommitResult changeFiles(List<FileChange> changes) {
+    return submitCommand(new Command.ChangeFiles(changes.stream().map(this::createUpdate).toList()))
+        .toCommitResult();
+  }
+
+  private TableUpdate createUpdate(FileChange change) {
+    long tableId = change.table().tableId();
+    return new TableUpdate(
+        tableId,
+        change.operation(),
+        change.operation() == Operation.CREATE ? change.table() : null,
+        change.addedFiles(),
+        locateFiles(tableId, change.removedFiles()),
+        change.addedRejectedFiles(),
+        change.removedRejectedFiles(),
+        Map.of());
+  }
+
+  @Override
+  public long getFirstRetainedSnapshotId() {
+    return state.getHeader().firstRetainedSnapshotId();
   }
 
   @Override
@@ -190,7 +254,8 @@ abstract class AbstractCatalog implements Catalog {
 
   @Override
   public long getBackupSnapshotId() {
-    return state.getHeader().backupSnapshotId();
+    CatalogState.Header header = state.getHeader();
+    return header.suspension() == null ? header.backupSnapshotId() : 0;
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.loglake.core.type.DataType;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +33,9 @@ public interface Catalog extends Membership {
   List<SnapshotSummary> listSnapshots();
 
   /**
-   * Calls {@code listener} in commit order after the local replica applies a change. It must not
-   * block. A replica that reloads its state reports one ALTER or DROP per table instead of the
-   * commits that it missed.
+   * Calls {@code listener} in commit order after the local replica applies a change. A statement
+   * may see the change first, and a listener that blocks delays the others. A replica that reloads
+   * its state reports one ALTER or DROP per table instead of the commits that it missed.
    */
   void addChangeListener(Consumer<TableChange> listener);
 
@@ -47,9 +48,36 @@ public interface Catalog extends Membership {
 
   void addColumn(String tableName, ColumnDefinition column);
 
+  /** Changes a column between TIMESTAMP and TIMESTAMPTZ, which store the same values. */
+  void alterColumnType(String tableName, String columnName, DataType type);
+
   void setTableOptions(String tableName, Map<String, String> options);
 
+  /** The table keeps its id and its topic. */
+  void renameTable(String tableName, String newName);
+
+  void renameColumn(String tableName, String columnName, String newName);
+
+  void dropColumn(String tableName, String columnName);
+
   void dropTable(String tableName);
+
+  /**
+   * Gives a table the files that it had at a retained snapshot. Its definition and its source
+   * positions stay. Returns the id of the new snapshot.
+   */
+  long restoreTable(String tableName, long snapshotId);
+
+  /** Returns a positive number that no other call returns and that no table has as its id. */
+  long reserveId();
+
+  /**
+   * Commits {@code changes}, each of another table, as one snapshot if all removed files are live.
+   */
+  CommitResult changeFiles(List<FileChange> changes);
+
+  /** Returns the id of the oldest snapshot that has not expired in the local replica. */
+  long getFirstRetainedSnapshotId();
 
   /** Returns a unique object path for a new file of a table. Only such paths can be committed. */
   String allocateFilePath(long tableId);
@@ -116,14 +144,37 @@ public interface Catalog extends Membership {
    */
   boolean compareAndSetProperty(String key, long expectedVersion, @Nullable String value);
 
+  @Override
+  default Optional<String> findPropertyValue(String key) {
+    return Optional.ofNullable(getProperties(key).get(key)).map(Property::value);
+  }
+
   /** A column of a DDL statement. */
-  record ColumnDefinition(String name, DataType type, boolean nullable) {}
+  record ColumnDefinition(String name, DataType type, boolean nullable, @Nullable String path) {
+    public ColumnDefinition(String name, DataType type, boolean nullable) {
+      this(name, type, nullable, null);
+    }
+  }
+
+  /**
+   * What a transaction changes in the files of one table.
+   *
+   * @param operation INSERT, DELETE, TRUNCATE, or CREATE with a table id from {@link #reserveId}
+   */
+  record FileChange(
+      TableDefinition table,
+      TableChange.Operation operation,
+      List<DataFile> removedFiles,
+      List<DataFile> addedFiles,
+      List<DataFile> removedRejectedFiles,
+      List<DataFile> addedRejectedFiles) {}
 
   /** A replicated value, such as a user, a partition assignment or a shard layout. */
   record Property(long version, String value) {}
 
   /** A row of {@code system.snapshots}. Counts are the table's totals after the commit. */
   record SnapshotSummary(
+      long tableId,
       String tableName,
       long snapshotId,
       long committedAtMillis,

@@ -7,7 +7,8 @@ import io.loglake.catalog.OpenSnapshots.Usage;
 import io.loglake.core.Futures;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.TableChange;
-import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -22,7 +23,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Expires snapshots and deletes the objects that no snapshot can use again. Every decision follows
  * from committed state and stays true later, so a deposed leader that still runs does no harm. Any
- * failure to read that state throws before anything is deleted.
+ * failure to read that state throws before anything is deleted. So does the ownership check, which
+ * runs after the objects are chosen: a later owner starts from a backup that uses none of them.
  */
 final class GarbageCollector {
   private static final Logger LOGGER = LoggerFactory.getLogger(GarbageCollector.class);
@@ -31,12 +33,17 @@ final class GarbageCollector {
   private final CatalogState state;
   private final ObjectStore objectStore;
   private final Function<Command, CommandResult> submitter;
+  private final StoreOwnership ownership;
 
   GarbageCollector(
-      CatalogState state, ObjectStore objectStore, Function<Command, CommandResult> submitter) {
+      CatalogState state,
+      ObjectStore objectStore,
+      Function<Command, CommandResult> submitter,
+      StoreOwnership ownership) {
     this.state = state;
     this.objectStore = objectStore;
     this.submitter = submitter;
+    this.ownership = ownership;
   }
 
   /**
@@ -73,19 +80,20 @@ final class GarbageCollector {
     if (firstStoredId <= header.firstStoredSnapshotId()) {
       return 0;
     }
-    List<String> paths = new ArrayList<>();
+    Set<String> paths = new LinkedHashSet<>();
     List<SnapshotState> snapshots = history.snapshots();
     for (int index = 1;
         index < snapshots.size() && snapshots.get(index).snapshotId() <= firstStoredId;
         index++) {
       visitRemovedPaths(snapshots.get(index - 1), snapshots.get(index), paths::add);
     }
+    visitRestoredPaths(snapshots, firstStoredId, paths::remove);
     // Committing first keeps every stored snapshot readable. After a crash here the objects are
     // orphans.
     return submitter
             .apply(new Command.AdvanceHeader(header.catalogId(), 0, firstStoredId, 0, 0))
             .isApplied()
-        ? deleteObjects(paths)
+        ? deleteObjects(List.copyOf(paths))
         : 0;
   }
 
@@ -96,6 +104,11 @@ final class GarbageCollector {
   int collectOrphans() {
     History history = state.getHistory();
     Header header = history.header();
+    if (header.backupPath() == null) {
+      // The newest backup may be a late one of the previous owner, with files that are unknown
+      // here.
+      return 0;
+    }
     Set<String> orphans =
         Futures.await(objectStore.listObjects(ObjectPaths.getTablePrefix(header.storageId())))
             .stream()
@@ -125,13 +138,39 @@ final class GarbageCollector {
         commit.settlement().manifests().forEach(manifest -> orphans.remove(manifest.path()));
       }
     }
+    visitRestoredPaths(history.snapshots(), 0, orphans::remove);
     return deleteObjects(List.copyOf(orphans));
+  }
+
+  /**
+   * A RESTORE makes objects live again that an earlier commit removed. This visits the objects of
+   * each restored table at its RESTORE, or at {@code firstStoredId} if that is later.
+   */
+  private static void visitRestoredPaths(
+      List<SnapshotState> snapshots, long firstStoredId, Consumer<String> consumer) {
+    Set<Long> restoredTableIds = new HashSet<>();
+    for (SnapshotState snapshot : snapshots.subList(1, snapshots.size())) {
+      Objects.requireNonNull(snapshot.commit()).updates().stream()
+          .filter(update -> update.operation() == TableChange.Operation.RESTORE)
+          .forEach(update -> restoredTableIds.add(update.tableId()));
+      if (snapshot.snapshotId() >= firstStoredId) {
+        restoredTableIds.stream()
+            .map(snapshot.tables()::get)
+            .filter(Objects::nonNull)
+            .forEach(table -> table.visitObjectPaths(consumer));
+        restoredTableIds.clear();
+      }
+    }
   }
 
   private static void visitRemovedPaths(
       SnapshotState before, SnapshotState after, Consumer<String> consumer) {
     for (TableUpdate update : Objects.requireNonNull(after.commit()).updates()) {
-      if (update.operation() == TableChange.Operation.DROP) {
+      if (Set.of(
+              TableChange.Operation.DROP,
+              TableChange.Operation.TRUNCATE,
+              TableChange.Operation.RESTORE)
+          .contains(update.operation())) {
         before.getTable(update.tableId()).visitObjectPaths(consumer);
         continue;
       }
@@ -147,6 +186,9 @@ final class GarbageCollector {
 
   /** An object whose deletion fails is found again as an orphan. */
   private int deleteObjects(List<String> paths) {
+    if (!paths.isEmpty()) {
+      ownership.checkOwnership();
+    }
     int deletedCount = 0;
     for (List<String> group : Lists.partition(paths, CONCURRENT_DELETE_COUNT)) {
       List<CompletableFuture<Integer>> deletions =

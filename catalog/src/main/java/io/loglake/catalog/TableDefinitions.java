@@ -1,11 +1,14 @@
 package io.loglake.catalog;
 
+import com.google.common.collect.ImmutableMap;
 import io.loglake.catalog.Catalog.ColumnDefinition;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.FieldPath;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
+import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,9 +19,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Validates DDL and derives table definitions from it. */
-final class TableDefinitions {
+public final class TableDefinitions {
   private static final int MAX_COLUMN_COUNT = 1600;
   private static final int MAX_NAME_LENGTH = 255;
   private static final Set<TypeKind> BUCKET_KEY_TYPES =
@@ -32,11 +37,13 @@ final class TableDefinitions {
           TableOptions.TIME_COLUMN,
           TableOptions.PARTITION_BY,
           TableOptions.BUCKET_BY,
+          TableOptions.SOURCE,
           TableOptions.KAFKA_TOPIC);
+  private static final String DROPPED_NAME_PREFIX = "_dropped_column_";
 
   private TableDefinitions() {}
 
-  static TableDefinition createTable(
+  public static TableDefinition createTable(
       long tableId, String name, List<ColumnDefinition> definitions, Map<String, String> options) {
     validateName("table", name);
     TableOptions.parse(name, options);
@@ -76,7 +83,7 @@ final class TableDefinitions {
         tableId, name, schema, Collections.unmodifiableMap(new TreeMap<>(options)));
   }
 
-  static TableDefinition addColumn(TableDefinition table, ColumnDefinition definition) {
+  public static TableDefinition addColumn(TableDefinition table, ColumnDefinition definition) {
     TableSchema schema = table.schema();
     List<Column> columns = new ArrayList<>(schema.columns());
     insertColumn(columns, definition);
@@ -86,6 +93,138 @@ final class TableDefinitions {
           "Added column \"%s\" cannot be NOT NULL, because it is NULL in earlier rows"
               .formatted(definition.name()));
     }
+    return replaceColumns(table, columns);
+  }
+
+  public static TableDefinition alterColumnType(TableDefinition table, String name, DataType type) {
+    Column column = getColumn(table, name);
+    if (column.isHidden()
+        || column.type().kind() != TypeKind.TIMESTAMP
+        || type.kind() != TypeKind.TIMESTAMP) {
+      throw new LogLakeException(
+          ErrorCode.FEATURE_NOT_SUPPORTED,
+          "Only a declared column can change its type, between TIMESTAMP and TIMESTAMPTZ: column=%s, type=%s, newType=%s"
+              .formatted(name, column.type(), type));
+    }
+    return replaceColumn(
+        table,
+        new Column(
+            column.fieldId(),
+            name,
+            type,
+            column.nullable(),
+            column.path(),
+            column.formerNames(),
+            false));
+  }
+
+  /** The default topic is named after the table, so it becomes an explicit option. */
+  public static TableDefinition renameTable(TableDefinition table, String newName) {
+    validateName("table", newName);
+    Map<String, String> options = new TreeMap<>(table.options());
+    if (TableOptions.parse(table).hasTopic()) {
+      options.putIfAbsent(TableOptions.KAFKA_TOPIC, table.name());
+    }
+    return new TableDefinition(
+        table.tableId(), newName, table.schema(), Collections.unmodifiableMap(options));
+  }
+
+  public static TableDefinition renameColumn(TableDefinition table, String name, String newName) {
+    Column column = getDeclaredColumn(table, name);
+    validateNewColumnName(table.schema().columns(), newName);
+    List<String> formerNames =
+        Stream.concat(column.formerNames().stream(), Stream.of(name))
+            .filter(formerName -> !formerName.equals(newName))
+            .toList();
+    TableSchema schema =
+        replaceColumn(
+                table,
+                new Column(
+                    column.fieldId(),
+                    newName,
+                    column.type(),
+                    column.nullable(),
+                    column.path(),
+                    formerNames,
+                    false))
+            .schema();
+    Map<String, String> options = new TreeMap<>(table.options());
+    listFieldIdsByOption(schema)
+        .forEach(
+            (key, fieldIds) ->
+                options.replace(
+                    key,
+                    fieldIds.stream()
+                        .map(fieldId -> schema.getColumn(fieldId).name())
+                        .collect(Collectors.joining(","))));
+    return new TableDefinition(
+        table.tableId(), table.name(), schema, Collections.unmodifiableMap(options));
+  }
+
+  public static TableDefinition dropColumn(TableDefinition table, String name) {
+    Column column = getDeclaredColumn(table, name);
+    listFieldIdsByOption(table.schema())
+        .forEach(
+            (key, fieldIds) -> {
+              if (fieldIds.contains(column.fieldId())) {
+                throw new LogLakeException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "Column \"%s\" cannot be dropped, because the table option %s names it"
+                        .formatted(name, key));
+              }
+            });
+    if (table.schema().columns().stream().filter(other -> !other.isHidden()).count() == 1) {
+      throw new LogLakeException(
+          ErrorCode.FEATURE_NOT_SUPPORTED,
+          "Column \"%s\" cannot be dropped, because a table needs at least one column"
+              .formatted(name));
+    }
+    String hiddenName = DROPPED_NAME_PREFIX + column.fieldId();
+    validateNewColumnName(table.schema().columns(), hiddenName);
+    return replaceColumn(
+        table,
+        new Column(column.fieldId(), hiddenName, column.type(), true, null, List.of(), true));
+  }
+
+  private static Map<String, List<Integer>> listFieldIdsByOption(TableSchema schema) {
+    return ImmutableMap.of(
+        TableOptions.TIME_COLUMN,
+        List.of(schema.timeFieldId()),
+        TableOptions.BUCKET_BY,
+        List.of(schema.bucketFieldId()),
+        TableOptions.PARTITION_BY,
+        schema.partitionFieldIds());
+  }
+
+  private static Column getColumn(TableDefinition table, String name) {
+    return table.schema().columns().stream()
+        .filter(column -> column.name().equals(name) && !column.isDropped())
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new LogLakeException(
+                    ErrorCode.UNDEFINED_COLUMN, "Column \"%s\" does not exist".formatted(name)));
+  }
+
+  /** Returns the column called {@code name}, or throws if there is none or it is hidden. */
+  public static Column getDeclaredColumn(TableDefinition table, String name) {
+    Column column = getColumn(table, name);
+    if (column.isHidden()) {
+      throw new LogLakeException(
+          ErrorCode.FEATURE_NOT_SUPPORTED,
+          "System column \"%s\" cannot be changed".formatted(name));
+    }
+    return column;
+  }
+
+  private static TableDefinition replaceColumn(TableDefinition table, Column column) {
+    List<Column> columns = new ArrayList<>(table.schema().columns());
+    columns.set(table.schema().getColumnIndex(column.fieldId()), column);
+    return replaceColumns(table, columns);
+  }
+
+  private static TableDefinition replaceColumns(TableDefinition table, List<Column> columns) {
+    TableSchema schema = table.schema();
     return new TableDefinition(
         table.tableId(),
         table.name(),
@@ -97,10 +236,16 @@ final class TableDefinitions {
         table.options());
   }
 
-  static TableDefinition setOptions(TableDefinition table, Map<String, String> changes) {
+  public static TableDefinition setOptions(TableDefinition table, Map<String, String> changes) {
     Map<String, String> options = new TreeMap<>(table.options());
     options.putAll(changes);
     TableOptions.parse(table.name(), options);
+    if (changes.get(TableOptions.KAFKA_START) instanceof String start
+        && !start.equalsIgnoreCase("earliest")) {
+      throw new LogLakeException(
+          ErrorCode.FEATURE_NOT_SUPPORTED,
+          "Table option kafka_start cannot change after CREATE TABLE, except to 'earliest'");
+    }
     for (String key : IMMUTABLE_OPTIONS) {
       if (!Objects.equals(options.get(key), table.options().get(key))) {
         throw new LogLakeException(
@@ -115,10 +260,10 @@ final class TableDefinitions {
   /** Inserts a user column before the hidden columns. */
   private static void insertColumn(List<Column> columns, ColumnDefinition definition) {
     String name = definition.name();
-    validateName("column", name);
-    if (columns.stream().anyMatch(column -> column.name().equals(name))) {
-      throw new LogLakeException(
-          ErrorCode.DUPLICATE_COLUMN, "Column \"%s\" already exists".formatted(name));
+    validateNewColumnName(columns, name);
+    String path = definition.path();
+    if (path != null) {
+      FieldPath.parse(path);
     }
     if (RESULT_ONLY_TYPES.contains(definition.type().kind())) {
       throw new LogLakeException(
@@ -137,7 +282,18 @@ final class TableDefinitions {
             Column.FIRST_USER_FIELD_ID + index * Column.FIELD_ID_STEP,
             name,
             definition.type(),
-            definition.nullable()));
+            definition.nullable(),
+            path == null ? null : FieldPath.addRoot(path),
+            List.of(),
+            false));
+  }
+
+  private static void validateNewColumnName(List<Column> columns, String name) {
+    validateName("column", name);
+    if (columns.stream().anyMatch(column -> column.name().equals(name))) {
+      throw new LogLakeException(
+          ErrorCode.DUPLICATE_COLUMN, "Column \"%s\" already exists".formatted(name));
+    }
   }
 
   private static int resolveFieldId(

@@ -1,5 +1,6 @@
 package io.loglake.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
@@ -28,6 +29,7 @@ import java.util.stream.Stream;
 final class TableState implements TableSnapshot {
   private final TableDefinition definition;
   private final long version;
+  private final long erasureVersion;
   private final long rowCount;
   private final long fileCount;
   private final FileTree inlineFiles;
@@ -43,6 +45,7 @@ final class TableState implements TableSnapshot {
   record Image(
       TableDefinition definition,
       long version,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long erasureVersion,
       long rowCount,
       long fileCount,
       List<DataFile> inlineFiles,
@@ -53,6 +56,7 @@ final class TableState implements TableSnapshot {
   private TableState(
       TableDefinition definition,
       long version,
+      long erasureVersion,
       long rowCount,
       long fileCount,
       FileTree inlineFiles,
@@ -62,6 +66,7 @@ final class TableState implements TableSnapshot {
       ManifestStore manifestStore) {
     this.definition = definition;
     this.version = version;
+    this.erasureVersion = erasureVersion;
     this.rowCount = rowCount;
     this.fileCount = fileCount;
     this.inlineFiles = inlineFiles;
@@ -73,13 +78,14 @@ final class TableState implements TableSnapshot {
 
   static TableState createEmpty(TableDefinition definition, ManifestStore manifestStore) {
     return new TableState(
-        definition, 0, 0, 0, FileTree.EMPTY, Map.of(), FileTree.EMPTY, Map.of(), manifestStore);
+        definition, 0, 0, 0, 0, FileTree.EMPTY, Map.of(), FileTree.EMPTY, Map.of(), manifestStore);
   }
 
   static TableState fromImage(Image image, ManifestStore manifestStore) {
     return new TableState(
         image.definition(),
         image.version(),
+        image.erasureVersion(),
         image.rowCount(),
         image.fileCount(),
         FileTree.EMPTY.update(image.inlineFiles(), List.of()),
@@ -93,6 +99,7 @@ final class TableState implements TableSnapshot {
     return new Image(
         definition,
         version,
+        erasureVersion,
         rowCount,
         fileCount,
         inlineFiles.listFiles(),
@@ -102,6 +109,31 @@ final class TableState implements TableSnapshot {
   }
 
   TableState applyUpdate(long snapshotId, TableUpdate update) {
+    TableState base =
+        switch (update.operation()) {
+          case TRUNCATE -> withFilesOf(createEmpty(definition, manifestStore));
+          case RESTORE ->
+              withFilesOf(fromImage(Objects.requireNonNull(update.restoredState()), manifestStore));
+          default -> this;
+        };
+    return base.applyListedChanges(snapshotId, update);
+  }
+
+  private TableState withFilesOf(TableState other) {
+    return new TableState(
+        definition,
+        version,
+        erasureVersion,
+        other.rowCount,
+        other.fileCount,
+        other.inlineFiles,
+        other.manifests,
+        other.rejectedFiles,
+        positions,
+        manifestStore);
+  }
+
+  private TableState applyListedChanges(long snapshotId, TableUpdate update) {
     List<DataFile> removedInlineFiles = new ArrayList<>();
     Map<String, List<Integer>> removedEntries = new HashMap<>();
     long newRowCount = rowCount + update.addedFiles().stream().mapToLong(DataFile::rowCount).sum();
@@ -137,6 +169,7 @@ final class TableState implements TableSnapshot {
     return new TableState(
         Objects.requireNonNullElse(update.definition(), definition),
         snapshotId,
+        update.operation().erasesRows() ? snapshotId : erasureVersion,
         newRowCount,
         fileCount + update.addedFiles().size() - update.removedFiles().size(),
         inlineFiles.update(update.addedFiles(), removedInlineFiles),
@@ -160,6 +193,7 @@ final class TableState implements TableSnapshot {
     return new TableState(
         definition,
         version,
+        erasureVersion,
         rowCount,
         fileCount,
         inlineFiles.update(List.of(), findInlineFiles(settlement.paths())),
@@ -250,6 +284,11 @@ final class TableState implements TableSnapshot {
   }
 
   @Override
+  public long getErasureVersion() {
+    return erasureVersion;
+  }
+
+  @Override
   public long getRowCount() {
     return rowCount;
   }
@@ -257,7 +296,11 @@ final class TableState implements TableSnapshot {
   @Override
   public List<DataFile> findFiles(BucketRange buckets, TimeRange times) {
     List<DataFile> result = new ArrayList<>();
-    visitSettledFiles(buckets, times, result::add);
+    if (times.equals(TimeRange.ALL) && !buckets.equals(BucketRange.ALL) && !manifests.isEmpty()) {
+      result.addAll(manifestStore.listFiles(definition.tableId(), manifests, buckets));
+    } else {
+      visitSettledFiles(buckets, times, result::add);
+    }
     inlineFiles.collectFiles(buckets, times, result);
     return result;
   }
@@ -284,15 +327,6 @@ final class TableState implements TableSnapshot {
                 manifest ->
                     manifest.buckets().overlaps(buckets) && manifest.times().overlaps(times))
             .toList(),
-        (manifest, files) -> {
-          for (int index = 0; index < files.size(); index++) {
-            DataFile file = files.get(index);
-            if (file.buckets().overlaps(buckets)
-                && file.times().overlaps(times)
-                && manifest.isLive(index)) {
-              consumer.accept(file);
-            }
-          }
-        });
+        (manifest, files) -> manifest.visitLiveFiles(files, buckets, times, consumer));
   }
 }

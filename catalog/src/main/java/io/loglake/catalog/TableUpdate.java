@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param definition the new definition, with CREATE and ALTER
  * @param positions the source positions that advance; with ALTER and no definition, all positions
+ * @param restoredState with RESTORE, the earlier state, which a replica may not have
  */
 record TableUpdate(
     long tableId,
@@ -23,7 +24,30 @@ record TableUpdate(
     List<RemovedFile> removedFiles,
     List<DataFile> addedRejectedFiles,
     List<DataFile> removedRejectedFiles,
-    Map<Integer, SourcePosition> positions) {
+    Map<Integer, SourcePosition> positions,
+    TableState.@Nullable Image restoredState) {
+
+  TableUpdate(
+      long tableId,
+      Operation operation,
+      @Nullable TableDefinition definition,
+      List<DataFile> addedFiles,
+      List<RemovedFile> removedFiles,
+      List<DataFile> addedRejectedFiles,
+      List<DataFile> removedRejectedFiles,
+      Map<Integer, SourcePosition> positions) {
+    this(
+        tableId,
+        operation,
+        definition,
+        addedFiles,
+        removedFiles,
+        addedRejectedFiles,
+        removedRejectedFiles,
+        positions,
+        null);
+  }
+
   /** A file to remove, and its manifest entry if it is settled. */
   record RemovedFile(DataFile file, @Nullable String manifestPath, int manifestIndex) {}
 
@@ -37,6 +61,19 @@ record TableUpdate(
         List.of(),
         List.of(),
         Map.of());
+  }
+
+  static TableUpdate createForRestore(TableState earlier) {
+    return new TableUpdate(
+        earlier.getDefinition().tableId(),
+        Operation.RESTORE,
+        null,
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        Map.of(),
+        earlier.toImage());
   }
 
   TableChange toChange(long snapshotId) {

@@ -2,6 +2,7 @@ package io.loglake.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.loglake.catalog.Catalog.SnapshotSummary;
 import io.loglake.catalog.CatalogStateMachine.Request;
 import io.loglake.catalog.Checkpoint.SourceRange;
 import io.loglake.core.ErrorCode;
@@ -12,10 +13,13 @@ import io.loglake.core.cluster.Role;
 import io.loglake.core.storage.ByteRange;
 import io.loglake.core.storage.MemoryObjectStore;
 import io.loglake.core.storage.ObjectStore;
+import io.loglake.core.storage.ObjectStore.ObjectInfo;
+import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Buckets;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.SourcePosition;
+import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TableChange.Operation;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TimeRange;
@@ -46,7 +50,8 @@ final class CatalogSimulation {
 
   private final Random random;
   private final MemoryObjectStore objects = new MemoryObjectStore();
-  private final ObjectStore faultyStore = new FaultyStore();
+  private final ObjectStore faultyStore =
+      new InterleavingStore(new FaultyStore(), this::interleaveSteps);
   private final ManifestStore manifestStore =
       new ManifestStore(() -> faultyStore, 0, Runnable::run);
   private final CatalogStateMachine leader = new CatalogStateMachine(manifestStore);
@@ -65,6 +70,10 @@ final class CatalogSimulation {
   private long checkedSnapshotId;
   private int nestingDepth;
   private boolean hasFaults;
+  private boolean removesRows;
+  private final Map<Long, Set<Row>> expectedRowsByVersion = new HashMap<>();
+  private final Map<String, Row> deletedRowsByOutputPath = new HashMap<>();
+  private Set<Row> expectedRows = Set.of();
 
   private record Row(int partition, long offset) {}
 
@@ -76,11 +85,87 @@ final class CatalogSimulation {
     this.eventCounts = eventCounts;
   }
 
+  /** Adds DELETE, TRUNCATE and RESTORE. */
+  CatalogSimulation enableRowRemoval() {
+    removesRows = true;
+    state.addChangeListener(this::updateExpectedRows);
+    return this;
+  }
+
+  private void updateExpectedRows(TableChange change) {
+    Set<Row> rows = new HashSet<>(expectedRows);
+    switch (change.operation()) {
+      case APPEND -> change.addedFiles().forEach(file -> rows.addAll(rowsByPath.get(file.path())));
+      case DELETE ->
+          rows.remove(deletedRowsByOutputPath.get(change.addedFiles().getFirst().path()));
+      case CREATE, TRUNCATE -> rows.clear();
+      case RESTORE -> {
+        rows.clear();
+        rows.addAll(
+            expectedRowsByVersion.get(
+                state.getLatestSnapshot().commit().updates().getFirst().restoredState().version()));
+      }
+      default -> {}
+    }
+    countEvent(change.operation().name());
+    expectedRows = rows;
+    expectedRowsByVersion.put(change.snapshotId(), rows);
+  }
+
+  private void removeRows(Node node) {
+    TableState table = node.state.getLatestSnapshot().findTable("events").orElse(null);
+    if (table == null) {
+      return;
+    }
+    long tableId = table.getDefinition().tableId();
+    switch (random.nextInt(6)) {
+      case 0 ->
+          node.changeFiles(
+              List.of(
+                  new Catalog.FileChange(
+                      table.getDefinition(),
+                      Operation.TRUNCATE,
+                      List.of(),
+                      List.of(),
+                      List.of(),
+                      List.of())));
+      case 1, 2 ->
+          node.submitRequest(
+              new Request(
+                  ObjectPaths.createRandomId(random),
+                  new Command.RestoreTable(
+                      "events", state.getLatestSnapshot().snapshotId() - random.nextInt(8))));
+      default ->
+          table.findFiles(BucketRange.ALL, TimeRange.ALL).stream()
+              .filter(file -> file.rowCount() > 1 && random.nextBoolean())
+              .findFirst()
+              .ifPresent(
+                  input -> {
+                    List<Row> rows = rowsByPath.get(input.path());
+                    DataFile output =
+                        writeFile(node, tableId, input.level(), rows.subList(1, rows.size()));
+                    deletedRowsByOutputPath.put(output.path(), rows.getFirst());
+                    pendingCommits.add(
+                        () ->
+                            node.changeFiles(
+                                List.of(
+                                    new Catalog.FileChange(
+                                        table.getDefinition(),
+                                        Operation.DELETE,
+                                        List.of(input),
+                                        List.of(output),
+                                        List.of(),
+                                        List.of()))));
+                  });
+    }
+  }
+
   /** Returns the final sequence number and snapshot id, which the seed determines. */
   List<Long> run() {
     submitAsLeader(new Command.Initialize("simulated"));
     IntStream.range(0, 3).forEach(index -> nodes.add(new Node("node" + index)));
     TestTables.createTable(nodes.getFirst(), "events");
+    submitAsLeader(new Command.RecordBackup("simulated", 1, "backup"));
     hasFaults = true;
     for (int step = 0; step < STEP_COUNT; step++) {
       runStep();
@@ -95,7 +180,7 @@ final class CatalogSimulation {
     Node node = pick(nodes);
     nestingDepth++;
     try {
-      switch (random.nextInt(28)) {
+      switch (random.nextInt(removesRows ? 31 : 28)) {
         case 0, 1, 2, 3 -> prepareCheckpoint(node);
         case 4, 5 -> prepareCompaction(node);
         case 6, 7, 8, 9, 10, 11 -> {
@@ -117,6 +202,7 @@ final class CatalogSimulation {
         case 23 -> new FileSettler(state, this::submitAsLeader, 4, random).settleFiles();
         case 24 -> acquireLease(node);
         case 25, 26 -> advanceTime();
+        case 28, 29, 30 -> removeRows(node);
         default -> runRareEvent(node);
       }
     } catch (LogLakeException exception) {
@@ -323,7 +409,7 @@ final class CatalogSimulation {
 
   /** Retention is 0, so only the nodes' reports protect their snapshots. */
   private void collectGarbage() {
-    var collector = new GarbageCollector(state, faultyStore, this::submitAsLeader);
+    var collector = createCollector();
     OpenSnapshots.Usage usage = nodeTracker.getUsage(state);
     interleaveSteps();
     collector.expireSnapshots(nowMillis, Long.MAX_VALUE, usage);
@@ -331,10 +417,15 @@ final class CatalogSimulation {
   }
 
   private void collectOrphans() {
-    eventCounts.merge(
-        "deleted orphan",
-        new GarbageCollector(state, faultyStore, this::submitAsLeader).collectOrphans(),
-        Integer::sum);
+    eventCounts.merge("deleted orphan", createCollector().collectOrphans(), Integer::sum);
+  }
+
+  private GarbageCollector createCollector() {
+    return new GarbageCollector(
+        state,
+        faultyStore,
+        this::submitAsLeader,
+        new StoreOwnership(leader, faultyStore, this::submitAsLeader, random));
   }
 
   private CommandResult submitAsLeader(Command command) {
@@ -403,10 +494,12 @@ final class CatalogSimulation {
     }
     checkCondition(
         rows.size() == table.getRowCount()
-            && rows.size()
-                == table.getSourcePositions().values().stream()
-                    .mapToLong(SourcePosition::nextOffset)
-                    .sum(),
+            && (removesRows
+                ? rows.equals(expectedRowsByVersion.get(table.getVersion()))
+                : rows.size()
+                    == table.getSourcePositions().values().stream()
+                        .mapToLong(SourcePosition::nextOffset)
+                        .sum()),
         "A row is lost");
     List<String> paths = new ArrayList<>();
     table.visitObjectPaths(paths::add);
@@ -527,24 +620,21 @@ final class CatalogSimulation {
     }
   }
 
-  /**
-   * Fails calls, omits listed objects, and lets other actors run around writes, listings and
-   * deletions.
-   */
+  /** Fails calls and omits listed objects. */
   private final class FaultyStore implements ObjectStore {
     @Override
     public CompletableFuture<Void> writeObject(String path, byte[] content) {
-      return runInterleaved(() -> objects.writeObject(path, content));
+      return runOrFail(() -> objects.writeObject(path, content));
     }
 
     @Override
     public CompletableFuture<Void> deleteObject(String path) {
-      return runInterleaved(() -> objects.deleteObject(path));
+      return runOrFail(() -> objects.deleteObject(path));
     }
 
     @Override
     public CompletableFuture<byte[]> readObject(String path) {
-      return drawFault() ? CompletableFuture.failedFuture(createFault()) : objects.readObject(path);
+      return runOrFail(() -> objects.readObject(path));
     }
 
     @Override
@@ -555,7 +645,7 @@ final class CatalogSimulation {
 
     @Override
     public CompletableFuture<List<ObjectInfo>> listObjects(String prefix) {
-      return runInterleaved(
+      return runOrFail(
           () ->
               objects
                   .listObjects(prefix)
@@ -567,12 +657,8 @@ final class CatalogSimulation {
                               .toList()));
     }
 
-    private <T> CompletableFuture<T> runInterleaved(Supplier<CompletableFuture<T>> operation) {
-      interleaveSteps();
-      CompletableFuture<T> result =
-          drawFault() ? CompletableFuture.failedFuture(createFault()) : operation.get();
-      interleaveSteps();
-      return result;
+    private <T> CompletableFuture<T> runOrFail(Supplier<CompletableFuture<T>> operation) {
+      return drawFault() ? CompletableFuture.failedFuture(createFault()) : operation.get();
     }
   }
 }

@@ -8,6 +8,9 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.BackgroundSlowdown;
+import io.loglake.core.storage.BucketPaths;
+import io.loglake.core.storage.ByteRange;
 import io.loglake.core.storage.MemoryObjectStore;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.BucketRange;
@@ -19,6 +22,7 @@ import io.loglake.format.EncodedFile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 
@@ -31,7 +35,7 @@ final class CompactionJob {
   private final ObjectStore store;
   private final TaskDispatcher dispatcher;
   private final long targetFileBytes;
-  private final FileSet.Key key;
+  private final MergeCandidates.Key key;
   private final TableSchema schema;
   private final JobPlan plan;
 
@@ -40,7 +44,7 @@ final class CompactionJob {
       ObjectStore store,
       TaskDispatcher dispatcher,
       long targetFileBytes,
-      FileSet.Key key,
+      MergeCandidates.Key key,
       TableSchema schema,
       JobPlan plan) {
     this.catalog = catalog;
@@ -61,6 +65,7 @@ final class CompactionJob {
         plan.inputs().stream()
             .filter(file -> !RetentionPolicy.isFullyExpired(file, plan.expiryMillis()))
             .toList();
+    checkReachable(readFiles);
     List<MergeTask.Result> results =
         runTasks(
             isMerge
@@ -71,24 +76,38 @@ final class CompactionJob {
     outputs.addAll(
         mergeReturnedFiles(
             results.stream().flatMap(result -> result.returnedFiles().stream()).toList()));
-    verifySum(
-        "rowCount",
-        readFiles,
-        outputs,
-        DataFile::rowCount,
-        results.stream().mapToLong(MergeTask.Result::expiredRowCount).sum());
-    verifySum(
-        "rowChecksum",
-        readFiles,
-        outputs,
-        DataFile::rowChecksum,
-        results.stream().mapToLong(MergeTask.Result::expiredChecksum).sum());
+    verifyRewrite(key.tableId(), readFiles, outputs, results);
     if (!isMerge && !isRetentionUnchanged()) {
       return new CommitResult.Conflict("The retention option changed: tableId=" + key.tableId());
     }
     return key.isRejected()
         ? catalog.replaceRejectedFiles(key.tableId(), plan.operation(), plan.inputs(), outputs)
         : catalog.replaceFiles(key.tableId(), plan.operation(), plan.inputs(), outputs);
+  }
+
+  /**
+   * Fails with the paths of all unreachable {@code files}. A task would find only one of them for
+   * each attempt, so the other files might never merge.
+   */
+  private void checkReachable(List<DataFile> files) {
+    List<String> paths =
+        files.stream()
+            .map(
+                file ->
+                    store
+                        .readRanges(
+                            file.path(),
+                            List.of(new ByteRange(0, 1)),
+                            ObjectStore.ReadPriority.BACKGROUND)
+                        .handle((_, failure) -> Optional.ofNullable(failure).map(_ -> file.path())))
+            .toList()
+            .stream()
+            .flatMap(read -> Futures.await(read).stream())
+            .toList();
+    if (!paths.isEmpty()) {
+      throw new LogLakeException(
+          ErrorCode.UNAVAILABLE, "Input files are unreachable: paths=" + paths);
+    }
   }
 
   /**
@@ -131,7 +150,8 @@ final class CompactionJob {
                     targetFileBytes,
                     Long.MIN_VALUE,
                     mainTimes,
-                    parts.size() > 1))
+                    parts.size() > 1,
+                    null))
         .filter(task -> !task.inputs().isEmpty())
         .toList();
   }
@@ -146,13 +166,21 @@ final class CompactionJob {
         targetFileBytes,
         plan.expiryMillis(),
         new TimeRange(plan.expiryMillis(), Long.MAX_VALUE),
-        false);
+        false,
+        null);
   }
 
   private List<MergeTask.Result> runTasks(List<MergeTask> tasks) {
-    List<CompletableFuture<byte[]>> responses =
-        tasks.stream().map(task -> dispatcher.submitTask(task, plan.isUrgent())).toList();
+    List<CompletableFuture<byte[]>> responses = new ArrayList<>();
     try {
+      for (MergeTask task : tasks) {
+        int awaitedIndex =
+            responses.size() - plan.getMaxRunningTaskCount(BackgroundSlowdown.readFactor(catalog));
+        if (awaitedIndex >= 0) {
+          Futures.await(responses.get(awaitedIndex));
+        }
+        responses.add(dispatcher.submitTask(task, plan.isUrgent()));
+      }
       return responses.stream()
           .map(response -> Json.decode(Futures.await(response), MergeTask.Result.class))
           .toList();
@@ -180,30 +208,51 @@ final class CompactionJob {
             targetFileBytes,
             Long.MIN_VALUE,
             TimeRange.ALL,
-            false);
+            false,
+            null);
     return new MergeRunner(
             task,
             returnedStore,
             store,
-            () -> catalog.allocateFilePath(key.tableId()),
+            () -> BucketPaths.addBuckets(catalog.allocateFilePath(key.tableId()), BucketRange.ALL),
             Thread.currentThread()::isInterrupted)
         .runTask()
         .storedFiles();
   }
 
-  private void verifySum(
+  /** Throws unless {@code outputs} and the rows that the tasks dropped add up to {@code inputs}. */
+  static void verifyRewrite(
+      long tableId, List<DataFile> inputs, List<DataFile> outputs, List<MergeTask.Result> results) {
+    verifySum(
+        tableId,
+        "rowCount",
+        inputs,
+        outputs,
+        DataFile::rowCount,
+        results.stream().mapToLong(MergeTask.Result::droppedRowCount).sum());
+    verifySum(
+        tableId,
+        "rowChecksum",
+        inputs,
+        outputs,
+        DataFile::rowChecksum,
+        results.stream().mapToLong(MergeTask.Result::droppedChecksum).sum());
+  }
+
+  private static void verifySum(
+      long tableId,
       String name,
       List<DataFile> inputs,
       List<DataFile> outputs,
       ToLongFunction<DataFile> value,
-      long expiredSum) {
+      long droppedSum) {
     long expected = inputs.stream().mapToLong(value).sum();
-    long actual = outputs.stream().mapToLong(value).sum() + expiredSum;
+    long actual = outputs.stream().mapToLong(value).sum() + droppedSum;
     if (actual != expected) {
       throw new LogLakeException(
           ErrorCode.DATA_CORRUPTED,
           "Rewritten files differ from their inputs in %s: tableId=%d, expected=%d, actual=%d"
-              .formatted(name, key.tableId(), expected, actual));
+              .formatted(name, tableId, expected, actual));
     }
   }
 }

@@ -1,11 +1,13 @@
 package io.loglake.compaction;
 
+import com.google.common.base.Ascii;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.CommitResult;
 import io.loglake.catalog.TableOptions;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.BackgroundSlowdown;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.DataFile;
@@ -40,6 +42,7 @@ import org.slf4j.LoggerFactory;
 final class CompactionPlanner implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(CompactionPlanner.class);
   private static final Duration RETENTION_INTERVAL = Duration.ofSeconds(10);
+  private static final int MAX_LOGGED_CAUSE_LENGTH = 1000;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(3);
 
   /** The delay of a file that an error names, so that it does not hold back the other inputs. */
@@ -51,13 +54,14 @@ final class CompactionPlanner implements AutoCloseable {
   private final ObjectStore store;
   private final TaskDispatcher dispatcher;
   private final CompactionPolicy policy;
+  private final FileReservations reservations;
 
   private final ExecutorService jobThreads =
       Executors.newThreadPerTaskExecutor(
           Thread.ofPlatform().daemon().name("compaction-job-", 0).factory());
   private final Queue<TableChange> changes = new ConcurrentLinkedQueue<>();
-  private final Map<FileSet.Key, FileSet> fileSets = new HashMap<>();
-  private final Map<FileSet.Key, Long> nextRetentionCheckMillis = new HashMap<>();
+  private final Map<MergeCandidates.Key, MergeCandidates> fileSets = new HashMap<>();
+  private final Map<MergeCandidates.Key, Long> nextRetentionCheckMillis = new HashMap<>();
   private final List<RunningJob> jobs = new ArrayList<>();
 
   /**
@@ -69,7 +73,7 @@ final class CompactionPlanner implements AutoCloseable {
   private volatile double maxDebt;
 
   private record RunningJob(
-      FileSet.Key key, FileSet files, JobPlan plan, Future<CommitResult> result) {}
+      MergeCandidates.Key key, MergeCandidates files, JobPlan plan, Future<CommitResult> result) {}
 
   CompactionPlanner(
       NodeContext context,
@@ -87,6 +91,11 @@ final class CompactionPlanner implements AutoCloseable {
     this.monotonicMillis = monotonicMillis;
     dispatcher = new TaskDispatcher(catalog, client);
     policy = new CompactionPolicy(settings);
+    reservations = new FileReservations(monotonicMillis);
+  }
+
+  FileReservations getReservations() {
+    return reservations;
   }
 
   double getMaxDebt() {
@@ -106,7 +115,8 @@ final class CompactionPlanner implements AutoCloseable {
     long nowMillis = monotonicMillis.getAsLong();
     jobs.removeIf(job -> collectJob(job, nowMillis));
     for (TableChange change = changes.poll(); change != null; change = changes.poll()) {
-      if (fileSets.get(new FileSet.Key(change.tableId(), false)) instanceof FileSet files) {
+      if (fileSets.get(new MergeCandidates.Key(change.tableId(), false))
+          instanceof MergeCandidates files) {
         files.applyChange(change, nowMillis);
       }
     }
@@ -126,10 +136,10 @@ final class CompactionPlanner implements AutoCloseable {
               tableId,
               DebtPublisher.computeDebt(
                   settings,
-                  planFileSet(table, new FileSet.Key(tableId, false), slotCount, nowMillis)
+                  planFileSet(table, new MergeCandidates.Key(tableId, false), slotCount, nowMillis)
                       .listLevel0Files(),
                   slotCount));
-          planFileSet(table, new FileSet.Key(tableId, true), slotCount, nowMillis);
+          planFileSet(table, new MergeCandidates.Key(tableId, true), slotCount, nowMillis);
         } catch (LogLakeException exception) {
           LOGGER.warn(
               "Cannot plan compaction: table={}, cause={}",
@@ -142,8 +152,11 @@ final class CompactionPlanner implements AutoCloseable {
     DebtPublisher.publishDebts(catalog, debts);
   }
 
-  private FileSet planFileSet(TableSnapshot table, FileSet.Key key, int slotCount, long nowMillis) {
-    FileSet files = fileSets.computeIfAbsent(key, _ -> new FileSet(policy::isCandidate, nowMillis));
+  private MergeCandidates planFileSet(
+      TableSnapshot table, MergeCandidates.Key key, int slotCount, long nowMillis) {
+    MergeCandidates files =
+        fileSets.computeIfAbsent(
+            key, _ -> new MergeCandidates(policy::isCandidate, reservations, nowMillis));
     if (files.getVersion() < 0 || (key.isRejected() && files.getVersion() != table.getVersion())) {
       files.reloadFiles(key.findFiles(table, TimeRange.ALL), table.getVersion(), nowMillis);
     }
@@ -170,11 +183,14 @@ final class CompactionPlanner implements AutoCloseable {
    * starts.
    */
   private void startJobs(
-      FileSet.Key key,
+      MergeCandidates.Key key,
       boolean isUrgent,
       int slotCount,
       Supplier<Optional<JobPlan>> planner,
       Consumer<JobPlan> starter) {
+    int slowdownFactor = isUrgent ? 1 : BackgroundSlowdown.readFactor(catalog);
+    // Slowed jobs queue no tasks, so that each commits within the upload timeout.
+    long maxTaskCount = slowdownFactor == 1 ? 2L * slotCount : slotCount / 2;
     while (true) {
       List<RunningJob> peers =
           jobs.stream()
@@ -185,11 +201,15 @@ final class CompactionPlanner implements AutoCloseable {
               .toList();
       long taskCount =
           peers.stream()
-              .mapToLong(job -> job.plan.estimateTaskCount(settings.targetFileBytes()))
+              .mapToLong(
+                  job ->
+                      Math.min(
+                          job.plan.estimateTaskCount(settings.targetFileBytes()),
+                          job.plan.getMaxRunningTaskCount(slowdownFactor)))
               .sum();
       // A second job fills the slots while the first waits for its slowest task.
       boolean isFull =
-          taskCount >= 2L * slotCount
+          taskCount >= maxTaskCount
               && peers.stream().filter(job -> job.key.equals(key)).count() >= (isUrgent ? 2 : 1);
       Optional<JobPlan> plan = isFull ? Optional.empty() : planner.get();
       if (plan.isEmpty()) {
@@ -200,7 +220,7 @@ final class CompactionPlanner implements AutoCloseable {
   }
 
   private Optional<JobPlan> planRetention(
-      TableSnapshot table, FileSet.Key key, FileSet files, long nowMillis) {
+      TableSnapshot table, MergeCandidates.Key key, MergeCandidates files, long nowMillis) {
     Duration retention = TableOptions.parse(table.getDefinition()).retention();
     if (retention == null || nowMillis < nextRetentionCheckMillis.getOrDefault(key, nowMillis)) {
       return Optional.empty();
@@ -224,7 +244,8 @@ final class CompactionPlanner implements AutoCloseable {
         : Optional.of(JobPlan.createRetention(inputs, retention, expiryMillis));
   }
 
-  private void startJob(FileSet.Key key, TableSchema schema, FileSet files, JobPlan plan) {
+  private void startJob(
+      MergeCandidates.Key key, TableSchema schema, MergeCandidates files, JobPlan plan) {
     files.acquireFiles(plan.inputs());
     jobs.add(
         new RunningJob(
@@ -277,7 +298,7 @@ final class CompactionPlanner implements AutoCloseable {
           job.key.tableId(),
           job.plan.operation(),
           job.plan.inputs().size(),
-          problem);
+          Ascii.truncate(problem, MAX_LOGGED_CAUSE_LENGTH, "..."));
     }
     return true;
   }

@@ -11,6 +11,7 @@ import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -30,6 +31,7 @@ public final class CompactionService implements AutoCloseable {
   private static final String LEASE_NAME = "compaction";
   private static final Duration LEASE_DURATION = Duration.ofSeconds(20);
   private static final Duration LEASE_INTERVAL = Duration.ofSeconds(6);
+  private static final Duration PEER_CLOCK_INTERVAL = Duration.ofSeconds(1);
   private static final Duration PLANNING_INTERVAL = Duration.ofMillis(500);
   private static final LongSupplier MONOTONIC_MILLIS =
       () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
@@ -39,13 +41,14 @@ public final class CompactionService implements AutoCloseable {
   private final MergeWorker worker;
   private final Supplier<CompactionPlanner> plannerFactory;
 
-  /** Two threads, so that the lease is renewed while the planner loads manifests. */
+  /** One thread per step, so that the lease is renewed while the planner loads manifests. */
   private final ScheduledExecutorService scheduler =
       Executors.newScheduledThreadPool(
-          2, Thread.ofPlatform().daemon().name("compaction-planner-", 0).factory());
+          3, Thread.ofPlatform().daemon().name("compaction-planner-", 0).factory());
 
   private volatile @Nullable CompactionPlanner planner;
   private volatile boolean holdsLease;
+  private volatile long peerMillis;
 
   private CompactionService(
       NodeContext context, Catalog catalog, ObjectStore store, RpcClient client) {
@@ -63,13 +66,20 @@ public final class CompactionService implements AutoCloseable {
                 store,
                 client,
                 MONOTONIC_MILLIS,
-                retentionClock::readMillis);
+                () -> Math.min(retentionClock.readMillis(), peerMillis));
   }
 
   public static CompactionService start(
       NodeContext context, Catalog catalog, ObjectStore store, RpcServer server, RpcClient client) {
     CompactionService service = new CompactionService(context, catalog, store, client);
     server.registerHandler(MergeWorker.MERGE, service.worker::handleRequest);
+    server.registerHandler(
+        FileReservations.RESERVE,
+        request ->
+            CompletableFuture.completedFuture(
+                service.planner instanceof CompactionPlanner current
+                    ? current.getReservations().handleRequest(request)
+                    : FileReservations.createEmptyReply()));
     if (context.settings().get(CompactionSettings.ENABLED)) {
       catalog.addChangeListener(
           change -> {
@@ -84,6 +94,13 @@ public final class CompactionService implements AutoCloseable {
       service.scheduleStep(
           () -> service.holdsLease = catalog.tryAcquireLease(LEASE_NAME, LEASE_DURATION),
           LEASE_INTERVAL);
+      service.scheduleStep(
+          () ->
+              service.peerMillis =
+                  service.holdsLease
+                      ? PeerClocks.readMedianMillis(client, server.getAddress(), catalog.getNodes())
+                      : 0,
+          PEER_CLOCK_INTERVAL);
       service.scheduleStep(service::planJobs, PLANNING_INTERVAL);
     } else {
       service.scheduleStep(service::clearDebts, LEASE_DURATION);

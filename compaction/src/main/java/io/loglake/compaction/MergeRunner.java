@@ -3,15 +3,18 @@ package io.loglake.compaction;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.storage.ByteRange;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.BatchStream;
 import io.loglake.core.vector.LongVector;
 import io.loglake.format.DataFileReader;
 import io.loglake.format.DataFileWriter;
 import io.loglake.format.EncodedFile;
+import io.loglake.format.IndexRebuilder;
 import io.loglake.format.RowChecksum;
 import io.loglake.format.RowRange;
 import java.util.ArrayList;
@@ -22,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one {@link MergeTask} on the calling thread. */
 final class MergeRunner {
@@ -39,6 +43,11 @@ final class MergeRunner {
    */
   private static final double FETCH_SHARE = 0.2;
 
+  /**
+   * A file up to this part of the target size is copied whole, which takes twice its size in heap.
+   */
+  private static final double MAX_COPY_FILL = 1.5;
+
   private static final String RETURNED_PATH = "returned";
   private final MergeTask task;
   private final ObjectStore inputStore;
@@ -47,8 +56,8 @@ final class MergeRunner {
   private final BooleanSupplier isCanceled;
   private final List<DataFile> storedFiles = new ArrayList<>();
   private CompletableFuture<Void> upload = CompletableFuture.completedFuture(null);
-  private long expiredRowCount;
-  private long expiredChecksum;
+  private long droppedRowCount;
+  private long droppedChecksum;
 
   private record Input(DataFileReader reader, List<RowRange> pages) {
     double estimateBytes() {
@@ -70,6 +79,43 @@ final class MergeRunner {
   }
 
   MergeTask.Result runTask() {
+    if (tryCopyInput() instanceof EncodedFile copy) {
+      Futures.await(outputStore.writeObject(copy.file().path(), copy.content()));
+      return new MergeTask.Result(List.of(copy.file()), List.of(), 0, 0);
+    }
+    return mergeInputs();
+  }
+
+  /**
+   * Levels 1 and 2 differ only in their indexes, so a whole file that is merged with no other keeps
+   * its pages.
+   */
+  private @Nullable EncodedFile tryCopyInput() {
+    DataFile file = task.inputs().getFirst();
+    boolean keepsAllRows =
+        task.deletedRows() == null
+            && task.expiryMillis() == Long.MIN_VALUE
+            && task.mainTimes().equals(TimeRange.ALL);
+    if (task.inputs().size() > 1
+        || !keepsAllRows
+        || file.level() != 1
+        || task.outputLevel() != CompactionPolicy.FINAL_LEVEL
+        || file.sizeBytes() > MAX_COPY_FILL * task.targetFileBytes()
+        || RowRange.countRows(Futures.await(openInput(file)).pages) != file.rowCount()) {
+      return null;
+    }
+    byte[] content =
+        Futures.await(
+                inputStore.readRanges(
+                    file.path(),
+                    List.of(new ByteRange(0, Math.toIntExact(file.sizeBytes()))),
+                    ReadPriority.BACKGROUND))
+            .getFirst();
+    return new IndexRebuilder(new EncodedFile(file, content))
+        .tryCopyFile(task.schema(), task.outputLevel(), pathAllocator);
+  }
+
+  private MergeTask.Result mergeInputs() {
     List<Input> inputs =
         task.inputs().stream().map(this::openInput).toList().stream().map(Futures::await).toList();
     double inputBytes = inputs.stream().mapToDouble(Input::estimateBytes).sum();
@@ -85,15 +131,16 @@ final class MergeRunner {
             inputs.stream()
                 .map(
                     input ->
-                        new PageCursor(
-                            input.reader,
-                            task.schema().columns(),
-                            input.pages,
-                            (long)
-                                (FETCH_SHARE
-                                    * task.targetFileBytes()
-                                    * input.estimateBytes()
-                                    / inputBytes)))
+                        skipDeletedRows(
+                            new PageCursor(
+                                input.reader,
+                                task.schema().columns(),
+                                input.pages,
+                                (long)
+                                    (FETCH_SHARE
+                                        * task.targetFileBytes()
+                                        * input.estimateBytes()
+                                        / inputBytes))))
                 .toList(),
             chunkBytes);
     RollingWriter mainWriter =
@@ -125,7 +172,7 @@ final class MergeRunner {
               }
             });
     Futures.await(upload);
-    return new MergeTask.Result(storedFiles, returnedFiles, expiredRowCount, expiredChecksum);
+    return new MergeTask.Result(storedFiles, returnedFiles, droppedRowCount, droppedChecksum);
   }
 
   private CompletableFuture<Input> openInput(DataFile file) {
@@ -162,18 +209,42 @@ final class MergeRunner {
       }
     }
     gatherRows(batch, outlierPositions.build().toArray()).ifPresent(outliers::add);
-    if (expired.isEmpty()) {
-      mainRows.add(batch);
-      return;
+    dropRows(batch, expired).ifPresent(mainRows::add);
+  }
+
+  /** {@code pages} must have all rows of its file if the task deletes any. */
+  private BatchStream skipDeletedRows(BatchStream pages) {
+    BitSet deletedRows = task.decodeDeletedRows();
+    return new BatchStream() {
+      private int endRow;
+
+      @Override
+      public @Nullable Batch readBatch() {
+        for (Batch page = pages.readBatch(); page != null; page = pages.readBatch()) {
+          endRow += page.rowCount();
+          Optional<Batch> remaining =
+              dropRows(page, deletedRows.get(endRow - page.rowCount(), endRow));
+          if (remaining.isPresent()) {
+            return remaining.get();
+          }
+        }
+        return null;
+      }
+    };
+  }
+
+  /** Accounts for the rows at {@code dropped}, and returns the others if there are any. */
+  private Optional<Batch> dropRows(Batch batch, BitSet dropped) {
+    if (dropped.isEmpty()) {
+      return Optional.of(batch);
     }
-    int[] expiredPositions = expired.stream().toArray();
-    expiredRowCount += expiredPositions.length;
-    expiredChecksum +=
+    int[] positions = dropped.stream().toArray();
+    droppedRowCount += positions.length;
+    droppedChecksum +=
         RowChecksum.computeChecksum(
-            task.schema().columns(), batch.gather(expiredPositions, expiredPositions.length));
-    gatherRows(
-            batch, IntStream.range(0, batch.rowCount()).filter(row -> !expired.get(row)).toArray())
-        .ifPresent(mainRows::add);
+            task.schema().columns(), batch.gather(positions, positions.length));
+    return gatherRows(
+        batch, IntStream.range(0, batch.rowCount()).filter(row -> !dropped.get(row)).toArray());
   }
 
   private static Optional<Batch> gatherRows(Batch batch, int[] positions) {

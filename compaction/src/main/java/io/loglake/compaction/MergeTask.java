@@ -1,11 +1,15 @@
 package io.loglake.compaction;
 
+import io.loglake.core.storage.BucketPaths;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TimeRange;
 import io.loglake.format.EncodedFile;
+import java.util.Base64;
+import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The work of one thread: merge the rows that {@code inputs} have in {@code buckets}.
@@ -15,6 +19,8 @@ import java.util.List;
  * @param expiryMillis rows with an earlier time are dropped; a NULL time never expires
  * @param mainTimes rows with a time outside this range go to separate files
  * @param returnsOutliers whether a small file of such rows is returned instead of stored
+ * @param deletedRows the Base64 of a {@link BitSet} of the rows to drop from the only input, or
+ *     null
  */
 record MergeTask(
     long tableId,
@@ -25,11 +31,41 @@ record MergeTask(
     long targetFileBytes,
     long expiryMillis,
     TimeRange mainTimes,
-    boolean returnsOutliers) {
-  /** The stored files, the returned ones, and the count and checksum of the expired rows. */
+    boolean returnsOutliers,
+    @Nullable String deletedRows) {
+
+  /** The least target size of a deletion, which sets the sizes of its fetches and chunks. */
+  private static final long MIN_DELETION_TARGET_BYTES = 8 << 20;
+
+  /**
+   * Returns a task that copies {@code file}, to the same blob nodes, without the rows at {@code
+   * positions}.
+   */
+  static MergeTask createDeletion(
+      long tableId, TableSchema schema, DataFile file, BitSet positions) {
+    return new MergeTask(
+        tableId,
+        schema,
+        List.of(file),
+        List.of(BucketPaths.parseBuckets(file.path()).orElse(file.buckets())),
+        file.level(),
+        Math.max(MIN_DELETION_TARGET_BYTES, file.sizeBytes()),
+        Long.MIN_VALUE,
+        TimeRange.ALL,
+        false,
+        Base64.getEncoder().encodeToString(positions.toByteArray()));
+  }
+
+  BitSet decodeDeletedRows() {
+    return deletedRows == null
+        ? new BitSet()
+        : BitSet.valueOf(Base64.getDecoder().decode(deletedRows));
+  }
+
+  /** The stored files, the returned ones, and the count and checksum of the dropped rows. */
   record Result(
       List<DataFile> storedFiles,
       List<EncodedFile> returnedFiles,
-      long expiredRowCount,
-      long expiredChecksum) {}
+      long droppedRowCount,
+      long droppedChecksum) {}
 }

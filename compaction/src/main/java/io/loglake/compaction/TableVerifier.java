@@ -195,7 +195,8 @@ public final class TableVerifier {
       SourcePosition position = positions.get(partition);
       Function<String, String> location =
           _ -> "partition=%d, offset=%d".formatted(partition, offset);
-      if (position == null || offset >= position.nextOffset()) {
+      if (partition != Column.INSERTED_PARTITION
+          && (position == null || offset >= position.nextOffset())) {
         problems.computeIfAbsent("A row has an offset that is not committed", location);
       }
       if (!coverage.addOffset(partition, offset)) {

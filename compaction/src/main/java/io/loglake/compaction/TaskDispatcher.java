@@ -64,7 +64,7 @@ final class TaskDispatcher {
 
   /** Returns the number of tasks that the writer nodes run at once. */
   int countSlots() {
-    return listWriters().stream().mapToInt(NodeInfo::coreCount).sum();
+    return listWriters(membership).stream().mapToInt(NodeInfo::coreCount).sum();
   }
 
   /**
@@ -96,7 +96,7 @@ final class TaskDispatcher {
     List<NodeInfo> writers =
         queue.isEmpty()
             ? List.of()
-            : listWriters().stream()
+            : listWriters(membership).stream()
                 .filter(node -> !failureNanosByNode.containsKey(node.nodeId()))
                 .toList();
     List<NodeInfo> rotatedWriters = new ArrayList<>(writers);
@@ -149,7 +149,7 @@ final class TaskDispatcher {
     dispatchTasks();
   }
 
-  private List<NodeInfo> listWriters() {
+  static List<NodeInfo> listWriters(Membership membership) {
     return membership.getNodes().stream()
         .filter(node -> node.roles().contains(Role.WRITER) && node.state() == NodeInfo.State.UP)
         .toList();

@@ -22,6 +22,7 @@ import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TimeRange;
 import io.loglake.core.type.DataType;
+import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.Vectors;
 import io.loglake.format.DataFileReader;
 import io.loglake.format.DataFileWriter;
@@ -122,6 +123,23 @@ final class CompactionHarness implements AutoCloseable {
     planners.add(planner);
   }
 
+  /** {@code taskListener} runs before each rewrite that the writer requests. */
+  RowWriter createRowWriter(boolean reservesFiles, Runnable taskListener) {
+    return new RowWriter(
+        catalog,
+        store,
+        (_, method, request, _) -> {
+          if (method.equals(FileReservations.RESERVE)) {
+            return CompletableFuture.completedFuture(
+                reservesFiles
+                    ? planners.getFirst().getReservations().handleRequest(request)
+                    : FileReservations.createEmptyReply());
+          }
+          taskListener.run();
+          return worker.handleRequest(request);
+        });
+  }
+
   void stopPlanners() {
     planners.forEach(CompactionPlanner::close);
     planners.clear();
@@ -153,7 +171,7 @@ final class CompactionHarness implements AutoCloseable {
     commitRows(TableSchema.REJECTED_RECORDS, 1, () -> List.of("malformed", new byte[] {'{'}));
   }
 
-  private DataFile commitRows(TableSchema schema, int rowCount, Supplier<List<Object>> values) {
+  DataFile commitRows(TableSchema schema, int rowCount, Supplier<List<Object>> values) {
     long startOffset = nextOffset;
     List<List<Object>> rows = new ArrayList<>();
     while (rows.size() < rowCount) {
@@ -209,21 +227,20 @@ final class CompactionHarness implements AutoCloseable {
   List<List<Object>> readRows() {
     TableSchema schema = getTable().getDefinition().schema();
     return listFiles().stream()
-        .map(file -> await(DataFileReader.open(store, file, ReadPriority.SCAN)))
-        .flatMap(
-            reader ->
-                Vectors.toRows(
-                    getTypes(schema),
-                    await(
-                            reader.fetchBuckets(
-                                schema.columns(),
-                                BucketRange.ALL,
-                                TimeRange.ALL,
-                                ReadPriority.SCAN))
-                        .decodeBatch())
-                    .stream())
+        .flatMap(file -> Vectors.toRows(getTypes(schema), readFile(file)).stream())
         .sorted(Comparator.comparingLong(row -> (Long) row.get(row.size() - 2)))
         .toList();
+  }
+
+  Batch readFile(DataFile file) {
+    DataFileReader reader = await(DataFileReader.open(store, file, ReadPriority.SCAN));
+    return await(
+            reader.fetchBuckets(
+                getTable().getDefinition().schema().columns(),
+                BucketRange.ALL,
+                TimeRange.ALL,
+                ReadPriority.SCAN))
+        .decodeBatch();
   }
 
   TableVerifier.Report verifyTable() {

@@ -16,6 +16,7 @@ import io.loglake.engine.plan.PlanNode.Aggregate;
 import io.loglake.engine.plan.PlanNode.Filter;
 import io.loglake.engine.plan.PlanNode.Project;
 import io.loglake.engine.plan.PlanNode.UnionAll;
+import io.loglake.engine.plan.SemiJoins;
 import io.loglake.engine.plan.SortKey;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,7 +33,8 @@ import java.util.stream.Stream;
  * Rewrites an aggregation for distribution. The partial output has the group columns, then the
  * arguments of DISTINCT calls that may repeat across shards, then one column per partial result.
  * Each such DISTINCT argument list has its own branch of a UNION ALL, in which the other columns
- * are NULL.
+ * are NULL. Only a repeatable scan is read once per branch; the rows of any other input are
+ * replicated.
  */
 public final class AggregateSplitter {
   private final Aggregate aggregate;
@@ -84,7 +86,7 @@ public final class AggregateSplitter {
             .createSplit(
                 call ->
                     call.distinct()
-                        && !ignoresDuplicates(call)
+                        && !AggregateRegistry.ignoresDuplicates(call)
                         && Collections.disjoint(call.arguments(), disjointColumns)
                         && Collections.disjoint(aggregate.groupColumns(), disjointColumns)));
   }
@@ -96,12 +98,6 @@ public final class AggregateSplitter {
         && (function.equals("avg")
             || AggregateRegistry.findCombiningFunction(function) != null
             || AggregateRegistry.findStateFunction(function) != null);
-  }
-
-  private static boolean ignoresDuplicates(AggregateCall call) {
-    return Set.of(
-            "min", "max", "any_value", "bool_and", "bool_or", "every", "approx_count_distinct")
-        .contains(call.function());
   }
 
   private AggregateSplit createSplit(Predicate<AggregateCall> repeatsAcrossShards) {
@@ -200,7 +196,7 @@ public final class AggregateSplitter {
                 .toList();
     // Only a funnel's state depends on a constant; percentiles of one column share their state.
     List<Literal> mergeConstants =
-        stateFunction.equals(AggregateCall.FUNNEL_FUNCTION)
+        AggregateCall.FUNNEL_FUNCTIONS.contains(stateFunction)
             ? constants
             : List.of(constants.getLast());
     AggregateCall partialCall =
@@ -238,7 +234,7 @@ public final class AggregateSplitter {
         function,
         call.arguments(),
         constants,
-        call.distinct() && !ignoresDuplicates(call),
+        call.distinct() && !AggregateRegistry.ignoresDuplicates(call),
         call.filterColumn(),
         List.of(),
         type);
@@ -309,7 +305,67 @@ public final class AggregateSplitter {
             && distinctInputs.stream().allMatch(input -> input.filterColumn() >= 0))) {
       branches.add(padBranch(plainBranch, keyCount, types));
     }
-    return branches.size() == 1 ? branches.getFirst() : new UnionAll(branches);
+    if (branches.size() == 1) {
+      return branches.getFirst();
+    }
+    return SemiJoins.isScanWithCohorts(aggregate.input())
+        ? new UnionAll(branches)
+        : createReplicatedPartial(branches.size());
+  }
+
+  /**
+   * Computes all branches from one evaluation of the input. Copy {@code n} of a row serves the n-th
+   * DISTINCT argument list, and the copy after those serves the other calls.
+   */
+  private PlanNode createReplicatedPartial(long branchCount) {
+    List<Expression> columns = new ArrayList<>(Expressions.createReferences(inputTypes));
+    PlanNode copies =
+        new PlanNode.Replicate(
+            new Project(
+                aggregate.input(),
+                Stream.concat(
+                        columns.stream(), Stream.of(new Literal(branchCount, DataType.BIGINT)))
+                    .toList()),
+            inputTypes.size());
+    List<Integer> groupColumns = new ArrayList<>(aggregate.groupColumns());
+    long copyNumber = 1;
+    for (DistinctInput input : distinctInputs) {
+      Expression condition = createCopyCondition(copyNumber++, input.filterColumn());
+      for (int argument : input.arguments()) {
+        groupColumns.add(columns.size());
+        columns.add(Expressions.createGuardedValue(condition, columns.get(argument)));
+      }
+    }
+    List<AggregateCall> calls = new ArrayList<>();
+    for (AggregateCall call : partialCalls) {
+      calls.add(
+          new AggregateCall(
+              call.function(),
+              call.arguments(),
+              call.constants(),
+              call.distinct(),
+              columns.size(),
+              call.ordering(),
+              call.type()));
+      columns.add(createCopyCondition(copyNumber, call.filterColumn()));
+    }
+    return new Aggregate(new Project(copies, columns), groupColumns, calls);
+  }
+
+  private Expression createCopyCondition(long copyNumber, int filterColumn) {
+    Expression isCopy =
+        new Call(
+            "=",
+            List.of(
+                new ColumnReference(inputTypes.size() + 1, DataType.BIGINT),
+                new Literal(copyNumber, DataType.BIGINT)),
+            DataType.BOOLEAN);
+    return filterColumn < 0
+        ? isCopy
+        : new Call(
+            "and",
+            List.of(isCopy, new ColumnReference(filterColumn, DataType.BOOLEAN)),
+            DataType.BOOLEAN);
   }
 
   private List<Integer> listGroupColumns(DistinctInput input) {

@@ -12,6 +12,7 @@ import io.loglake.core.vector.MapVector;
 import io.loglake.core.vector.ObjectVector;
 import io.loglake.engine.value.ByteReader;
 import io.loglake.engine.value.ByteWriter;
+import io.loglake.engine.value.Interval;
 import io.loglake.engine.value.Numbers;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -45,7 +46,8 @@ public final class BatchCodec {
     COMPACT_NUMERIC,
     NUMERIC,
     TEXT,
-    LIST
+    LIST,
+    INTERVAL
   }
 
   private static final Tag[] TAGS = Tag.values();
@@ -53,15 +55,41 @@ public final class BatchCodec {
   private BatchCodec() {}
 
   public static byte[] encode(List<Batch> batches) {
+    ByteWriter writer = createWriter(batches.size());
+    batches.forEach(batch -> writeBatch(writer, batch));
+    return writer.toByteArray();
+  }
+
+  /**
+   * Like {@link #encode}, but returns null instead of more than {@code maxBytes}. For batches that
+   * exceed that size in memory, it stops after the first one if their encoding would exceed it at
+   * the same ratio.
+   */
+  public static byte @Nullable [] tryEncode(List<Batch> batches, int maxBytes) {
+    long memoryBytes = batches.stream().mapToLong(Batch::getSizeBytes).sum();
+    ByteWriter writer = createWriter(batches.size());
+    for (int index = 0; index < batches.size(); index++) {
+      if (index == 1
+          && memoryBytes > maxBytes
+          && memoryBytes * writer.getSizeBytes() > maxBytes * batches.getFirst().getSizeBytes()) {
+        return null;
+      }
+      writeBatch(writer, batches.get(index));
+    }
+    return writer.getSizeBytes() <= maxBytes ? writer.toByteArray() : null;
+  }
+
+  private static ByteWriter createWriter(int batchCount) {
     ByteWriter writer = new ByteWriter();
     writer.writeByte(FORMAT_VERSION);
-    writer.writeVarLong(batches.size());
-    for (Batch batch : batches) {
-      writer.writeVarLong(batch.rowCount());
-      writer.writeVarLong(batch.columns().size());
-      batch.columns().forEach(column -> writeVector(writer, column, batch.rowCount()));
-    }
-    return writer.toByteArray();
+    writer.writeVarLong(batchCount);
+    return writer;
+  }
+
+  private static void writeBatch(ByteWriter writer, Batch batch) {
+    writer.writeVarLong(batch.rowCount());
+    writer.writeVarLong(batch.columns().size());
+    batch.columns().forEach(column -> writeVector(writer, column, batch.rowCount()));
   }
 
   /** Decodes the remaining bytes of {@code buffer}. The batches do not refer to it. */
@@ -249,6 +277,12 @@ public final class BatchCodec {
   private static void writeObject(ByteWriter writer, @Nullable Object value) {
     switch (value) {
       case null -> writer.writeByte(Tag.NULL.ordinal());
+      case Interval interval -> {
+        writer.writeByte(Tag.INTERVAL.ordinal());
+        writer.writeSignedVarLong(interval.months());
+        writer.writeSignedVarLong(interval.days());
+        writer.writeSignedVarLong(interval.micros());
+      }
       case BigDecimal number when Numbers.isCompact(number) -> {
         writer.writeByte(Tag.COMPACT_NUMERIC.ordinal());
         writer.writeSignedVarLong(Numbers.getUnscaledLong(number));
@@ -307,6 +341,11 @@ public final class BatchCodec {
           BigDecimal.valueOf(reader.readSignedVarLong(), (int) reader.readSignedVarLong());
       case NUMERIC ->
           new BigDecimal(new BigInteger(reader.readByteArray()), (int) reader.readSignedVarLong());
+      case INTERVAL ->
+          new Interval(
+              (int) reader.readSignedVarLong(),
+              (int) reader.readSignedVarLong(),
+              reader.readSignedVarLong());
       case LONG -> reader.readSignedVarLong();
       case DOUBLE -> Double.longBitsToDouble(reader.readLong());
       case TEXT -> new String(reader.readByteArray(), StandardCharsets.UTF_8);

@@ -9,6 +9,7 @@ import io.loglake.core.vector.Vectors;
 import io.loglake.format.ParquetSchema.Leaf;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -24,6 +25,7 @@ import org.apache.parquet.format.OffsetIndex;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageLocation;
 import org.apache.parquet.format.PageType;
+import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +73,28 @@ final class ColumnChunkWriter {
     return pageHeaders.get(page);
   }
 
+  int getFieldId() {
+    return leaf.fieldId();
+  }
+
+  Statistics getStatistics() {
+    return bounds.getStatistics();
+  }
+
+  FetchedChunk getWrittenPage(int page, int rowCount) {
+    return new FetchedChunk(
+        leaf.maxDefinitionLevel(),
+        List.of(
+            new FetchedChunk.Page(
+                pages.get(page),
+                0,
+                getPageBytes(page),
+                IndexSegment.createPageTag(getPageHeader(page), rowCount),
+                rowCount,
+                List.of(new RowRange(0, rowCount)))),
+        dictionaryPageCount == 0 ? null : dictionary::getEntries);
+  }
+
   int getPageBytes(int page) {
     return pages.get(page).length;
   }
@@ -79,8 +103,8 @@ final class ColumnChunkWriter {
    * Returns the values of {@code slices} as codes of this chunk's dictionary, or null once it is
    * full.
    */
-  @Nullable DictionaryVector encodeWithDictionary(List<VectorSlice> slices) {
-    return dictionary.encode(slices);
+  @Nullable DictionaryVector encodeWithDictionary(List<VectorSlice> slices, BitSet skipped) {
+    return dictionary.encode(slices, skipped);
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.loglake.format;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
@@ -15,10 +16,13 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.FileMetaData;
@@ -42,8 +46,13 @@ public final class DataFileWriter {
 
   private static final int MIN_LEVEL_0_PAGE_ROWS = 512;
   private static final int LEVEL_0_DICTIONARY_BYTES = 128 << 10;
-  private static final int COMPACTED_PAGE_ROWS = 4096;
+  public static final int COMPACTED_PAGE_ROWS = 4096;
   private static final int COMPACTED_DICTIONARY_BYTES = 1 << 20;
+
+  private static final int INDEX_PAGE_ROWS = 2048;
+
+  /** A number of rows for {@link #appendRows} that fills the pages of a secondary index. */
+  static final int INDEX_BATCH_ROWS = 32 * INDEX_PAGE_ROWS;
 
   private final TableSchema schema;
   private final int level;
@@ -90,6 +99,13 @@ public final class DataFileWriter {
     return writer.writeRows(path, batches);
   }
 
+  /** Returns the writer of an {@link EmbeddedFile}. */
+  static DataFileWriter createIndexWriter(TableSchema schema) {
+    DataFileWriter writer = new DataFileWriter(schema, 0);
+    writer.maxPageRows = INDEX_PAGE_ROWS;
+    return writer;
+  }
+
   private EncodedFile writeRows(String path, List<Batch> batches) {
     appendRows(batches, RowSorter.sortRows(schema, batches));
     return finishFile(path);
@@ -116,6 +132,14 @@ public final class DataFileWriter {
 
     List<RowRange> pages = PageSplitter.splitRows(batches, inputRowCount, positions, maxPageRows);
     ColumnGatherer gatherer = new ColumnGatherer(inputRowCount, positions, maxPageRows);
+    // The text of a row that is not written must not outlive that row in a dictionary of this file.
+    BitSet skippedRows = new BitSet();
+    if (positions.length < inputRowCount) {
+      skippedRows.set(0, inputRowCount);
+      for (int position : positions) {
+        skippedRows.clear(position);
+      }
+    }
     RowChecksum checksum = new RowChecksum(positions.length);
     try (PageCodec codec = PageCodec.acquire()) {
       // The bucket key comes first, because its bounds tell the other columns which pages have one
@@ -124,7 +148,11 @@ public final class DataFileWriter {
       for (int step = 0; step < writersByColumn.size(); step++) {
         int columnIndex = (keyIndex + step) % writersByColumn.size();
         writeColumn(
-            columnIndex, stageColumn(columnIndex, batches, gatherer), pages, checksum, codec);
+            columnIndex,
+            stageColumn(columnIndex, batches, skippedRows, gatherer),
+            pages,
+            checksum,
+            codec);
       }
     }
     pages.forEach(page -> index.finishPage(page.getRowCount()));
@@ -133,29 +161,53 @@ public final class DataFileWriter {
   }
 
   private ColumnGatherer.StagedColumn stageColumn(
-      int columnIndex, List<Batch> batches, ColumnGatherer gatherer) {
+      int columnIndex, List<Batch> batches, BitSet skippedRows, ColumnGatherer gatherer) {
     List<ColumnChunkWriter> leaves = writersByColumn.get(columnIndex);
     List<VectorSlice> slices = VectorSlice.listColumn(batches, columnIndex);
     return switch (schema.columns().get(columnIndex).type().kind()) {
       case VARCHAR ->
-          leaves.getFirst().encodeWithDictionary(slices) instanceof DictionaryVector codes
+          leaves.getFirst().encodeWithDictionary(slices, skippedRows)
+                  instanceof DictionaryVector codes
               ? gatherer.stageCodes(codes)
               : gatherer.stageText(slices);
       case BINARY -> gatherer.stageText(slices);
-      case MAP ->
-          gatherer.stageMaps(
-              slices,
-              joinEntries(slices, MapVector::keys, leaves.getFirst()),
-              joinEntries(slices, MapVector::values, leaves.getLast()));
+      case MAP -> {
+        BitSet skippedEntries = findEntriesOfRows(slices, skippedRows);
+        yield gatherer.stageMaps(
+            slices,
+            joinEntries(slices, skippedEntries, MapVector::keys, leaves.getFirst()),
+            joinEntries(slices, skippedEntries, MapVector::values, leaves.getLast()));
+      }
       default -> gatherer.stageNumbers(slices);
     };
   }
 
+  /** Returns the positions of the entries of {@code rows} among all entries of {@code maps}. */
+  private static BitSet findEntriesOfRows(List<VectorSlice> maps, BitSet rows) {
+    BitSet entries = new BitSet();
+    int row = rows.nextSetBit(0);
+    int firstRow = 0;
+    int firstEntry = 0;
+    for (VectorSlice slice : maps) {
+      int[] offsets = ((MapVector) slice.vector()).offsets();
+      int shift = firstEntry - offsets[0];
+      for (; row >= 0 && row < firstRow + slice.size(); row = rows.nextSetBit(row + 1)) {
+        entries.set(offsets[row - firstRow] + shift, offsets[row - firstRow + 1] + shift);
+      }
+      firstRow += slice.size();
+      firstEntry = offsets[slice.size()] + shift;
+    }
+    return entries;
+  }
+
   private static ColumnVector joinEntries(
-      List<VectorSlice> maps, Function<MapVector, ColumnVector> child, ColumnChunkWriter leaf) {
+      List<VectorSlice> maps,
+      BitSet skippedEntries,
+      Function<MapVector, ColumnVector> child,
+      ColumnChunkWriter leaf) {
     List<VectorSlice> entries = maps.stream().map(slice -> slice.sliceEntries(child)).toList();
     return Objects.requireNonNullElseGet(
-        leaf.encodeWithDictionary(entries), () -> VectorSlice.concatenate(entries));
+        leaf.encodeWithDictionary(entries, skippedEntries), () -> VectorSlice.concatenate(entries));
   }
 
   private void writeColumn(
@@ -220,6 +272,18 @@ public final class DataFileWriter {
         chunks.add(writer.finishChunk(trailerOffset, parts, codec));
         trailerOffset += writer.getSizeBytes();
       }
+      SecondaryIndexes secondaryIndexes =
+          SecondaryIndexes.buildIndexes(
+              new WrittenColumns(
+                  schema,
+                  IntStream.range(0, writersByColumn.size())
+                      .mapToObj(this::describeChunks)
+                      .toList(),
+                  Lists.transform(index.getPages(), IndexSegment.Page::rows)),
+              level,
+              trailer,
+              trailerOffset,
+              trailerOffset);
       List<ColumnChunk> columnChunks = new ArrayList<>();
       for (int chunk = 0; chunk < chunks.size(); chunk++) {
         columnChunks.add(
@@ -230,7 +294,9 @@ public final class DataFileWriter {
       }
       FileDirectory directory =
           new FileDirectory(
-              chunks, index.writeSegments(writers, chunks, trailer, trailerOffset, codec));
+              chunks,
+              index.writeSegments(writers, chunks, trailer, trailerOffset, codec),
+              secondaryIndexes);
       int directoryStart = trailer.size();
       directory.write(trailer, codec);
       writeFooter(columnChunks, trailerOffset + directoryStart, trailer);
@@ -256,6 +322,28 @@ public final class DataFileWriter {
         content.array());
   }
 
+  private WrittenColumns.Chunks describeChunks(int columnIndex) {
+    Column column = schema.columns().get(columnIndex);
+    List<ColumnChunkWriter> leaves = writersByColumn.get(columnIndex);
+    return new WrittenColumns.Chunks(
+        leaves.stream().mapToLong(ColumnChunkWriter::getSizeBytes).sum(),
+        textBytesByColumn[columnIndex],
+        leaves.getFirst()::getStatistics,
+        page -> {
+          int pageRowCount = index.getPages().get(page).rows().getRowCount();
+          return new FetchedRows(
+              column.name(),
+              List.of(column),
+              pageRowCount,
+              leaves.stream()
+                  .collect(
+                      Collectors.toMap(
+                          ColumnChunkWriter::getFieldId,
+                          leaf -> leaf.getWrittenPage(page, pageRowCount))),
+              0);
+        });
+  }
+
   private void writeFooter(List<ColumnChunk> chunks, long directoryOffset, ByteSink sink)
       throws IOException {
     RowGroup rowGroup =
@@ -273,12 +361,17 @@ public final class DataFileWriter {
             .setCreated_by(
                 "loglake version %d.0.0 (build 0)".formatted(FileDirectory.FORMAT_VERSION))
             .setColumn_orders(
-                Collections.nCopies(chunks.size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())))
-            .setKey_value_metadata(
-                List.of(
-                    new KeyValue("loglake.format_version")
-                        .setValue(Integer.toString(FileDirectory.FORMAT_VERSION)),
-                    new KeyValue("loglake.index_offset").setValue(Long.toString(directoryOffset))));
+                Collections.nCopies(chunks.size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));
+    writeFooter(metadata, directoryOffset, sink);
+  }
+
+  static void writeFooter(FileMetaData metadata, long directoryOffset, ByteSink sink)
+      throws IOException {
+    metadata.setKey_value_metadata(
+        List.of(
+            new KeyValue("loglake.format_version")
+                .setValue(Integer.toString(FileDirectory.FORMAT_VERSION)),
+            new KeyValue("loglake.index_offset").setValue(Long.toString(directoryOffset))));
     int start = sink.size();
     Util.writeFileMetaData(metadata, sink);
     sink.writeInt(sink.size() - start);

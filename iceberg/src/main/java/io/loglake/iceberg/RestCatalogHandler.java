@@ -129,17 +129,19 @@ public final class RestCatalogHandler implements HttpHandler {
                       ? List.of()
                       : List.of(List.of(NAMESPACE))));
       case 3 -> Json.encode(Map.of("namespace", List.of(NAMESPACE), "properties", Map.of()));
-      case 4 -> listTables();
+      case 4 -> listTables(userName);
       default -> loadTable(exchange, path.get(4), userName);
     };
   }
 
-  private byte[] listTables() {
+  private byte[] listTables(String userName) {
     try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
       return Json.encode(
           Map.of(
               "identifiers",
               snapshot.getTables().stream()
+                  .filter(
+                      table -> credentials.canReadTable(userName, table.getDefinition().tableId()))
                   .map(table -> table.getDefinition().name())
                   .sorted()
                   .map(name -> Map.of("namespace", List.of(NAMESPACE), "name", name))
@@ -158,6 +160,12 @@ public final class RestCatalogHandler implements HttpHandler {
                           404,
                           "NoSuchTableException",
                           "Table \"%s\" does not exist".formatted(tableName)));
+      if (!credentials.canReadTable(userName, table.getDefinition().tableId())) {
+        throw new HttpFailure(
+            403,
+            "ForbiddenException",
+            "User \"%s\" has no SELECT privilege on table \"%s\"".formatted(userName, tableName));
+      }
       S3Credentials.AccessKey key = credentials.issueKey(table.getDefinition().tableId(), userName);
       String endpoint =
           (exchange instanceof HttpsExchange ? "https://" : "http://")
@@ -191,14 +199,11 @@ public final class RestCatalogHandler implements HttpHandler {
    * expire.
    */
   private List<SnapshotSummary> listHistory(TableSnapshot table, long snapshotId) {
-    String name = table.getDefinition().name();
+    long tableId = table.getDefinition().tableId();
     List<SnapshotSummary> history = new ArrayList<>();
     for (SnapshotSummary summary : catalog.listSnapshots()) {
-      if (summary.tableName().equals(name) && summary.snapshotId() <= snapshotId) {
-        // The name may have belonged to a dropped table, and one snapshot can hold several commits.
-        if (summary.operation() == TableChange.Operation.CREATE) {
-          history.clear();
-        }
+      if (summary.tableId() == tableId && summary.snapshotId() <= snapshotId) {
+        // One snapshot can hold several commits.
         if (!history.isEmpty() && history.getLast().snapshotId() == summary.snapshotId()) {
           history.removeLast();
         }
@@ -208,7 +213,8 @@ public final class RestCatalogHandler implements HttpHandler {
     if (history.isEmpty() || history.getLast().snapshotId() != snapshotId) {
       history.add(
           new SnapshotSummary(
-              name,
+              tableId,
+              table.getDefinition().name(),
               snapshotId,
               clock.millis(),
               TableChange.Operation.APPEND,

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -39,20 +40,33 @@ public final class S3Credentials {
           "AWS4-HMAC-SHA256 Credential=(?<keyId>(?<tableId>\\d{1,18})-(?<expiry>\\d{1,18})-(?<user>(?:[0-9A-F]{2}){1,256}+))/(?<scope>\\d{8}/[\\w-]+/s3/aws4_request), ?SignedHeaders=(?<headers>[a-z0-9;-]+), ?Signature=(?<signature>[0-9a-f]{64})");
   private final String clusterSecret;
   private final Function<String, Optional<String>> passwordFingerprints;
+  private final BiPredicate<String, Long> readPrivileges;
   private final Clock clock;
+
+  /** The user and the table of a key. */
+  record KeyScope(String userName, long tableId) {}
 
   /** A key pair. */
   record AccessKey(String id, String secret) {}
 
   /**
    * {@code passwordFingerprints} returns a text that is equal on all nodes and changes with the
-   * user's password, or nothing for an unknown user.
+   * user's password, or nothing for an unknown user. {@code readPrivileges} tests a user name and a
+   * table id against the grants in the catalog's local replica.
    */
   public S3Credentials(
-      String clusterSecret, Function<String, Optional<String>> passwordFingerprints, Clock clock) {
+      String clusterSecret,
+      Function<String, Optional<String>> passwordFingerprints,
+      BiPredicate<String, Long> readPrivileges,
+      Clock clock) {
+    this.readPrivileges = readPrivileges;
     this.clusterSecret = clusterSecret;
     this.passwordFingerprints = passwordFingerprints;
     this.clock = clock;
+  }
+
+  boolean canReadTable(String userName, long tableId) {
+    return readPrivileges.test(userName, tableId);
   }
 
   AccessKey issueKey(long tableId, String userName) {
@@ -65,11 +79,8 @@ public final class S3Credentials {
     return new AccessKey(keyId, deriveSecret(keyId, userName));
   }
 
-  /**
-   * Checks the AWS Signature Version 4 of a request, and returns the id of the table that it may
-   * read.
-   */
-  long authenticateRequest(HttpExchange exchange) {
+  /** Checks the AWS Signature Version 4 of a request, and returns the scope of its key. */
+  KeyScope authenticateRequest(HttpExchange exchange) {
     Matcher authorization = AUTHORIZATION.matcher(getHeader(exchange, "Authorization"));
     List<String> headerNames =
         authorization.matches() ? List.of(authorization.group("headers").split(";")) : List.of();
@@ -97,12 +108,9 @@ public final class S3Credentials {
                 .collect(Collectors.joining()),
             authorization.group("headers"),
             getHeader(exchange, "x-amz-content-sha256"));
+    String userName = new String(NAME_ENCODING.decode(authorization.group("user")), UTF_8);
     byte[] signature =
-        ("AWS4"
-                + deriveSecret(
-                    authorization.group("keyId"),
-                    new String(NAME_ENCODING.decode(authorization.group("user")), UTF_8)))
-            .getBytes(UTF_8);
+        ("AWS4" + deriveSecret(authorization.group("keyId"), userName)).getBytes(UTF_8);
     for (String part : authorization.group("scope").split("/", -1)) {
       signature = computeHmac(signature, part);
     }
@@ -129,7 +137,7 @@ public final class S3Credentials {
       throw new HttpFailure(
           403, "RequestTimeTooSkewed", "x-amz-date is more than 15 minutes from the server's time");
     }
-    return Long.parseLong(authorization.group("tableId"));
+    return new KeyScope(userName, Long.parseLong(authorization.group("tableId")));
   }
 
   private String deriveSecret(String keyId, String userName) {

@@ -8,7 +8,9 @@ import io.loglake.catalog.CommitResult;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.storage.BucketPaths;
 import io.loglake.core.storage.ObjectStore;
+import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
@@ -18,8 +20,11 @@ import io.loglake.format.EncodedFile;
 import io.loglake.slices.SliceSink;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -42,6 +47,7 @@ public final class CheckpointWriter {
   private final ObjectStore objectStore;
   private final long targetFileBytes;
   private final SliceSink slices;
+  private final Map<String, String> uploadFailuresByPath = new ConcurrentHashMap<>();
 
   /** A checkpoint whose file would exceed twice {@code targetFileBytes} gets several files. */
   public CheckpointWriter(Catalog catalog, ObjectStore objectStore, long targetFileBytes) {
@@ -80,6 +86,11 @@ public final class CheckpointWriter {
    */
   public CommitResult commitCheckpoint(Checkpoint checkpoint) {
     return retryWhileUnavailable("commit", () -> catalog.commitCheckpoint(checkpoint));
+  }
+
+  /** Returns the last error of an upload that is being retried. */
+  public Optional<String> findUploadFailure() {
+    return uploadFailuresByPath.values().stream().findAny();
   }
 
   /** Repeats an idempotent {@code operation} while it fails with a transient error. */
@@ -121,7 +132,10 @@ public final class CheckpointWriter {
     if (batches.stream().allMatch(batch -> batch.rowCount() == 0)) {
       return List.of();
     }
-    String path = retryWhileUnavailable("path allocation", () -> catalog.allocateFilePath(tableId));
+    String path =
+        retryWhileUnavailable(
+            "path allocation",
+            () -> BucketPaths.addBuckets(catalog.allocateFilePath(tableId), BucketRange.ALL));
     EncodedFile encoded =
         DataFileWriter.writeLevel0File(
             schema,
@@ -141,13 +155,25 @@ public final class CheckpointWriter {
         schema.equals(TableSchema.REJECTED_RECORDS)
             ? CompletableFuture.completedFuture(null)
             : slices.pushSlices(tableId, encoded);
-    return retryWhileUnavailable(
-        "file upload",
-        () -> {
-          Futures.await(objectStore.writeObject(path, encoded.content()));
-          Futures.await(
-              push.completeOnTimeout(null, MAX_PUSH_DELAY.toMillis(), TimeUnit.MILLISECONDS));
-          return List.of(encoded.file());
-        });
+    uploadFile(path, encoded.content());
+    Futures.await(push.completeOnTimeout(null, MAX_PUSH_DELAY.toMillis(), TimeUnit.MILLISECONDS));
+    return List.of(encoded.file());
+  }
+
+  private void uploadFile(String path, byte[] content) {
+    try {
+      retryWhileUnavailable(
+          "file upload",
+          () -> {
+            try {
+              return Futures.await(objectStore.writeObject(path, content));
+            } catch (LogLakeException exception) {
+              uploadFailuresByPath.put(path, "Cannot store a file: " + exception.getMessage());
+              throw exception;
+            }
+          });
+    } finally {
+      uploadFailuresByPath.remove(path);
+    }
   }
 }

@@ -97,6 +97,7 @@ class SecureServerTest {
                 "--config",
                 configurationFile,
                 "--node.memory=4GiB",
+                "--server.warm_up_timeout=3s",
                 "--node.cores",
                 "2"));
     builder.environment().put("LOGLAKE_NODE_DATA_DIR", directory.resolve("data").toString());
@@ -179,9 +180,9 @@ class SecureServerTest {
                 "-X",
                 "sasl.mechanism=PLAIN",
                 "-X",
-                "sasl.username=loglake",
+                "sasl.username=producer",
                 "-X",
-                "sasl.password=" + settings.get(IngestSettings.PASSWORD)),
+                "sasl.password=" + settings.get(IngestSettings.PRODUCER_PASSWORD)),
             "{\"written_at\": \"2026-01-01 00:00:00\", \"body\": \"hello\"}\n")
         .requireSuccess();
 

@@ -9,6 +9,7 @@ import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.engine.plan.Expressions;
 import io.loglake.engine.plan.PlanNode;
+import io.loglake.engine.value.Interval;
 import io.loglake.scan.Plans.Measure;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -251,11 +252,38 @@ final class RandomWorkload {
                         plans.column("event_time")),
                     Plans.call(
                         "date_bin",
-                        new Literal(7000L, DataType.INTERVAL),
+                        new Literal(Interval.ofMicros(7_000_000), DataType.INTERVAL),
                         plans.column("event_time"),
                         new Literal(1234L, DataType.TIMESTAMP))))
         .limit(selectRandom(0, 1, 1, 1, 2))
         .collect(Collectors.toList());
+  }
+
+  /** Returns comparisons of any columns with values of {@code rows}, under AND, OR and NOT. */
+  Expression createComparisons(Batch rows, int depth) {
+    if (depth > 0) {
+      Expression operand = createComparisons(rows, depth - 1);
+      return random.nextInt(3) == 0
+          ? Plans.call("not", operand)
+          : Plans.call(
+              selectRandom("and", "or"), operand, createComparisons(rows, random.nextInt(depth)));
+    }
+    int index =
+        random.nextInt(schema.columns().stream().map(Column::name).toList().indexOf("tags"));
+    Column column = schema.columns().get(index);
+    String operator =
+        selectRandom("=", "<>", "<", "<=", ">", ">=", "in", "in", "is_distinct_from", "is_null");
+    int valueCount =
+        operator.equals("in") ? selectRandom(2, 9, 40, 400) : operator.equals("is_null") ? 0 : 1;
+    return plans.compare(
+        column.name(),
+        operator,
+        Stream.generate(
+                () ->
+                    Vectors.getValue(
+                        rows.getColumn(index), column.type(), random.nextInt(rows.rowCount())))
+            .limit(valueCount)
+            .toArray());
   }
 
   private Expression createPredicate() {

@@ -1,10 +1,13 @@
 package io.loglake.server;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.loglake.blob.BlobObjectStore;
 import io.loglake.blob.BlobService;
 import io.loglake.catalog.CatalogClient;
 import io.loglake.catalog.CatalogService;
 import io.loglake.compaction.CompactionService;
+import io.loglake.compaction.PeerClocks;
+import io.loglake.compaction.RowWriter;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeContext;
@@ -17,7 +20,6 @@ import io.loglake.core.storage.ObjectStore;
 import io.loglake.iceberg.RestCatalogHandler;
 import io.loglake.iceberg.S3Credentials;
 import io.loglake.iceberg.S3ReadHandler;
-import io.loglake.ingest.IngestAdmin;
 import io.loglake.ingest.SourceTopics;
 import io.loglake.ingest.broker.KafkaService;
 import io.loglake.ingest.writer.WriterService;
@@ -37,6 +39,7 @@ import io.loglake.server.http.QueryEndpoint;
 import io.loglake.server.http.StatusEndpoint;
 import io.loglake.server.local.PrivateFiles;
 import io.loglake.server.postgres.PostgresServer;
+import io.loglake.server.warmup.QueryWarmUp;
 import io.loglake.sql.SqlService;
 import io.loglake.sql.UserAccount;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
@@ -86,6 +89,7 @@ public final class Node implements AutoCloseable {
   private final Deque<AutoCloseable> services = new ConcurrentLinkedDeque<>();
 
   private volatile @Nullable CatalogClient catalog;
+  private volatile @Nullable CatalogService catalogMember;
   private volatile boolean isServing;
 
   public Node(Set<Role> roles, Settings settings) {
@@ -145,7 +149,13 @@ public final class Node implements AutoCloseable {
         new Authenticator(settings.get(ServerSettings.ADMIN_PASSWORD), this::findStoredVerifier);
     HttpAuthenticator httpAuthenticator = new HttpAuthenticator(authenticator);
     HttpListener http = addService(new HttpListener(settings, ServerSettings.HTTP_PORT));
-    MonitoringEndpoints.register(http, httpAuthenticator, this::isReady, meterRegistry);
+    MonitoringEndpoints.register(
+        http,
+        httpAuthenticator,
+        userName -> findStoredUser(userName).filter(UserAccount::isRestricted).isPresent(),
+        this::isReady,
+        this::needsCatalogRestore,
+        meterRegistry);
     NettyRpcServer rpcServer =
         addService(
             new NettyRpcServer(
@@ -171,18 +181,23 @@ public final class Node implements AutoCloseable {
     CatalogClient catalogClient = connection.getCatalog();
     catalog = catalogClient;
     catalogClient.startRelay(rpcServer);
+    PeerClocks.registerHandler(rpcServer, processContext.clock());
     RpcClient rpcClient = connection.getRpcClient();
     ObjectStore objectStore = connection.getObjectStore();
     addService(connection);
     if (roles.contains(Role.CATALOG)) {
-      addService(
-          CatalogService.start(createContext(Role.CATALOG), rpcServer, rpcClient, objectStore));
+      catalogMember =
+          addService(
+              CatalogService.start(createContext(Role.CATALOG), rpcServer, rpcClient, objectStore));
     }
     BlobService blob =
         roles.contains(Role.BLOB)
             ? addService(
                 BlobService.start(createContext(Role.BLOB), catalogClient, rpcServer, rpcClient))
             : null;
+    if (blob != null && objectStore instanceof BlobObjectStore blobStore) {
+      blobStore.attachLocalService(blob);
+    }
     Decommissioner.registerHandlers(rpcServer, () -> blob == null ? 0 : blob.getObjectCount());
     // Closed before the two services above, so that the other nodes learn at once that this one is
     // down.
@@ -261,16 +276,28 @@ public final class Node implements AutoCloseable {
             connection.getCatalog(),
             new MeteredPlanExecutor(executor, meterRegistry),
             connection.getObjectStore(),
-            settings,
-            topics::createTopicIfMissing);
-    sql.attachIngest(new SqlIngestControl(new IngestAdmin(connection.getCatalog(), topics)));
-    sql.warmUp();
-    new QueryEndpoint(context, httpAuthenticator, sql::openSession).register(http);
-    new StatusEndpoint(context, connection.getCatalog(), topics).register(http, httpAuthenticator);
+            settings);
+    sql.attachIngest(new SqlIngestControl(connection.getCatalog(), topics));
+    sql.attachWriteCommitter(
+        new RowWriter(
+                connection.getCatalog(), connection.getObjectStore(), connection.getRpcClient())
+            ::commitWrites);
+    sql.attachNode(nodeId, executor.getMemoryPool(), rpcServer, connection.getRpcClient());
+    Duration warmUpTimeout = settings.get(ServerSettings.WARM_UP_TIMEOUT);
+    if (warmUpTimeout.isPositive()) {
+      executor.runWarmUp(() -> QueryWarmUp.runWarmUp(context, warmUpTimeout));
+    } else {
+      sql.warmUp();
+    }
+    new QueryEndpoint(context, httpAuthenticator, sql::openSession, executor.getMemoryPool())
+        .register(http);
+    new StatusEndpoint(context, connection.getCatalog(), topics, sql)
+        .register(http, httpAuthenticator);
     S3Credentials s3Credentials =
         new S3Credentials(
             settings.get(NodeSettings.CLUSTER_SECRET),
             this::findPasswordFingerprint,
+            (userName, tableId) -> sql.getAccount(userName).canReadTable(tableId),
             context.clock());
     http.addHandler(
         RestCatalogHandler.PATH_PREFIX,
@@ -285,7 +312,8 @@ public final class Node implements AutoCloseable {
     http.addHandler("/", new ConsoleAssets());
     // Running HTTP queries must finish before the executor closes.
     addService(http);
-    addService(new PostgresServer(context, authenticator, sql::openSession));
+    addService(
+        new PostgresServer(context, authenticator, sql::openSession, executor.getMemoryPool()));
   }
 
   private static void waitForCatalog(CatalogClient client) {
@@ -302,9 +330,19 @@ public final class Node implements AutoCloseable {
     }
   }
 
+  private boolean needsCatalogRestore() {
+    CatalogClient client = catalog;
+    return client != null && client.needsRestore();
+  }
+
   private boolean isReady() {
     CatalogClient client = catalog;
-    return isServing && client != null && client.isReady();
+    CatalogService member = catalogMember;
+    // The other members can serve the client, but a rolling restart stops one of them next.
+    return isServing
+        && client != null
+        && client.isReady()
+        && (member == null || member.hasRecovered());
   }
 
   private Optional<String> findPasswordFingerprint(String userName) {
@@ -314,10 +352,13 @@ public final class Node implements AutoCloseable {
   }
 
   private Optional<ScramVerifier> findStoredVerifier(String userName) {
+    return findStoredUser(userName).flatMap(user -> ScramVerifier.parse(user.scramVerifier()));
+  }
+
+  private Optional<UserAccount> findStoredUser(String userName) {
     return Optional.ofNullable(catalog)
         .filter(CatalogClient::isReady)
-        .flatMap(client -> UserAccount.findUser(client, userName))
-        .flatMap(user -> ScramVerifier.parse(user.scramVerifier()));
+        .flatMap(client -> UserAccount.findUser(client, userName));
   }
 
   private NodeContext createContext(Role role) {

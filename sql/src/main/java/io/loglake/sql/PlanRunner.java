@@ -9,10 +9,11 @@ import io.loglake.core.vector.BatchStream;
 import io.loglake.core.vector.Vectors;
 import io.loglake.engine.Engine;
 import io.loglake.engine.PlanExecutor;
-import io.loglake.engine.QueryContext;
 import io.loglake.engine.QueryContext.Counter;
+import io.loglake.engine.memory.MemoryPool;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.engine.plan.PlanNode;
+import io.loglake.sql.binder.SubplanRunner;
 import io.loglake.sql.plan.QueryPlan;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,11 +32,12 @@ import org.jspecify.annotations.Nullable;
  * that system tables answer under overload; any other goes to the {@link PlanExecutor}. Only {@link
  * #cancel} and the counters are thread-safe.
  */
-final class PlanRunner implements QueryContext, AutoCloseable {
+final class PlanRunner implements SubplanRunner, AutoCloseable {
   private final SqlService service;
   private final StatementEnvironment environment;
   private final String queryId;
   private final long deadlineNanos;
+  private final MemoryPool.Owner memory;
   private final List<PlanExecutor.Execution> executions = new CopyOnWriteArrayList<>();
   private final AtomicLong reservedBytes = new AtomicLong();
   private volatile @Nullable LogLakeException cancellationCause;
@@ -44,10 +46,18 @@ final class PlanRunner implements QueryContext, AutoCloseable {
     this.service = service;
     this.environment = environment;
     this.queryId = queryId;
-    deadlineNanos = System.nanoTime() + environment.getParameters().getStatementTimeout().toNanos();
+    UserAccount user = environment.getUser();
+    deadlineNanos =
+        System.nanoTime()
+            + user.limitTimeout(environment.getParameters().getStatementTimeout()).toNanos();
+    memory =
+        service
+            .getMemory()
+            .createQueryOwner(queryId, MemoryPool.Priority.LOOKUP, user.getMaxMemoryBytes());
   }
 
-  BatchStream openPlan(QueryPlan plan) {
+  @Override
+  public BatchStream openPlan(QueryPlan plan) {
     return openNode(plan.root(), plan, new HashMap<>());
   }
 
@@ -130,10 +140,12 @@ final class PlanRunner implements QueryContext, AutoCloseable {
   private PlanExecutor.Request createRequest(PlanNode root, List<List<Batch>> inputs) {
     return new PlanExecutor.Request(
         executions.isEmpty() ? queryId : queryId + "." + executions.size(),
+        environment.getProcessId(),
         root,
         inputs,
         environment.getSnapshot().getSnapshotId(),
-        Duration.ofNanos(Math.max(1, deadlineNanos - System.nanoTime())));
+        Duration.ofNanos(Math.max(1, deadlineNanos - System.nanoTime())),
+        environment.getUser().getMaxMemoryBytes());
   }
 
   private BatchStream openRows(QueryPlan.Rows rows) {
@@ -188,13 +200,13 @@ final class PlanRunner implements QueryContext, AutoCloseable {
 
   @Override
   public void reserveMemory(long bytes) {
-    service.getLocalMemory().reserveMemory(bytes);
+    memory.reserve(bytes);
     reservedBytes.addAndGet(bytes);
   }
 
   @Override
   public void releaseMemory(long bytes) {
-    service.getLocalMemory().releaseMemory(bytes);
+    memory.release(bytes);
     reservedBytes.addAndGet(-bytes);
   }
 

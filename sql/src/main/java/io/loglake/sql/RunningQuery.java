@@ -5,7 +5,10 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.QueryContext.Counter;
+import io.loglake.engine.function.BackendSignals;
+import io.loglake.engine.function.ParameterFunctions;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -30,6 +33,7 @@ final class RunningQuery implements BatchStream {
   private BatchStream rows = BatchStream.of(List.of());
   private volatile String state = "running";
   private volatile @Nullable LogLakeException failure;
+  private volatile long endNanos;
   private volatile boolean isClosed;
 
   /**
@@ -47,6 +51,7 @@ final class RunningQuery implements BatchStream {
     sqlText = truncateText(sql);
     queryId = service.getQueries().createQueryId();
     runner = new PlanRunner(service, environment, queryId);
+    environment.setRunner(runner);
   }
 
   /**
@@ -59,6 +64,16 @@ final class RunningQuery implements BatchStream {
           rows = opener.apply(runner);
           return null;
         });
+  }
+
+  /** Runs {@code action} as a query without a result. */
+  void runToCompletion(Consumer<PlanRunner> action) {
+    startQuery(
+        _ -> {
+          action.accept(runner);
+          return rows;
+        });
+    close();
   }
 
   void cancelQuery() {
@@ -77,12 +92,14 @@ final class RunningQuery implements BatchStream {
     LogLakeException error = failure;
     return new QueryRegistry.QuerySummary(
         queryId,
+        service.getSessions().getNodeId(),
+        environment.getProcessId(),
         environment.getUser().name(),
         sqlText,
         state,
         environment.findSnapshotId(),
         environment.getStartTimeMillis(),
-        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
+        TimeUnit.NANOSECONDS.toMillis((isClosed ? endNanos : System.nanoTime()) - startNanos),
         Stream.of(Counter.values()).map(runner::getCount).toList(),
         error == null ? null : error.getErrorCode().getSqlState(),
         error == null ? null : truncateText(String.valueOf(error.getMessage())));
@@ -105,6 +122,7 @@ final class RunningQuery implements BatchStream {
     if (isClosed) {
       return;
     }
+    endNanos = System.nanoTime();
     isClosed = true;
     LogLakeException error = failure;
     state =
@@ -122,7 +140,13 @@ final class RunningQuery implements BatchStream {
   private @Nullable Batch runStep(Supplier<@Nullable Batch> step) {
     activationListener.accept(this);
     try {
-      return step.get();
+      return ScopedValue.where(
+              BackendSignals.SENDER,
+              (processId, terminates) ->
+                  service.getSessions().signalBackend(processId, terminates, environment.getUser()))
+          .where(ParameterFunctions.SETTER, environment::setParameter)
+          .call(() -> Optional.ofNullable(step.get()))
+          .orElse(null);
     } catch (RuntimeException | StackOverflowError exception) {
       LogLakeException error = ClientSession.convertFailure(exception);
       failure = error;
@@ -131,7 +155,7 @@ final class RunningQuery implements BatchStream {
     }
   }
 
-  private static String truncateText(String text) {
+  static String truncateText(String text) {
     return text.length() <= MAX_RECORDED_TEXT_LENGTH
         ? text
         : text.substring(0, text.offsetByCodePoints(MAX_RECORDED_TEXT_LENGTH, -1)) + "...";

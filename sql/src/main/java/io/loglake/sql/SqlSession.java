@@ -2,14 +2,30 @@ package io.loglake.sql;
 
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.BatchStream;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One client connection's SQL state. Only {@link #cancelStatement} may be called concurrently. */
 public interface SqlSession extends AutoCloseable {
   /** Splits a simple-protocol query string at top-level semicolons. */
   List<String> splitStatements(String sql);
+
+  /** Throws if one statement cannot be parsed. */
+  void checkSyntax(String sql);
+
+  /**
+   * Makes the statements up to {@link #commitBatch} one transaction, unless they begin or end
+   * transactions themselves. Without a batch, each statement commits at once.
+   */
+  void beginBatch();
+
+  void commitBatch();
+
+  /** Reports that the client received an error, after which its transaction must not commit. */
+  void recordFailure();
 
   /** Parses and validates one statement. A null or missing parameter type is inferred. */
   Statement prepareStatement(String sql, List<@Nullable DataType> parameterTypes);
@@ -22,6 +38,18 @@ public interface SqlSession extends AutoCloseable {
 
   void cancelStatement();
 
+  /** Returns and clears the notices of the statements that have taken effect. */
+  List<String> takeNotices();
+
+  /** Returns the value of {@code pg_backend_pid()}. */
+  int getProcessId();
+
+  /** Sets what {@code pg_terminate_backend} does, on any thread. By default it only cancels. */
+  void setTerminationHandler(Runnable handler);
+
+  /** Sets the source of the names in {@code pg_cursors}. */
+  default void setCursorLister(Supplier<List<String>> lister) {}
+
   /** Returns whether the client is between BEGIN and COMMIT or ROLLBACK. */
   boolean isInTransaction();
 
@@ -29,6 +57,9 @@ public interface SqlSession extends AutoCloseable {
    * Returns the run-time parameters that the wire protocol reports, such as {@code server_version}.
    */
   Map<String, String> getReportedParameters();
+
+  /** Returns the zone in which instants are parsed and formatted. */
+  ZoneId getTimeZone();
 
   @Override
   void close();
@@ -42,6 +73,14 @@ public interface SqlSession extends AutoCloseable {
 
     /** Executes with parameters boxed as {@code Vectors} defines. Blocks. */
     Result execute(List<@Nullable Object> parameters);
+
+    /**
+     * Returns what the wire protocol must do for this statement, or null if it only sends the
+     * result. For COPY and DECLARE, the other methods refer to the enclosed query.
+     */
+    default @Nullable PortalCommand getPortalCommand() {
+      return null;
+    }
   }
 
   /** A column of a result. */

@@ -1,6 +1,7 @@
 package io.loglake.sql;
 
 import io.loglake.catalog.Catalog;
+import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Column;
@@ -14,6 +15,7 @@ import io.loglake.core.type.PostgresType;
 import io.loglake.engine.QueryContext.Counter;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.sql.binder.BoundQuery;
+import io.loglake.sql.binder.ViewDefinition;
 import io.loglake.sql.parser.StatementParser;
 import io.loglake.sql.parser.TypeNames;
 import io.loglake.sql.plan.ColumnAllocator;
@@ -29,6 +31,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -39,7 +42,11 @@ final class SystemTables {
   /** PostgreSQL gives user objects identifiers from here on. */
   private static final long FIRST_TABLE_OID = 16384;
 
+  /** View identifiers descend from here, so they do not meet those of tables. */
+  private static final long LAST_VIEW_OID = Integer.MAX_VALUE;
+
   private static final long FIRST_SYSTEM_TABLE_OID = 12001;
+  private static final int RECENT_QUERY_COUNT = 10;
 
   private final Catalog catalog;
   private final Map<String, Table> tables = new LinkedHashMap<>();
@@ -53,18 +60,31 @@ final class SystemTables {
   SystemTables(
       Catalog catalog,
       ObjectStore objectStore,
-      QueryRegistry queries,
+      ClusterSessions sessions,
       UserDirectory users,
       Supplier<IngestControl> ingest) {
     this.catalog = catalog;
     defineCatalogTables();
-    defineClusterTables(objectStore, queries, users, ingest);
+    defineClusterTables(objectStore, sessions, users, ingest);
+    defineQueryTable("recent_queries", sessions, RECENT_QUERY_COUNT);
+    defineTable(
+        "write_grants",
+        "user_name text, table_name text, privilege text",
+        environment -> streamWriteGrants(environment, users));
+    defineTable(
+        "grants",
+        "user_name text, table_name text, table_oid oid",
+        environment -> streamGrants(environment, users));
+    defineTable(
+        "cursors",
+        "name text",
+        environment -> environment.listCursorNames().stream().map(name -> createRow(name)));
   }
 
   private void defineCatalogTables() {
     defineTable(
         "snapshots",
-        "table_name text, snapshot_id int8, committed_at timestamp, operation text, row_count int8, file_count int8, metadata_bytes int8",
+        "table_name text, snapshot_id int8, committed_at timestamptz, operation text, row_count int8, file_count int8, metadata_bytes int8",
         this::streamSnapshots);
     defineTable(
         "source_offsets",
@@ -104,15 +124,15 @@ final class SystemTables {
                                         toTimestamp(file.times().maxMillis())))));
     defineTable(
         "tables",
-        "table_name text, table_oid int8, row_count int8, file_count int8, size_bytes int8, rejected_count int8, last_commit_at timestamp, max_time timestamp, options map",
+        "table_name text, table_oid oid, row_count int8, file_count int8, size_bytes int8, rejected_count int8, last_commit_at timestamptz, max_time timestamp, options map",
         this::streamTableSummaries);
     defineTable(
         "relations",
-        "schema_name text, table_name text, table_oid int8, column_count int4, row_count int8, options text[]",
+        "schema_name text, table_name text, table_oid oid, column_count int4, row_count int8, options text[], is_view bool, definition text",
         this::streamRelations);
     defineTable(
         "columns",
-        "schema_name text, table_name text, table_oid int8, column_name text, ordinal_position int4, data_type text, is_nullable bool, is_hidden bool, column_role text, type_oid int8, type_modifier int4",
+        "schema_name text, table_name text, table_oid oid, column_name text, ordinal_position int4, data_type text, is_nullable bool, is_hidden bool, column_role text, type_oid oid, type_modifier int4",
         this::streamColumns);
     defineTable(
         "keywords",
@@ -122,16 +142,10 @@ final class SystemTables {
 
   private void defineClusterTables(
       ObjectStore objectStore,
-      QueryRegistry queries,
+      ClusterSessions sessions,
       UserDirectory users,
       Supplier<IngestControl> ingest) {
-    defineTable(
-        "queries",
-        "query_id text, user_name text, sql_text text, state text, snapshot_id int8, elapsed_ms int8, cpu_ms int8, rows_scanned int8, files_scanned int8, remote_bytes int8, "
-            + "started_at timestamp, cache_hits int8, cache_misses int8, error_code text, error_message text",
-        environment ->
-            queries.listQueries().stream()
-                .map(query -> describeQuery(query, environment.getUser())));
+    defineQueryTable("queries", sessions, Integer.MAX_VALUE);
     defineTable(
         "nodes",
         "node_id text, role text, zone text, state text, address text, core_count int4",
@@ -152,17 +166,17 @@ final class SystemTables {
                                         node.coreCount()))));
     defineTable(
         "users",
-        "user_name text, role text, query_limit int4",
+        "user_name text, role text, query_limit int4, time_limit_ms int8, memory_limit_bytes int8",
         _ ->
             users.listAccounts().stream()
                 .map(
                     user ->
                         createRow(
                             user.name(),
-                            user.isAdmin() ? "admin" : "read_only",
-                            user.maxConcurrentQueries() == 0
-                                ? null
-                                : user.maxConcurrentQueries())));
+                            user.getRoleName(),
+                            user.maxConcurrentQueries() == 0 ? null : user.maxConcurrentQueries(),
+                            user.timeLimitMillis() == 0 ? null : user.timeLimitMillis(),
+                            user.memoryLimitBytes() == 0 ? null : user.memoryLimitBytes())));
     defineTable(
         "settings",
         "name text, setting text",
@@ -176,8 +190,9 @@ final class SystemTables {
     defineTable(
         "ingest_partitions",
         "table_name text, source_partition int4, writer_ids text, next_offset int8, end_offset int8, lag_records int8, state text, error text",
-        _ ->
-            ingest.get().listPartitions().stream()
+        environment ->
+            filterByTable(
+                    environment, ingest.get().listPartitions(), partition -> partition.tableId())
                 .map(
                     partition ->
                         createRow(
@@ -191,14 +206,25 @@ final class SystemTables {
                             partition.error())));
     defineSource(
         "rejected_records",
-        "table_name text, source_partition int4, source_offset int8, reason text, payload bytea, arrival_time timestamp",
+        "table_name text, source_partition int4, source_offset int8, reason text, payload bytea, arrival_time timestamptz",
         (environment, outputs) ->
             new Relation.Source(
                 outputs,
                 1000,
+                false,
                 indexes ->
                     new RejectedRecordStream(
-                        objectStore, environment.getSnapshot().getTables(), indexes)));
+                        objectStore, environment.listReadableTables(), indexes)));
+  }
+
+  private void defineQueryTable(String name, ClusterSessions sessions, int maxFinishedCount) {
+    defineTable(
+        name,
+        "query_id text, user_name text, sql_text text, state text, snapshot_id int8, elapsed_ms int8, cpu_ms int8, rows_scanned int8, files_scanned int8, remote_bytes int8, "
+            + "started_at timestamptz, cache_hits int8, cache_misses int8, error_code text, error_message text, node_id text, pid int4",
+        environment ->
+            sessions.listQueries(maxFinishedCount, environment::reserveMemory).stream()
+                .map(query -> describeQuery(query, environment.getUser())));
   }
 
   Optional<BoundQuery> findTable(
@@ -221,7 +247,7 @@ final class SystemTables {
         name,
         columns,
         (environment, outputs) ->
-            Relation.createSource(outputs, 1000, () -> rows.apply(environment).iterator()));
+            Relation.createSource(outputs, 1000, true, () -> rows.apply(environment).iterator()));
   }
 
   private void defineSource(
@@ -247,7 +273,7 @@ final class SystemTables {
         environment.getParameters().getSnapshotId().isPresent()
             ? Long.MAX_VALUE
             : environment.getSnapshot().getSnapshotId();
-    return catalog.listSnapshots().stream()
+    return filterByTable(environment, catalog.listSnapshots(), Catalog.SnapshotSummary::tableId)
         .filter(commit -> commit.snapshotId() <= lastSnapshotId)
         .map(
             commit ->
@@ -308,18 +334,104 @@ final class SystemTables {
                           : definition.options().entrySet().stream()
                               .map(option -> option.getKey() + "=" + option.getValue())
                               .sorted()
-                              .toList());
+                              .toList(),
+                      false,
+                      null);
                 }),
+        streamViews(environment)
+            .map(
+                view ->
+                    createRow(
+                        view.schema(),
+                        view.name(),
+                        view.oid(),
+                        view.names().size(),
+                        null,
+                        null,
+                        true,
+                        view.definition())));
+  }
+
+  /** A user's view or a system table, which clients see as a view. */
+  private record View(
+      String schema,
+      String name,
+      long oid,
+      List<String> names,
+      List<DataType> types,
+      @Nullable String definition) {}
+
+  private Stream<View> streamViews(StatementEnvironment environment) {
+    return Stream.concat(
+        environment.listReadableViews().stream()
+            .map(
+                view ->
+                    new View(
+                        "public",
+                        view.name(),
+                        LAST_VIEW_OID - view.viewId(),
+                        view.columns().stream().map(ViewDefinition.ViewColumn::name).toList(),
+                        view.columns().stream().map(ViewDefinition.ViewColumn::type).toList(),
+                        view.queryText())),
         tables.entrySet().stream()
             .map(
                 entry ->
-                    createRow(
+                    new View(
                         "system",
                         entry.getKey(),
                         entry.getValue().oid(),
-                        entry.getValue().names().size(),
-                        null,
+                        entry.getValue().names(),
+                        entry.getValue().types(),
                         null)));
+  }
+
+  /** A restricted user sees only its own grants. */
+  private static Stream<List<@Nullable Object>> streamWriteGrants(
+      StatementEnvironment environment, UserDirectory users) {
+    UserAccount viewer = environment.getReader();
+    CatalogSnapshot snapshot = environment.getSnapshot();
+    return users.listAccounts().stream()
+        .filter(user -> viewer.isAdmin() || viewer.name().equals(user.name()))
+        .flatMap(
+            user ->
+                user.writeGrants().stream()
+                    .flatMap(
+                        grant ->
+                            snapshot.findTable(grant.tableId()).stream()
+                                .map(
+                                    table ->
+                                        createRow(
+                                            user.name(),
+                                            table.getDefinition().name(),
+                                            grant.privilege().name()))));
+  }
+
+  private static Stream<List<@Nullable Object>> streamGrants(
+      StatementEnvironment environment, UserDirectory users) {
+    List<TableDefinition> readableTables =
+        streamTables(environment).map(TableSnapshot::getDefinition).toList();
+    List<ViewDefinition> views = environment.listReadableViews();
+    UserAccount viewer = environment.getReader();
+    return users.listAccounts().stream()
+        .filter(
+            user ->
+                user.isRestricted()
+                    && (!viewer.isRestricted() || viewer.name().equals(user.name())))
+        .flatMap(
+            user ->
+                Stream.concat(
+                    readableTables.stream()
+                        .filter(table -> user.canReadTable(table.tableId()))
+                        .map(
+                            table ->
+                                createRow(
+                                    user.name(), table.name(), FIRST_TABLE_OID + table.tableId())),
+                    views.stream()
+                        .filter(view -> user.canReadView(view.viewId()))
+                        .map(
+                            view ->
+                                createRow(
+                                    user.name(), view.name(), LAST_VIEW_OID - view.viewId()))));
   }
 
   private Stream<List<@Nullable Object>> streamColumns(StatementEnvironment environment) {
@@ -329,27 +441,29 @@ final class SystemTables {
             .flatMap(
                 table ->
                     IntStream.range(0, table.schema().columns().size())
+                        .filter(index -> !table.schema().columns().get(index).isDropped())
                         .mapToObj(index -> describeColumn(table, index))),
-        tables.entrySet().stream()
+        streamViews(environment)
             .flatMap(
-                entry ->
-                    IntStream.range(0, entry.getValue().names().size())
-                        .mapToObj(
-                            index -> {
-                              DataType type = entry.getValue().types().get(index);
-                              return createRow(
-                                  "system",
-                                  entry.getKey(),
-                                  entry.getValue().oid(),
-                                  entry.getValue().names().get(index),
-                                  index + 1,
-                                  type.toString(),
-                                  true,
-                                  false,
-                                  null,
-                                  PostgresType.getOid(type),
-                                  PostgresType.getModifier(type));
-                            })));
+                view ->
+                    IntStream.range(0, view.names().size())
+                        .mapToObj(index -> describeColumn(view, index))));
+  }
+
+  private static List<@Nullable Object> describeColumn(View view, int index) {
+    DataType type = view.types().get(index);
+    return createRow(
+        view.schema(),
+        view.name(),
+        view.oid(),
+        view.names().get(index),
+        index + 1,
+        type.toString(),
+        true,
+        false,
+        null,
+        PostgresType.getOid(type),
+        PostgresType.getModifier(type));
   }
 
   private static List<@Nullable Object> describeColumn(TableDefinition table, int index) {
@@ -364,6 +478,9 @@ final class SystemTables {
     }
     if (column.fieldId() == schema.bucketFieldId()) {
       roles.add("bucket_by");
+    }
+    if (column.path() != null) {
+      roles.add("path " + column.path());
     }
     return createRow(
         "public",
@@ -398,11 +515,20 @@ final class SystemTables {
         query.getCount(Counter.CACHE_HITS),
         query.getCount(Counter.CACHE_MISSES),
         query.errorCode(),
-        showsText ? query.errorMessage() : null);
+        showsText ? query.errorMessage() : null,
+        query.nodeId(),
+        query.processId());
   }
 
   private static Stream<TableSnapshot> streamTables(StatementEnvironment environment) {
-    return environment.getSnapshot().getTables().stream();
+    return environment.listReadableTables().stream();
+  }
+
+  /** Keeps the rows about tables that the user may read. Names are reused, and ids are not. */
+  private static <T> Stream<T> filterByTable(
+      StatementEnvironment environment, List<T> rows, ToLongFunction<T> tableId) {
+    UserAccount reader = environment.getReader();
+    return rows.stream().filter(row -> reader.canReadTable(tableId.applyAsLong(row)));
   }
 
   private static List<DataFile> listFiles(TableSnapshot table) {

@@ -1,26 +1,47 @@
 package io.loglake.sql;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.loglake.catalog.Catalog;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A user, stored as JSON in the catalog property {@code user/<name>}.
  *
  * @param scramVerifier PostgreSQL's form, {@code SCRAM-SHA-256$iterations:salt$storedKey:serverKey}
  * @param maxConcurrentQueries the limit on each query node, or 0 for none
+ * @param timeLimitMillis the ceiling of {@code statement_timeout}, or 0 for none
+ * @param memoryLimitBytes the heap of one query on one node, or 0 for {@code query.max_memory}
+ * @param grants what a restricted user may read, or null for a user who reads everything
  */
 public record UserAccount(
     int formatVersion,
     String name,
     String scramVerifier,
     boolean isAdmin,
-    int maxConcurrentQueries) {
-  public static final int FORMAT_VERSION = 1;
+    int maxConcurrentQueries,
+    long timeLimitMillis,
+    long memoryLimitBytes,
+    @Nullable Grants grants,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<WriteGrant> writeGrants) {
+  /**
+   * Version 1 had no grants. A node of that version must refuse a user whose grants it would
+   * ignore.
+   */
+  public static final int FORMAT_VERSION = 2;
+
   public static final String KEY_PREFIX = "user/";
+
+  public UserAccount {
+    writeGrants = Objects.requireNonNullElse(writeGrants, Set.of());
+  }
 
   /** Returns the user from the catalog's local replica. */
   public static Optional<UserAccount> findUser(Catalog catalog, String name) {
@@ -31,12 +52,64 @@ public record UserAccount(
   /** Parses a property value and rejects an unknown format version. */
   public static UserAccount decode(String json) {
     UserAccount account = Json.decode(json.getBytes(StandardCharsets.UTF_8), UserAccount.class);
-    if (account.formatVersion != FORMAT_VERSION) {
+    if (account.formatVersion < 1 || account.formatVersion > FORMAT_VERSION) {
       throw new LogLakeException(
           ErrorCode.DATA_CORRUPTED,
           "Unsupported user record: formatVersion=" + account.formatVersion);
     }
     return account;
+  }
+
+  public boolean isRestricted() {
+    return !isAdmin && grants != null;
+  }
+
+  public boolean canReadTable(long tableId) {
+    return isAdmin || grants == null || grants.tableIds().contains(tableId);
+  }
+
+  public boolean canReadView(long viewId) {
+    return isAdmin || grants == null || grants.viewIds().contains(viewId);
+  }
+
+  String getRoleName() {
+    return isAdmin ? "admin" : isRestricted() ? "restricted" : "read_only";
+  }
+
+  UserAccount withGrants(Grants newGrants) {
+    return new UserAccount(
+        FORMAT_VERSION,
+        name,
+        scramVerifier,
+        isAdmin,
+        maxConcurrentQueries,
+        timeLimitMillis,
+        memoryLimitBytes,
+        newGrants,
+        writeGrants);
+  }
+
+  UserAccount withWriteGrants(Set<WriteGrant> newGrants) {
+    return new UserAccount(
+        FORMAT_VERSION,
+        name,
+        scramVerifier,
+        isAdmin,
+        maxConcurrentQueries,
+        timeLimitMillis,
+        memoryLimitBytes,
+        grants,
+        newGrants);
+  }
+
+  Duration limitTimeout(Duration timeout) {
+    return timeLimitMillis > 0 && timeLimitMillis < timeout.toMillis()
+        ? Duration.ofMillis(timeLimitMillis)
+        : timeout;
+  }
+
+  long getMaxMemoryBytes() {
+    return memoryLimitBytes > 0 ? memoryLimitBytes : Long.MAX_VALUE;
   }
 
   public String encode() {

@@ -1,5 +1,8 @@
 package io.loglake.sql;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import io.loglake.catalog.Catalog;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
@@ -8,7 +11,11 @@ import io.loglake.sql.parser.Command;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,18 +23,28 @@ import org.jspecify.annotations.Nullable;
 final class UserDirectory {
   static final String ADMIN_NAME = "admin";
   private static final UserAccount ADMIN =
-      new UserAccount(UserAccount.FORMAT_VERSION, ADMIN_NAME, "", true, 0);
+      new UserAccount(UserAccount.FORMAT_VERSION, ADMIN_NAME, "", true, 0, 0, 0, null, Set.of());
   private static final int MAX_NAME_LENGTH = 63;
   private static final int MAX_PASSWORD_LENGTH = 1024;
 
   private final Catalog catalog;
+
+  /** Keyed by identity: an entry lasts until the catalog replaces its property. */
+  private final LoadingCache<Catalog.Property, UserAccount> decodedAccounts =
+      CacheBuilder.newBuilder()
+          .weakKeys()
+          .build(CacheLoader.from(property -> UserAccount.decode(property.value())));
 
   UserDirectory(Catalog catalog) {
     this.catalog = catalog;
   }
 
   Optional<UserAccount> findAccount(String name) {
-    return name.equals(ADMIN_NAME) ? Optional.of(ADMIN) : UserAccount.findUser(catalog, name);
+    String key = UserAccount.KEY_PREFIX + name;
+    return name.equals(ADMIN_NAME)
+        ? Optional.of(ADMIN)
+        : Optional.ofNullable(catalog.getProperties(key).get(key))
+            .map(decodedAccounts::getUnchecked);
   }
 
   /**
@@ -50,7 +67,8 @@ final class UserDirectory {
         .toList();
   }
 
-  void defineUser(Command.DefineUser command) {
+  static void validateCommand(Command.DefineUser command, boolean userExists) {
+    checkNotBuiltIn(command.name());
     if (command.name().length() > MAX_NAME_LENGTH
         || command.name().chars().anyMatch(Character::isISOControl)) {
       throw new LogLakeException(
@@ -61,20 +79,46 @@ final class UserDirectory {
       throw new LogLakeException(
           ErrorCode.INVALID_PARAMETER_VALUE, "CREATE USER requires PASSWORD");
     }
-    String verifier = command.password() == null ? null : createVerifier(command.password());
+    String password = command.password();
+    if (password != null && (password.isEmpty() || password.length() > MAX_PASSWORD_LENGTH)) {
+      throw new LogLakeException(
+          ErrorCode.INVALID_PARAMETER_VALUE,
+          "a password has 1 to " + MAX_PASSWORD_LENGTH + " characters");
+    }
+    if (command.isNew() && userExists) {
+      throw new LogLakeException(
+          ErrorCode.DUPLICATE_OBJECT, "user \"" + command.name() + "\" already exists");
+    }
+    if (!command.isNew() && !userExists) {
+      throw createUndefinedUserError(command.name());
+    }
+  }
+
+  static void validateCommand(Command.DropUser command, boolean userExists) {
+    checkNotBuiltIn(command.name());
+    if (!userExists && !command.ifExists()) {
+      throw createUndefinedUserError(command.name());
+    }
+  }
+
+  void defineUser(Command.DefineUser command) {
     updateAccount(
         command.name(),
         current -> {
-          if (command.isNew() && current != null) {
-            throw new LogLakeException(
-                ErrorCode.DUPLICATE_OBJECT, "user \"" + command.name() + "\" already exists");
-          }
-          if (!command.isNew() && current == null) {
-            throw createUndefinedUserError(command.name());
-          }
+          validateCommand(command, current != null);
+          String verifier = command.password() == null ? null : createVerifier(command.password());
           UserAccount base =
               current == null
-                  ? new UserAccount(UserAccount.FORMAT_VERSION, command.name(), "", false, 0)
+                  ? new UserAccount(
+                      UserAccount.FORMAT_VERSION,
+                      command.name(),
+                      "",
+                      false,
+                      0,
+                      0,
+                      0,
+                      null,
+                      Set.of())
                   : current;
           return new UserAccount(
               UserAccount.FORMAT_VERSION,
@@ -82,38 +126,97 @@ final class UserDirectory {
               Objects.requireNonNullElse(verifier, base.scramVerifier()),
               Objects.requireNonNullElse(command.isAdmin(), base.isAdmin()),
               Objects.requireNonNullElse(
-                  command.maxConcurrentQueries(), base.maxConcurrentQueries()));
+                  command.maxConcurrentQueries(), base.maxConcurrentQueries()),
+              Objects.requireNonNullElse(command.timeLimitMillis(), base.timeLimitMillis()),
+              Objects.requireNonNullElse(command.memoryLimitBytes(), base.memoryLimitBytes()),
+              Objects.requireNonNullElse(command.isRestricted(), base.grants() != null)
+                  ? Objects.requireNonNullElse(base.grants(), Grants.NONE)
+                  : null,
+              base.writeGrants());
         });
+  }
+
+  /**
+   * The first REVOKE restricts a read_only user to the other tables that exist. It leaves no view,
+   * because a view would keep a table readable after a later REVOKE.
+   */
+  void changeGrants(
+      String name,
+      Command.ChangeGrants command,
+      Supplier<ViewSchema> schemaLoader,
+      Consumer<String> noticeConsumer) {
+    AtomicReference<@Nullable String> notice = new AtomicReference<>();
+    updateAccount(
+        name,
+        stored -> {
+          UserAccount account = name.equals(ADMIN_NAME) ? ADMIN : stored;
+          if (account == null) {
+            throw createUndefinedUserError(name);
+          }
+          notice.set(null);
+          ViewSchema schema = schemaLoader.get();
+          if (stored != null) {
+            account =
+                stored.withWriteGrants(
+                    WriteGrant.applyCommand(stored.writeGrants(), command, schema));
+          }
+          UserAccount updated = stored == null ? null : account;
+          if (!command.includesSelect() && (command.isGrant() || !account.isAdmin())) {
+            return updated;
+          }
+          Grants named = schema.resolveGrants(command.relationNames());
+          if (account.isRestricted()) {
+            Grants current =
+                Objects.requireNonNull(account.grants()).retainAll(schema.resolveGrants(null));
+            return account.withGrants(
+                command.isGrant() ? current.addAll(named) : current.removeAll(named));
+          }
+          if (command.isGrant()) {
+            notice.set(
+                "user \"%s\" has the role %s and reads every table; grants apply to ROLE restricted"
+                    .formatted(name, account.getRoleName()));
+            return updated;
+          }
+          if (account.isAdmin()) {
+            throw new LogLakeException(
+                ErrorCode.INVALID_PARAMETER_VALUE,
+                "user \"%s\" is an administrator and has every privilege: change its role first"
+                    .formatted(name));
+          }
+          notice.set(
+              "user \"%s\" now has the role restricted: all views and new tables need GRANT SELECT"
+                  .formatted(name));
+          return account.withGrants(
+              new Grants(schema.resolveGrants(null).tableIds(), Set.of()).removeAll(named));
+        });
+    Optional.ofNullable(notice.get()).ifPresent(noticeConsumer);
   }
 
   void dropUser(Command.DropUser command) {
     updateAccount(
         command.name(),
         current -> {
-          if (current == null && !command.ifExists()) {
-            throw createUndefinedUserError(command.name());
-          }
+          validateCommand(command, current != null);
           return null;
         });
   }
 
   /** psql's password command sends a verifier in place of the password. */
   private static String createVerifier(String password) {
-    if (password.isEmpty() || password.length() > MAX_PASSWORD_LENGTH) {
-      throw new LogLakeException(
-          ErrorCode.INVALID_PARAMETER_VALUE,
-          "a password has 1 to " + MAX_PASSWORD_LENGTH + " characters");
-    }
+
     return ScramVerifier.parse(password).orElseGet(() -> ScramVerifier.create(password)).format();
   }
 
-  private void updateAccount(
-      String name, Function<@Nullable UserAccount, @Nullable UserAccount> update) {
+  private static void checkNotBuiltIn(String name) {
     if (name.equals(ADMIN_NAME)) {
       throw new LogLakeException(
           ErrorCode.INSUFFICIENT_PRIVILEGE,
           "user \"admin\" is built in; its password is a setting of the nodes");
     }
+  }
+
+  private void updateAccount(
+      String name, Function<@Nullable UserAccount, @Nullable UserAccount> update) {
     String key = UserAccount.KEY_PREFIX + name;
     while (true) {
       // Opening the latest snapshot brings the local replica, and so its properties, up to date.
@@ -130,7 +233,7 @@ final class UserDirectory {
     }
   }
 
-  private static LogLakeException createUndefinedUserError(String name) {
+  static LogLakeException createUndefinedUserError(String name) {
     return new LogLakeException(ErrorCode.UNDEFINED_OBJECT, "user \"" + name + "\" does not exist");
   }
 }

@@ -53,7 +53,7 @@ public final class FaultsCommand implements Callable<Integer> {
 
   @Option(
       names = "--count",
-      description = "Number of faults; each 17 include every kind. Default: 20.")
+      description = "Number of faults; each 19 include every kind. Default: 20.")
   private int faultCount = 20;
 
   @Option(
@@ -141,6 +141,15 @@ public final class FaultsCommand implements Callable<Integer> {
         report.acknowledgedCount(),
         report.checkedReadCount(),
         report.errorCounts());
+    printLine(
+        "deletions=%d committed=%d slowest=%.1f s",
+        history.deletions().size(),
+        history.finalDeletionIds().size(),
+        history.deletions().stream()
+                .mapToLong(deletion -> deletion.endMicros() - deletion.startMicros())
+                .max()
+                .orElse(0)
+            / 1e6);
     printLine(
         "freshness p50=%.1f s p99=%.1f s max=%.1f s; slowest send=%.1f s; slowest read=%.1f s",
         report.freshnessP50Seconds(),

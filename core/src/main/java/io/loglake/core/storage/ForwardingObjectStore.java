@@ -1,5 +1,7 @@
 package io.loglake.core.storage;
 
+import io.loglake.core.storage.ObjectStore.ObjectInfo;
+import io.loglake.core.storage.ObjectStore.ReadPriority;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -28,6 +30,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
+  public boolean isLocal(String path) {
+    return delegate.isLocal(path);
+  }
+
+  @Override
   public CompletableFuture<Void> deleteObject(String path) {
     return delegate.deleteObject(path);
   }
@@ -35,5 +42,10 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   @Override
   public CompletableFuture<List<ObjectInfo>> listObjects(String prefix) {
     return delegate.listObjects(prefix);
+  }
+
+  @Override
+  public CompletableFuture<List<ObjectInfo>> listObjectsFromQuorum(String prefix) {
+    return delegate.listObjectsFromQuorum(prefix);
   }
 }

@@ -8,6 +8,15 @@ import java.util.concurrent.CompletableFuture;
  * replica answers, and never complete with corrupted bytes.
  */
 public interface ObjectStore {
+  /**
+   * The prefix of the catalog's own few objects. They may use a store's reserved space, because no
+   * data file can be deleted until a newer backup exists.
+   */
+  String CATALOG_PREFIX = "catalog-";
+
+  /** The suffix of lists of data files, of which a store may keep more replicas. */
+  String MANIFEST_SUFFIX = ".manifest";
+
   /** Completes once {@code content} is durable. Repeating a write of the same bytes is harmless. */
   CompletableFuture<Void> writeObject(String path, byte[] content);
 
@@ -17,11 +26,21 @@ public interface ObjectStore {
 
   CompletableFuture<byte[]> readObject(String path);
 
+  /** Returns whether reads of {@code path} are expected not to cross the network. Does no I/O. */
+  default boolean isLocal(String path) {
+    return false;
+  }
+
   /** Deletes an object. Deleting a missing object succeeds. */
   CompletableFuture<Void> deleteObject(String path);
 
   /** Lists objects for garbage collection and restore. Unreachable objects may be omitted. */
   CompletableFuture<List<ObjectInfo>> listObjects(String prefix);
+
+  /** As {@link #listObjects}, but fails if more than a minority of the store does not answer. */
+  default CompletableFuture<List<ObjectInfo>> listObjectsFromQuorum(String prefix) {
+    return listObjects(prefix);
+  }
 
   /** The order in which queued reads are served, most urgent first. */
   enum ReadPriority {

@@ -19,6 +19,22 @@ public record TableChange(
     APPEND,
     COMPACT,
     RETENTION,
-    DROP
+    DROP,
+    INSERT,
+    /** This and TRUNCATE may also add the rows that their transaction inserted. */
+    DELETE,
+    /** This and RESTORE do not list the files that they remove or restore. */
+    TRUNCATE,
+    RESTORE;
+
+    /** Returns whether a statement made the commit, so that no service would repeat it. */
+    public boolean isStatement() {
+      return this != APPEND && this != COMPACT && this != RETENTION;
+    }
+
+    /** Returns whether the commit removes rows that must also leave caches and topics. */
+    public boolean erasesRows() {
+      return this == DELETE || this == TRUNCATE || this == RESTORE;
+    }
   }
 }

@@ -1,13 +1,23 @@
 package io.loglake.core.type;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A SQL type. {@code precision} and {@code scale} apply to DECIMAL, {@code elementType} to ARRAY.
+ *
+ * <p>A TIMESTAMP is an instant if {@code withTimeZone}, and otherwise a local time. Its {@code
+ * scale} counts the digits below a millisecond: 0 for a stored column, 3 for most computed values.
  */
-public record DataType(TypeKind kind, int precision, int scale, @Nullable DataType elementType) {
+public record DataType(
+    TypeKind kind,
+    int precision,
+    int scale,
+    @Nullable DataType elementType,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withTimeZone,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Domain domain) {
   public static final int MAX_DECIMAL_PRECISION = 18;
   public static final DataType BOOLEAN = of(TypeKind.BOOLEAN);
   public static final DataType INTEGER = of(TypeKind.INTEGER);
@@ -17,12 +27,47 @@ public record DataType(TypeKind kind, int precision, int scale, @Nullable DataTy
   public static final DataType VARCHAR = of(TypeKind.VARCHAR);
   public static final DataType BINARY = of(TypeKind.BINARY);
   public static final DataType DATE = of(TypeKind.DATE);
-  public static final DataType TIMESTAMP = of(TypeKind.TIMESTAMP);
+  public static final DataType TIMESTAMP = getTimestamp(false, false);
+  public static final DataType TIMESTAMPTZ = getTimestamp(true, false);
+  public static final DataType TIMESTAMP_MICROS = getTimestamp(false, true);
+  public static final DataType TIMESTAMPTZ_MICROS = getTimestamp(true, true);
   public static final DataType INTERVAL = of(TypeKind.INTERVAL);
   public static final DataType MAP = of(TypeKind.MAP);
 
+  public static final DataType JSON = createDomain(TypeKind.VARCHAR, Domain.JSON);
+  public static final DataType JSONB = createDomain(TypeKind.VARCHAR, Domain.JSONB);
+  public static final DataType CHAR = createDomain(TypeKind.VARCHAR, Domain.CHAR);
+  public static final DataType OID = createDomain(TypeKind.BIGINT, Domain.OID);
+
+  /** A type that exists only in queries and has the representation of its kind. */
+  public enum Domain {
+    /** Valid JSON text, as it was written. */
+    JSON,
+    /** JSON text in the canonical form of PostgreSQL's {@code jsonb}. */
+    JSONB,
+    /** The one-byte {@code "char"} of PostgreSQL's catalog. */
+    CHAR,
+    OID
+  }
+
+  private static DataType createDomain(TypeKind kind, Domain domain) {
+    return new DataType(kind, 0, 0, null, false, domain);
+  }
+
+  public DataType removeDomain() {
+    return domain == null ? this : of(kind);
+  }
+
+  public boolean isJson() {
+    return domain == Domain.JSON || domain == Domain.JSONB;
+  }
+
   private static DataType of(TypeKind kind) {
-    return new DataType(kind, 0, 0, null);
+    return new DataType(kind, 0, 0, null, false, null);
+  }
+
+  public static DataType getTimestamp(boolean withTimeZone, boolean hasMicroseconds) {
+    return new DataType(TypeKind.TIMESTAMP, 0, hasMicroseconds ? 3 : 0, null, withTimeZone, null);
   }
 
   public static DataType createDecimal(int precision, int scale) {
@@ -32,18 +77,25 @@ public record DataType(TypeKind kind, int precision, int scale, @Nullable DataTy
           "DECIMAL needs 1 <= precision <= 18 and 0 <= scale <= precision: precision=%d, scale=%d"
               .formatted(precision, scale));
     }
-    return new DataType(TypeKind.DECIMAL, precision, scale, null);
+    return new DataType(TypeKind.DECIMAL, precision, scale, null, false, null);
   }
 
   public static DataType createArray(DataType elementType) {
-    return new DataType(TypeKind.ARRAY, 0, 0, elementType);
+    return new DataType(TypeKind.ARRAY, 0, 0, elementType, false, null);
+  }
+
+  /** Returns this type with its timestamps, if it has any, in microseconds. */
+  public DataType widenToMicros() {
+    return elementType != null
+        ? createArray(elementType.widenToMicros())
+        : kind == TypeKind.TIMESTAMP ? getTimestamp(withTimeZone, true) : this;
   }
 
   /** Returns whether values of this type are stored in a LongVector. */
   public boolean isLongBacked() {
     return switch (kind) {
-      case BOOLEAN, INTEGER, BIGINT, DECIMAL, DATE, TIMESTAMP, INTERVAL -> true;
-      case DOUBLE, NUMERIC, VARCHAR, BINARY, MAP, ARRAY -> false;
+      case BOOLEAN, INTEGER, BIGINT, DECIMAL, DATE, TIMESTAMP -> true;
+      case DOUBLE, NUMERIC, INTERVAL, VARCHAR, BINARY, MAP, ARRAY -> false;
     };
   }
 
@@ -52,11 +104,11 @@ public record DataType(TypeKind kind, int precision, int scale, @Nullable DataTy
     return switch (kind) {
       case DECIMAL -> "DECIMAL(%d, %d)".formatted(precision, scale);
       case DOUBLE -> "DOUBLE PRECISION";
-      case TIMESTAMP -> "TIMESTAMP(3)";
+      case TIMESTAMP -> (withTimeZone ? "TIMESTAMPTZ" : "TIMESTAMP") + (scale == 0 ? "(3)" : "");
       case MAP -> "MAP<VARCHAR, VARCHAR>";
       case BINARY -> "BYTEA";
       case ARRAY -> elementType + "[]";
-      default -> kind.name();
+      default -> domain == null ? kind.name() : domain.name();
     };
   }
 }

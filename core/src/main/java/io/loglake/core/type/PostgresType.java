@@ -9,10 +9,14 @@ public enum PostgresType {
   INT8(20, 1016, 8),
   INT4(23, 1007, 4),
   TEXT(25, 1009, -1),
+  CHAR(18, 1002, 1),
+  OID(26, 1028, 4),
   JSON(114, 199, -1),
+  JSONB(3802, 3807, -1),
   FLOAT8(701, 1022, 8),
   DATE(1082, 1182, 4),
   TIMESTAMP(1114, 1115, 8),
+  TIMESTAMPTZ(1184, 1185, 8),
   INTERVAL(1186, 1187, 16),
   NUMERIC(1700, 1231, -1);
 
@@ -28,6 +32,9 @@ public enum PostgresType {
 
   /** Returns the type that represents {@code type}, or its elements if it is an array. */
   public static PostgresType of(DataType type) {
+    if (type.domain() != null) {
+      return valueOf(type.domain().name());
+    }
     return switch (type.kind()) {
       case BOOLEAN -> BOOL;
       case INTEGER -> INT4;
@@ -37,7 +44,7 @@ public enum PostgresType {
       case VARCHAR -> TEXT;
       case BINARY -> BYTEA;
       case DATE -> DATE;
-      case TIMESTAMP -> TIMESTAMP;
+      case TIMESTAMP -> type.withTimeZone() ? TIMESTAMPTZ : TIMESTAMP;
       case INTERVAL -> INTERVAL;
       case MAP -> JSON;
       case ARRAY -> of(Objects.requireNonNull(type.elementType()));
@@ -57,7 +64,7 @@ public enum PostgresType {
   public static int getModifier(DataType type) {
     return switch (type.kind()) {
       case DECIMAL -> ((type.precision() << 16) | type.scale()) + 4;
-      case TIMESTAMP -> 3;
+      case TIMESTAMP -> type.scale() == 0 ? 3 : -1;
       default -> -1;
     };
   }

@@ -33,6 +33,17 @@ public final class VectorBuilder {
     return size;
   }
 
+  /** Removes all values. Later ones overwrite the arrays of the vectors built so far. */
+  public void clear() {
+    Arrays.fill(nulls, 0, size, false);
+    Arrays.fill(longs, 0, Math.min(size, longs.length), 0);
+    Arrays.fill(doubles, 0, Math.min(size, doubles.length), 0);
+    Arrays.fill(objects, null);
+    entryBuilders.forEach(VectorBuilder::clear);
+    hasNull = false;
+    size = 0;
+  }
+
   public void appendNull() {
     ensureCapacity();
     hasNull = true;
@@ -113,7 +124,7 @@ public final class VectorBuilder {
     return switch (type.kind()) {
       case DOUBLE -> new DoubleVector(doubles, nullFlags, size);
       case VARCHAR, BINARY -> new BytesVector(bytes, offsets, nullFlags, size);
-      case NUMERIC, ARRAY -> new ObjectVector(objects, size);
+      case NUMERIC, INTERVAL, ARRAY -> new ObjectVector(objects, size);
       case MAP ->
           new MapVector(
               offsets, entryBuilders.get(0).build(), entryBuilders.get(1).build(), nullFlags, size);
@@ -135,7 +146,7 @@ public final class VectorBuilder {
     switch (type.kind()) {
       case DOUBLE -> doubles = Arrays.copyOf(doubles, capacity);
       case VARCHAR, BINARY, MAP -> offsets = Arrays.copyOf(offsets, capacity + 1);
-      case NUMERIC, ARRAY -> objects = Arrays.copyOf(objects, capacity);
+      case NUMERIC, INTERVAL, ARRAY -> objects = Arrays.copyOf(objects, capacity);
       default -> longs = Arrays.copyOf(longs, capacity);
     }
   }

@@ -6,12 +6,13 @@ import static io.loglake.core.type.DataType.DOUBLE;
 import static io.loglake.core.type.DataType.INTEGER;
 import static io.loglake.core.type.DataType.INTERVAL;
 import static io.loglake.core.type.DataType.NUMERIC;
-import static io.loglake.core.type.DataType.TIMESTAMP;
 import static io.loglake.core.type.DataType.VARCHAR;
 
+import com.google.common.collect.Sets;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
+import io.loglake.core.type.TypeKind;
 import io.loglake.engine.FunctionCatalog;
 import io.loglake.engine.FunctionCatalog.Signature;
 import io.loglake.engine.aggregate.LongFoldAccumulator.Operator;
@@ -36,19 +37,13 @@ public final class AggregateRegistry {
   private static final DataType FRACTION_ARRAY = DataType.createArray(DOUBLE);
   private static final Set<String> ORDER_STATISTICS =
       Set.of("percentile_cont", "percentile_disc", "median", "mode");
+
+  /** The functions that fold their values with one commutative and associative operator. */
+  private static final Set<String> COMMUTATIVE_FOLDS =
+      Set.of("min", "max", "bool_and", "bool_or", "every", "bit_and", "bit_or", "bit_xor");
+
   private static final Set<String> SELF_COMBINING =
-      Set.of(
-          "min",
-          "max",
-          "any_value",
-          "bool_and",
-          "bool_or",
-          "every",
-          "bit_and",
-          "bit_or",
-          "bit_xor",
-          "string_agg",
-          "array_concat_agg");
+      Sets.union(COMMUTATIVE_FOLDS, Set.of("any_value", "string_agg", "array_concat_agg"));
   private static final Set<String> NAMES =
       Stream.of(
               ORDER_STATISTICS,
@@ -62,6 +57,7 @@ public final class AggregateRegistry {
                   "array_agg",
                   "single_value",
                   AggregateCall.FUNNEL_FUNCTION,
+                  AggregateCall.FUNNEL_TIMES_FUNCTION,
                   "approx_count_distinct",
                   "approx_percentile"))
           .flatMap(Collection::stream)
@@ -75,7 +71,10 @@ public final class AggregateRegistry {
 
   public static boolean isConstantArgument(String name, int argumentIndex) {
     return switch (name) {
-      case AggregateCall.FUNNEL_FUNCTION, "percentile_cont", "percentile_disc" ->
+      case AggregateCall.FUNNEL_FUNCTION,
+          AggregateCall.FUNNEL_TIMES_FUNCTION,
+          "percentile_cont",
+          "percentile_disc" ->
           argumentIndex == 0;
       case "string_agg", "approx_percentile" -> argumentIndex == 1;
       default -> false;
@@ -121,10 +120,11 @@ public final class AggregateRegistry {
                   name,
                   List.of(DOUBLE, last.elementType() == null ? DOUBLE : FRACTION_ARRAY),
                   last.elementType() == null ? DOUBLE : FRACTION_ARRAY);
-          case AggregateCall.FUNNEL_FUNCTION -> resolveFunnel(types.size() - 2);
+          case AggregateCall.FUNNEL_FUNCTION, AggregateCall.FUNNEL_TIMES_FUNCTION ->
+              resolveFunnel(name, types);
           default ->
               MomentsState.UNARY_NAMES.contains(name)
-                  ? new Signature(name, List.of(DOUBLE), DOUBLE)
+                  ? resolveVariance(name, first)
                   : MomentsState.BINARY_NAMES.contains(name)
                       ? new Signature(
                           name,
@@ -137,6 +137,12 @@ public final class AggregateRegistry {
         : null;
   }
 
+  private static Signature resolveVariance(String name, DataType type) {
+    return TypeRules.isExact(type)
+        ? new Signature(name, List.of(type), NUMERIC)
+        : new Signature(name, List.of(DOUBLE), DOUBLE);
+  }
+
   private static Signature resolvePercentile(
       String name, DataType fractionType, DataType valueType, DataType resultType) {
     return fractionType.elementType() == null
@@ -144,20 +150,30 @@ public final class AggregateRegistry {
         : new Signature(name, List.of(FRACTION_ARRAY, valueType), DataType.createArray(resultType));
   }
 
-  private static Signature resolveFunnel(int conditionCount) {
-    if (conditionCount < 1 || conditionCount > FunnelAccumulator.MAX_CONDITION_COUNT) {
+  /** The binder converts the window from an interval to a count of the time argument's units. */
+  private static Signature resolveFunnel(String name, List<? extends @Nullable DataType> types) {
+    int conditionCount = types.size() - 2;
+    if (conditionCount < 1 || conditionCount > FunnelDefinition.MAX_STEP_COUNT) {
       throw new LogLakeException(
           ErrorCode.UNDEFINED_FUNCTION,
-          "window_funnel takes an interval, a timestamp and 1 to 32 conditions: conditionCount="
+          name
+              + " takes an interval, a timestamp and 1 to 32 conditions: conditionCount="
               + Math.max(0, conditionCount));
     }
     return new Signature(
-        AggregateCall.FUNNEL_FUNCTION,
+        name,
         Stream.concat(
-                Stream.of(INTERVAL, TIMESTAMP),
+                Stream.of(BIGINT, getFunnelTimeType(types.get(1))),
                 Collections.nCopies(conditionCount, BOOLEAN).stream())
             .toList(),
-        INTEGER);
+        name.equals(AggregateCall.FUNNEL_FUNCTION)
+            ? INTEGER
+            : DataType.createArray(getFunnelTimeType(types.get(1))));
+  }
+
+  /** Returns the type that {@code window_funnel} casts a time argument of {@code type} to. */
+  public static DataType getFunnelTimeType(@Nullable DataType type) {
+    return type != null && type.kind() == TypeKind.TIMESTAMP ? type : DataType.TIMESTAMP_MICROS;
   }
 
   public static DataType getSumType(DataType inputType) {
@@ -196,9 +212,26 @@ public final class AggregateRegistry {
     return MomentsState.UNARY_NAMES.contains(function)
             || MomentsState.BINARY_NAMES.contains(function)
         ? "corr"
-        : function.startsWith("approx_") || function.equals(AggregateCall.FUNNEL_FUNCTION)
+        : function.startsWith("approx_") || AggregateCall.FUNNEL_FUNCTIONS.contains(function)
             ? function
             : null;
+  }
+
+  /** Returns whether a repeated row leaves the result unchanged, even without DISTINCT. */
+  public static boolean ignoresDuplicates(AggregateCall call) {
+    return Set.of(
+            "min", "max", "any_value", "bool_and", "bool_or", "every", "approx_count_distinct")
+        .contains(AggregateStep.removeSuffix(call.function()));
+  }
+
+  /**
+   * Returns whether {@code name} has one result for every row order, with arguments of any type.
+   */
+  public static boolean ignoresRowOrder(String name) {
+    return COMMUTATIVE_FOLDS.contains(name)
+        || ORDER_STATISTICS.contains(name)
+        || AggregateCall.FUNNEL_FUNCTIONS.contains(name)
+        || Set.of("count", "regr_count", "single_value").contains(name);
   }
 
   /** Returns whether the result depends on the order in which rows arrive. */
@@ -206,6 +239,13 @@ public final class AggregateRegistry {
     return !call.ordering().isEmpty()
         && Set.of("string_agg", "array_agg", "array_concat_agg", "any_value")
             .contains(call.function());
+  }
+
+  /**
+   * Returns whether {@code count(DISTINCT x)} of {@code type} needs no hash table of all values.
+   */
+  public static boolean hasPartitionedDistinctCount(DataType type) {
+    return type.isLongBacked() || type.equals(VARCHAR);
   }
 
   /** Returns the input columns that the accumulator of {@code call} receives. */
@@ -222,6 +262,14 @@ public final class AggregateRegistry {
   public static Accumulator createAccumulator(
       AggregateCall call, List<DataType> inputTypes, boolean isGrouped, MemoryAccount memory) {
     List<DataType> types = listInputColumns(call).stream().map(inputTypes::get).toList();
+    if (call.distinct()
+        && call.function().equals("count")
+        && types.size() == 1
+        && hasPartitionedDistinctCount(types.getFirst())) {
+      return types.getFirst().isLongBacked()
+          ? new DistinctLongCount(memory)
+          : new DistinctTextCount(memory);
+    }
     Accumulator accumulator =
         createFunction(
             call,
@@ -258,7 +306,9 @@ public final class AggregateRegistry {
   static Accumulator createSum(DataType inputType, DataType resultType, MemoryAccount memory) {
     return inputType.equals(DOUBLE)
         ? new DoubleSumAccumulator(memory)
-        : new ExactSumAccumulator(inputType, resultType, memory);
+        : inputType.equals(INTERVAL)
+            ? new IntervalSumAccumulator(memory)
+            : new ExactSumAccumulator(inputType, resultType, memory);
   }
 
   private static Accumulator createFunction(
@@ -284,7 +334,8 @@ public final class AggregateRegistry {
       case "bit_and" -> new LongFoldAccumulator(Operator.AND, memory);
       case "bit_or" -> new LongFoldAccumulator(Operator.OR, memory);
       case "bit_xor" -> new LongFoldAccumulator(Operator.XOR, memory);
-      case AggregateCall.FUNNEL_FUNCTION -> new FunnelAccumulator(call, memory);
+      case AggregateCall.FUNNEL_FUNCTION, AggregateCall.FUNNEL_TIMES_FUNCTION ->
+          new FunnelAccumulator(call, memory);
       case AggregateCall.FUNNEL_STEPS_FUNCTION -> new FunnelStepsAccumulator(memory);
       default ->
           new StateAccumulator(
@@ -312,7 +363,9 @@ public final class AggregateRegistry {
       return () ->
           type.isLongBacked() || type.equals(DOUBLE)
               ? new NumberCountsState(statistic, sorter, memory)
-              : new ObjectCountsState(statistic, memory);
+              : type.equals(INTERVAL)
+                  ? new IntervalCountsState(statistic, sorter, memory)
+                  : new ObjectCountsState(statistic, memory);
     }
     return switch (function) {
       case "string_agg" ->
@@ -330,7 +383,10 @@ public final class AggregateRegistry {
         if (findStateFunction(function) == null) {
           throw TypeRules.createUndefinedError(function, List.of(type));
         }
-        yield () -> new MomentsState(function);
+        yield () ->
+            TypeRules.isExact(type)
+                ? new ExactVarianceState(function, type)
+                : new MomentsState(function);
       }
     };
   }

@@ -28,7 +28,7 @@ final class LiteralNode implements ExpressionNode {
   }
 
   @Override
-  public ColumnVector evaluateRows(Selection rows) {
+  public ColumnVector evaluateRows(SelectionVector rows) {
     int count = rows.count();
     if (repeated.size() < count) {
       if (value instanceof BytesVector || value instanceof MapVector) {

@@ -1,13 +1,20 @@
 package io.loglake.engine.value;
 
+import static io.loglake.engine.value.Timestamps.DAY_MICROS;
+import static io.loglake.engine.value.Timestamps.MILLISECOND_MICROS;
+
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
-import io.loglake.core.type.TypeKind;
+import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.DoubleVector;
+import io.loglake.core.vector.LongVector;
+import io.loglake.core.vector.ObjectVector;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.Objects;
 import java.util.stream.LongStream;
 
 /** Range checks and PostgreSQL's rules for exact numbers. */
@@ -28,7 +35,11 @@ public final class Numbers {
 
   public static LogLakeException createOverflowError(DataType type) {
     return new LogLakeException(
-        ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE, "Value is out of range for type " + type);
+        switch (type.kind()) {
+          case DATE, TIMESTAMP, INTERVAL -> ErrorCode.DATETIME_OVERFLOW;
+          default -> ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE;
+        },
+        "Value is out of range for type " + type);
   }
 
   public static LogLakeException createDivisionError() {
@@ -43,18 +54,17 @@ public final class Numbers {
           case DECIMAL ->
               value < POWERS_OF_TEN[type.precision()] && value > -POWERS_OF_TEN[type.precision()];
           case DATE -> value >= Timestamps.MIN_DAY && value <= Timestamps.MAX_DAY;
-          case TIMESTAMP ->
-              value >= Timestamps.MIN_DAY * Timestamps.DAY_MILLIS
-                  && value < (Timestamps.MAX_DAY + 1) * Timestamps.DAY_MILLIS;
+          case TIMESTAMP -> {
+            long dayLength = type.scale() == 0 ? DAY_MICROS / MILLISECOND_MICROS : DAY_MICROS;
+            yield value >= Timestamps.MIN_DAY * dayLength
+                && value < (Timestamps.MAX_DAY + 1) * dayLength;
+          }
           default -> true;
         };
     if (isValid) {
       return value;
     }
-    throw type.kind() == TypeKind.DATE || type.kind() == TypeKind.TIMESTAMP
-        ? new LogLakeException(
-            ErrorCode.DATETIME_OVERFLOW, "Value is out of range for type " + type)
-        : createOverflowError(type);
+    throw createOverflowError(type);
   }
 
   /** Returns {@code value} with a non-negative scale, if it is within the NUMERIC limits. */
@@ -125,7 +135,8 @@ public final class Numbers {
         dividend.divide(divisor, Math.clamp(scale, 0, MAX_QUOTIENT_SCALE), RoundingMode.HALF_UP));
   }
 
-  private static int computeWeight(BigDecimal value) {
+  /** Returns the power of 10,000 of the leading base-10000 digit. */
+  static int computeWeight(BigDecimal value) {
     return value.signum() == 0 ? 0 : Math.floorDiv(value.precision() - value.scale() - 1, 4);
   }
 
@@ -139,5 +150,21 @@ public final class Numbers {
         (droppedDigitCount < 0
             ? digits * POWERS_OF_TEN[-droppedDigitCount]
             : digits / POWERS_OF_TEN[droppedDigitCount]);
+  }
+
+  /**
+   * Returns the number at {@code row}, which is not NULL, as stored but at least 0. NaN, which
+   * sorts last, gives infinity.
+   */
+  public static double getUpperBound(ColumnVector numbers, int row) {
+    double value =
+        switch (numbers) {
+          case LongVector longs -> (double) longs.values()[row];
+          case DoubleVector doubles -> doubles.values()[row];
+          default ->
+              ((BigDecimal) Objects.requireNonNull(((ObjectVector) numbers).values()[row]))
+                  .doubleValue();
+        };
+    return Double.isNaN(value) ? Double.POSITIVE_INFINITY : Math.max(0, value);
   }
 }

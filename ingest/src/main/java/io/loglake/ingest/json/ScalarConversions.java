@@ -23,14 +23,20 @@ final class ScalarConversions {
   private ScalarConversions() {}
 
   /** Returns the value as a LongVector stores it, or the bits of a double. */
-  static long convertText(String text, DataType type, EpochUnit epochUnit) {
+  static long convertText(String text, DataType type, EpochUnit epochUnit, boolean roundsDecimals) {
     return switch (type.kind()) {
       case BOOLEAN -> convertBoolean(text);
-      case INTEGER -> convertExactNumber(text, 0, Integer.MIN_VALUE, Integer.MAX_VALUE);
-      case BIGINT -> convertExactNumber(text, 0, Long.MIN_VALUE, Long.MAX_VALUE);
+      case INTEGER ->
+          convertExactNumber(parseNumber(text), 0, Integer.MIN_VALUE, Integer.MAX_VALUE);
+      case BIGINT -> convertExactNumber(parseNumber(text), 0, Long.MIN_VALUE, Long.MAX_VALUE);
       case DECIMAL -> {
         long maxValue = Math.powExact(10L, type.precision()) - 1;
-        yield convertExactNumber(text, type.scale(), -maxValue, maxValue);
+        BigDecimal number = parseNumber(text);
+        yield convertExactNumber(
+            roundsDecimals ? roundNumber(number, type.scale()) : number,
+            type.scale(),
+            -maxValue,
+            maxValue);
       }
       case DOUBLE -> Double.doubleToRawLongBits(convertDouble(text));
       case DATE -> convertDate(text);
@@ -47,8 +53,19 @@ final class ScalarConversions {
     };
   }
 
-  private static long convertExactNumber(String text, int scale, long minValue, long maxValue) {
-    BigDecimal unscaled = parseNumber(text).scaleByPowerOfTen(scale).stripTrailingZeros();
+  /** Rounds halves away from zero, as PostgreSQL does. */
+  private static BigDecimal roundNumber(BigDecimal number, int scale) {
+    // setScale would compute ten to the power of an exponent such as that of 1e-999999999.
+    return number.scale() <= scale
+        ? number
+        : number.scale() - scale > number.precision()
+            ? BigDecimal.ZERO
+            : number.setScale(scale, RoundingMode.HALF_UP);
+  }
+
+  private static long convertExactNumber(
+      BigDecimal number, int scale, long minValue, long maxValue) {
+    BigDecimal unscaled = number.scaleByPowerOfTen(scale).stripTrailingZeros();
     if (unscaled.scale() > 0) {
       throw new InvalidRecordException(
           scale == 0 ? "is not an integer" : "has more than " + scale + " decimal places");
@@ -70,7 +87,7 @@ final class ScalarConversions {
   }
 
   private static long convertDate(String text) {
-    long millis = parseIsoMillis(text);
+    long millis = parseTimestampMillis(text);
     if (millis == IsoTimestamps.INVALID || millis % IsoTimestamps.MILLIS_PER_DAY != 0) {
       throw new InvalidRecordException("is not a date of the form YYYY-MM-DD");
     }
@@ -79,9 +96,10 @@ final class ScalarConversions {
 
   private static long convertTimestamp(String text, EpochUnit epochUnit) {
     if (!NUMBER.matcher(text).matches()) {
-      long millis = parseIsoMillis(text);
+      long millis = parseTimestampMillis(text);
       if (millis == IsoTimestamps.INVALID) {
-        throw new InvalidRecordException("is neither an epoch number nor an ISO 8601 timestamp");
+        throw new InvalidRecordException(
+            "is neither an epoch number nor an unambiguous timestamp, such as ISO 8601");
       }
       return millis;
     }
@@ -93,6 +111,14 @@ final class ScalarConversions {
               .formatted(Ascii.toLowerCase(epochUnit.name())));
     }
     return millis.setScale(0, RoundingMode.FLOOR).longValueExact();
+  }
+
+  private static long parseTimestampMillis(String text) {
+    long millis = parseIsoMillis(text);
+    return millis == IsoTimestamps.INVALID
+            && TimestampFormats.convertToIso(text) instanceof String isoText
+        ? parseIsoMillis(isoText)
+        : millis;
   }
 
   private static long parseIsoMillis(String text) {

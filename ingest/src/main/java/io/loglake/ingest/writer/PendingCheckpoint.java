@@ -27,7 +27,7 @@ final class PendingCheckpoint {
 
   private final WriterContext context;
   private final TableDefinition table;
-  private final List<Segment> segments;
+  private final List<IngestSegment> segments;
   private final List<ReadSession.Range> allRanges;
   private final AtomicLong heldBytes;
 
@@ -35,7 +35,7 @@ final class PendingCheckpoint {
   record WrittenFiles(List<ReadSession.Range> ranges, Checkpoint checkpoint) {}
 
   PendingCheckpoint(
-      WriterContext context, TableDefinition table, List<Segment> segments, long heldBytes) {
+      WriterContext context, TableDefinition table, List<IngestSegment> segments, long heldBytes) {
     this.context = context;
     this.table = table;
     this.segments = segments;

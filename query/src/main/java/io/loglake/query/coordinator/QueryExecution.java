@@ -7,10 +7,12 @@ import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.PlanExecutor;
 import io.loglake.engine.QueryContext;
+import io.loglake.engine.memory.MemoryPool;
 import io.loglake.query.layout.ShardLayout;
 import io.loglake.query.plan.Fragmenter;
 import io.loglake.query.plan.Stage;
 import io.loglake.query.worker.ConcatenatedStream;
+import io.loglake.query.worker.CostHistory;
 import io.loglake.query.worker.Protocol;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +24,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +46,7 @@ final class QueryExecution implements PlanExecutor.Execution {
   private final PlanExecutor.Request request;
   private final Coordinator.Services services;
   private final Executor stageThreads;
+  private final boolean isLookup;
   private final Runnable onClose;
   private final Duration timeout;
   private final long startNanos = System.nanoTime();
@@ -51,7 +55,10 @@ final class QueryExecution implements PlanExecutor.Execution {
   private final List<StageRunner> attempts = new CopyOnWriteArrayList<>();
   private final Map<Long, ShardLayout> layoutByTable = new ConcurrentHashMap<>();
   private final AtomicBoolean isClosed = new AtomicBoolean();
+  private final AtomicReference<@Nullable ScanSize> firstScan = new AtomicReference<>();
   private @Nullable BatchStream rows;
+
+  private record ScanSize(long rowCount, long slackNanos) {}
 
   QueryExecution(
       PlanExecutor.Request request,
@@ -61,6 +68,7 @@ final class QueryExecution implements PlanExecutor.Execution {
     stageThreads = isLookup ? Runnable::run : services.threads();
     this.request = request;
     this.services = services;
+    this.isLookup = isLookup;
     this.onClose = onClose;
     timeout =
         request.timeout().isZero() || request.timeout().compareTo(MAX_TIMEOUT) > 0
@@ -88,6 +96,13 @@ final class QueryExecution implements PlanExecutor.Execution {
       var _ = cancellation.thenAccept(attempt.getAccount()::cancel);
       try {
         rows = startAttempt(attempt);
+        ScanSize scan = firstScan.get();
+        if (scan != null) {
+          getCostHistory().recordScan(attempt.getAccount().getExcessNanos());
+          services
+              .slack()
+              .recordScan(scan.rowCount, scan.slackNanos, System.nanoTime() - startNanos);
+        }
       } catch (LogLakeException failure) {
         attempt.close();
         if (failure.getErrorCode() != ErrorCode.UNAVAILABLE
@@ -111,8 +126,10 @@ final class QueryExecution implements PlanExecutor.Execution {
               shards -> !getLayout(shards.getTableId()).selectEntries(shards).isEmpty());
     }
     BatchStream stream = attempt.openLocally(root);
+    long maxWithheldBytes =
+        Math.min(WITHHELD_BYTES, attempt.getAccount().getMemoryOwner().getLimitBytes() / 8);
     List<Batch> withheldBatches = new ArrayList<>();
-    for (long sizeBytes = 0; sizeBytes < WITHHELD_BYTES; ) {
+    for (long sizeBytes = 0; sizeBytes < maxWithheldBytes; ) {
       Batch batch = stream.readBatch();
       if (batch == null) {
         stream.close();
@@ -137,7 +154,39 @@ final class QueryExecution implements PlanExecutor.Execution {
     return request.snapshotId();
   }
 
-  long getAgeMillis() {
+  long getMaxMemoryBytes() {
+    return request.maxMemoryBytes();
+  }
+
+  MemoryPool.Owner createMemoryOwner(String attemptId) {
+    return services
+        .memory()
+        .createQueryOwner(
+            attemptId, getCostClass().selectMemoryPriority(isLookup), request.maxMemoryBytes());
+  }
+
+  /**
+   * The first scan decides the deadline of all stages, so that a later one does not queue again.
+   */
+  void registerScan(long rowCount) {
+    firstScan.compareAndSet(null, new ScanSize(rowCount, services.slack().getSlackNanos(rowCount)));
+  }
+
+  /** Returns the time until the query is due, which is negative afterwards. */
+  long getDeadlineMillis() {
+    ScanSize scan = firstScan.get();
+    return (scan == null ? 0 : TimeUnit.NANOSECONDS.toMillis(scan.slackNanos)) - getAgeMillis();
+  }
+
+  CostHistory.CostClass getCostClass() {
+    return isLookup ? CostHistory.CostClass.ORDINARY : getCostHistory().getCostClass();
+  }
+
+  private CostHistory getCostHistory() {
+    return services.costsBySession().get(request.sessionId());
+  }
+
+  private long getAgeMillis() {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
   }
 

@@ -1,5 +1,6 @@
 package io.loglake.query.coordinator;
 
+import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
@@ -50,6 +51,9 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
 
   private static final int MAX_PARALLEL_FETCH_COUNT = 4;
 
+  /** The pages, hash tables and output of a task, relative to its input. */
+  private static final long TASK_BYTES_PER_INPUT_BYTE = 8;
+
   private final QueryExecution query;
   private final Coordinator.Services services;
   private final QueryAccount account;
@@ -61,8 +65,8 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
   StageRunner(QueryExecution query, Coordinator.Services services) {
     this.query = query;
     this.services = services;
-    account = new QueryAccount(services.memory());
     attemptId = Long.toHexString(ThreadLocalRandom.current().nextLong());
+    account = new QueryAccount(query.createMemoryOwner(attemptId));
     sender = new TaskSender(services, account);
   }
 
@@ -96,12 +100,17 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
   }
 
   @Override
+  public long measureBytes(List<Stage> stages) {
+    return awaitResults(stages).stream().mapToLong(TaskResult::getSizeBytes).sum();
+  }
+
+  @Override
   public boolean canBroadcast(List<Stage> stages) {
-    long sizeBytes = awaitResults(stages).stream().mapToLong(TaskResult::getSizeBytes).sum();
-    return sizeBytes
+    return measureBytes(stages)
         <= Math.min(
-            MAX_BROADCAST_BYTES,
-            MAX_BROADCAST_TOTAL_BYTES / services.router().findCandidates(Set.of()).size());
+            Math.min(MAX_BROADCAST_BYTES, getMemoryLimitBytes() / TASK_BYTES_PER_INPUT_BYTE),
+            Math.min(MAX_BROADCAST_TOTAL_BYTES, getMemoryLimitBytes() / 2)
+                / services.router().findWorkers(Set.of()).size());
   }
 
   /** Opens the fragment of {@code stage} on the calling thread, over all rows of its inputs. */
@@ -185,18 +194,16 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
    * Runs the stage on the candidate groups, and on all groups if that does not decide its result.
    */
   private List<TaskResult> runOnTopGroups(Stage stage, Placement.TopGroups top) {
-    top.sources().forEach(source -> startStage(source.stage(), false, source.ranking()));
-    CandidateGroups candidates =
-        CandidateGroups.trySelect(top, source -> awaitResults(List.of(source)), account);
-    if (candidates != null) {
-      List<TaskResult> results =
-          new StageRunner(this, candidates.fetchRows(services.rpc(), query.getRemainingTimeout()))
-              .runLocally(stage);
-      if (candidates.isFinal(TaskResult.listRows(results))) {
-        return results;
-      }
-    }
-    return runLocally(stage);
+    return List.of(
+        TaskResult.of(
+            new TopGroupsRunner(
+                    top,
+                    (source, ranking) -> startStage(source, false, ranking),
+                    results -> readAccounted(new StageRunner(this, results).openLocally(stage)),
+                    services.rpc(),
+                    query,
+                    account)
+                .computeRows()));
   }
 
   private List<Batch> readAccounted(BatchStream stream) {
@@ -214,7 +221,8 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
   private List<TaskResult> runOnShards(
       Stage stage, Placement.Shards placement, boolean isStreamed, @Nullable Ranking ranking) {
     long tableId = placement.getTableId();
-    List<ShardLayout.Entry> entries = query.getLayout(tableId).selectEntries(placement);
+    ShardLayout layout = query.getLayout(tableId);
+    List<ShardLayout.Entry> entries = layout.selectEntries(placement);
     Set<Integer> buckets = placement.buckets();
     if (buckets != null && placement.selection() != Placement.Selection.ONLY_STRIPES) {
       account.addCount(QueryContext.Counter.BUCKETS_PRUNED, Buckets.BUCKET_COUNT - buckets.size());
@@ -222,10 +230,45 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
     if (entries.isEmpty()) {
       return List.of();
     }
-    return sender.runOnShards(
-        createTemplates(stage, tableId, 1, Fragmenter.isLookup(buckets), isStreamed, ranking)
-            .getFirst(),
-        entries);
+    if (Fragmenter.isLookup(buckets)) {
+      return sender.runOnShards(
+          createTemplates(stage, tableId, 0, 1, true, isStreamed, ranking).getFirst(),
+          layout,
+          entries);
+    }
+    long rowCount = services.rows().estimateRowCount(placement.table(), placement.times());
+    Optional<SelectiveFilters.Key> filter = SelectiveFilters.findKey(stage.getFragment().plan());
+    long startRowCount = account.getCount(QueryContext.Counter.ROWS_SCANNED);
+    long startCpuNanos = account.getCount(QueryContext.Counter.CPU_NANOS);
+    List<TaskResult> results = null;
+    if (filter.filter(services.filters()::tryStartLookup).isPresent()) {
+      results =
+          sender.tryRunOnShards(
+              createTemplates(stage, tableId, 0, 1, true, false, ranking).getFirst(),
+              layout,
+              entries,
+              SelectiveFilters.LOOKUP_TIMEOUT);
+    }
+    if (results == null) {
+      query.registerScan(rowCount);
+      long rowsPerShard = 1 + rowCount / layout.entries().size();
+      results =
+          sender.runOnShards(
+              createTemplates(stage, tableId, rowsPerShard, 1, false, isStreamed, ranking)
+                  .getFirst(),
+              layout,
+              entries);
+    }
+    if (filter.isPresent()) {
+      services
+          .filters()
+          .recordScan(
+              filter.get(),
+              rowCount,
+              account.getCount(QueryContext.Counter.ROWS_SCANNED) - startRowCount,
+              (account.getCount(QueryContext.Counter.CPU_NANOS) - startCpuNanos) / entries.size());
+    }
+    return results;
   }
 
   private List<TaskResult> runOnPartitions(
@@ -241,22 +284,41 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
     if (sizeBytes <= MIN_PARTITION_BYTES || heldOutputCount == 0) {
       return runLocally(stage);
     }
-    List<NodeInfo> workers = services.router().findCandidates(Set.of());
+    List<NodeInfo> workers =
+        services.router().preferHealthy(services.router().findWorkers(Set.of()));
     long parallelCount =
         Math.min(
             workers.stream().mapToInt(NodeInfo::coreCount).sum(),
             Math.ceilDiv(
                 sizeBytes,
                 Math.max(MIN_PARTITION_BYTES, PARTITION_BYTES_PER_PRODUCER * heldOutputCount)));
-    int partitionCount = (int) Math.max(parallelCount, sizeBytes / MAX_PARTITION_BYTES + 1);
-    return sender.runOnPartitions(
-        createTemplates(stage, 0, partitionCount, false, isStreamed, ranking), workers);
+    int coreCount = workers.stream().mapToInt(NodeInfo::coreCount).sum();
+    long waveBytes = workers.size() * (getMemoryLimitBytes() / TASK_BYTES_PER_INPUT_BYTE);
+    long partitionBytes =
+        Math.clamp(waveBytes / coreCount, MIN_PARTITION_BYTES, MAX_PARTITION_BYTES);
+    int partitionCount = (int) Math.max(parallelCount, sizeBytes / partitionBytes + 1);
+    int waveSize = Math.clamp(waveBytes / partitionBytes, workers.size(), coreCount);
+    // A streamed task keeps its operators until it is read, which starts after the last wave.
+    List<TaskSender.Template> templates =
+        createTemplates(
+            stage, 0, 0, partitionCount, false, isStreamed && partitionCount <= waveSize, ranking);
+    List<TaskResult> results = new ArrayList<>();
+    for (List<TaskSender.Template> wave : Lists.partition(templates, waveSize)) {
+      results.addAll(sender.runOnPartitions(wave, workers, partitionCount));
+    }
+    return results;
+  }
+
+  /** Returns the query's limit on this node, which stands for that on the workers. */
+  private long getMemoryLimitBytes() {
+    return account.getMemoryOwner().getLimitBytes();
   }
 
   /** Encodes the fragment and the inputs of {@code stage} for each of its hash partitions. */
   private List<TaskSender.Template> createTemplates(
       Stage stage,
       long tableId,
+      long rowsPerShard,
       int partitionCount,
       boolean isLookup,
       boolean isStreamed,
@@ -285,8 +347,11 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
               tableId,
               List.of(),
               taskInputs,
-              query.getAgeMillis(),
+              rowsPerShard,
+              query.getDeadlineMillis(),
+              query.getCostClass(),
               query.getRemainingTimeout().toMillis(),
+              query.getMaxMemoryBytes(),
               0,
               isLookup,
               isStreamed,

@@ -26,27 +26,30 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Protocol {
   /** Frames: the {@code Fragment}, then the rows of each of {@link TaskRequest#inputs}. */
-  public static final RpcMethod RUN_TASK = new RpcMethod("query.run_task.v2", false);
+  public static final RpcMethod RUN_TASK = new RpcMethod("query.run_task.v4", false).withRelay();
 
   /** A {@link GroupTaskRequest} for a combiner. Frames and reply are those of {@link #RUN_TASK}. */
-  public static final RpcMethod RUN_GROUP_TASK = new RpcMethod("query.run_group_task", false);
+  public static final RpcMethod RUN_GROUP_TASK = new RpcMethod("query.run_group_task.v3", false);
 
   /** A {@link SelectRequest} and a frame of group keys. The reply is a frame of rows. */
-  public static final RpcMethod SELECT_GROUPS = new RpcMethod("query.select_groups", false);
+  public static final RpcMethod SELECT_GROUPS =
+      new RpcMethod("query.select_groups", false).withRelay();
 
   /** The reply is a JSON boolean, true for the last page, and a frame of rows. */
-  public static final RpcMethod FETCH_OUTPUT = new RpcMethod("query.fetch_output", true);
+  public static final RpcMethod FETCH_OUTPUT =
+      new RpcMethod("query.fetch_output", true).withRelay();
 
+  /** The reply is the JSON CPU time, in nanoseconds, of the tasks that have sent no reply. */
   public static final RpcMethod RELEASE_QUERY = new RpcMethod("query.release.v2", false);
-  public static final RpcMethod TAKE_LOAD = new RpcMethod("query.take_load", false);
 
-  /** The reply is a JSON boolean: whether the worker has lately finished no scan task. */
-  public static final RpcMethod CHECK_STALL = new RpcMethod("query.check_stall", false);
+  public static final RpcMethod TAKE_LOAD = new RpcMethod("query.take_load", false).withRelay();
 
   /**
-   * Keeps a connection and its network path in use. The reply is the JSON count of queued tasks.
+   * Measures the round trip, and keeps a connection in use. The reply is a JSON {@link WorkerLoad}.
    */
-  public static final RpcMethod PING = new RpcMethod("query.ping", false);
+  public static final RpcMethod PING = new RpcMethod("query.ping.v2", false);
+
+  private static final long PLAN_BYTES_PER_JSON_BYTE = 8;
 
   private Protocol() {}
 
@@ -54,7 +57,11 @@ public final class Protocol {
    * Runs a fragment once per shard, or once if there is no shard.
    *
    * @param tableId the table whose layout {@code shards} belong to
-   * @param ageMillis how long ago the query started, which orders tasks without comparing clocks
+   * @param rowsPerShard the estimated rows of a shard in the scanned time range; 0 for a lookup
+   * @param deadlineMillis the time until the query is due, which orders tasks without comparing
+   *     clocks; negative if it is overdue
+   * @param costClass that of the session, which sets the CPU budget
+   * @param maxMemoryBytes the user's limit for the query on one node
    * @param maxInlineBytes the largest encoded output that the reply may carry
    * @param isStreamed whether the consumer reads the output once, while the task produces it
    * @param ranking if present, an output with many groups is held and its bounds are returned
@@ -66,8 +73,11 @@ public final class Protocol {
       long tableId,
       List<Shard> shards,
       List<TaskInput> inputs,
-      long ageMillis,
+      long rowsPerShard,
+      long deadlineMillis,
+      CostHistory.CostClass costClass,
       long timeoutMillis,
+      long maxMemoryBytes,
       int maxInlineBytes,
       boolean isLookup,
       boolean isStreamed,
@@ -82,8 +92,11 @@ public final class Protocol {
           tableId,
           taskShards,
           inputs,
-          ageMillis + elapsedMillis,
+          rowsPerShard,
+          deadlineMillis - elapsedMillis,
+          costClass,
           Math.max(1, timeoutMillis - elapsedMillis),
+          maxMemoryBytes,
           inlineBytes,
           isLookup,
           isStreamed,
@@ -126,6 +139,10 @@ public final class Protocol {
    * The reply to {@link #RUN_TASK}. Without {@code failure}, the frames are a {@link TaskOutput}
    * whose other rows are in {@code outputs}.
    *
+   * @param warmStandbyIds the {@link Shard#getId ids} of the standby shards that the node has in
+   *     memory
+   * @param durationNanos the time from the arrival of the request to this reply
+   * @param excessNanos see {@link QueryAccount#getExcessNanos}
    * @param group present in the reply of a combiner
    */
   public record TaskResponse(
@@ -133,6 +150,9 @@ public final class Protocol {
       List<OutputLocation> outputs,
       List<Long> counts,
       WorkerLoad load,
+      Set<Long> warmStandbyIds,
+      long durationNanos,
+      long excessNanos,
       @Nullable GroupReport group) {}
 
   /** {@code holderAddresses} are the workers that may hold outputs, those of failed tasks too. */
@@ -144,14 +164,20 @@ public final class Protocol {
   /** An error of the task itself; a failed call instead means that the worker is unreachable. */
   public record Failure(ErrorCode errorCode, String message) {}
 
-  /** Requests a whole partition, or without one the page {@code pageIndex}. */
+  /** Requests the page {@code pageIndex} of a partition, or without one of all rows. */
   public record FetchRequest(String outputId, @Nullable Partition partition, int pageIndex) {}
 
-  /** The time that the shards of each table held cores of a worker since the previous report. */
+  /**
+   * The load of a worker since its previous report.
+   *
+   * @param taskCount the tasks that are queued or running now
+   */
   public record LoadReport(
-      Map<Long, Long> busyNanosByTable,
+      Map<Long, TableLoad> loadByTable,
       boolean isWarm,
-      Map<Long, List<Integer>> fieldIdsInUseByTable) {}
+      Map<Long, List<Integer>> fieldIdsInUseByTable,
+      int taskCount,
+      long finishedScanCount) {}
 
   /** Asks for a {@link LoadReport}, and names the columns that most workers scan. */
   public record LoadRequest(Map<Long, List<Integer>> fieldIdsInUseByTable) {}
@@ -191,8 +217,11 @@ public final class Protocol {
     return Json.decode(readFrame(message), type);
   }
 
-  public static Fragment readFragment(ByteBuffer message) {
-    return Fragment.decode(readFrame(message));
+  /** Reserves the memory of the decoded plan, which its constants can make large. */
+  public static Fragment readFragment(ByteBuffer message, QueryAccount account) {
+    byte[] json = readFrame(message);
+    account.reserveMemory(PLAN_BYTES_PER_JSON_BYTE * json.length);
+    return Fragment.decode(json);
   }
 
   public static List<Batch> readRows(ByteBuffer message) {

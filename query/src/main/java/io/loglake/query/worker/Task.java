@@ -10,6 +10,7 @@ import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.Engine;
 import io.loglake.engine.PlanSource;
 import io.loglake.engine.SharedJoinTables;
+import io.loglake.engine.memory.MemoryPool;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.query.plan.Fragment;
 import io.loglake.query.worker.Protocol.TaskInput;
@@ -26,7 +27,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.TimeUnit;
@@ -49,7 +49,7 @@ final class Task implements AutoCloseable {
   private final Resources resources;
   private final QueryAccount account;
   private final OutputBuffer output;
-  private final long arrivalNanos;
+  private final long queryDeadlineNanos;
   private final AtomicInteger stepCount = new AtomicInteger();
   private final AtomicLong outputRowCount = new AtomicLong();
   private final Map<Integer, List<Batch>> inlineRows = new HashMap<>();
@@ -64,7 +64,7 @@ final class Task implements AutoCloseable {
       SchedulingPolicy policy,
       SharedScans sharedScans,
       MemoryPool memory,
-      Map<Long, Long> busyNanosByTable) {}
+      Map<Long, TableLoad> loadByTable) {}
 
   /** What the steps share once the task has started. */
   private record Work(
@@ -80,9 +80,10 @@ final class Task implements AutoCloseable {
   Task(TaskRequest request, Resources resources) {
     this.request = request;
     this.resources = resources;
-    account = new QueryAccount(resources.memory());
-    output = new OutputBuffer(account, request.isStreamed());
-    arrivalNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(request.ageMillis());
+    account = new QueryAccount(resources.memory(), request);
+    output = new OutputBuffer(account, request.isStreamed(), request.ranking() != null);
+    queryDeadlineNanos =
+        System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(request.deadlineMillis());
   }
 
   TaskRequest getRequest() {
@@ -99,7 +100,7 @@ final class Task implements AutoCloseable {
 
   /** Reads the frames after the request header and queues the steps. May wait for the snapshot. */
   void start(ByteBuffer frames) {
-    Fragment fragment = Protocol.readFragment(frames);
+    Fragment fragment = Protocol.readFragment(frames, account);
     Set<Integer> broadcastInputIds = new HashSet<>();
     for (TaskInput input : request.inputs()) {
       List<Batch> rows = Protocol.readRows(frames);
@@ -115,19 +116,27 @@ final class Task implements AutoCloseable {
             fragment,
             resources.catalog().openSnapshot(request.snapshotId()),
             new SharedJoinTables(broadcastInputIds, account),
-            resources.policy().openSchedule(arrivalNanos, request.isLookup()),
-            resources.memory().getQueryLimitBytes() / (driverCount + 1));
+            resources
+                .policy()
+                .openSchedule(
+                    queryDeadlineNanos,
+                    request.rowsPerShard() * request.shards().size(),
+                    request.isLookup(),
+                    request.costClass()),
+            account.getMemoryOwner().getLimitBytes() / (driverCount + 1));
+    account.addCancelAction(work.schedule()::leaveBacklog);
     new ShardQueue(
             resources.sharedScans(),
             work.schedule(),
             request.tableId(),
-            ShardGroups.groupShards(request.shards(), fragment, resources.policy()),
+            ShardGroups.groupShards(
+                request.shards(), fragment, request.isLookup(), resources.policy()),
             driverCount,
             new StepRunner(work))
         .start();
   }
 
-  private Driver takeDriver(Work work, OptionalLong deadlineNanos) {
+  private Driver takeDriver(Work work, ShardQueue.@Nullable PassMembership membership) {
     Driver driver = idleDrivers.poll();
     if (driver == null) {
       PlanNode combinePlan = work.fragment().combinePlan();
@@ -136,12 +145,12 @@ final class Task implements AutoCloseable {
               new DriverContext(account, work.schedule(), work.operatorShareBytes()),
               combinePlan == null ? null : new PartialResults(combinePlan));
     }
-    driver.context().startStep(deadlineNanos);
+    driver.context().startStep(membership);
     return driver;
   }
 
   /** Cancels the task if {@code action} fails, and returns how long it held a core. */
-  private long runAction(DriverContext context, Runnable action) {
+  private long runAction(DriverContext context, int shardCount, Runnable action) {
     try {
       action.run();
     } catch (RuntimeException | Error failure) {
@@ -153,7 +162,13 @@ final class Task implements AutoCloseable {
     }
     context.finishSlice();
     long busyNanos = context.takeBusyNanos();
-    resources.busyNanosByTable().merge(request.tableId(), busyNanos, Long::sum);
+    resources
+        .loadByTable()
+        .merge(
+            request.tableId(),
+            new TableLoad(
+                busyNanos, account.isCanceled() ? 0 : request.rowsPerShard() * shardCount),
+            TableLoad::addLoad);
     return busyNanos;
   }
 
@@ -180,6 +195,11 @@ final class Task implements AutoCloseable {
           context.awaitConsumer(output.addBatch(batch));
         } else {
           results.addBatch(batch, context);
+          if (account.shouldSpill(2 * results.getSizeBytes())) {
+            // The next stage combines partial rows anyway, and the output can spill.
+            results.drainBatches(
+                context, partial -> context.awaitConsumer(output.addBatch(partial)));
+          }
         }
       }
     }
@@ -196,34 +216,43 @@ final class Task implements AutoCloseable {
       while (!idleDrivers.isEmpty()) {
         results.addAll(Objects.requireNonNull(idleDrivers.remove().results()));
       }
-      if (stepCount.get() > 1) {
+      if (stepCount.get() > 1 && !account.shouldSpill(2 * results.getSizeBytes())) {
         results.combine(context);
       }
       results.drainBatches(context, batch -> context.awaitConsumer(output.addBatch(batch)));
     }
+    output.spillIfScarce();
   }
 
   private PlanSource createSource(Work work, List<Shard> shards, DriverContext context) {
     Map<Long, PlanSource> sourceByTable = new HashMap<>();
-    return node -> {
-      if (node instanceof PlanNode.Input input) {
-        return openInput(input.inputId(), context);
+    return new PlanSource() {
+      @Override
+      public boolean canReopenInputs() {
+        return true;
       }
-      PlanNode leaf = node;
-      while (leaf.getChildren().size() == 1) {
-        leaf = leaf.getChildren().getFirst();
+
+      @Override
+      public @Nullable BatchStream tryOpen(PlanNode node) {
+        if (node instanceof PlanNode.Input input) {
+          return openInput(input.inputId(), context);
+        }
+        PlanNode leaf = node;
+        while (leaf.getChildren().size() == 1 || leaf instanceof PlanNode.Join) {
+          leaf = leaf.getChildren().getFirst();
+        }
+        return leaf instanceof PlanNode.TableScan scan
+            ? sourceByTable
+                .computeIfAbsent(
+                    scan.tableId(),
+                    tableId ->
+                        resources
+                            .scans()
+                            .createSource(
+                                work.snapshot().findTable(tableId).orElseThrow(), shards, context))
+                .tryOpen(node)
+            : null;
       }
-      return leaf instanceof PlanNode.TableScan scan
-          ? sourceByTable
-              .computeIfAbsent(
-                  scan.tableId(),
-                  tableId ->
-                      resources
-                          .scans()
-                          .createSource(
-                              work.snapshot().findTable(tableId).orElseThrow(), shards, context))
-              .tryOpen(node)
-          : null;
     };
   }
 
@@ -246,10 +275,10 @@ final class Task implements AutoCloseable {
       Protocol.OutputLocation location,
       Protocol.@Nullable Partition partition,
       DriverContext context) {
-    List<Batch> localRows =
-        partition == null ? null : resources.outputs().tryReadLocally(location, partition);
+    BatchStream localRows =
+        partition == null ? null : resources.outputs().tryOpenLocally(location, partition);
     return localRows != null
-        ? BatchStream.of(localRows)
+        ? localRows
         : new OutputReader(
             resources.rpc(),
             location,
@@ -271,17 +300,20 @@ final class Task implements AutoCloseable {
     }
 
     @Override
-    public ShardQueue.StepResult runStep(List<Shard> shards, OptionalLong deadlineNanos) {
-      Driver driver = takeDriver(work, deadlineNanos);
-      long busyNanos = runAction(driver.context(), () -> runShards(work, shards, driver));
+    public ShardQueue.StepResult runStep(
+        List<Shard> shards, ShardQueue.@Nullable PassMembership membership) {
+      Driver driver = takeDriver(work, membership);
+      long busyNanos =
+          runAction(driver.context(), shards.size(), () -> runShards(work, shards, driver));
       idleDrivers.push(driver);
       return new ShardQueue.StepResult(needsMoreRows(work), busyNanos, account.getReservedBytes());
     }
 
     @Override
     public void finishTask() {
-      Driver driver = takeDriver(work, OptionalLong.empty());
-      runAction(driver.context(), () -> finishOutput(driver));
+      Driver driver = takeDriver(work, null);
+      runAction(driver.context(), 0, () -> finishOutput(driver));
+      account.addExcessNanos(work.schedule().computeExcessNanos());
       work.schedule().close();
       work.joinTables().close();
       work.snapshot().close();

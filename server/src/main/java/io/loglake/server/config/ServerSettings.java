@@ -60,11 +60,18 @@ public final class ServerSettings {
           "server.shutdown_timeout",
           "30s",
           "Time that running statements get to finish after SIGTERM.");
+  public static final Setting<Duration> WARM_UP_TIMEOUT =
+      Setting.ofDuration(
+          "server.warm_up_timeout",
+          "30s",
+          "Longest time for which a starting query node runs synthetic queries, so that its code is compiled before it reports ready. A local cluster defaults to `0s`.");
   public static final Setting<String> LOG_FORMAT =
-      ofChoice(
-          "log.format",
-          List.of("json", "text"),
-          "`json` (one object a line) or `text`. Logs go to standard error.");
+      ofChoice("log.format", List.of("json", "text"), "`json` (one object a line) or `text`.");
+  public static final Setting<String> LOG_FILE =
+      Setting.ofString(
+          "log.file",
+          "",
+          "A file for the log, which is rotated at 10 MiB; four older files are kept. Empty: standard error.");
   public static final Setting<String> LOG_LEVEL =
       ofChoice(
           "log.level",
@@ -83,7 +90,9 @@ public final class ServerSettings {
           MAX_CONNECTIONS,
           MAX_REQUEST_SIZE,
           SHUTDOWN_TIMEOUT,
+          WARM_UP_TIMEOUT,
           LOG_FORMAT,
+          LOG_FILE,
           LOG_LEVEL);
 
   private ServerSettings() {}

@@ -29,7 +29,7 @@ final class JsonResultWriter {
     this.writesText = writesText;
   }
 
-  /** Calls {@code sizeCheck} after each row. */
+  /** Calls {@code sizeCheck} after each value. */
   void writeFields(BatchStream rows, long maxRowCount, Runnable sizeCheck) throws IOException {
     json.writeArrayFieldStart("columns");
     for (SqlSession.ResultColumn column : columns) {
@@ -51,10 +51,10 @@ final class JsonResultWriter {
         for (int index = 0; index < columns.size(); index++) {
           DataType type = columns.get(index).type();
           writeValue(Vectors.getValue(batch.getColumn(index), type, position), type);
+          sizeCheck.run();
         }
         json.writeEndArray();
         rowCount++;
-        sizeCheck.run();
       }
     }
     json.writeEndArray();
@@ -67,7 +67,7 @@ final class JsonResultWriter {
       json.writeNull();
       return;
     }
-    switch (writesText ? TypeKind.VARCHAR : type.kind()) {
+    switch (writesText ? TypeKind.VARCHAR : type.isJson() ? TypeKind.MAP : type.kind()) {
       case BOOLEAN -> json.writeBoolean((Long) value != 0);
       case INTEGER, BIGINT -> json.writeNumber((Long) value);
       case DOUBLE -> json.writeNumber((Double) value);

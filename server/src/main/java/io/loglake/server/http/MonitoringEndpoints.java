@@ -2,14 +2,25 @@ package io.loglake.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.sun.net.httpserver.HttpHandler;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /** {@code /health}, {@code /ready} and {@code /metrics}, which every node serves. */
 public final class MonitoringEndpoints {
   /** Lets a launcher tell its own node from another program on the same port. */
   public static final String PROCESS_ID_HEADER = "LogLake-Process-Id";
+
+  /** A header of {@code /ready}, present while the catalog needs a restore. */
+  public static final String NEEDS_RESTORE_HEADER = "LogLake-Needs-Restore";
+
+  /** A header of {@code /ready} with {@link #COMPATIBILITY_VERSION}. Commit 48cf409 has none. */
+  public static final String COMPATIBILITY_HEADER = "LogLake-Compatibility-Version";
+
+  /** Increases with each release that a rolling restart cannot upgrade to. */
+  public static final int COMPATIBILITY_VERSION = 1;
 
   private MonitoringEndpoints() {}
 
@@ -19,7 +30,9 @@ public final class MonitoringEndpoints {
   public static void register(
       HttpListener listener,
       HttpAuthenticator authenticator,
+      Predicate<String> isRestrictedUser,
       BooleanSupplier isReady,
+      BooleanSupplier needsRestore,
       PrometheusMeterRegistry registry) {
     listener.addHandler("/health", exchange -> HttpResponses.sendText(exchange, 200, "ok"));
     listener.addHandler(
@@ -29,19 +42,28 @@ public final class MonitoringEndpoints {
           exchange
               .getResponseHeaders()
               .set(PROCESS_ID_HEADER, Long.toString(ProcessHandle.current().pid()));
+          exchange
+              .getResponseHeaders()
+              .set(COMPATIBILITY_HEADER, Integer.toString(COMPATIBILITY_VERSION));
+          if (needsRestore.getAsBoolean()) {
+            exchange.getResponseHeaders().set(NEEDS_RESTORE_HEADER, "true");
+          }
           HttpResponses.sendText(exchange, ready ? 200 : 503, ready ? "ready" : "not ready");
         });
-    HttpHandler metrics =
-        exchange ->
-            HttpResponses.sendBytes(
-                exchange,
-                200,
-                "text/plain; version=0.0.4; charset=utf-8",
-                registry.scrape().getBytes(UTF_8));
+    boolean isLoopback = listener.getAddress().getAddress().isLoopbackAddress();
     listener.addHandler(
         "/metrics",
-        listener.getAddress().getAddress().isLoopbackAddress()
-            ? metrics
-            : authenticator.requireUser(metrics));
+        exchange -> {
+          if (!isLoopback && isRestrictedUser.test(authenticator.authenticateUser(exchange))) {
+            throw new LogLakeException(
+                ErrorCode.INSUFFICIENT_PRIVILEGE,
+                "Metrics describe all tables, so they need the role read_only or admin");
+          }
+          HttpResponses.sendBytes(
+              exchange,
+              200,
+              "text/plain; version=0.0.4; charset=utf-8",
+              registry.scrape().getBytes(UTF_8));
+        });
   }
 }

@@ -1,5 +1,6 @@
 package io.loglake.server.http;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import com.google.common.base.Suppliers;
@@ -13,18 +14,21 @@ import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TimeRange;
+import io.loglake.core.type.DataType;
 import io.loglake.ingest.IngestAdmin;
 import io.loglake.ingest.IngestAdmin.PartitionStatus;
 import io.loglake.ingest.SourceTopics;
+import io.loglake.sql.SqlService;
+import io.loglake.sql.UserAccount;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -42,12 +46,16 @@ public final class StatusEndpoint {
   private final Catalog catalog;
   private final SourceTopics topics;
   private final NodeContext context;
+  private final SqlService sql;
+
+  private record ClusterStatus(List<TableStatus> tables, List<?> nodes) {}
 
   /**
    * A table's ingest and layout. A null value is unknown. docs/operations.md defines the fields.
    */
   @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
   record TableStatus(
+      @JsonIgnore long tableId,
       String name,
       long rowCount,
       @Nullable Long fileCount,
@@ -57,7 +65,8 @@ public final class StatusEndpoint {
       @Nullable Double hottestBucketShare,
       @Nullable String problem) {}
 
-  public StatusEndpoint(NodeContext context, Catalog catalog, SourceTopics topics) {
+  public StatusEndpoint(NodeContext context, Catalog catalog, SourceTopics topics, SqlService sql) {
+    this.sql = sql;
     this.context = context;
     this.catalog = catalog;
     this.topics = topics;
@@ -65,47 +74,73 @@ public final class StatusEndpoint {
 
   public void register(HttpListener listener, HttpAuthenticator authenticator) {
     // However many consoles are open, the cluster sees one poll.
-    Supplier<Object> status =
+    Supplier<ClusterStatus> status =
         Suppliers.memoizeWithExpiration(this::describeCluster, Duration.ofSeconds(2));
-    listener.addHandler(
-        "/v1/status",
-        authenticator.requireUser(
-            exchange ->
-                HttpResponses.sendBytes(
-                    exchange, 200, HttpResponses.JSON_TYPE, Json.encode(status.get()))));
-    listener.addHandler(
-        "/v1/tables",
-        authenticator.requireUser(
-            exchange ->
-                HttpResponses.sendBytes(
-                    exchange, 200, HttpResponses.JSON_TYPE, Json.encode(describeTables()))));
+    Map.<String, Function<UserAccount, Object>>of(
+            "/v1/status",
+            user -> filterStatus(status.get(), user),
+            "/v1/tables",
+            this::describeRelations)
+        .forEach(
+            (path, describer) ->
+                listener.addHandler(
+                    path,
+                    exchange ->
+                        HttpResponses.sendBytes(
+                            exchange,
+                            200,
+                            HttpResponses.JSON_TYPE,
+                            Json.encode(
+                                describer.apply(
+                                    sql.getAccount(authenticator.authenticateUser(exchange)))))));
   }
 
-  private Object describeTables() {
+  private static ClusterStatus filterStatus(ClusterStatus status, UserAccount user) {
+    return new ClusterStatus(
+        status.tables().stream().filter(table -> user.canReadTable(table.tableId())).toList(),
+        status.nodes());
+  }
+
+  private Object describeRelations(UserAccount user) {
     try (CatalogSnapshot snapshot = catalog.openLocalSnapshot()) {
       return Map.of(
           "tables",
           snapshot.getTables().stream()
               .map(TableSnapshot::getDefinition)
+              .filter(table -> user.canReadTable(table.tableId()))
               .sorted(Comparator.comparing(TableDefinition::name))
               .map(
                   table ->
-                      Map.of(
-                          "name",
+                      describeRelation(
                           table.name(),
-                          "columns",
                           table.schema().columns().stream()
                               .filter(column -> !column.isHidden())
-                              .map(
-                                  column ->
-                                      Map.of(
-                                          "name", column.name(), "type", column.type().toString()))
-                              .toList()))
+                              .map(column -> Map.entry(column.name(), column.type()))))
+              .toList(),
+          "views",
+          sql.listViews().stream()
+              .filter(view -> user.canReadView(view.viewId()))
+              .map(
+                  view ->
+                      describeRelation(
+                          view.name(),
+                          view.columns().stream()
+                              .map(column -> Map.entry(column.name(), column.type()))))
               .toList());
     }
   }
 
-  private Object describeCluster() {
+  private static Object describeRelation(String name, Stream<Map.Entry<String, DataType>> columns) {
+    return Map.of(
+        "name",
+        name,
+        "columns",
+        columns
+            .map(column -> Map.of("name", column.getKey(), "type", column.getValue().toString()))
+            .toList());
+  }
+
+  private ClusterStatus describeCluster() {
     Map<String, List<PartitionStatus>> partitionsByTable =
         new IngestAdmin(catalog, topics)
             .listPartitions().stream().collect(Collectors.groupingBy(PartitionStatus::tableName));
@@ -113,10 +148,9 @@ public final class StatusEndpoint {
     catalog
         .listSnapshots()
         .forEach(summary -> fileCountsByTable.put(summary.tableName(), summary.fileCount()));
-    Map<String, Object> status = new LinkedHashMap<>();
+    List<TableStatus> tables;
     try (CatalogSnapshot snapshot = catalog.openLocalSnapshot()) {
-      status.put(
-          "tables",
+      tables =
           snapshot.getTables().stream()
               .map(
                   table ->
@@ -125,10 +159,10 @@ public final class StatusEndpoint {
                           partitionsByTable.getOrDefault(table.getDefinition().name(), List.of()),
                           fileCountsByTable.get(table.getDefinition().name())))
               .sorted(Comparator.comparing(TableStatus::name))
-              .toList());
+              .toList();
     }
-    status.put(
-        "nodes",
+    return new ClusterStatus(
+        tables,
         catalog.getNodes().stream()
             .map(
                 node ->
@@ -149,19 +183,20 @@ public final class StatusEndpoint {
                         "cores",
                         node.coreCount()))
             .toList());
-    return status;
   }
 
   private TableStatus describeTable(
       TableSnapshot table, List<PartitionStatus> partitions, @Nullable Long fileCount) {
     boolean areOffsetsKnown =
-        !partitions.isEmpty()
-            && partitions.stream().allMatch(partition -> partition.endOffset() != null);
+        !SourceTopics.hasTopic(table)
+            || (!partitions.isEmpty()
+                && partitions.stream().allMatch(partition -> partition.endOffset() != null));
     var endOffsets =
         partitions.stream()
             .mapToLong(partition -> Objects.requireNonNullElse(partition.endOffset(), 0L))
             .summaryStatistics();
     return new TableStatus(
+        table.getDefinition().tableId(),
         table.getDefinition().name(),
         table.getRowCount(),
         fileCount == null
@@ -202,7 +237,7 @@ public final class StatusEndpoint {
     }
     long nowMillis = context.clock().millis();
     return topics
-        .findTopic(SourceTopics.getTopicName(table))
+        .findTopic(SourceTopics.getTopicName(table), KAFKA_TIMEOUT)
         .flatMap(
             topic ->
                 FRESHNESS_BOUNDS.stream()
@@ -210,7 +245,7 @@ public final class StatusEndpoint {
                     .filter(
                         boundMillis -> {
                           Map<Integer, Long> firstOffsets =
-                              topics.listOffsets(
+                              topics.listUncommittedOffsets(
                                   topic,
                                   OffsetSpec.forTimestamp(nowMillis - boundMillis),
                                   KAFKA_TIMEOUT);

@@ -5,6 +5,7 @@ import io.loglake.core.config.Settings;
 import io.loglake.server.NodeProcess;
 import io.loglake.server.config.Configuration;
 import io.loglake.server.config.ResourcePlan;
+import io.loglake.server.config.ServerSettings;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,8 +14,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** The process and files of one node of a local cluster. */
@@ -35,13 +38,20 @@ final class NodeLauncher {
     return directory.resolve("logs").resolve(node.id() + ".log");
   }
 
+  /** Returns the file with the output of the JVM itself, and the failure that ended a start. */
+  private Path getOutputFile() {
+    return getLogFile().resolveSibling(node.id() + ".out");
+  }
+
   private Path getRunFile(String extension) {
     return directory.resolve("run").resolve(node.id() + extension);
   }
 
   /** Starts the node in its own session, so that it outlives the caller's terminal. */
   Process launch(Settings settings, LaunchCustomizer customizer) throws IOException {
-    PrivateFiles.writeFile(getRunFile(".properties"), Configuration.formatFile(settings.values()));
+    Map<String, String> values = new TreeMap<>(settings.values());
+    values.put(ServerSettings.LOG_FILE.key(), getLogFile().toAbsolutePath().toString());
+    PrivateFiles.writeFile(getRunFile(".properties"), Configuration.formatFile(values));
     PrivateFiles.createDirectory(directory.resolve("logs"));
     List<String> command = new ArrayList<>(List.of("setsid"));
     command.addAll(customizer.getCommandPrefix(node.id()));
@@ -60,7 +70,7 @@ final class NodeLauncher {
             .directory(directory.toFile())
             .redirectInput(new File("/dev/null"))
             .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()));
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(getOutputFile().toFile()));
     builder
         .environment()
         .put(
@@ -98,9 +108,10 @@ final class NodeLauncher {
     }
   }
 
-  /** Returns the failure that the node reported last, or else the last line of its log. */
+  /** Returns the failure that the node reported last, or else the last line of its output. */
   String readFailure() throws IOException {
-    List<String> lines = Files.readAllLines(getLogFile(), StandardCharsets.ISO_8859_1).reversed();
+    List<String> lines =
+        Files.readAllLines(getOutputFile(), StandardCharsets.ISO_8859_1).reversed();
     return lines.stream()
         .takeWhile(line -> !line.contains("jdk.incubator.vector"))
         .filter(line -> line.startsWith(NodeProcess.FAILURE_PREFIX))

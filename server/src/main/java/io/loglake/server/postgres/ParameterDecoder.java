@@ -4,12 +4,12 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.engine.ValueText;
-import java.math.BigDecimal;
+import io.loglake.engine.value.Numbers;
+import io.loglake.engine.value.TemporalText;
+import io.loglake.engine.value.Timestamps;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
-import java.time.LocalDate;
-import java.time.format.DateTimeFormatter;
-import java.time.temporal.ChronoUnit;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -20,8 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts the parameters of a Bind message to boxed values. */
 final class ParameterDecoder {
-  /** Binary dates and timestamps count from 2000-01-01, this many days after 1970-01-01. */
-  static final long EPOCH_DAY = 10_957;
+
+  /** The first byte of a binary {@code jsonb} value, which its text follows. */
+  static final int JSONB_VERSION = 1;
 
   private static final int UNKNOWN_OID = 705;
 
@@ -38,14 +39,15 @@ final class ParameterDecoder {
     INT4(23, 1007, DataType.INTEGER),
     TEXT(25, 1009, DataType.VARCHAR),
     OID(26, 1028, DataType.BIGINT),
-    JSON(114, 199, DataType.MAP),
+    JSON(114, 199, DataType.JSON),
+    JSONB(3802, 3807, DataType.JSONB),
     FLOAT4(700, 1021, DataType.DOUBLE),
     FLOAT8(701, 1022, DataType.DOUBLE),
     BPCHAR(1042, 1014, DataType.VARCHAR),
     VARCHAR(1043, 1015, DataType.VARCHAR),
     DATE(1082, 1182, DataType.DATE),
-    TIMESTAMP(1114, 1115, DataType.TIMESTAMP),
-    TIMESTAMPTZ(1184, 1185, DataType.TIMESTAMP),
+    TIMESTAMP(1114, 1115, DataType.TIMESTAMP_MICROS),
+    TIMESTAMPTZ(1184, 1185, DataType.TIMESTAMPTZ_MICROS),
     INTERVAL(1186, 1187, DataType.INTERVAL),
     NUMERIC(1700, 1231, DataType.NUMERIC),
     UUID(2950, 2951, DataType.VARCHAR);
@@ -84,9 +86,9 @@ final class ParameterDecoder {
    * Decodes a value that the client sent as type {@code oid} and that the statement takes as {@code
    * type}.
    */
-  static Object decodeValue(byte[] bytes, boolean isBinary, int oid, DataType type) {
+  static Object decodeValue(byte[] bytes, boolean isBinary, int oid, DataType type, ZoneId zone) {
     if (!isBinary) {
-      return ValueText.parse(FrontendMessage.decodeText(bytes), type);
+      return ValueText.parse(FrontendMessage.decodeText(bytes), type, zone);
     }
     DeclaredType declared = DeclaredType.getByOid(oid);
     ByteBuffer input = ByteBuffer.wrap(bytes);
@@ -151,16 +153,23 @@ final class ParameterDecoder {
       case BYTEA -> "\\x" + HexFormat.of().formatHex(readRemainingBytes(input));
       case CHAR, NAME, TEXT, JSON, BPCHAR, VARCHAR ->
           FrontendMessage.decodeText(readRemainingBytes(input));
+      case JSONB -> {
+        if (input.get() != JSONB_VERSION) {
+          throw new LogLakeException(
+              ErrorCode.PROTOCOL_VIOLATION, "Unsupported version of a binary jsonb parameter");
+        }
+        yield FrontendMessage.decodeText(readRemainingBytes(input));
+      }
       case UUID -> new UUID(input.getLong(), input.getLong()).toString();
-      case DATE -> LocalDate.ofEpochDay(EPOCH_DAY + input.getInt()).toString();
+      case DATE ->
+          TemporalText.formatDate(
+              Numbers.checkRange(Timestamps.POSTGRES_EPOCH_DAY + input.getInt(), DataType.DATE));
       case TIMESTAMP, TIMESTAMPTZ ->
-          DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(
-              LocalDate.ofEpochDay(EPOCH_DAY)
-                  .atStartOfDay()
-                  .plus(input.getLong(), ChronoUnit.MICROS));
+          TemporalText.formatTimestamp(
+              Timestamps.addMicros(Timestamps.POSTGRES_EPOCH_MICROS, input.getLong()));
       case INTERVAL ->
-          BigDecimal.valueOf(input.getLong(), 6).toPlainString()
-              + " seconds "
+          input.getLong()
+              + " microseconds "
               + input.getInt()
               + " days "
               + input.getInt()

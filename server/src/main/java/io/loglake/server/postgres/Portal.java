@@ -1,24 +1,62 @@
 package io.loglake.server.postgres;
 
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.BatchStream;
+import io.loglake.engine.memory.Batches;
+import io.loglake.sql.PortalCommand;
 import io.loglake.sql.SqlSession;
+import java.time.ZoneId;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A bound statement and the position in its result. */
 final class Portal implements AutoCloseable {
+  private static final Set<String> COUNTED_COMMANDS = Set.of("SELECT", "FETCH", "COPY");
+
   private final PreparedQuery query;
   private final List<@Nullable Object> parameters;
   private final RowEncoder encoder;
+  private final @Nullable CopyEncoder copyEncoder;
+  private final long planningBytes;
   private SqlSession.@Nullable Result result;
   private @Nullable Batch batch;
   private int position;
   private boolean isClosed;
+  private boolean isExhausted;
+  private boolean isFetchIncomplete;
 
-  Portal(PreparedQuery query, List<@Nullable Object> parameters, boolean[] isBinary) {
+  Portal(
+      PreparedQuery query,
+      List<@Nullable Object> parameters,
+      boolean[] isBinary,
+      long planningBytes,
+      ZoneId zone) {
     this.query = query;
+    this.planningBytes = planningBytes;
     this.parameters = parameters;
-    this.encoder = new RowEncoder(query.getColumns(), isBinary);
+    this.encoder = new RowEncoder(query.getColumns(), isBinary, zone);
+    SqlSession.Statement statement = query.statement();
+    copyEncoder =
+        statement != null && statement.getPortalCommand() instanceof PortalCommand.CopyOut copy
+            ? new CopyEncoder(copy, statement.getColumns(), zone)
+            : null;
+  }
+
+  List<SqlSession.ResultColumn> getColumns() {
+    return query.getColumns();
+  }
+
+  /** Returns whether a FETCH has not delivered all rows that it consumed. */
+  boolean isFetchIncomplete() {
+    return isFetchIncomplete;
+  }
+
+  long getPlanningBytes() {
+    return planningBytes;
   }
 
   boolean isClosed() {
@@ -39,26 +77,81 @@ final class Portal implements AutoCloseable {
     if (result == null) {
       result = statement.execute(parameters);
     }
+    if (copyEncoder != null) {
+      copyEncoder.writeStart(writer);
+    }
     long rowCount = 0;
     while (!isClosed) {
-      if (maxRowCount > 0 && rowCount == maxRowCount) {
+      if (maxRowCount > 0 && rowCount == maxRowCount && copyEncoder == null) {
         writer.writeMessage('s');
         return;
       }
-      if (batch != null && position < batch.rowCount()) {
-        encoder.writeRow(writer, batch, position++);
-        writer.flushIfFull();
-        rowCount++;
-      } else {
-        batch = result.rows().readBatch();
-        position = 0;
-        if (batch == null) {
-          close();
-        }
+      if (batch == null || position == batch.rowCount()) {
+        readNextBatch();
+        continue;
       }
+      if (copyEncoder == null) {
+        encoder.writeRow(writer, batch, position++);
+      } else {
+        copyEncoder.writeRow(writer, batch, position++);
+      }
+      writer.flushIfFull();
+      rowCount++;
     }
-    String tag = result.command().equals("SELECT") ? "SELECT " + rowCount : result.command();
+    if (copyEncoder != null) {
+      copyEncoder.writeEnd(writer);
+    }
+    String command = copyEncoder == null ? result.command() : "COPY";
+    String tag = COUNTED_COMMANDS.contains(command) ? command + " " + rowCount : command;
     writer.writeMessage('C', output -> BackendWriter.writeString(output, tag));
+  }
+
+  boolean hasCommand(String command) {
+    return result != null && result.command().equals(command);
+  }
+
+  /** Starts a cursor's query, which fixes its snapshot. */
+  void startQuery() {
+    result = Objects.requireNonNull(query.statement()).execute(parameters);
+  }
+
+  /** Returns a stream that consumes up to {@code maxRowCount} rows of this portal. */
+  BatchStream fetchRows(long maxRowCount) {
+    isFetchIncomplete = true;
+    if (result == null) {
+      startQuery();
+    }
+    return new BatchStream() {
+      private long remainingCount = maxRowCount;
+
+      @Override
+      public @Nullable Batch readBatch() {
+        while (remainingCount > 0 && !isClosed) {
+          if (batch != null && position < batch.rowCount()) {
+            int rowCount = (int) Math.min(remainingCount, batch.rowCount() - position);
+            remainingCount -= rowCount;
+            position += rowCount;
+            return Batches.slice(batch, position - rowCount, rowCount);
+          }
+          readNextBatch();
+        }
+        if (remainingCount > 0 && !isExhausted) {
+          throw new LogLakeException(
+              ErrorCode.UNDEFINED_CURSOR, "the cursor was closed during FETCH");
+        }
+        isFetchIncomplete = false;
+        return null;
+      }
+    };
+  }
+
+  private void readNextBatch() {
+    batch = Objects.requireNonNull(result).rows().readBatch();
+    position = 0;
+    if (batch == null) {
+      isExhausted = true;
+      close();
+    }
   }
 
   @Override

@@ -4,7 +4,7 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.PostgresType;
-import io.loglake.core.vector.BatchStream;
+import io.loglake.sql.RequestMemory;
 import io.loglake.sql.SqlSession;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,28 +17,33 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The simple and extended query protocols of one session. Only {@link #cancelStatement} is
- * thread-safe.
+ * The simple and extended query protocols of one session. Only {@link #cancelStatement} and {@link
+ * #abandonRequests} are thread-safe.
  */
 final class QueryProtocol implements AutoCloseable {
   private static final int MAX_PREPARED_STATEMENTS = 1_000;
-  private static final int MAX_PORTALS = 100;
+  private static final long MAX_PREPARED_BYTES = 32 << 20;
+
   private static final Pattern DEALLOCATE =
       Pattern.compile("(?i)\\s*DEALLOCATE\\s+(?:PREPARE\\s+)?(?:(\\w+)|\"([^\"]+)\")\\s*");
   private static final Pattern DISCARD_ALL = Pattern.compile("(?i)\\s*DISCARD\\s+ALL\\s*");
 
   private final SqlSession session;
   private final BackendWriter writer;
+  private final RequestMemory memory;
   private final Map<String, PreparedQuery> preparedQueries = new HashMap<>();
-  private final Map<String, Portal> portals = new HashMap<>();
+  private final PortalRegistry portals;
   private final Map<String, String> sentParameters = new HashMap<>();
   private boolean isSkippingUntilSync;
   private boolean isIdle;
+  private volatile boolean isAbandoned;
   private int positionOffset;
 
-  QueryProtocol(SqlSession session, BackendWriter writer) {
+  QueryProtocol(SqlSession session, BackendWriter writer, RequestMemory memory) {
+    this.memory = memory;
     this.session = session;
     this.writer = writer;
+    portals = new PortalRegistry(session);
   }
 
   /** Returns whether the last request is complete and no result is partly read. */
@@ -50,22 +55,34 @@ final class QueryProtocol implements AutoCloseable {
     session.cancelStatement();
   }
 
+  /** Cancels the statement and sends no further reply, so that the client sees the fatal error. */
+  void abandonRequests() {
+    isAbandoned = true;
+    cancelStatement();
+  }
+
   void handleMessage(FrontendMessage message) {
     runRequest(
         message.getType(),
         () -> {
+          long planningBytes = RequestMemory.estimatePlanningBytes(message.getBody());
+          resizeMemory(planningBytes);
           switch (message.getType()) {
-            case 'Q' -> executeSimpleQuery(message.readString());
-            case 'P' -> parseStatement(message);
-            case 'B' -> bindPortal(message);
+            case 'Q' -> executeSimpleQuery(message.readString(), planningBytes);
+            case 'P' -> parseStatement(message, planningBytes);
+            case 'B' -> bindPortal(message, planningBytes);
             case 'D' -> describeObject(message);
-            case 'E' -> getPortal(message.readString()).sendRows(writer, message.readInt());
+            case 'E' -> {
+              session.beginBatch();
+              portals.executePortal(
+                  portals.getPortal(message.readString()), writer, message.readInt());
+            }
             case 'C' -> closeObject(message);
             case 'H' -> {
               session.finishRequest();
               writer.flushWithBackpressure();
             }
-            case 'S' -> {}
+            case 'S' -> session.commitBatch();
             default ->
                 throw new LogLakeException(
                     ErrorCode.FEATURE_NOT_SUPPORTED,
@@ -83,7 +100,7 @@ final class QueryProtocol implements AutoCloseable {
   }
 
   private void runRequest(char type, Runnable request) {
-    if (isSkippingUntilSync && type != 'S') {
+    if (isAbandoned || (isSkippingUntilSync && type != 'S')) {
       return;
     }
     boolean endsRequest = type == 'Q' || type == 'S' || type == 'F';
@@ -93,8 +110,14 @@ final class QueryProtocol implements AutoCloseable {
     try {
       request.run();
     } catch (RuntimeException failure) {
-      // A portal that failed must not later report a complete result.
-      closePortals();
+      portals.recordFailure();
+      session.recordFailure();
+      if (!session.isInTransaction()) {
+        portals.endTransaction(false);
+      }
+      if (isAbandoned) {
+        return;
+      }
       writer.writeError("ERROR", LogLakeException.from(failure), positionOffset);
       writer.flush();
       isSkippingUntilSync = !endsRequest;
@@ -102,17 +125,29 @@ final class QueryProtocol implements AutoCloseable {
     if (endsRequest) {
       sendReadyForQuery();
     } else {
+      resizeMemory(0);
       writer.flushIfFull();
     }
+  }
+
+  /** Reserves the open statements and portals, and {@code messageBytes} for the current message. */
+  private void resizeMemory(long messageBytes) {
+    memory.resizeReservation(
+        messageBytes + measurePreparedBytes() + portals.measurePlanningBytes());
+  }
+
+  private long measurePreparedBytes() {
+    return preparedQueries.values().stream().mapToLong(PreparedQuery::getSizeBytes).sum();
   }
 
   void sendReadyForQuery() {
     session.finishRequest();
     boolean isInTransaction = session.isInTransaction();
     if (!isInTransaction) {
-      closePortals();
+      portals.endTransaction(true);
     }
-    portals.values().removeIf(Portal::isClosed);
+    portals.removeCompleted();
+    resizeMemory(0);
     session
         .getReportedParameters()
         .forEach(
@@ -124,28 +159,46 @@ final class QueryProtocol implements AutoCloseable {
                         BackendWriter.writeString(BackendWriter.writeString(output, name), value));
               }
             });
+    session.takeNotices().forEach(writer::writeNotice);
     writer.writeMessage('Z', output -> output.writeByte(isInTransaction ? 'T' : 'I'));
     isIdle = true;
     writer.flushWithBackpressure();
   }
 
-  private void executeSimpleQuery(String sql) {
-    closePortal("");
+  private void executeSimpleQuery(String sql, long planningBytes) {
+    portals.closePortal("");
     List<String> statements = session.splitStatements(sql);
     if (statements.isEmpty()) {
       writer.writeMessage('I');
     }
     int searchStart = 0;
+    if (statements.size() > 1) {
+      for (String statement : statements) {
+        searchStart = locateStatement(sql, statement, searchStart);
+        session.checkSyntax(statement);
+      }
+      searchStart = 0;
+      session.beginBatch();
+    }
     for (String statement : statements) {
       searchStart = locateStatement(sql, statement, searchStart);
-      PreparedQuery query = new PreparedQuery(prepareStatement(statement, List.of()), List.of());
-      try (Portal portal = new Portal(query, List.of(), new boolean[query.getColumns().size()])) {
+      PreparedQuery query =
+          new PreparedQuery(
+              prepareStatement(statement, List.of(), statements.size() > 1), List.of(), 0, 0);
+      try (Portal portal =
+          new Portal(
+              query,
+              List.of(),
+              new boolean[query.getColumns().size()],
+              planningBytes,
+              session.getTimeZone())) {
         if (!query.getColumns().isEmpty()) {
           portal.getEncoder().writeDescription(writer);
         }
-        portal.sendRows(writer, 0);
+        portals.executePortal(portal, writer, 0);
       }
     }
+    session.commitBatch();
   }
 
   /**
@@ -158,7 +211,7 @@ final class QueryProtocol implements AutoCloseable {
   }
 
   private SqlSession.Statement prepareStatement(
-      String sql, List<@Nullable DataType> parameterTypes) {
+      String sql, List<@Nullable DataType> parameterTypes, boolean isInImplicitBlock) {
     Matcher deallocate = DEALLOCATE.matcher(sql);
     if (deallocate.matches()) {
       String name =
@@ -171,7 +224,7 @@ final class QueryProtocol implements AutoCloseable {
     }
     SqlSession.Statement statement = session.prepareStatement(sql, parameterTypes);
     if (!DISCARD_ALL.matcher(sql).matches()) {
-      return statement;
+      return portals.adaptStatement(statement, isInImplicitBlock);
     }
     return new LocalStatement(
         "DISCARD ALL",
@@ -181,7 +234,7 @@ final class QueryProtocol implements AutoCloseable {
         });
   }
 
-  private void parseStatement(FrontendMessage message) {
+  private void parseStatement(FrontendMessage message, long planningBytes) {
     String name = message.readString();
     String sql = message.readString();
     List<Integer> oids = new ArrayList<>();
@@ -193,7 +246,7 @@ final class QueryProtocol implements AutoCloseable {
     if (name.isEmpty()) {
       preparedQueries.remove(name);
     }
-    checkNewName(preparedQueries, name, MAX_PREPARED_STATEMENTS, "prepared statement");
+    checkNewStatementName(name);
     List<String> statements = session.splitStatements(sql);
     if (statements.size() > 1) {
       throw new LogLakeException(
@@ -202,7 +255,7 @@ final class QueryProtocol implements AutoCloseable {
     SqlSession.Statement statement = null;
     if (!statements.isEmpty()) {
       locateStatement(sql, statements.getFirst(), 0);
-      statement = prepareStatement(statements.getFirst(), declaredTypes);
+      statement = prepareStatement(statements.getFirst(), declaredTypes, false);
       List<DataType> types = statement.getParameterTypes();
       for (int index = 0; index < types.size(); index++) {
         if (index == oids.size()) {
@@ -212,13 +265,26 @@ final class QueryProtocol implements AutoCloseable {
         }
       }
     }
-    preparedQueries.put(name, new PreparedQuery(statement, oids));
+    PreparedQuery query = new PreparedQuery(statement, oids, message.getSizeBytes(), planningBytes);
+    if (measurePreparedBytes() + query.getSizeBytes() > MAX_PREPARED_BYTES) {
+      throw new LogLakeException(
+          ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+          "The prepared statements of a connection may take at most %d bytes"
+              .formatted(MAX_PREPARED_BYTES));
+    }
+    resizeMemory(query.getSizeBytes());
+    preparedQueries.put(name, query);
     writer.writeMessage('1');
   }
 
-  private void bindPortal(FrontendMessage message) {
+  private void bindPortal(FrontendMessage message, long parameterBytes) {
     String portalName = message.readString();
     PreparedQuery query = getPreparedQuery(message.readString());
+    long planningBytes = query.planningBytes() + parameterBytes;
+    if (portalName.isEmpty()) {
+      portals.closePortal("");
+    }
+    resizeMemory(planningBytes);
     boolean[] isParameterBinary = readFormats(message, query.parameterOids().size());
     int parameterCount = message.readUnsignedShort();
     if (parameterCount != isParameterBinary.length) {
@@ -241,15 +307,19 @@ final class QueryProtocol implements AutoCloseable {
                     bytes,
                     isParameterBinary[index],
                     query.parameterOids().get(index),
-                    types.get(index)));
+                    types.get(index),
+                    session.getTimeZone()));
       }
     }
-    if (portalName.isEmpty()) {
-      closePortal(portalName);
-    }
-    checkNewName(portals, portalName, MAX_PORTALS, "portal");
-    portals.put(
-        portalName, new Portal(query, parameters, readFormats(message, query.getColumns().size())));
+
+    portals.addPortal(
+        portalName,
+        new Portal(
+            query,
+            parameters,
+            readFormats(message, query.getColumns().size()),
+            planningBytes,
+            session.getTimeZone()));
     writer.writeMessage('2');
   }
 
@@ -277,7 +347,7 @@ final class QueryProtocol implements AutoCloseable {
 
   private void describeObject(FrontendMessage message) {
     if (message.readByte() == 'P') {
-      getPortal(message.readString()).getEncoder().writeDescription(writer);
+      portals.getPortal(message.readString()).getEncoder().writeDescription(writer);
       return;
     }
     PreparedQuery query = getPreparedQuery(message.readString());
@@ -287,28 +357,30 @@ final class QueryProtocol implements AutoCloseable {
           output.writeShort(query.parameterOids().size());
           query.parameterOids().forEach(output::writeInt);
         });
-    new RowEncoder(query.getColumns(), new boolean[query.getColumns().size()])
+    new RowEncoder(
+            query.getColumns(), new boolean[query.getColumns().size()], session.getTimeZone())
         .writeDescription(writer);
   }
 
   private void closeObject(FrontendMessage message) {
     if (message.readByte() == 'P') {
-      closePortal(message.readString());
+      portals.closePortal(message.readString());
     } else {
       preparedQueries.remove(message.readString());
     }
     writer.writeMessage('3');
   }
 
-  private static void checkNewName(Map<String, ?> objects, String name, int maxCount, String kind) {
-    if (objects.containsKey(name)) {
+  private void checkNewStatementName(String name) {
+    if (preparedQueries.containsKey(name)) {
       throw new LogLakeException(
-          ErrorCode.DUPLICATE_OBJECT, "%s \"%s\" already exists".formatted(kind, name));
+          ErrorCode.DUPLICATE_OBJECT, "prepared statement \"%s\" already exists".formatted(name));
     }
-    if (!name.isEmpty() && objects.size() >= maxCount) {
+    if (!name.isEmpty() && preparedQueries.size() >= MAX_PREPARED_STATEMENTS) {
       throw new LogLakeException(
           ErrorCode.PROGRAM_LIMIT_EXCEEDED,
-          "A connection may have at most %d open %ss".formatted(maxCount, kind));
+          "A connection may have at most %d open prepared statements"
+              .formatted(MAX_PREPARED_STATEMENTS));
     }
   }
 
@@ -322,50 +394,11 @@ final class QueryProtocol implements AutoCloseable {
     return query;
   }
 
-  private Portal getPortal(String name) {
-    Portal portal = portals.get(name);
-    if (portal == null) {
-      throw new LogLakeException(
-          ErrorCode.UNDEFINED_CURSOR, "portal \"%s\" does not exist".formatted(name));
-    }
-    return portal;
-  }
-
-  private void closePortal(String name) {
-    Portal portal = portals.remove(name);
-    if (portal != null) {
-      portal.close();
-    }
-  }
-
-  private void closePortals() {
-    portals.values().forEach(Portal::close);
-    portals.clear();
-  }
-
   @Override
   public void close() {
-    try (session) {
-      closePortals();
-    }
-  }
-
-  /** A statement that changes the state of this protocol object. */
-  private record LocalStatement(String command, Runnable action) implements SqlSession.Statement {
-    @Override
-    public List<DataType> getParameterTypes() {
-      return List.of();
-    }
-
-    @Override
-    public List<SqlSession.ResultColumn> getColumns() {
-      return List.of();
-    }
-
-    @Override
-    public SqlSession.Result execute(List<@Nullable Object> parameters) {
-      action.run();
-      return new SqlSession.Result(command, BatchStream.of(List.of()));
+    try (session;
+        memory) {
+      portals.closeAll();
     }
   }
 }

@@ -1,9 +1,12 @@
 package io.loglake.sql.binder;
 
 import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.core.table.TableWrite;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.sql.plan.ColumnAllocator;
 import io.loglake.sql.plan.QueryPlan;
+import java.time.ZoneId;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -12,6 +15,22 @@ public interface BindEnvironment {
   /** Returns the statement's snapshot, which the first call opens. */
   CatalogSnapshot getSnapshot();
 
+  Optional<ViewDefinition> findView(String name);
+
+  /** Applies the user's current grants, also to a statement that reads an earlier snapshot. */
+  boolean canReadTable(long tableId);
+
+  boolean canReadView(long viewId);
+
+  /** Returns the names of the tables and views that the user may read. */
+  List<String> listRelationNames();
+
+  /**
+   * Returns the transaction's changes to the rows of a table. Throws if its uncommitted DDL may
+   * affect the table.
+   */
+  Optional<TableWrite> findPendingWrite(String tableName);
+
   /** Returns a table of the schema {@code system}. */
   Optional<BoundQuery> findSystemTable(String name, ColumnAllocator allocator);
 
@@ -19,6 +38,16 @@ public interface BindEnvironment {
   String getParameter(String name);
 
   long getStartTimeMillis();
+
+  int getProcessId();
+
+  /** Only a row source of a running statement may call this. */
+  SubplanRunner getSubplanRunner();
+
+  /** Returns the time of BEGIN, or the start time of a statement outside a transaction. */
+  long getTransactionTimeMillis();
+
+  ZoneId getTimeZone();
 
   /**
    * Runs a plan that outputs one row of one column. Returns empty if the statement is only being

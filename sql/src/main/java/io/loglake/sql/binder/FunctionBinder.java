@@ -6,17 +6,18 @@ import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
 import io.loglake.engine.FunctionCatalog;
+import io.loglake.engine.aggregate.FunnelMode;
+import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.sql.SqlException;
 import io.loglake.sql.parser.TypeNames;
 import io.loglake.sql.plan.AggregateFunction;
 import io.loglake.sql.plan.Ordering;
-import io.loglake.sql.plan.ScalarExpressions;
+import io.loglake.sql.plan.WindowDefinition;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -28,6 +29,7 @@ import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlUnresolvedFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Binds calls of scalar, aggregate and window functions. */
 final class FunctionBinder {
@@ -46,16 +48,25 @@ final class FunctionBinder {
           "current_time",
           "localtime");
 
+  private static final Set<String> KEYED_AGGREGATES = Set.of("max_by", "min_by");
+
+  /** The binder calls these with arguments that a statement could get wrong. */
+  private static final Set<String> INTERNAL_FUNCTIONS =
+      Set.of("pack_value", "unpack_value", "try_cast");
+
   private static final Set<String> ORDERED_SET_AGGREGATES =
       Set.of("percentile_cont", "percentile_disc", "mode");
 
   /** PostgreSQL's functions for types and features that LogLake lacks. */
   private static final Pattern UNSUPPORTED_FUNCTIONS =
       Pattern.compile(
-          "(jsonb?_|pg_|xml|ts_|txid_|to_json|row_to_json|to_ts).*|current_time|localtime|clock_timestamp|set_config|regexp_matches|to_number|nextval");
+          "(jsonb?_|pg_|xml|ts_|txid_|to_json|row_to_json|to_ts).*|current_time|localtime|clock_timestamp|regexp_matches|to_number|nextval");
 
   private final ExpressionBinder expressions;
   private final TypeCoercion coercion;
+
+  /** The result type of the {@code max_by} or {@code min_by} that this instance has bound. */
+  private @Nullable DataType packedType;
 
   FunctionBinder(ExpressionBinder expressions) {
     this.expressions = expressions;
@@ -75,13 +86,14 @@ final class FunctionBinder {
       clauses.put(call.getKind(), call.operand(1));
     }
     String name = getFunctionName(call);
-    boolean isAggregate = FunctionCatalog.listAggregateNames().contains(name);
+    boolean isAggregate =
+        FunctionCatalog.listAggregateNames().contains(name) || KEYED_AGGREGATES.contains(name);
     SqlNode over = clauses.get(SqlKind.OVER);
     if (over != null && (isAggregate || FunctionCatalog.listWindowNames().contains(name))) {
-      return bindWindowCall(call, clauses, over);
+      return unpackResult(bindWindowCall(call, clauses, over));
     }
     if (isAggregate) {
-      return bindGroupAggregate(call, clauses);
+      return unpackResult(bindGroupAggregate(call, clauses));
     }
     if (FunctionCatalog.listWindowNames().contains(name)) {
       throw clauses.containsKey(SqlKind.WITHIN_GROUP)
@@ -95,16 +107,18 @@ final class FunctionBinder {
     if (TableFunctions.NAMES.contains(name)) {
       return new TableFunctions(expressions.binder()).bindSetFunction(call, expressions);
     }
-    if (name.equals("timezone") && call.operandCount() == 2) {
-      return new CastBinder(expressions).bindTimeZone(call.operand(1), call.operand(0));
-    }
+
     // SQLAlchemy builds JSON from catalog tables that are empty here, so the call is never
     // evaluated.
     if (name.equals("json_build_object") && expressions.deferred().isInputEmpty()) {
       return new Literal(null, DataType.MAP);
     }
+    if (JsonOperands.PATH_FUNCTIONS.contains(name) && call.operandCount() > 1) {
+      return JsonOperands.bindExtractPath(
+          coercion, name, expressions.bindExpressions(call.getOperandList()));
+    }
     if (name.equals("make_interval")) {
-      return CalendarIntervals.bindConstructor(expressions, call);
+      return new TemporalBinder(expressions).bindIntervalConstructor(call);
     }
     if (name.equals("grouping")) {
       checkClause(expressions.clause().allowsAggregates, "grouping operations", call);
@@ -120,12 +134,23 @@ final class FunctionBinder {
 
   Expression bindScalarFunction(String name, List<Expression> arguments, SqlNode node) {
     BindEnvironment environment = expressions.binder().getEnvironment();
+    expressions.binder().checkParameterAccess(name);
     return switch (name + "/" + arguments.size()) {
-      case "now/0" -> new Literal(environment.getStartTimeMillis(), DataType.TIMESTAMP);
+      case "now/0" -> coercion.getCurrentTime();
+      case "statement_timestamp/0" ->
+          new Literal(environment.getStartTimeMillis(), DataType.TIMESTAMPTZ);
+      case "timezone/2" ->
+          new TemporalBinder(expressions).bindTimeZone(arguments.getLast(), arguments.getFirst());
+      case "age/1" ->
+          coercion.createCall(
+              name,
+              coercion.castExpression(coercion.getCurrentTime(), DataType.DATE),
+              arguments.getFirst());
       case "current_setting/1" ->
           new Literal(
               requireText(arguments.getFirst(), name).map(environment::getParameter).orElse(null),
               DataType.VARCHAR);
+      case "pg_backend_pid/0" -> new Literal((long) environment.getProcessId(), DataType.INTEGER);
       case "current_snapshot_id/0" ->
           new Literal(environment.getSnapshot().getSnapshotId(), DataType.BIGINT);
       case "current_snapshot_id/1" ->
@@ -151,34 +176,22 @@ final class FunctionBinder {
                   : TypeNames.formatPostgresName(arguments.getFirst().type()),
               DataType.VARCHAR);
       case "extract/2" ->
-          bindExtract(requireText(arguments.getFirst(), name).orElse(""), arguments.getLast());
+          new TemporalBinder(expressions)
+              .bindExtract(requireText(arguments.getFirst(), name).orElse(""), arguments.getLast());
       case "position/2" -> coercion.createCall("strpos", arguments);
       case "date/1" -> coercion.castExpression(arguments.getFirst(), DataType.DATE);
       default ->
-          FunctionCatalog.listScalarNames().contains(name)
+          FunctionCatalog.listScalarNames().contains(name) && !INTERNAL_FUNCTIONS.contains(name)
               ? coercion.createCall(name, arguments)
               : BuiltinDefinitions.bindFunction(expressions, name, arguments)
                   .orElseThrow(() -> createUndefinedFunctionError(name, "function", node));
     };
   }
 
-  /** The result is NUMERIC as in PostgreSQL, so that dividing it keeps the fraction. */
-  private Expression bindExtract(String field, Expression value) {
-    String lowerCaseField = field.toLowerCase(Locale.ROOT);
-    String function =
-        Stream.of(lowerCaseField, lowerCaseField + "s", lowerCaseField.replaceFirst("s$", ""))
-            .map(name -> "extract_" + name)
-            .filter(FunctionCatalog.listScalarNames()::contains)
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    new LogLakeException(
-                        ErrorCode.INVALID_PARAMETER_VALUE,
-                        "unit \"" + field + "\" not recognized"));
-    Expression result = coercion.createCall(function, value);
-    return result.type().kind() == TypeKind.BIGINT
-        ? coercion.castExpression(result, DataType.createDecimal(12, 0))
-        : result;
+  private Expression unpackResult(Expression result) {
+    return packedType == null
+        ? result
+        : coercion.createCall("unpack_value", result, new Literal(null, packedType));
   }
 
   private Optional<String> requireText(Expression argument, String function) {
@@ -193,8 +206,8 @@ final class FunctionBinder {
     checkClause(expressions.clause().allowsAggregates, "aggregate functions", call);
     AggregateFunction function =
         bindAggregateFunction(call, clauses, expressions.withClause(Clause.AGGREGATE));
-    BitSet ids = ScalarExpressions.findColumns(function.getExpressions());
-    if (!ids.isEmpty() && ids.stream().allMatch(expressions.scope()::isParameter)) {
+    BitSet ids = expressions.deferred().findColumnsTransitively(function.getExpressions());
+    if (expressions.scope().hasOnlyOuterColumns(ids)) {
       throw BindErrors.createUnsupportedError(
           call, "an aggregate over the columns of an outer query");
     }
@@ -211,11 +224,11 @@ final class FunctionBinder {
       throw BindErrors.createUnsupportedError(
           call, "DISTINCT or ORDER BY in the arguments of a window function");
     }
+    WindowDefinition window = new WindowBinder(operands).bindWindow(over);
+    window.partitioning().forEach(JsonOperands::requireComparable);
     return expressions
         .deferred()
-        .defineColumn(
-            new DeferredColumns.WindowCall(function, new WindowBinder(operands).bindWindow(over)),
-            function.type());
+        .defineColumn(new DeferredColumns.WindowCall(function, window), function.type());
   }
 
   private AggregateFunction bindAggregateFunction(
@@ -271,6 +284,31 @@ final class FunctionBinder {
       values.set(0, valueAndDefault.getFirst());
       values.set(2, valueAndDefault.getLast());
     }
+    if (KEYED_AGGREGATES.contains(name) && values.size() == 2) {
+      values.replaceAll(value -> coercion.assignType(value, DataType.VARCHAR));
+      packedType = values.getFirst().type();
+      values.set(
+          0,
+          coercion.createCall(
+              "pack_value",
+              values.getFirst(),
+              JsonOperands.requireComparable(values.removeLast())));
+      name = name.replace("_by", "");
+    }
+    if (call.getFunctionQuantifier() != null || name.equals("min") || name.equals("max")) {
+      values.forEach(JsonOperands::requireComparable);
+    }
+    Literal funnelModes = null;
+    if (AggregateCall.FUNNEL_FUNCTIONS.contains(name) && values.size() > 2) {
+      if (values.get(1) instanceof Literal literal
+          && literal.value() instanceof String modeNames
+          && !values.get(2).type().equals(DataType.BOOLEAN)) {
+        var _ = FunnelMode.parseModes(modeNames);
+        funnelModes = new Literal(modeNames, DataType.VARCHAR);
+        values.remove(1);
+      }
+      values.set(0, new TemporalBinder(operands).bindFunnelWindow(values.get(0), values.get(1)));
+    }
     FunctionCatalog.Signature signature =
         FunctionCatalog.resolveAggregate(name, coercion.listTypes(values));
     List<Expression> arguments = new ArrayList<>();
@@ -284,6 +322,9 @@ final class FunctionBinder {
       } else {
         arguments.add(coercion.castExpression(values.get(index), type));
       }
+    }
+    if (funnelModes != null) {
+      constants.add(funnelModes);
     }
     if (ORDERED_SET_AGGREGATES.contains(name)) {
       ordering = Ordering.transformAll(ordering, _ -> arguments.getLast());

@@ -1,9 +1,14 @@
 package io.loglake.sql.parser;
 
 import io.loglake.catalog.Catalog.ColumnDefinition;
+import io.loglake.core.type.DataType;
+import io.loglake.sql.PortalCommand;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlSelect;
 import org.jspecify.annotations.Nullable;
 
 /** A parsed statement. */
@@ -17,6 +22,12 @@ public sealed interface Command {
   /** EXPLAIN, which also runs the query if {@code analyze} is set. */
   record Explain(Query query, boolean analyze) implements Command {}
 
+  /** COPY or DECLARE: a query whose rows {@code command} delivers. */
+  record PortalQuery(Query query, PortalCommand command) implements Command {}
+
+  /** FETCH, MOVE or CLOSE. */
+  record CursorOperation(PortalCommand command) implements Command {}
+
   /** SET, or RESET if {@code value} is null. RESET ALL has the name {@code all}. */
   record SetParameter(String name, @Nullable String value, boolean isLocal, String tag)
       implements Command {}
@@ -24,13 +35,25 @@ public sealed interface Command {
   /** SHOW of one parameter or of {@code all}. */
   record ShowParameter(String name) implements Command {}
 
-  /** BEGIN or START TRANSACTION. */
-  record Begin(String tag, @Nullable String isolationLevel) implements Command {}
+  /** BEGIN or START TRANSACTION; {@code modes} holds values by parameter name. */
+  record Begin(String tag, Map<String, String> modes) implements Command {}
+
+  /** SET TRANSACTION, or SET SESSION CHARACTERISTICS if {@code setsDefaults}. */
+  record SetTransaction(Map<String, String> modes, boolean setsDefaults) implements Command {}
+
+  /** SAVEPOINT. */
+  record Savepoint(String name) implements Command {}
+
+  /** RELEASE SAVEPOINT. */
+  record ReleaseSavepoint(String name) implements Command {}
+
+  /** ROLLBACK TO SAVEPOINT. */
+  record RollbackToSavepoint(String name) implements Command {}
 
   /** COMMIT or ROLLBACK. */
   record EndTransaction(String tag) implements Command {}
 
-  /** A statement that changes nothing in a read-only session, such as SAVEPOINT. */
+  /** A statement that changes nothing here, such as UNLISTEN. */
   record Acknowledge(String tag) implements Command {}
 
   /** DISCARD ALL. */
@@ -50,18 +73,100 @@ public sealed interface Command {
       String name, List<ColumnDefinition> columns, Map<String, String> options, boolean ifNotExists)
       implements Definition {}
 
+  /** Any form of ALTER TABLE. */
+  sealed interface AlterTable extends Definition {
+    String tableName();
+  }
+
   /** ALTER TABLE ADD COLUMN. */
   record AddColumn(String tableName, ColumnDefinition column, boolean ifNotExists)
-      implements Definition {}
+      implements AlterTable {}
+
+  /**
+   * ALTER TABLE ALTER COLUMN TYPE. Unless {@code convertsInUtc}, the session's time zone applies.
+   */
+  record AlterColumnType(String tableName, String columnName, DataType type, boolean convertsInUtc)
+      implements AlterTable {}
 
   /** ALTER TABLE SET. */
-  record SetTableOptions(String tableName, Map<String, String> options) implements Definition {}
+  record SetTableOptions(String tableName, Map<String, String> options) implements AlterTable {}
 
   /** ALTER TABLE RESUME INGEST. */
-  record ResumeIngest(String tableName) implements Definition {}
+  record ResumeIngest(String tableName) implements AlterTable {}
 
-  /** DROP TABLE. */
-  record DropTable(String name, boolean ifExists) implements Definition {}
+  /** ALTER TABLE RENAME TO. */
+  record RenameTable(String tableName, String newName) implements AlterTable {}
+
+  /** ALTER TABLE RENAME COLUMN. */
+  record RenameColumn(String tableName, String columnName, String newName) implements AlterTable {}
+
+  /** ALTER TABLE DROP COLUMN. */
+  record DropColumn(String tableName, String columnName, boolean ifExists) implements AlterTable {}
+
+  /** ALTER TABLE RESTORE TO SNAPSHOT. */
+  record RestoreTable(String tableName, long snapshotId) implements AlterTable {}
+
+  /** A statement that adds or removes rows. */
+  sealed interface Modification extends Command {}
+
+  /** INSERT. Without {@code columnNames}, the query fills the first columns. */
+  record Insert(String tableName, List<String> columnNames, Query query) implements Modification {}
+
+  /**
+   * DELETE. {@code selection} has its table and condition, and a placeholder as its select list.
+   */
+  record Delete(String tableName, SqlSelect selection) implements Modification {}
+
+  /** DELETE FROM system.rejected_records; see {@link Delete}. */
+  record DeleteRejectedRecords(SqlSelect selection) implements Modification {}
+
+  /** TRUNCATE. */
+  record Truncate(List<String> tableNames) implements Modification {}
+
+  /** CREATE TABLE AS. {@code columnNames} replace the first names of the query. */
+  record CreateTableAs(
+      String name,
+      List<String> columnNames,
+      Map<String, String> options,
+      boolean ifNotExists,
+      Query query)
+      implements Modification {}
+
+  /** DROP TABLE, which with {@code cascades} also drops the views that read it. */
+  record DropTable(String name, boolean ifExists, boolean cascades) implements Definition {}
+
+  /** CREATE VIEW. {@code zone} is the time zone of the literals in {@code queryText}. */
+  record CreateView(
+      String name,
+      List<String> columnNames,
+      String queryText,
+      int queryOffset,
+      boolean replaces,
+      ZoneId zone)
+      implements Definition {
+    public CreateView withZone(ZoneId newZone) {
+      return new CreateView(name, columnNames, queryText, queryOffset, replaces, newZone);
+    }
+  }
+
+  /** DROP VIEW. */
+  record DropViews(List<String> names, boolean ifExists, boolean cascades) implements Definition {}
+
+  /** GRANT or REVOKE SELECT, on all tables and views if {@code relationNames} is null. */
+  record ChangeGrants(
+      boolean isGrant,
+      @Nullable List<String> relationNames,
+      List<String> userNames,
+      boolean includesSelect,
+      Set<WritePrivilege> writePrivileges)
+      implements Definition {}
+
+  /** The right to run the statement of this name on a table. */
+  enum WritePrivilege {
+    INSERT,
+    DELETE,
+    TRUNCATE
+  }
 
   /** CREATE USER or ALTER USER. A null attribute keeps its current or default value. */
   record DefineUser(
@@ -69,7 +174,10 @@ public sealed interface Command {
       boolean isNew,
       @Nullable String password,
       @Nullable Boolean isAdmin,
-      @Nullable Integer maxConcurrentQueries)
+      @Nullable Boolean isRestricted,
+      @Nullable Integer maxConcurrentQueries,
+      @Nullable Long timeLimitMillis,
+      @Nullable Long memoryLimitBytes)
       implements Definition {
     /** Omits the password. */
     @Override

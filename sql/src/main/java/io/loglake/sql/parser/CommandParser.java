@@ -3,9 +3,13 @@ package io.loglake.sql.parser;
 import io.loglake.catalog.Catalog.ColumnDefinition;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.type.DataType;
+import io.loglake.engine.value.IntervalText;
+import io.loglake.engine.value.TimeZones;
 import io.loglake.sql.SqlException;
 import io.loglake.sql.parser.Lexeme.Kind;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -15,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses DDL and session statements, and hands queries to {@link StatementParser#parseQuery}. */
 final class CommandParser {
-  private static final Set<String> QUERY_STARTS = Set.of("select", "with", "values", "table", "(");
+  static final Set<String> QUERY_STARTS = Set.of("select", "with", "values", "table", "(");
   private static final Set<String> UNSUPPORTED_STATEMENTS =
       Set.of(
           "analyze",
@@ -23,25 +27,16 @@ final class CommandParser {
           "checkpoint",
           "cluster",
           "comment",
-          "copy",
-          "declare",
-          "delete",
           "do",
           "execute",
-          "fetch",
-          "grant",
-          "insert",
           "listen",
           "load",
           "lock",
           "merge",
-          "move",
           "notify",
           "prepare",
           "refresh",
           "reindex",
-          "revoke",
-          "truncate",
           "update",
           "vacuum");
   private static final Set<String> UNSUPPORTED_CONSTRAINTS =
@@ -85,18 +80,27 @@ final class CommandParser {
             cursor.acceptSyntax("table");
             yield new Command.Describe(parseQualifiedName());
           }
-          case "begin" -> new Command.Begin("BEGIN", parseIsolationLevel());
-          case "start" -> new Command.Begin("START TRANSACTION", parseIsolationLevel());
+          case "begin" -> new Command.Begin("BEGIN", parseTransactionModes());
+          case "start" -> new Command.Begin("START TRANSACTION", parseTransactionModes());
           case "commit", "end" -> parseTransactionEnd("COMMIT");
           case "rollback", "abort" -> parseTransactionEnd("ROLLBACK");
-          case "savepoint", "release", "deallocate", "unlisten" ->
-              skipRest(first.text().toUpperCase(Locale.ROOT));
-          case "close" -> skipRest("CLOSE CURSOR");
+          case "savepoint" -> new Command.Savepoint(cursor.expectIdentifier());
+          case "release" -> new Command.ReleaseSavepoint(parseSavepointName());
+          case "deallocate", "unlisten" -> skipRest(first.text().toUpperCase(Locale.ROOT));
+          case "declare" -> new CursorParser(cursor).parseDeclare();
+          case "fetch", "move" -> new CursorParser(cursor).parseFetch(first.matches("move"));
+          case "close" -> new CursorParser(cursor).parseClose();
+          case "copy" -> new CopyParser(cursor).parseCopy();
           case "discard" ->
               cursor.acceptSyntax("all") ? new Command.DiscardAll() : skipRest("DISCARD");
-          case "create" -> acceptUserKeyword() ? parseUser(true) : parseCreateTable();
-          case "alter" -> acceptUserKeyword() ? parseUser(false) : parseAlterTable();
+          case "create" -> parseCreate();
+          case "grant", "revoke" -> parseGrants(first.matches("grant"));
+          case "alter" ->
+              acceptUserKeyword() ? new UserParser(cursor).parseUser(false) : parseAlterTable();
           case "drop" -> parseDrop();
+          case "insert" -> new ModificationParser(cursor).parseInsert();
+          case "delete" -> new ModificationParser(cursor).parseDelete();
+          case "truncate" -> new ModificationParser(cursor).parseTruncate();
           default -> throw cursor.createSyntaxError(first.start(), first.end());
         };
     if (!cursor.isAtEnd()) {
@@ -133,14 +137,7 @@ final class CommandParser {
     cursor.acceptSyntax("session");
     boolean setsDefault = cursor.acceptSyntax("characteristics", "as");
     if (cursor.acceptSyntax("transaction")) {
-      String level = parseIsolationLevel();
-      return level == null
-          ? new Command.Acknowledge("SET")
-          : new Command.SetParameter(
-              setsDefault ? "default_transaction_isolation" : "transaction_isolation",
-              level,
-              !setsDefault,
-              "SET");
+      return new Command.SetTransaction(parseTransactionModes(), setsDefault);
     }
     if (cursor.peekLexeme(0).matchesAny(Set.of("role", "authorization"))) {
       throw cursor.createUnsupportedError("changing the session's user");
@@ -151,6 +148,12 @@ final class CommandParser {
     }
     if (cursor.acceptSyntax("default") || cursor.acceptSyntax("local")) {
       return new Command.SetParameter(name, null, isLocal, "SET");
+    }
+    if (name.equals("timezone") && cursor.acceptSyntax("interval")) {
+      String offset = cursor.expectKind(Kind.STRING);
+      String qualifier = TypeNames.getIntervalQualifier(TypeNames.readIntervalQualifier(cursor));
+      return new Command.SetParameter(
+          name, TimeZones.formatSetting(IntervalText.parse(offset, qualifier)), isLocal, "SET");
     }
     List<String> values = new ArrayList<>();
     do {
@@ -182,46 +185,154 @@ final class CommandParser {
     if (cursor.acceptSyntax("-")) {
       return "-" + cursor.expectKind(Kind.NUMBER);
     }
+    if (cursor.acceptSyntax("+")) {
+      return cursor.expectKind(Kind.NUMBER);
+    }
     Kind kind = cursor.peekLexeme(0).kind();
     return kind == Kind.STRING || kind == Kind.NUMBER
         ? cursor.expectKind(kind)
         : cursor.expectIdentifier();
   }
 
-  /** Reads a list of transaction modes and returns its isolation level, if it has one. */
-  private @Nullable String parseIsolationLevel() {
-    String level = null;
+  /** Reads a list of transaction modes and returns their values by parameter name. */
+  private Map<String, String> parseTransactionModes() {
+    Map<String, String> modes = new LinkedHashMap<>();
     while (!cursor.isAtEnd()) {
       if (cursor.acceptSyntax("isolation", "level")) {
-        level =
+        modes.put(
+            "transaction_isolation",
             cursor.acceptSyntax("serializable")
                 ? "serializable"
-                : cursor.expectKind(Kind.WORD) + " " + cursor.expectKind(Kind.WORD);
+                : cursor.expectKind(Kind.WORD) + " " + cursor.expectKind(Kind.WORD));
+      } else if (cursor.acceptSyntax("read", "only")) {
+        modes.put("transaction_read_only", "on");
+      } else if (cursor.acceptSyntax("read", "write")) {
+        modes.put("transaction_read_only", "off");
       } else if (cursor
           .peekLexeme(0)
-          .matchesAny(
-              Set.of("work", "transaction", "read", "only", "write", "not", "deferrable", ","))) {
+          .matchesAny(Set.of("work", "transaction", "not", "deferrable", ","))) {
         cursor.readLexeme();
       } else {
         throw cursor.createSyntaxError();
       }
     }
-    return level;
+    return modes;
+  }
+
+  private String parseSavepointName() {
+    cursor.acceptSyntax("savepoint");
+    return cursor.expectIdentifier();
   }
 
   private Command parseTransactionEnd(String tag) {
     if (!cursor.acceptSyntax("work")) {
       cursor.acceptSyntax("transaction");
     }
-    return cursor.acceptSyntax("to") ? skipRest(tag) : new Command.EndTransaction(tag);
+    return cursor.acceptSyntax("to")
+        ? new Command.RollbackToSavepoint(parseSavepointName())
+        : new Command.EndTransaction(tag);
+  }
+
+  private Command parseCreate() {
+    if (cursor.acceptSyntax("or", "replace", "view")) {
+      return parseCreateView(true);
+    }
+    if (cursor.acceptSyntax("view")) {
+      return parseCreateView(false);
+    }
+    return acceptUserKeyword() ? new UserParser(cursor).parseUser(true) : parseCreateTable();
+  }
+
+  private Command parseCreateView(boolean replaces) {
+    String name = parseTableName();
+    List<String> columnNames = List.of();
+    if (cursor.acceptSyntax("(")) {
+      columnNames = cursor.expectIdentifiers(",");
+      cursor.expectSyntax(")");
+    }
+    if (cursor.peekLexeme(0).matches("with")) {
+      throw cursor.createUnsupportedError("an option of a view");
+    }
+    cursor.expectSyntax("as");
+    Command command =
+        new Command.CreateView(
+            name,
+            columnNames,
+            cursor.getRemainingText(),
+            cursor.peekLexeme(0).start(),
+            replaces,
+            ZoneOffset.UTC);
+    StatementParser.parseQuery(cursor);
+    return command;
+  }
+
+  private Command parseGrants(boolean isGrant) {
+    boolean includesSelect = cursor.acceptSyntax("all", "privileges") || cursor.acceptSyntax("all");
+    Set<Command.WritePrivilege> writePrivileges = EnumSet.allOf(Command.WritePrivilege.class);
+    if (!includesSelect) {
+      writePrivileges.clear();
+      do {
+        if (cursor.acceptSyntax("select")) {
+          includesSelect = true;
+        } else if (cursor.peekLexeme(0).matchesAny(Set.of("insert", "delete", "truncate"))) {
+          writePrivileges.add(
+              Command.WritePrivilege.valueOf(cursor.readLexeme().text().toUpperCase(Locale.ROOT)));
+        } else {
+          throw cursor.createUnsupportedError(
+              "a privilege other than SELECT, INSERT, DELETE and TRUNCATE");
+        }
+      } while (cursor.acceptSyntax(","));
+    }
+    if (!cursor.acceptSyntax("on")) {
+      throw cursor.createUnsupportedError("a privilege on anything but whole tables and views");
+    }
+    List<String> relationNames = null;
+    if (cursor.acceptSyntax("all", "tables", "in", "schema")) {
+      if (!cursor.peekLexeme(0).text().equals("public")) {
+        throw cursor.createUnsupportedError("a privilege outside the schema public");
+      }
+      cursor.expectIdentifier();
+    } else {
+      if (cursor.peekLexeme(0).matchesAny(Set.of("schema", "database"))
+          && !cursor.peekLexeme(1).matchesAny(Set.of("to", "from", ","))) {
+        throw cursor.createUnsupportedError("a privilege on a schema or database");
+      }
+      cursor.acceptSyntax("table");
+      relationNames = parseTableNames();
+    }
+    cursor.expectSyntax(isGrant ? "to" : "from");
+    if (cursor.peekLexeme(0).matches("public")) {
+      throw cursor.createUnsupportedError("PUBLIC in place of user names");
+    }
+    List<String> userNames = cursor.expectIdentifiers(",");
+    if (cursor.peekLexeme(0).matches("with")) {
+      throw cursor.createUnsupportedError("WITH GRANT OPTION");
+    }
+    if (!isGrant) {
+      parseCascade();
+    }
+    return new Command.ChangeGrants(
+        isGrant, relationNames, userNames, includesSelect, writePrivileges);
+  }
+
+  private List<String> parseTableNames() {
+    List<String> names = new ArrayList<>();
+    do {
+      names.add(parseTableName());
+    } while (cursor.acceptSyntax(","));
+    return names;
+  }
+
+  private boolean parseCascade() {
+    return !cursor.acceptSyntax("restrict") && cursor.acceptSyntax("cascade");
   }
 
   private Command parseCreateTable() {
     expectTableKeyword("CREATE");
     boolean ifNotExists = cursor.acceptSyntax("if", "not", "exists");
     String name = parseTableName();
-    if (cursor.peekLexeme(0).matches("as")) {
-      throw cursor.createUnsupportedError("CREATE TABLE AS");
+    if (!cursor.peekLexeme(0).matches("(") || cursor.peekLexeme(2).matchesAny(Set.of(",", ")"))) {
+      return new ModificationParser(cursor).parseCreateTableAs(name, ifNotExists);
     }
     List<ColumnDefinition> columns = new ArrayList<>();
     cursor.expectSyntax("(");
@@ -242,19 +353,79 @@ final class CommandParser {
     if (cursor.acceptSyntax("resume", "ingest")) {
       return new Command.ResumeIngest(name);
     }
+    if (cursor.acceptSyntax("alter")) {
+      return parseAlterColumn(name);
+    }
+    if (cursor.acceptSyntax("rename", "to")) {
+      return new Command.RenameTable(name, cursor.expectIdentifier());
+    }
+    if (cursor.acceptSyntax("rename")) {
+      cursor.acceptSyntax("column");
+      String columnName = cursor.expectIdentifier();
+      cursor.expectSyntax("to");
+      return new Command.RenameColumn(name, columnName, cursor.expectIdentifier());
+    }
+    if (cursor.acceptSyntax("drop")) {
+      return parseDropColumn(name);
+    }
+    if (cursor.acceptSyntax("restore", "to", "snapshot")) {
+      if (!cursor.peekLexeme(0).text().matches("\\d{1,18}")) {
+        throw cursor.createSyntaxError();
+      }
+      return new Command.RestoreTable(name, Long.parseLong(cursor.expectKind(Kind.NUMBER)));
+    }
     if (!cursor.acceptSyntax("add")) {
-      throw cursor.createUnsupportedError("ALTER TABLE other than ADD COLUMN and SET");
+      throw cursor.createUnsupportedError(
+          "ALTER TABLE other than ADD, ALTER, DROP, RENAME, SET, RESTORE TO SNAPSHOT and RESUME INGEST");
     }
     cursor.acceptSyntax("column");
     boolean ifNotExists = cursor.acceptSyntax("if", "not", "exists");
     ColumnDefinition column = parseColumn();
-    if (cursor.peekLexeme(0).matches(",")) {
-      throw cursor.createUnsupportedError("more than one action in ALTER TABLE");
-    }
+    rejectSecondAction();
     return new Command.AddColumn(name, column, ifNotExists);
   }
 
+  private Command parseDropColumn(String tableName) {
+    rejectConstraint();
+    cursor.acceptSyntax("column");
+    boolean ifExists = cursor.acceptSyntax("if", "exists");
+    String name = cursor.expectIdentifier();
+    if (!cursor.acceptSyntax("cascade")) {
+      cursor.acceptSyntax("restrict");
+    }
+    rejectSecondAction();
+    return new Command.DropColumn(tableName, name, ifExists);
+  }
+
+  private Command parseAlterColumn(String tableName) {
+    cursor.acceptSyntax("column");
+    String name = cursor.expectIdentifier();
+    if (!cursor.acceptSyntax("type") && !cursor.acceptSyntax("set", "data", "type")) {
+      throw cursor.createUnsupportedError("ALTER COLUMN other than TYPE");
+    }
+    DataType type = parseColumnType();
+    boolean hasUsing = cursor.acceptSyntax("using");
+    if (hasUsing
+        && !(cursor.readLexeme().text().equals(name)
+            && cursor.acceptSyntax("at", "time", "zone")
+            && cursor.expectKind(Kind.STRING).equalsIgnoreCase("UTC"))) {
+      throw cursor.createUnsupportedError("USING other than " + name + " AT TIME ZONE 'UTC'");
+    }
+    rejectSecondAction();
+    return new Command.AlterColumnType(tableName, name, type, hasUsing);
+  }
+
+  private void rejectSecondAction() {
+    if (cursor.peekLexeme(0).matches(",")) {
+      throw cursor.createUnsupportedError("more than one action in ALTER TABLE");
+    }
+  }
+
   private Command parseDrop() {
+    if (cursor.acceptSyntax("view")) {
+      boolean ifExists = cursor.acceptSyntax("if", "exists");
+      return new Command.DropViews(parseTableNames(), ifExists, parseCascade());
+    }
     boolean isUser = acceptUserKeyword();
     if (!isUser) {
       expectTableKeyword("DROP");
@@ -263,46 +434,13 @@ final class CommandParser {
     Command command =
         isUser
             ? new Command.DropUser(cursor.expectIdentifier(), ifExists)
-            : new Command.DropTable(parseTableName(), ifExists);
+            : new Command.DropTable(
+                parseTableName(), ifExists, cursor.peekLexeme(0).matches("cascade"));
     if (cursor.peekLexeme(0).matches(",")) {
       throw cursor.createUnsupportedError("more than one name in DROP");
     }
-    if (!cursor.acceptSyntax("cascade")) {
-      cursor.acceptSyntax("restrict");
-    }
+    parseCascade();
     return command;
-  }
-
-  private Command parseUser(boolean isNew) {
-    String name = cursor.expectIdentifier();
-    String password = null;
-    Boolean isAdmin = null;
-    Integer maxConcurrentQueries = null;
-    cursor.acceptSyntax("with");
-    while (!cursor.isAtEnd()) {
-      if (cursor.acceptSyntax("password") || cursor.acceptSyntax("encrypted", "password")) {
-        if (cursor.peekLexeme(0).kind() != Kind.STRING) {
-          throw new SqlException(
-              ErrorCode.SYNTAX_ERROR,
-              "PASSWORD must be followed by a string in single quotes",
-              cursor.peekLexeme(0).start() + 1,
-              null);
-        }
-        password = cursor.readLexeme().text();
-      } else if (cursor.acceptSyntax("role", "admin") || cursor.acceptSyntax("superuser")) {
-        isAdmin = true;
-      } else if (cursor.acceptSyntax("role", "read_only") || cursor.acceptSyntax("nosuperuser")) {
-        isAdmin = false;
-      } else if (cursor.acceptSyntax("query", "limit")) {
-        if (!cursor.peekLexeme(0).text().matches("\\d{1,9}")) {
-          throw cursor.createSyntaxError();
-        }
-        maxConcurrentQueries = Integer.valueOf(cursor.expectKind(Kind.NUMBER));
-      } else if (!cursor.acceptSyntax("login")) {
-        throw cursor.createSyntaxError();
-      }
-    }
-    return new Command.DefineUser(name, isNew, password, isAdmin, maxConcurrentQueries);
   }
 
   private boolean acceptUserKeyword() {
@@ -322,6 +460,22 @@ final class CommandParser {
   private ColumnDefinition parseColumn() {
     rejectConstraint();
     String name = cursor.expectIdentifier();
+    DataType type = parseColumnType();
+    String path = parsePath();
+    boolean isNullable = !cursor.acceptSyntax("not", "null");
+    if (isNullable) {
+      cursor.acceptSyntax("null");
+    }
+    path = path == null ? parsePath() : path;
+    rejectConstraint();
+    return new ColumnDefinition(name, type, isNullable, path);
+  }
+
+  private @Nullable String parsePath() {
+    return cursor.acceptSyntax("path") ? cursor.expectKind(Kind.STRING) : null;
+  }
+
+  private DataType parseColumnType() {
     int typePosition = cursor.peekLexeme(0).start() + 1;
     String typeName = TypeNames.readTypeName(cursor);
     DataType type = TypeNames.resolveType(typeName);
@@ -329,23 +483,19 @@ final class CommandParser {
         switch (type.kind()) {
           case NUMERIC, BINARY, INTERVAL, ARRAY -> false;
           case MAP -> typeName.equals("map");
+          case DOUBLE -> !TypeNames.isSinglePrecision(typeName);
           case TIMESTAMP ->
               TypeNames.getModifiers(typeName).stream().allMatch(precision -> precision == 3);
-          default -> true;
+          default -> type.domain() == null;
         };
     if (!isStorable) {
       throw new SqlException(
           ErrorCode.FEATURE_NOT_SUPPORTED,
           "column type " + typeName + " is not supported",
           typePosition,
-          "Column types are BOOLEAN, INTEGER, BIGINT, DOUBLE PRECISION, DECIMAL(p <= 18, s), VARCHAR, DATE, TIMESTAMP(3) and MAP<VARCHAR, VARCHAR>.");
+          "Column types are BOOLEAN, INTEGER, BIGINT, DOUBLE PRECISION, DECIMAL(p <= 18, s), VARCHAR, DATE, TIMESTAMP(3), TIMESTAMPTZ(3) and MAP<VARCHAR, VARCHAR>.");
     }
-    boolean isNullable = !cursor.acceptSyntax("not", "null");
-    if (isNullable) {
-      cursor.acceptSyntax("null");
-    }
-    rejectConstraint();
-    return new ColumnDefinition(name, type, isNullable);
+    return type;
   }
 
   private void rejectConstraint() {
@@ -354,7 +504,7 @@ final class CommandParser {
     }
   }
 
-  private Map<String, String> parseOptions() {
+  Map<String, String> parseOptions() {
     Map<String, String> options = new LinkedHashMap<>();
     cursor.expectSyntax("(");
     do {
@@ -373,7 +523,7 @@ final class CommandParser {
     return options;
   }
 
-  private String parseTableName() {
+  String parseTableName() {
     cursor.acceptSyntax("loglake", ".");
     if (cursor.peekLexeme(1).matches(".") && !cursor.peekLexeme(0).text().equals("public")) {
       throw cursor.createUnsupportedError("a table outside the schema public");
@@ -382,10 +532,6 @@ final class CommandParser {
   }
 
   private List<String> parseQualifiedName() {
-    List<String> names = new ArrayList<>();
-    do {
-      names.add(cursor.expectIdentifier());
-    } while (cursor.acceptSyntax("."));
-    return names;
+    return cursor.expectIdentifiers(".");
   }
 }

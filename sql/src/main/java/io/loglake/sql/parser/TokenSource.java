@@ -75,6 +75,7 @@ final class TokenSource implements TokenManager, PostgresParserConstants {
   /** What a pair of parentheses encloses. */
   private enum Context {
     CAST,
+    TRY_CAST,
     POSITION,
     WINDOW,
     OTHER
@@ -101,8 +102,12 @@ final class TokenSource implements TokenManager, PostgresParserConstants {
   private void convertLexeme() {
     Lexeme lexeme = cursor.peekLexeme(0);
     tokenStart = lexeme.start();
-    if (previousKind == AS && contexts.peek() == Context.CAST) {
-      addToken(TYPE_NAME, TypeNames.readTypeName(cursor));
+    if (previousKind == AS
+        && (contexts.peek() == Context.CAST || contexts.peek() == Context.TRY_CAST)) {
+      addToken(
+          TYPE_NAME,
+          (contexts.peek() == Context.TRY_CAST ? TypeNames.TRY_PREFIX : "")
+              + TypeNames.readTypeName(cursor));
       return;
     }
     if (lexeme.kind() == Kind.WORD && previousKind != DOT && convertPhrase(lexeme.text())) {
@@ -138,16 +143,15 @@ final class TokenSource implements TokenManager, PostgresParserConstants {
           : cursor.acceptSyntax("not", "materialized");
     }
     Lexeme next = cursor.peekLexeme(1);
-    if (LITERAL_TYPES.contains(word)
-        && (next.kind() == Kind.STRING
-            || next.matches("precision")
-            || cursor.peekLexeme(3).matches("zone")
-                && cursor.peekLexeme(2).matches("time")
-                && !next.matches("at"))) {
-      addToken(TYPED_LITERAL, TypeNames.readTypeName(cursor));
+    if (LITERAL_TYPES.contains(word) && isTypedLiteral()) {
+      String typeName = TypeNames.readTypeName(cursor);
       String value = cursor.expectKind(Kind.STRING);
-      String unit = word.equals("interval") ? TypeNames.readIntervalUnit(cursor) : "";
-      addString(unit.isEmpty() ? value : value + " " + unit);
+      addToken(
+          TYPED_LITERAL,
+          typeName.equals("interval")
+              ? typeName + TypeNames.readIntervalQualifier(cursor)
+              : typeName);
+      addString(value);
     } else if (word.equals("from")
         && previousKind == SELECT
         && cursor.peekLexeme(-3).matches("exists")) {
@@ -183,11 +187,27 @@ final class TokenSource implements TokenManager, PostgresParserConstants {
     return true;
   }
 
+  /** Returns whether the type name at the cursor, which may have a precision, starts a literal. */
+  private boolean isTypedLiteral() {
+    int offset = cursor.peekLexeme(1).matches("(") && cursor.peekLexeme(3).matches(")") ? 4 : 1;
+    Lexeme next = cursor.peekLexeme(offset);
+    return next.kind() == Kind.STRING
+        || next.matches("precision")
+        || cursor.peekLexeme(offset + 2).matches("zone")
+            && cursor.peekLexeme(offset + 1).matches("time")
+            && !next.matches("at");
+  }
+
   private void rejectUnsupportedClause(String word, Lexeme next) {
     String clause =
         switch (word) {
           case "into", "tablesample" -> word;
-          case "with" -> next.matches("recursive") ? "with " + next.text() : null;
+          case "delete" ->
+              next.matches("from")
+                      && (previousKind == EOF || previousKind == RPAREN || previousKind == LPAREN)
+                  ? "a DELETE in WITH or EXPLAIN"
+                  : null;
+
           case "for" -> contexts.size() == 1 ? "a locking clause" : null;
           case "rows", "row" -> next.matches("with") ? "with ties" : null;
           case "u", "b", "x", "n" ->
@@ -220,6 +240,9 @@ final class TokenSource implements TokenManager, PostgresParserConstants {
       return IDENTIFIER;
     }
     Lexeme next = cursor.peekLexeme(0);
+    if (word.equals("try_cast") && next.matches("(")) {
+      return CAST;
+    }
     if (word.equals("in") && contexts.peek() == Context.POSITION) {
       return FROM;
     }
@@ -252,6 +275,7 @@ final class TokenSource implements TokenManager, PostgresParserConstants {
           case "unknown" ->
               previousKind == IS || previousKind == NOT && cursor.peekLexeme(-3).matches("is");
           case "grouping" -> next.matches("sets");
+          case "recursive" -> previousKind == WITH && !next.matches("as") && !next.matches("(");
           case "sets" -> previousKind == GROUPING;
           case "ordinality" -> previousKind == WITH && cursor.peekLexeme(-3).matches(")");
           default ->
@@ -278,7 +302,8 @@ final class TokenSource implements TokenManager, PostgresParserConstants {
       case "(" ->
           contexts.push(
               switch (previousKind) {
-                case CAST -> Context.CAST;
+                case CAST ->
+                    cursor.peekLexeme(-2).matches("try_cast") ? Context.TRY_CAST : Context.CAST;
                 case POSITION -> Context.POSITION;
                 case OVER -> Context.WINDOW;
                 case AS ->

@@ -4,12 +4,13 @@ import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.engine.plan.Expression.Literal;
+import io.loglake.engine.plan.Expressions;
 import io.loglake.engine.plan.PlanNode.JoinType;
 import io.loglake.sql.plan.Relation.Aggregate;
 import io.loglake.sql.plan.Relation.Extend;
 import io.loglake.sql.plan.Relation.Filter;
 import io.loglake.sql.plan.Relation.Join;
-import io.loglake.sql.plan.Relation.Shared;
+import io.loglake.sql.plan.Relation.Replicate;
 import io.loglake.sql.plan.Relation.Sort;
 import io.loglake.sql.plan.Relation.Union;
 import io.loglake.sql.plan.Relation.Window;
@@ -32,13 +33,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class PredicatePushdown {
   private static final int MAX_INLINED_NODE_COUNT = 200;
-
-  private final Set<Integer> materializedIds;
-
-  /** The {@link Shared} operators outside {@code materializedIds} are removed. */
-  PredicatePushdown(Set<Integer> materializedIds) {
-    this.materializedIds = materializedIds;
-  }
 
   /** Returns {@code relation} filtered by {@code conjuncts}. */
   Relation pushPredicates(Relation relation, List<Expression> conjuncts) {
@@ -75,10 +69,22 @@ final class PredicatePushdown {
             conjuncts,
             conjunct -> ScalarExpressions.readsOnly(conjunct, keyIds) ? conjunct : null);
       }
+      case Sort sort when sort.isBarrier() -> pushThroughBarrier(sort, conjuncts);
       case Sort sort ->
           pushThrough(sort, conjuncts, conjunct -> sort.dropsRows() ? null : conjunct);
-      case Shared shared when !materializedIds.contains(shared.id()) ->
-          pushPredicates(shared.input(), conjuncts);
+      case Replicate replicate -> {
+        BitSet inputIds = replicate.input().findOutputIds();
+        // A conjunct that can fail must not see the rows that have no copy.
+        yield pushThrough(
+            replicate,
+            conjuncts,
+            conjunct ->
+                ScalarExpressions.readsOnly(conjunct, inputIds)
+                        && (!EvaluationErrors.hasRestrictedDomain(conjunct)
+                            || EvaluationErrors.expandsJson(replicate))
+                    ? conjunct
+                    : null);
+      }
       case Union union -> pushIntoUnion(union, conjuncts);
       case Join join -> pushIntoJoin(join, conjuncts);
       default -> pushThrough(relation, conjuncts, _ -> null);
@@ -105,6 +111,53 @@ final class PredicatePushdown {
       }
     }
     return operator.transformInputs(input -> pushPredicates(input, below)).applyFilter(above);
+  }
+
+  /** Removes the barrier unless a conjunct could fail on a row that the input excludes. */
+  private Relation pushThroughBarrier(Sort barrier, List<Expression> conjuncts) {
+    List<Expression> fallible = conjuncts.stream().filter(EvaluationErrors::canFail).toList();
+    if (fallible.isEmpty() || !canExcludeRows(barrier.input())) {
+      return pushPredicates(barrier.input(), conjuncts);
+    }
+    Relation guarded = addGuardedPredicate(barrier.input(), Predicates.createAnd(fallible));
+    return guarded != null
+        ? pushPredicates(
+            guarded,
+            conjuncts.stream().filter(conjunct -> !EvaluationErrors.canFail(conjunct)).toList())
+        : pushThrough(
+            barrier, conjuncts, conjunct -> EvaluationErrors.canFail(conjunct) ? null : conjunct);
+  }
+
+  /**
+   * Adds {@code CASE WHEN filter THEN predicate END} to the only filter of a view, which keeps the
+   * work on the shards. Returns null for a view of another shape.
+   */
+  private static @Nullable Relation addGuardedPredicate(Relation view, Expression predicate) {
+    if (view instanceof Filter filter) {
+      return canExcludeRows(filter.input()) || filter.callsVolatileFunction()
+          ? null
+          : new Filter(filter, Expressions.createGuardedValue(filter.predicate(), predicate));
+    }
+    Expression inlined =
+        switch (view) {
+          case Extend extend -> inlineDefinitions(predicate, extend.definitions());
+          case Union union when union.inputs().size() == 1 ->
+              inlineDefinitions(
+                  predicate,
+                  ScalarExpressions.zipColumns(union.outputs(), union.projections().getFirst()));
+          default -> null;
+        };
+    Relation input =
+        inlined == null ? null : addGuardedPredicate(view.getInputs().getFirst(), inlined);
+    return input == null ? null : view.transformInputs(_ -> input);
+  }
+
+  private static boolean canExcludeRows(Relation relation) {
+    return relation.containsOperator(
+        operator ->
+            operator instanceof Filter
+                || operator instanceof Join
+                || operator instanceof Replicate);
   }
 
   private static @Nullable Expression inlineDefinitions(

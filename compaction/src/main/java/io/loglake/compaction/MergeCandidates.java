@@ -1,0 +1,122 @@
+package io.loglake.compaction;
+
+import io.loglake.compaction.CompactionPolicy.Candidate;
+import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.TableChange;
+import io.loglake.core.table.TableSchema;
+import io.loglake.core.table.TableSnapshot;
+import io.loglake.core.table.TimeRange;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * The planner's view of the data files or the rejected-record files of a table. It holds only merge
+ * candidates, so its size does not grow with the table.
+ */
+final class MergeCandidates {
+  private final Predicate<DataFile> isCandidate;
+  private final Map<String, Entry> entries = new HashMap<>();
+  private final FileReservations reservations;
+  private final Map<String, Long> retryMillisByPath = new HashMap<>();
+  private long version = -1;
+  private long lastArrivalMillis;
+
+  /** Identifies the data files or the rejected-record files of a table. */
+  record Key(long tableId, boolean isRejected) {
+    TableSchema getSchema(TableSnapshot table) {
+      return isRejected ? TableSchema.REJECTED_RECORDS : table.getDefinition().schema();
+    }
+
+    List<DataFile> findFiles(TableSnapshot table, TimeRange times) {
+      return isRejected ? table.getRejectedFiles() : table.findFiles(BucketRange.ALL, times);
+    }
+  }
+
+  private record Entry(DataFile file, long firstSeenMillis) {}
+
+  MergeCandidates(Predicate<DataFile> isCandidate, FileReservations reservations, long nowMillis) {
+    this.reservations = reservations;
+    this.isCandidate = isCandidate;
+    lastArrivalMillis = nowMillis;
+  }
+
+  /** Returns the table version that this set reflects, or -1 if it must be reloaded. */
+  long getVersion() {
+    return version;
+  }
+
+  void invalidate() {
+    version = -1;
+  }
+
+  void reloadFiles(List<DataFile> files, long newVersion, long nowMillis) {
+    List<DataFile> candidates = files.stream().filter(isCandidate).toList();
+    entries.keySet().retainAll(candidates.stream().map(DataFile::path).collect(Collectors.toSet()));
+    addFiles(candidates, nowMillis);
+    version = newVersion;
+  }
+
+  void applyChange(TableChange change, long nowMillis) {
+    if (Set.of(
+            TableChange.Operation.ALTER,
+            TableChange.Operation.TRUNCATE,
+            TableChange.Operation.RESTORE)
+        .contains(change.operation())) {
+      // The catalog also reports commits that its replica missed as one ALTER.
+      invalidate();
+    } else if (version >= 0 && change.snapshotId() >= version) {
+      change.removedFiles().forEach(file -> entries.remove(file.path()));
+      addFiles(change.addedFiles().stream().filter(isCandidate).toList(), nowMillis);
+    }
+  }
+
+  private void addFiles(List<DataFile> files, long nowMillis) {
+    for (DataFile file : files) {
+      if (entries.putIfAbsent(file.path(), new Entry(file, nowMillis)) == null
+          && file.level() == 0) {
+        lastArrivalMillis = nowMillis;
+      }
+    }
+  }
+
+  long getIdleMillis(long nowMillis) {
+    return nowMillis - lastArrivalMillis;
+  }
+
+  List<DataFile> listLevel0Files() {
+    return entries.values().stream().map(Entry::file).filter(file -> file.level() == 0).toList();
+  }
+
+  boolean isBusy(DataFile file) {
+    return reservations.isJobInput(file);
+  }
+
+  boolean isSuspended(DataFile file, long nowMillis) {
+    return retryMillisByPath.getOrDefault(file.path(), nowMillis) > nowMillis
+        || reservations.isReserved(file);
+  }
+
+  /** Returns the candidates that a new job may use. */
+  List<Candidate> listCandidates(long nowMillis) {
+    retryMillisByPath.values().removeIf(retryMillis -> retryMillis <= nowMillis);
+    return entries.values().stream()
+        .filter(entry -> !isBusy(entry.file) && !isSuspended(entry.file, nowMillis))
+        .map(entry -> new Candidate(entry.file, nowMillis - entry.firstSeenMillis))
+        .toList();
+  }
+
+  void acquireFiles(List<DataFile> files) {
+    files.forEach(reservations::addJobInput);
+  }
+
+  /** Frees {@code file} for jobs that start at {@code retryMillis} or later. */
+  void releaseFile(DataFile file, long retryMillis) {
+    reservations.removeJobInput(file);
+    retryMillisByPath.put(file.path(), retryMillis);
+  }
+}
