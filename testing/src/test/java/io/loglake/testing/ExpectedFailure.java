@@ -1,0 +1,22 @@
+package io.loglake.testing;
+
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/**
+ * Marks a test that asserts the right behavior and fails because of an open bug. The test runs, and
+ * its failure is reported as skipped. A test that passes fails, so that the mark is removed.
+ */
+@Target(ElementType.METHOD)
+@Retention(RetentionPolicy.RUNTIME)
+@ExtendWith(ExpectedFailureExtension.class)
+public @interface ExpectedFailure {
+  /** The bug's id in the README's known issues. */
+  String value();
+
+  /** Whether the bug shows only in some runs, in which case the test may also pass. */
+  boolean isRace() default false;
+}
