@@ -1,6 +1,7 @@
 package io.loglake.ingest.broker;
 
 import java.security.NoSuchAlgorithmException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import javax.security.auth.callback.Callback;
@@ -13,11 +14,14 @@ import org.apache.kafka.common.security.scram.internals.ScramFormatter;
 import org.apache.kafka.common.security.scram.internals.ScramMechanism;
 
 /**
- * Authenticates the user of the listener's own JAAS entry. Kafka's default handler reads
- * credentials from the metadata log, which controllers cannot replicate before they authenticate.
+ * Authenticates the {@code user_NAME} options of the listener's own JAAS entry. Kafka's default
+ * handler reads credentials from the metadata log, which controllers cannot replicate before they
+ * authenticate.
  */
-public final class SingleUserScramHandler implements AuthenticateCallbackHandler {
-  private Map<String, ScramCredential> credentialsByUser = Map.of();
+public final class StaticScramHandler implements AuthenticateCallbackHandler {
+  private static final String USER_PREFIX = "user_";
+
+  private final Map<String, ScramCredential> credentialsByUser = new HashMap<>();
 
   @Override
   public void configure(
@@ -25,12 +29,16 @@ public final class SingleUserScramHandler implements AuthenticateCallbackHandler
     Map<String, ?> options = entries.getFirst().getOptions();
     ScramMechanism mechanism = ScramMechanism.forMechanismName(mechanismName);
     try {
-      credentialsByUser =
-          Map.of(
-              String.valueOf(options.get("username")),
-              new ScramFormatter(mechanism)
-                  .generateCredential(
-                      String.valueOf(options.get("password")), mechanism.minIterations()));
+      ScramFormatter formatter = new ScramFormatter(mechanism);
+      options.forEach(
+          (key, password) -> {
+            if (key.startsWith(USER_PREFIX)) {
+              credentialsByUser.put(
+                  key.substring(USER_PREFIX.length()),
+                  formatter.generateCredential(
+                      String.valueOf(password), mechanism.minIterations()));
+            }
+          });
     } catch (NoSuchAlgorithmException exception) {
       throw new IllegalStateException(exception);
     }
