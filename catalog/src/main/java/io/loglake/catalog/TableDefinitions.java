@@ -6,6 +6,7 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
+import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,7 +19,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** Validates DDL and derives table definitions from it. */
-final class TableDefinitions {
+public final class TableDefinitions {
   private static final int MAX_COLUMN_COUNT = 1600;
   private static final int MAX_NAME_LENGTH = 255;
   private static final Set<TypeKind> BUCKET_KEY_TYPES =
@@ -36,7 +37,7 @@ final class TableDefinitions {
 
   private TableDefinitions() {}
 
-  static TableDefinition createTable(
+  public static TableDefinition createTable(
       long tableId, String name, List<ColumnDefinition> definitions, Map<String, String> options) {
     validateName("table", name);
     TableOptions.parse(name, options);
@@ -76,7 +77,7 @@ final class TableDefinitions {
         tableId, name, schema, Collections.unmodifiableMap(new TreeMap<>(options)));
   }
 
-  static TableDefinition addColumn(TableDefinition table, ColumnDefinition definition) {
+  public static TableDefinition addColumn(TableDefinition table, ColumnDefinition definition) {
     TableSchema schema = table.schema();
     List<Column> columns = new ArrayList<>(schema.columns());
     insertColumn(columns, definition);
@@ -86,6 +87,35 @@ final class TableDefinitions {
           "Added column \"%s\" cannot be NOT NULL, because it is NULL in earlier rows"
               .formatted(definition.name()));
     }
+    return replaceColumns(table, columns);
+  }
+
+  public static TableDefinition alterColumnType(TableDefinition table, String name, DataType type) {
+    List<Column> columns = new ArrayList<>(table.schema().columns());
+    Column column =
+        columns.stream()
+            .filter(candidate -> candidate.name().equals(name))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new LogLakeException(
+                        ErrorCode.UNDEFINED_COLUMN,
+                        "Column \"%s\" does not exist".formatted(name)));
+    if (column.isHidden()
+        || column.type().kind() != TypeKind.TIMESTAMP
+        || type.kind() != TypeKind.TIMESTAMP) {
+      throw new LogLakeException(
+          ErrorCode.FEATURE_NOT_SUPPORTED,
+          "Only a declared column can change its type, between TIMESTAMP and TIMESTAMPTZ: column=%s, type=%s, newType=%s"
+              .formatted(name, column.type(), type));
+    }
+    columns.set(
+        columns.indexOf(column), new Column(column.fieldId(), name, type, column.nullable()));
+    return replaceColumns(table, columns);
+  }
+
+  private static TableDefinition replaceColumns(TableDefinition table, List<Column> columns) {
+    TableSchema schema = table.schema();
     return new TableDefinition(
         table.tableId(),
         table.name(),
@@ -97,7 +127,7 @@ final class TableDefinitions {
         table.options());
   }
 
-  static TableDefinition setOptions(TableDefinition table, Map<String, String> changes) {
+  public static TableDefinition setOptions(TableDefinition table, Map<String, String> changes) {
     Map<String, String> options = new TreeMap<>(table.options());
     options.putAll(changes);
     TableOptions.parse(table.name(), options);

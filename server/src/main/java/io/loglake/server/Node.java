@@ -86,6 +86,7 @@ public final class Node implements AutoCloseable {
   private final Deque<AutoCloseable> services = new ConcurrentLinkedDeque<>();
 
   private volatile @Nullable CatalogClient catalog;
+  private volatile @Nullable CatalogService catalogMember;
   private volatile boolean isServing;
 
   public Node(Set<Role> roles, Settings settings) {
@@ -145,7 +146,8 @@ public final class Node implements AutoCloseable {
         new Authenticator(settings.get(ServerSettings.ADMIN_PASSWORD), this::findStoredVerifier);
     HttpAuthenticator httpAuthenticator = new HttpAuthenticator(authenticator);
     HttpListener http = addService(new HttpListener(settings, ServerSettings.HTTP_PORT));
-    MonitoringEndpoints.register(http, httpAuthenticator, this::isReady, meterRegistry);
+    MonitoringEndpoints.register(
+        http, httpAuthenticator, this::isReady, this::needsCatalogRestore, meterRegistry);
     NettyRpcServer rpcServer =
         addService(
             new NettyRpcServer(
@@ -175,8 +177,9 @@ public final class Node implements AutoCloseable {
     ObjectStore objectStore = connection.getObjectStore();
     addService(connection);
     if (roles.contains(Role.CATALOG)) {
-      addService(
-          CatalogService.start(createContext(Role.CATALOG), rpcServer, rpcClient, objectStore));
+      catalogMember =
+          addService(
+              CatalogService.start(createContext(Role.CATALOG), rpcServer, rpcClient, objectStore));
     }
     BlobService blob =
         roles.contains(Role.BLOB)
@@ -302,9 +305,19 @@ public final class Node implements AutoCloseable {
     }
   }
 
+  private boolean needsCatalogRestore() {
+    CatalogClient client = catalog;
+    return client != null && client.needsRestore();
+  }
+
   private boolean isReady() {
     CatalogClient client = catalog;
-    return isServing && client != null && client.isReady();
+    CatalogService member = catalogMember;
+    // The other members can serve the client, but a rolling restart stops one of them next.
+    return isServing
+        && client != null
+        && client.isReady()
+        && (member == null || member.hasRecovered());
   }
 
   private Optional<String> findPasswordFingerprint(String userName) {
