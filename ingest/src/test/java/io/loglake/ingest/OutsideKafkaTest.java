@@ -137,6 +137,25 @@ class OutsideKafkaTest {
   }
 
   @Test
+  void showsAMissingReadPermissionAsAStall() {
+    outside.createTable("unreadable", 1);
+    outside.produceIds("unreadable", 1, 0, 5);
+    try (TestCluster cluster = connectAsProducer("PLAIN")) {
+      cluster.createTable("unreadable", 1);
+      cluster.startWriter("a");
+
+      TestCluster.waitUntil(
+          "a stall",
+          () ->
+              cluster.admin.listPartitions().stream()
+                  .allMatch(
+                      status ->
+                          status.state().equals("stalled")
+                              && status.error().contains("authorization failed")));
+    }
+  }
+
+  @Test
   void refusesToStartTheBundledBrokerOffLoopbackWithoutAPassword(@TempDir Path directory) {
     assertThatThrownBy(
             () ->

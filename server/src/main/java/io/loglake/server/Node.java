@@ -17,7 +17,6 @@ import io.loglake.core.storage.ObjectStore;
 import io.loglake.iceberg.RestCatalogHandler;
 import io.loglake.iceberg.S3Credentials;
 import io.loglake.iceberg.S3ReadHandler;
-import io.loglake.ingest.IngestAdmin;
 import io.loglake.ingest.SourceTopics;
 import io.loglake.ingest.broker.KafkaService;
 import io.loglake.ingest.writer.WriterService;
@@ -264,9 +263,8 @@ public final class Node implements AutoCloseable {
             connection.getCatalog(),
             new MeteredPlanExecutor(executor, meterRegistry),
             connection.getObjectStore(),
-            settings,
-            topics::createTopicIfMissing);
-    sql.attachIngest(new SqlIngestControl(new IngestAdmin(connection.getCatalog(), topics)));
+            settings);
+    sql.attachIngest(new SqlIngestControl(connection.getCatalog(), topics));
     sql.warmUp();
     new QueryEndpoint(context, httpAuthenticator, sql::openSession).register(http);
     new StatusEndpoint(context, connection.getCatalog(), topics).register(http, httpAuthenticator);

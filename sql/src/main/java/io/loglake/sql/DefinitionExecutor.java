@@ -2,28 +2,32 @@ package io.loglake.sql;
 
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.catalog.TableDefinitions;
+import io.loglake.catalog.TableOptions;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.TableDefinition;
-import io.loglake.core.table.TableSnapshot;
 import io.loglake.sql.parser.Command;
-import java.util.function.Consumer;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** Executes the statements that change tables and users. */
 final class DefinitionExecutor {
   private final Catalog catalog;
-  private final Consumer<TableDefinition> topicCreator;
+
+  /** Empty in a service without Kafka, whose tables have no topics. */
+  private final Supplier<Optional<IngestControl>> optionalIngest;
+
   private final Supplier<IngestControl> ingest;
   private final UserDirectory users;
 
   DefinitionExecutor(
       Catalog catalog,
-      Consumer<TableDefinition> topicCreator,
+      Supplier<Optional<IngestControl>> optionalIngest,
       Supplier<IngestControl> ingest,
       UserDirectory users) {
     this.catalog = catalog;
-    this.topicCreator = topicCreator;
+    this.optionalIngest = optionalIngest;
     this.ingest = ingest;
     this.users = users;
   }
@@ -43,30 +47,16 @@ final class DefinitionExecutor {
     }
     switch (command) {
       case Command.CreateTable create ->
-          runIgnoring(
-              create.ifNotExists(),
-              ErrorCode.DUPLICATE_TABLE,
-              () ->
-                  topicCreator.accept(
-                      catalog.createTable(create.name(), create.columns(), create.options())));
+          runIgnoring(create.ifNotExists(), ErrorCode.DUPLICATE_TABLE, () -> createTable(create));
       case Command.AddColumn add ->
           runIgnoring(
               add.ifNotExists(),
               ErrorCode.DUPLICATE_COLUMN,
               () -> catalog.addColumn(add.tableName(), add.column()));
-      case Command.SetTableOptions set -> {
-        catalog.setTableOptions(set.tableName(), set.options());
-        try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
-          snapshot
-              .findTable(set.tableName())
-              .map(TableSnapshot::getDefinition)
-              .ifPresent(topicCreator);
-        }
-      }
+      case Command.SetTableOptions set -> setTableOptions(set);
       case Command.ResumeIngest resume -> ingest.get().resumePartitions(resume.tableName());
       case Command.DropTable drop ->
-          runIgnoring(
-              drop.ifExists(), ErrorCode.UNDEFINED_TABLE, () -> catalog.dropTable(drop.name()));
+          runIgnoring(drop.ifExists(), ErrorCode.UNDEFINED_TABLE, () -> dropTable(drop.name()));
       case Command.DefineUser define -> users.defineUser(define);
       case Command.DropUser drop -> users.dropUser(drop);
     }
@@ -77,6 +67,39 @@ final class DefinitionExecutor {
       case Command.DefineUser define -> define.isNew() ? "CREATE ROLE" : "ALTER ROLE";
       case Command.DropUser _ -> "DROP ROLE";
     };
+  }
+
+  /** The commit comes last, so a statement that fails on its topic leaves no table. */
+  private void createTable(Command.CreateTable create) {
+    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
+      if (snapshot.findTable(create.name()).isPresent()) {
+        throw new LogLakeException(
+            ErrorCode.DUPLICATE_TABLE, "Table \"%s\" already exists".formatted(create.name()));
+      }
+    }
+    TableDefinition table =
+        TableDefinitions.createTable(0, create.name(), create.columns(), create.options());
+    optionalIngest.get().ifPresent(control -> control.prepareCreate(table, _ -> {}));
+    catalog.createTable(create.name(), create.columns(), create.options());
+  }
+
+  private void setTableOptions(Command.SetTableOptions set) {
+    if (set.options().containsKey(TableOptions.KAFKA_PARTITIONS)) {
+      try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
+        TableDefinition table =
+            TableDefinitions.setOptions(
+                snapshot.getTable(set.tableName()).getDefinition(), set.options());
+        optionalIngest.get().ifPresent(control -> control.resizeTopic(table));
+      }
+    }
+    catalog.setTableOptions(set.tableName(), set.options());
+  }
+
+  private void dropTable(String name) {
+    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
+      optionalIngest.get().ifPresent(control -> control.prepareDrop(snapshot.getTable(name)));
+    }
+    catalog.dropTable(name);
   }
 
   private static void runIgnoring(boolean ignoresError, ErrorCode ignoredCode, Runnable action) {

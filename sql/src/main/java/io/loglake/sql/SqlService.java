@@ -6,7 +6,6 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Setting;
 import io.loglake.core.config.Settings;
 import io.loglake.core.storage.ObjectStore;
-import io.loglake.core.table.TableDefinition;
 import io.loglake.engine.PlanExecutor;
 import io.loglake.engine.QueryContext;
 import io.loglake.engine.SimpleQueryContext;
@@ -14,7 +13,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The SQL layer of one query node. Thread-safe. */
@@ -45,23 +43,16 @@ public final class SqlService {
 
   private volatile @Nullable IngestControl ingest;
 
-  /**
-   * @param topicCreator creates the Kafka topic of a table when it is missing; called after CREATE
-   *     TABLE and ALTER TABLE SET
-   */
   public SqlService(
-      Catalog catalog,
-      PlanExecutor executor,
-      ObjectStore objectStore,
-      Settings settings,
-      Consumer<TableDefinition> topicCreator) {
+      Catalog catalog, PlanExecutor executor, ObjectStore objectStore, Settings settings) {
     this.catalog = catalog;
     this.executor = executor;
     statementTimeout = settings.get(STATEMENT_TIMEOUT);
     queries = new QueryRegistry(settings.get(QUERY_HISTORY_SIZE));
     users = new UserDirectory(catalog);
     systemTables = new SystemTables(catalog, objectStore, queries, users, this::getIngest);
-    definitions = new DefinitionExecutor(catalog, topicCreator, this::getIngest, users);
+    definitions =
+        new DefinitionExecutor(catalog, () -> Optional.ofNullable(ingest), this::getIngest, users);
   }
 
   /** Enables {@code system.ingest_partitions} and {@code ALTER TABLE ... RESUME INGEST}. */

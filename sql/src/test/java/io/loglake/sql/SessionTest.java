@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.Checkpoint;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
@@ -11,6 +12,7 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.security.ScramVerifier;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.SourcePosition;
+import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
@@ -44,7 +46,7 @@ final class SessionTest {
             "time|TIMESTAMP(3)|t|time_column",
             "value|DOUBLE PRECISION|f|NULL",
             "tags|MAP<VARCHAR, VARCHAR>|t|NULL");
-    assertThat(fixture.createdTopics.getLast().options()).containsEntry("retention", "30d");
+    assertThat(getDefinition("It's").options()).containsEntry("retention", "30d");
     fixture.queryRows("DROP TABLE \"It's\"");
     fixture.queryRows("DROP TABLE IF EXISTS \"It's\"");
     assertFails("DESCRIBE \"It's\"", ErrorCode.UNDEFINED_TABLE);
@@ -214,7 +216,7 @@ final class SessionTest {
 
   @Test
   void readsRejectedRecords() {
-    long tableId = fixture.createdTopics.getFirst().tableId();
+    long tableId = getDefinition("events").tableId();
     Batch batch =
         Vectors.createBatch(
             TableSchema.REJECTED_RECORDS.columns().stream().map(Column::type).toList(),
@@ -232,7 +234,7 @@ final class SessionTest {
             List.of(new Checkpoint.SourceRange(3, 7, new SourcePosition("topic", 8, -1))),
             List.of(),
             List.of(file.file()),
-            Checkpoint.computeParsingFingerprint(fixture.createdTopics.getFirst())));
+            Checkpoint.computeParsingFingerprint(getDefinition("events"))));
     assertThat(
             fixture.queryRows(
                 "SELECT table_name, source_partition, source_offset, reason, payload FROM system.rejected_records"))
@@ -348,5 +350,11 @@ final class SessionTest {
         catchThrowableOfType(LogLakeException.class, () -> fixture.queryRows(sql));
     assertThat(error).as("%.100s", sql).hasFieldOrPropertyWithValue("errorCode", expectedCode);
     return error;
+  }
+
+  private TableDefinition getDefinition(String tableName) {
+    try (CatalogSnapshot snapshot = fixture.catalog.openLatestSnapshot()) {
+      return snapshot.getTable(tableName).getDefinition();
+    }
   }
 }

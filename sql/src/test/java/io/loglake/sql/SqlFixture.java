@@ -5,7 +5,6 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Settings;
 import io.loglake.core.storage.MemoryObjectStore;
 import io.loglake.core.table.Column;
-import io.loglake.core.table.TableDefinition;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
@@ -28,10 +27,9 @@ import java.util.stream.IntStream;
  */
 final class SqlFixture implements PlanExecutor {
   final LocalCatalog catalog = new LocalCatalog();
-  final List<TableDefinition> createdTopics = new ArrayList<>();
+
   final MemoryObjectStore store = new MemoryObjectStore();
-  final SqlService service =
-      new SqlService(catalog, this, store, Settings.DEFAULTS, createdTopics::add);
+  final SqlService service = new SqlService(catalog, this, store, Settings.DEFAULTS);
   final SqlSession session = service.openSession("admin", Map.of());
   final List<PlanNode> executedPlans = new ArrayList<>();
   private final Map<Long, List<Batch>> batchesByTableId = new HashMap<>();

@@ -132,7 +132,7 @@ final class FanOutCluster implements AutoCloseable {
 
   SqlSession openSession(int nodeIndex) {
     return new SqlService(
-            catalog, services.get(nodeIndex), new MemoryObjectStore(), Settings.DEFAULTS, _ -> {})
+            catalog, services.get(nodeIndex), new MemoryObjectStore(), Settings.DEFAULTS)
         .openSession("admin", Map.of());
   }
 

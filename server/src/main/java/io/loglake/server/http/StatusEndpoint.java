@@ -202,7 +202,7 @@ public final class StatusEndpoint {
     }
     long nowMillis = context.clock().millis();
     return topics
-        .findTopic(SourceTopics.getTopicName(table))
+        .findTopic(SourceTopics.getTopicName(table), KAFKA_TIMEOUT)
         .flatMap(
             topic ->
                 FRESHNESS_BOUNDS.stream()
@@ -210,7 +210,7 @@ public final class StatusEndpoint {
                     .filter(
                         boundMillis -> {
                           Map<Integer, Long> firstOffsets =
-                              topics.listOffsets(
+                              topics.listUncommittedOffsets(
                                   topic,
                                   OffsetSpec.forTimestamp(nowMillis - boundMillis),
                                   KAFKA_TIMEOUT);
