@@ -1,9 +1,10 @@
 package io.loglake.blob;
 
 import com.google.common.collect.Iterables;
-import io.loglake.blob.BlobProtocol.ObjectList;
 import io.loglake.blob.BlobProtocol.ReadRequest;
 import io.loglake.blob.BlobProtocol.ReplicaState;
+import io.loglake.blob.BlobProtocol.StatRequest;
+import io.loglake.blob.BlobProtocol.StatResponse;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
@@ -12,15 +13,14 @@ import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.storage.ByteRange;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.rpc.RpcClient;
-import io.loglake.rpc.RpcMethod;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -38,11 +38,14 @@ public final class BlobObjectStore implements ObjectStore {
 
   private static final int MAX_CONCURRENT_UPLOADS = 8;
   private static final int MAX_RANGES_PER_PART = 256;
+  private static final int STAT_BATCH_SIZE = 2000;
+  private static final Duration DELETE_TIMEOUT = Duration.ofSeconds(2);
 
   private final RpcClient client;
   private final Placement placement;
   private final PeerTracker peers;
   private final ReadQueue readQueue;
+  private final StoreListing listing;
   private final Semaphore uploadPermits = new Semaphore(MAX_CONCURRENT_UPLOADS, true);
 
   /**
@@ -64,6 +67,7 @@ public final class BlobObjectStore implements ObjectStore {
     placement = new Placement(membership);
     peers = new PeerTracker(client, localAddress, meterRegistry, readHop);
     readQueue = new ReadQueue(new ReplicaLocator(placement, peers, client), peers);
+    listing = new StoreListing(placement, client);
   }
 
   /** Returns the nodes that hold the replicas of {@code path} while all nodes are up. */
@@ -87,6 +91,9 @@ public final class BlobObjectStore implements ObjectStore {
                 new ObjectUpload(placement, peers, path, content).writeReplicas();
               } finally {
                 uploadPermits.release();
+              }
+              if (path.startsWith(CATALOG_PREFIX)) {
+                listing.writeMarkers(path);
               }
               return true;
             })
@@ -215,54 +222,89 @@ public final class BlobObjectStore implements ObjectStore {
     return runBlocking(
             () -> {
               BlobProtocol.validatePath(path);
-              List<NodeInfo> nodes =
+              if (path.startsWith(CATALOG_PREFIX)) {
+                deleteFromNodes(placement.getLiveNodes(), path + BlobProtocol.MARKER_SUFFIX);
+              }
+              deleteFromNodes(
                   placement.selectNodes(
-                      path, NEARBY_NODE_COUNT, node -> node.state() != NodeInfo.State.DOWN);
-              return callNodes(nodes, BlobProtocol.DELETE, path, Boolean.class);
+                      path, NEARBY_NODE_COUNT, node -> node.state() != NodeInfo.State.DOWN),
+                  path);
+              return true;
             })
         .thenAccept(_ -> {});
   }
 
-  @Override
-  public CompletableFuture<List<ObjectInfo>> listObjects(String prefix) {
-    return runBlocking(
-        () -> {
-          List<NodeInfo> nodes =
-              placement.getNodes().stream()
-                  .filter(node -> node.state() != NodeInfo.State.DOWN)
-                  .toList();
-          Map<String, Long> sizesByPath = new TreeMap<>();
-          for (ObjectList list : callNodes(nodes, BlobProtocol.LIST, prefix, ObjectList.class)) {
-            list.objects()
-                .forEach(object -> sizesByPath.merge(object.path(), object.sizeBytes(), Math::max));
-          }
-          return sizesByPath.entrySet().stream()
-              .map(entry -> new ObjectInfo(entry.getKey(), entry.getValue()))
-              .toList();
-        });
+  /** Does not wait for a node whose disk hangs, and throws if no node answers. */
+  private void deleteFromNodes(List<NodeInfo> nodes, String path) throws InterruptedException {
+    boolean hasStalledNode = nodes.stream().anyMatch(node -> peers.getPeer(node).hasStalledWrite());
+    NodeResponses<Boolean> responses =
+        NodeResponses.collect(
+            nodes,
+            node -> BlobProtocol.callJson(client, node, BlobProtocol.DELETE, path, Boolean.class),
+            values -> !values.isEmpty(),
+            hasStalledNode ? DELETE_TIMEOUT.dividedBy(20) : DELETE_TIMEOUT);
+    if (responses.values().isEmpty()) {
+      throw BlobProtocol.createCallError(
+          "No blob node answered a delete: path=" + path, responses.failures());
+    }
   }
 
-  /** Returns the responses of the nodes that answer; throws {@code UNAVAILABLE} if none does. */
-  private <T> List<T> callNodes(
-      List<NodeInfo> nodes, RpcMethod method, String argument, Class<T> responseType) {
-    List<T> responses = new ArrayList<>();
-    String lastFailure = "no blob node is up";
-    for (CompletableFuture<T> call :
-        nodes.stream()
-            .map(node -> BlobProtocol.callJson(client, node, method, argument, responseType))
-            .toList()) {
-      try {
-        responses.add(Futures.await(call));
-      } catch (LogLakeException exception) {
-        lastFailure = exception.getMessage();
-      }
-    }
-    if (responses.isEmpty()) {
-      throw new LogLakeException(
-          ErrorCode.UNAVAILABLE,
-          "%s of '%s' failed: %s".formatted(method.name(), argument, lastFailure));
-    }
-    return responses;
+  @Override
+  public CompletableFuture<List<ObjectInfo>> listObjects(String prefix) {
+    return runBlocking(() -> listing.listReachableObjects(prefix));
+  }
+
+  /** The size of an object whose replicas are all unreachable is 0. */
+  @Override
+  public CompletableFuture<List<ObjectInfo>> listObjectsFromQuorum(String prefix) {
+    return runBlocking(() -> listing.listAllObjects(prefix));
+  }
+
+  /**
+   * Has the live nodes forget the stopped node {@code nodeId}, so that listings no longer need it.
+   * The others learn this from them. Completes with whether any node knew it.
+   */
+  public CompletableFuture<Boolean> removeMember(String nodeId) {
+    return runBlocking(
+        () ->
+            NodeResponses.collect(
+                    placement.getLiveNodes(),
+                    node ->
+                        BlobProtocol.callJson(
+                            client, node, BlobProtocol.REMOVE_MEMBER, nodeId, Boolean.class))
+                .values()
+                .containsValue(true));
+  }
+
+  /** Completes with whether the nodes that answer hold a replica of every stored object. */
+  public CompletableFuture<Boolean> hasQuorum() {
+    return listObjectsFromQuorum("unused-prefix/").handle((_, failure) -> failure == null);
+  }
+
+  /** Returns those of {@code paths} that no live node holds, or holds only as a corrupt replica. */
+  public CompletableFuture<Set<String>> findUnavailableObjects(Set<String> paths) {
+    return runBlocking(
+        () -> {
+          Set<String> unavailablePaths = new TreeSet<>(paths);
+          for (List<String> batch : Iterables.partition(paths, STAT_BATCH_SIZE)) {
+            var request = new StatRequest(batch, false);
+            NodeResponses<StatResponse> responses =
+                NodeResponses.collect(
+                    placement.getLiveNodes(),
+                    node ->
+                        BlobProtocol.callJson(
+                            client, node, BlobProtocol.STAT, request, StatResponse.class));
+            for (StatResponse response : responses.values().values()) {
+              for (int index = 0; index < batch.size(); index++) {
+                ReplicaState state = response.states().get(index);
+                if (state.hasBytes() && state != ReplicaState.CORRUPT) {
+                  unavailablePaths.remove(batch.get(index));
+                }
+              }
+            }
+          }
+          return unavailablePaths;
+        });
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.loglake.blob;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.io.ByteArrayDataInput;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
@@ -8,6 +10,7 @@ import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.storage.ByteRange;
+import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.storage.ObjectStore.ObjectInfo;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.rpc.RpcClient;
@@ -18,10 +21,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** The calls between blob clients and blob nodes. Reads and writes are binary; the rest is JSON. */
 final class BlobProtocol {
@@ -42,6 +48,17 @@ final class BlobProtocol {
   static final RpcMethod DELETE = new RpcMethod("blob.delete", false);
   static final RpcMethod REPLICATE = new RpcMethod("blob.replicate", false);
   static final RpcMethod START_REPAIR = new RpcMethod("blob.start_repair", false);
+
+  /** Lists the objects and markers that the calling node should hold. */
+  static final RpcMethod LIST_SHARE = new RpcMethod("blob.list_share", true);
+
+  /** As {@link #REPLICATE}, for objects with one replica, whose copy may use reserved space. */
+  static final RpcMethod REPLICATE_URGENTLY = new RpcMethod("blob.replicate_urgently", false);
+
+  static final RpcMethod REMOVE_MEMBER = new RpcMethod("blob.remove_member", false);
+
+  /** Ends the path of an empty object that only records a name; see {@link StoreListing}. */
+  static final String MARKER_SUFFIX = ".marker";
 
   private static final Pattern PATH_SEGMENT = Pattern.compile("[\\w=-][\\w=.-]{0,199}");
   private static final int MAX_PATH_LENGTH = 512;
@@ -64,9 +81,62 @@ final class BlobProtocol {
 
   record StatRequest(List<String> paths, boolean verifiesChecksums) {}
 
-  record StatResponse(List<ReplicaState> states, long availableBytes) {}
+  /** A response that names its sender. Nodes of an earlier version send null. */
+  private interface NodeResponse {
+    @Nullable String nodeId();
+  }
 
-  record ObjectList(List<ObjectInfo> objects) {}
+  /** {@code reservedBytes} is the part of {@code availableBytes} that handoff copies leave free. */
+  record StatResponse(
+      List<ReplicaState> states, long availableBytes, long reservedBytes, @Nullable String nodeId)
+      implements NodeResponse {}
+
+  record ObjectList(List<ObjectInfo> objects, @Nullable DiskState disk) implements NodeResponse {
+    @Override
+    public @Nullable String nodeId() {
+      return disk == null ? null : disk.nodeId();
+    }
+  }
+
+  /** {@code memberCount} is the number of blob nodes that the sender's disk knows. */
+  record WriteResponse(String nodeId, int memberCount) implements NodeResponse {
+    static WriteResponse decode(NodeInfo node, byte[] bytes) {
+      return bytes.length == 0
+          ? new WriteResponse(node.nodeId(), 0)
+          : decodeResponse(node, bytes, WriteResponse.class);
+    }
+  }
+
+  /** Another node may listen at the address of {@code node}, and must not count as both. */
+  private static <T> T decodeResponse(NodeInfo node, byte[] bytes, Class<T> responseType) {
+    T response = Json.decode(bytes, responseType);
+    if (response instanceof NodeResponse sender
+        && sender.nodeId() != null
+        && !node.nodeId().equals(sender.nodeId())) {
+      throw new LogLakeException(
+          ErrorCode.UNAVAILABLE,
+          "Another node answered: address=%s, expectedNodeId=%s, actualNodeId=%s"
+              .formatted(node.rpcAddress(), node.nodeId(), sender.nodeId()));
+    }
+    return response;
+  }
+
+  /** Returns {@code DISK_FULL} if that is among the failures, else {@code UNAVAILABLE}. */
+  static LogLakeException createCallError(
+      String message, Map<String, LogLakeException> failuresByNodeId) {
+    boolean isDiskFull =
+        failuresByNodeId.values().stream()
+            .anyMatch(failure -> failure.getErrorCode() == ErrorCode.DISK_FULL);
+    Map<String, String> messages =
+        Maps.transformValues(failuresByNodeId, failure -> String.valueOf(failure.getMessage()));
+    return new LogLakeException(
+        isDiskFull ? ErrorCode.DISK_FULL : ErrorCode.UNAVAILABLE,
+        message + ", failures=" + Iterables.limit(messages.entrySet(), 10));
+  }
+
+  static boolean isMarker(String path) {
+    return path.startsWith(ObjectStore.CATALOG_PREFIX) && path.endsWith(MARKER_SUFFIX);
+  }
 
   /**
    * Reads ranges, each clamped to the object's size. The response is (object size, bytes, CRC32C of
@@ -115,6 +185,10 @@ final class BlobProtocol {
     static WritePart create(
         long uploadId, String path, long sizeBytes, long offset, ByteBuffer data) {
       return new WritePart(uploadId, path, sizeBytes, offset, computeBlockChecksums(data), data);
+    }
+
+    static WritePart createEmpty(String path) {
+      return create(ThreadLocalRandom.current().nextLong(), path, 0, 0, ByteBuffer.allocate(0));
     }
 
     byte[] encode() {
@@ -199,7 +273,7 @@ final class BlobProtocol {
       RpcClient client, NodeInfo node, RpcMethod method, Object request, Class<T> responseType) {
     return client
         .call(node.rpcAddress(), method, Json.encode(request), CALL_TIMEOUT)
-        .thenApply(response -> Json.decode(response, responseType));
+        .thenApply(response -> decodeResponse(node, response, responseType));
   }
 
   /** Returns the state of {@code path} on {@code node}, or empty if the node does not answer. */

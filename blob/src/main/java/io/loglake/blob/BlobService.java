@@ -6,20 +6,25 @@ import io.loglake.blob.BlobProtocol.ReplicaState;
 import io.loglake.blob.BlobProtocol.StatRequest;
 import io.loglake.blob.BlobProtocol.StatResponse;
 import io.loglake.blob.BlobProtocol.WritePart;
+import io.loglake.blob.BlobProtocol.WriteResponse;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.Membership;
 import io.loglake.core.cluster.NodeContext;
+import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.config.Setting;
+import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.rpc.RpcClient;
 import io.loglake.rpc.RpcServer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -42,9 +47,10 @@ public final class BlobService implements AutoCloseable {
           "Writes that would leave less free disk space than this are refused.");
   public static final Setting<Duration> REPAIR_INTERVAL =
       Setting.ofDuration(
-          "blob.repair_interval",
-          "1m",
-          "Time between replica checks while the membership is unchanged.");
+              "blob.repair_interval",
+              "1m",
+              "Time between replica checks while the membership is unchanged.")
+          .requirePositive();
   public static final Setting<Duration> REPAIR_DELAY =
       Setting.ofDuration(
           "blob.repair_delay",
@@ -52,16 +58,19 @@ public final class BlobService implements AutoCloseable {
           "How long a node is down or draining before its replicas are rebuilt elsewhere.");
   public static final Setting<Long> REPAIR_RATE =
       Setting.ofBytes(
-          "blob.repair_rate",
-          "24MiB",
-          "Bytes per second that a node fetches for repair and rebalancing.");
+              "blob.repair_rate",
+              "24MiB",
+              "Bytes per second that a node fetches for repair and rebalancing.")
+          .requirePositive();
   public static final Setting<Duration> SCRUB_INTERVAL =
       Setting.ofDuration(
-          "blob.scrub_interval",
-          "5m",
-          "Time between two scrubs, each of which verifies all checksums of a node.");
+              "blob.scrub_interval",
+              "5m",
+              "Time between two scrubs, each of which verifies all checksums of a node.")
+          .requirePositive();
   public static final Setting<Long> SCRUB_RATE =
-      Setting.ofBytes("blob.scrub_rate", "4MiB", "Bytes per second that a scrub reads.");
+      Setting.ofBytes("blob.scrub_rate", "4MiB", "Bytes per second that a scrub reads.")
+          .requirePositive();
   public static final List<Setting<?>> SETTINGS =
       List.of(
           MAX_SIZE,
@@ -72,9 +81,13 @@ public final class BlobService implements AutoCloseable {
           SCRUB_INTERVAL,
           SCRUB_RATE);
 
-  private static final byte[] EMPTY_RESPONSE = new byte[0];
+  /** How long this node's view of the membership may lag behind that of a caller. */
+  private static final Duration MEMBERSHIP_TIMEOUT = Duration.ofSeconds(10);
 
   private final RpcServer server;
+  private final BlobDisk disk;
+  private final Placement placement;
+  private final CatchUp catchUp;
   private final ReplicaStore store;
   private final ReplicaFetcher fetcher;
   private final RepairCoordinator repair;
@@ -87,14 +100,15 @@ public final class BlobService implements AutoCloseable {
   private final ExecutorService maintenancePool = createPool("maintenance", 2);
 
   private BlobService(
-      NodeContext context, Membership membership, RpcServer server, RpcClient client)
-      throws IOException {
+      NodeContext context,
+      BlobDisk disk,
+      Membership membership,
+      RpcServer server,
+      RpcClient client) {
     this.server = server;
-    store =
-        new ReplicaStore(
-            context.dataDirectory(),
-            context.settings().get(MAX_SIZE),
-            context.settings().get(MIN_FREE_SPACE));
+    this.disk = disk;
+    store = disk.getStore();
+    placement = new Placement(membership);
     maxBufferedBytes = Math.clamp(context.heapBytes() / 3, 32L << 20, 256L << 20);
     int threadCount = Math.clamp(2L * context.coreCount(), 4, 16);
     lookupPool = createPool("lookup", threadCount);
@@ -103,10 +117,12 @@ public final class BlobService implements AutoCloseable {
     fetcher =
         new ReplicaFetcher(
             context,
+            placement,
             store,
             new BlobObjectStore(
                 membership, client, server.getAddress(), context.meterRegistry(), "repair"));
-    repair = new RepairCoordinator(context, new Placement(membership), store, fetcher, client);
+    repair = new RepairCoordinator(context, placement, disk, fetcher, client);
+    catchUp = new CatchUp(disk, server.getAddress(), placement, fetcher, client);
     context.meterRegistry().gauge("loglake.blob.objects", store, ReplicaStore::getObjectCount);
     context.meterRegistry().gauge("loglake.blob.stored.bytes", store, ReplicaStore::getUsedBytes);
     context
@@ -120,17 +136,26 @@ public final class BlobService implements AutoCloseable {
 
   public static BlobService start(
       NodeContext context, Membership membership, RpcServer server, RpcClient client) {
-    try {
-      BlobService service = new BlobService(context, membership, server, client);
-      service.registerHandlers();
-      service.repair.start();
-      return service;
-    } catch (IOException exception) {
-      throw new LogLakeException(
-          ErrorCode.INVALID_CONFIGURATION,
-          "Cannot open the blob directory %s: %s".formatted(context.dataDirectory(), exception),
-          exception);
-    }
+    return start(context, BlobDisk.open(context), membership, server, client);
+  }
+
+  /** The node starts to catch up once it is registered. */
+  public static BlobService start(
+      NodeContext context,
+      BlobDisk disk,
+      Membership membership,
+      RpcServer server,
+      RpcClient client) {
+    BlobService service = new BlobService(context, disk, membership, server, client);
+    service.registerHandlers();
+    service.repair.start();
+    service.catchUp.start();
+    return service;
+  }
+
+  /** Returns why this node may still lack replicas after its start, or empty if it is ready. */
+  public Optional<String> findWaitReason() {
+    return catchUp.findWaitReason();
   }
 
   /** Returns the number of replicas on this node. A draining node can be removed once it is 0. */
@@ -153,13 +178,23 @@ public final class BlobService implements AutoCloseable {
         });
     server.registerHandler(
         BlobProtocol.LIST,
+        bytes -> {
+          String prefix = Json.decode(bytes, String.class);
+          // The few catalog objects must not queue behind long listings and verifications.
+          return submitTask(
+              prefix.startsWith(ObjectStore.CATALOG_PREFIX) ? lookupPool : maintenancePool,
+              0,
+              () -> handleList(prefix));
+        });
+    server.registerHandler(
+        BlobProtocol.LIST_SHARE,
         bytes ->
             submitTask(
-                maintenancePool,
-                0,
-                () ->
-                    Json.encode(
-                        new ObjectList(store.listObjects(Json.decode(bytes, String.class))))));
+                maintenancePool, 0, () -> handleListShare(Json.decode(bytes, NodeInfo.class))));
+    server.registerHandler(
+        BlobProtocol.REMOVE_MEMBER,
+        bytes ->
+            submitTask(writePool, 0, () -> handleRemoveMember(Json.decode(bytes, String.class))));
     server.registerHandler(
         BlobProtocol.DELETE,
         bytes ->
@@ -170,12 +205,8 @@ public final class BlobService implements AutoCloseable {
                   store.deleteObject(Json.decode(bytes, String.class));
                   return Json.encode(true);
                 }));
-    server.registerHandler(
-        BlobProtocol.REPLICATE,
-        bytes -> {
-          Arrays.stream(Json.decode(bytes, String[].class)).forEach(fetcher::enqueueFetch);
-          return CompletableFuture.completedFuture(Json.encode(true));
-        });
+    server.registerHandler(BlobProtocol.REPLICATE, bytes -> handleReplicate(bytes, false));
+    server.registerHandler(BlobProtocol.REPLICATE_URGENTLY, bytes -> handleReplicate(bytes, true));
     server.registerHandler(
         BlobProtocol.START_REPAIR,
         _ -> {
@@ -184,12 +215,57 @@ public final class BlobService implements AutoCloseable {
         });
   }
 
+  private CompletableFuture<byte[]> handleReplicate(byte[] bytes, boolean mayUseReserve) {
+    for (String path : Json.decode(bytes, String[].class)) {
+      var _ = fetcher.fetchReplica(path, mayUseReserve);
+    }
+    return CompletableFuture.completedFuture(Json.encode(true));
+  }
+
+  /** In a large cluster it omits the registered members, which the caller has from the catalog. */
+  private byte[] handleList(String prefix) throws IOException {
+    // A disk that catches up during the listing must not vouch for it, so the state is read first.
+    DiskState state = disk.getState();
+    Map<String, DiskState.Member> members = new HashMap<>(state.members());
+    if (placement.isLargeCluster()) {
+      placement.getNodes().forEach(node -> members.remove(node.nodeId()));
+    }
+    return Json.encode(
+        new ObjectList(
+            store.listObjects(prefix),
+            new DiskState(state.diskId(), state.nodeId(), state.isCaughtUp(), members)));
+  }
+
+  private byte[] handleListShare(NodeInfo caller) throws IOException {
+    disk.addMembers(placement.getNodes());
+    disk.addMembers(List.of(caller));
+    DiskState state = disk.getState();
+    return Json.encode(new ObjectList(repair.listShare(caller), state));
+  }
+
+  /** A node that this one still sees as live would become a member again. */
+  private byte[] handleRemoveMember(String nodeId) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + MEMBERSHIP_TIMEOUT.toNanos();
+    while (placement.getLiveNodes().stream().anyMatch(node -> node.nodeId().equals(nodeId))) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new LogLakeException(ErrorCode.UNAVAILABLE, "The node is live: nodeId=" + nodeId);
+      }
+      Thread.sleep(50);
+    }
+    return Json.encode(disk.removeMember(nodeId));
+  }
+
   private byte[] handleStat(StatRequest request) throws IOException {
     List<ReplicaState> states = new ArrayList<>();
     for (String path : request.paths()) {
       states.add(request.verifiesChecksums() ? store.confirmReplica(path) : store.getState(path));
     }
-    return Json.encode(new StatResponse(states, store.getAvailableBytes()));
+    return Json.encode(
+        new StatResponse(
+            states,
+            store.hasRecentWriteError() ? -1 : store.getAvailableBytes(),
+            store.getReserveBytes(),
+            disk.getState().nodeId()));
   }
 
   private CompletableFuture<byte[]> handleWrite(byte[] bytes) {
@@ -206,7 +282,8 @@ public final class BlobService implements AutoCloseable {
             () -> {
               try {
                 store.writePart(WritePart.decode(bytes));
-                return EMPTY_RESPONSE;
+                DiskState state = disk.getState();
+                return Json.encode(new WriteResponse(state.nodeId(), state.getMemberIds().size()));
               } finally {
                 queuedWriteBytes.addAndGet(-bytes.length);
               }
@@ -290,6 +367,7 @@ public final class BlobService implements AutoCloseable {
   /** Stops repair and finishes the queued calls. */
   @Override
   public void close() {
+    catchUp.close();
     repair.close();
     fetcher.close();
     for (ExecutorService pool : List.of(writePool, lookupPool, readPool, maintenancePool)) {

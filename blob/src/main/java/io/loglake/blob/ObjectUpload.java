@@ -1,6 +1,7 @@
 package io.loglake.blob;
 
 import io.loglake.blob.BlobProtocol.WritePart;
+import io.loglake.blob.BlobProtocol.WriteResponse;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
@@ -14,140 +15,226 @@ import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One write of an object to its target nodes, with handoff to the next nodes in placement order.
+ * One write of an object to its target nodes, with handoff to the next nodes in placement order
+ * when a node fails or stalls.
  */
 final class ObjectUpload {
   private static final int MIN_REPLICA_COUNT = 2;
+
+  /** Beyond this many nodes, only those without a recent failure are tried. */
   private static final int MAX_NODE_COUNT = 24;
+
   private static final int MAX_OVERLOAD_RETRIES = 8;
+  private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** The stall timeout of a node on which a recent write has stalled. */
+  private static final long REPEATED_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** A part may take this many times as long as on the nodes that finished: all may be busy. */
+  private static final int STALL_FACTOR = 3;
+
+  private static final long STALL_CHECK_MILLIS = 50;
 
   private final Placement placement;
   private final PeerTracker peers;
   private final String path;
   private final byte[] content;
   private final Set<String> startedNodeIds = new HashSet<>();
+  private final Set<String> stalledNodeIds = new HashSet<>();
+  private final Set<String> stalledZones = new HashSet<>();
   private final Map<String, LogLakeException> failuresByNodeId = new TreeMap<>();
-  private final BlockingQueue<Map.Entry<String, Optional<LogLakeException>>> outcomes =
-      new LinkedBlockingQueue<>();
+  private final Set<Transfer> pendingTransfers = new HashSet<>();
+  private final BlockingQueue<Transfer> endedTransfers = new LinkedBlockingQueue<>();
+  private int memberCount;
+  private int writtenCount;
+  private long slowestPartNanos;
 
   ObjectUpload(Placement placement, PeerTracker peers, String path, byte[] content) {
-    this.placement = placement;
+    // With one view of the nodes, a disk that changes its node id meanwhile is not counted twice.
+    this.placement = placement.createSnapshot();
     this.peers = peers;
     this.path = path;
     this.content = content;
+    memberCount = this.placement.getNodes().size();
   }
 
   /**
    * Blocks until the object is durable on three nodes, or on two if no third healthy node accepts
-   * it.
+   * it. Repair adds the third replica then.
    */
   void writeReplicas() throws InterruptedException {
-    int requiredCount = Math.clamp(placement.getReplicaCount(), 1, MIN_REPLICA_COUNT);
-    int pendingCount = 0;
-    int writtenCount = 0;
-    while (true) {
-      while (writtenCount + pendingCount < Placement.REPLICA_COUNT
-          && startReplica(
-              node -> node.state() == NodeInfo.State.UP && !peers.getPeer(node).isSuspect())) {
-        pendingCount++;
-      }
-      while (writtenCount + pendingCount < Placement.REPLICA_COUNT
-          && startReplica(node -> node.state() != NodeInfo.State.DOWN)) {
-        pendingCount++;
-      }
-      // The membership may be stale, so nodes marked down are the last resort.
-      while (writtenCount + pendingCount < requiredCount && startReplica(_ -> true)) {
-        pendingCount++;
-      }
-      if (pendingCount == 0) {
-        break;
-      }
-      var outcome = outcomes.take();
-      pendingCount--;
-      LogLakeException failure = outcome.getValue().orElse(null);
-      if (failure == null) {
-        writtenCount++;
-      } else if (failure.getErrorCode() == ErrorCode.DUPLICATE_OBJECT) {
-        throw failure;
-      } else {
-        failuresByNodeId.put(outcome.getKey(), failure);
-      }
-    }
-    if (writtenCount < requiredCount) {
-      boolean isDiskFull =
-          failuresByNodeId.values().stream()
-              .anyMatch(failure -> failure.getErrorCode() == ErrorCode.DISK_FULL);
-      throw new LogLakeException(
-          isDiskFull ? ErrorCode.DISK_FULL : ErrorCode.UNAVAILABLE,
-          "Too few blob nodes stored the object: path=%s, writtenCount=%d, requiredCount=%d, failures=%s"
-              .formatted(
-                  path,
-                  writtenCount,
-                  requiredCount,
-                  com.google.common.collect.Maps.transformValues(
-                      failuresByNodeId, failure -> String.valueOf(failure.getMessage()))));
-    }
-  }
-
-  /**
-   * Starts a replica on the most preferred eligible node that has none, and returns whether there
-   * was such a node.
-   */
-  private boolean startReplica(Predicate<NodeInfo> isEligible) {
-    Optional<NodeInfo> next =
-        placement
-            .selectNodes(
-                path,
-                Placement.REPLICA_COUNT,
-                node ->
-                    !failuresByNodeId.containsKey(node.nodeId())
-                        && (startedNodeIds.contains(node.nodeId()) || isEligible.test(node)))
-            .stream()
-            .filter(node -> !startedNodeIds.contains(node.nodeId()))
-            .findFirst();
-    if (next.isEmpty() || startedNodeIds.size() >= MAX_NODE_COUNT) {
-      return false;
-    }
-    NodeInfo node = next.get();
-    startedNodeIds.add(node.nodeId());
-    Thread.startVirtualThread(
-        () -> {
-          try {
-            sendParts(peers.getPeer(node));
-            outcomes.add(Map.entry(node.nodeId(), Optional.empty()));
-          } catch (Throwable failure) {
-            outcomes.add(Map.entry(node.nodeId(), Optional.of(LogLakeException.from(failure))));
-          }
-        });
-    return true;
-  }
-
-  private void sendParts(PeerTracker.Peer peer) throws InterruptedException {
-    long uploadId = ThreadLocalRandom.current().nextLong();
-    for (int offset = 0;
-        offset == 0 || offset < content.length;
-        offset += BlobProtocol.PART_BYTES) {
-      ByteBuffer data =
-          ByteBuffer.wrap(
-              content, offset, Math.min(BlobProtocol.PART_BYTES, content.length - offset));
-      sendPart(peer, WritePart.create(uploadId, path, content.length, offset, data).encode());
-    }
-  }
-
-  private static void sendPart(PeerTracker.Peer peer, byte[] request) throws InterruptedException {
-    for (int retryCount = 0; ; retryCount++) {
-      try {
-        Futures.await(peer.call(BlobProtocol.WRITE, request));
-        return;
-      } catch (LogLakeException exception) {
-        if (exception.getErrorCode() != ErrorCode.OVERLOADED
-            || retryCount == MAX_OVERLOAD_RETRIES) {
-          throw exception;
+    try {
+      for (startTransfers(); hasAwaitedTransfers(); startTransfers()) {
+        Transfer ended = endedTransfers.poll(STALL_CHECK_MILLIS, TimeUnit.MILLISECONDS);
+        if (ended == null) {
+          pendingTransfers.stream().filter(this::isOverdue).forEach(this::recordStall);
+        } else {
+          recordOutcome(ended);
         }
-        Thread.sleep(ThreadLocalRandom.current().nextLong(50L << retryCount));
+      }
+    } finally {
+      pendingTransfers.forEach(transfer -> transfer.thread.interrupt());
+    }
+    if (writtenCount < getRequiredCount()) {
+      throw BlobProtocol.createCallError(
+          "Too few blob nodes stored the object: path=%s, writtenCount=%d, requiredCount=%d"
+              .formatted(path, writtenCount, getRequiredCount()),
+          failuresByNodeId);
+    }
+  }
+
+  /** One replica suffices only if neither the catalog nor that node knows a second node. */
+  private int getRequiredCount() {
+    return Math.clamp(memberCount, 1, MIN_REPLICA_COUNT);
+  }
+
+  private boolean hasAwaitedTransfers() {
+    return writtenCount < getRequiredCount()
+        ? !pendingTransfers.isEmpty()
+        : countExpectedReplicas() > writtenCount;
+  }
+
+  private long countExpectedReplicas() {
+    return writtenCount
+        + pendingTransfers.stream()
+            .filter(transfer -> !stalledNodeIds.contains(transfer.node.nodeId()))
+            .count();
+  }
+
+  /** Without a finished replica to compare with, this client may be the slow one. */
+  private boolean isOverdue(Transfer transfer) {
+    long timeoutNanos =
+        writtenCount == 0
+            ? STALL_FACTOR * STALL_NANOS
+            : Math.max(transfer.stallTimeoutNanos, STALL_FACTOR * slowestPartNanos);
+    return System.nanoTime() - transfer.partStartNanos > timeoutNanos;
+  }
+
+  private void recordStall(Transfer transfer) {
+    stalledNodeIds.add(transfer.node.nodeId());
+    stalledZones.add(transfer.node.zone());
+    peers.getPeer(transfer.node).recordWriteFailure(true);
+  }
+
+  private void recordOutcome(Transfer transfer) {
+    pendingTransfers.remove(transfer);
+    LogLakeException failure = transfer.failure;
+    if (failure == null) {
+      writtenCount++;
+      memberCount = Math.max(memberCount, transfer.reportedMemberCount);
+      slowestPartNanos = Math.max(slowestPartNanos, transfer.maxPartNanos);
+      stalledNodeIds.remove(transfer.node.nodeId());
+      peers.getPeer(transfer.node).recordWriteSuccess();
+    } else if (failure.getErrorCode() == ErrorCode.DUPLICATE_OBJECT) {
+      throw failure;
+    } else {
+      failuresByNodeId.put(transfer.node.nodeId(), failure);
+      if (System.nanoTime() - transfer.partStartNanos > STALL_NANOS / 2) {
+        // A call that fails this late has waited for a node that is cut off.
+        recordStall(transfer);
+      } else {
+        peers.getPeer(transfer.node).recordWriteFailure(false);
+      }
+    }
+  }
+
+  private void startTransfers() {
+    // A durable object waits for a bounded number of stalls, however many nodes are cut off.
+    if (writtenCount >= getRequiredCount() && stalledNodeIds.size() >= Placement.REPLICA_COUNT) {
+      return;
+    }
+    Predicate<NodeInfo> isHealthy =
+        node -> node.state() == NodeInfo.State.UP && !peers.getPeer(node).isSuspectForWrites();
+    Predicate<NodeInfo> isWithinLimit = _ -> startedNodeIds.size() < MAX_NODE_COUNT;
+    startTransfers(
+        Placement.REPLICA_COUNT, isHealthy.and(node -> !stalledZones.contains(node.zone())));
+    startTransfers(Placement.REPLICA_COUNT, isHealthy);
+    startTransfers(
+        Placement.REPLICA_COUNT, isWithinLimit.and(node -> node.state() != NodeInfo.State.DOWN));
+    // The membership may be stale, so nodes marked down are the last resort.
+    startTransfers(getRequiredCount(), isWithinLimit);
+  }
+
+  /** Starts transfers to the most preferred eligible nodes until {@code replicaCount} are due. */
+  private void startTransfers(int replicaCount, Predicate<NodeInfo> isEligible) {
+    while (countExpectedReplicas() < replicaCount) {
+      Optional<NodeInfo> next =
+          placement
+              .selectNodes(
+                  path,
+                  Placement.REPLICA_COUNT,
+                  node ->
+                      !failuresByNodeId.containsKey(node.nodeId())
+                          && !stalledNodeIds.contains(node.nodeId())
+                          && (startedNodeIds.contains(node.nodeId()) || isEligible.test(node)))
+              .stream()
+              .filter(node -> !startedNodeIds.contains(node.nodeId()))
+              .findFirst();
+      if (next.isEmpty()) {
+        return;
+      }
+      Transfer transfer = new Transfer(next.get());
+      startedNodeIds.add(transfer.node.nodeId());
+      pendingTransfers.add(transfer);
+      transfer.thread.start();
+    }
+  }
+
+  /** Sends the object to one node. Its results are read after it is in {@code endedTransfers}. */
+  private final class Transfer {
+    final NodeInfo node;
+    final long stallTimeoutNanos;
+    final Thread thread = Thread.ofVirtual().unstarted(this::sendParts);
+    volatile long partStartNanos = System.nanoTime();
+    long maxPartNanos;
+    int reportedMemberCount;
+    @Nullable LogLakeException failure;
+
+    Transfer(NodeInfo node) {
+      this.node = node;
+      stallTimeoutNanos =
+          peers.getPeer(node).hasStalledWrite() ? REPEATED_STALL_NANOS : STALL_NANOS;
+    }
+
+    private void sendParts() {
+      try {
+        long uploadId = ThreadLocalRandom.current().nextLong();
+        for (int offset = 0;
+            offset == 0 || offset < content.length;
+            offset += BlobProtocol.PART_BYTES) {
+          ByteBuffer data =
+              ByteBuffer.wrap(
+                  content, offset, Math.min(BlobProtocol.PART_BYTES, content.length - offset));
+          partStartNanos = System.nanoTime();
+          byte[] response =
+              sendPart(WritePart.create(uploadId, path, content.length, offset, data).encode());
+          reportedMemberCount = WriteResponse.decode(node, response).memberCount();
+          maxPartNanos = Math.max(maxPartNanos, System.nanoTime() - partStartNanos);
+        }
+      } catch (Throwable throwable) {
+        failure = LogLakeException.from(throwable);
+      }
+      endedTransfers.add(this);
+    }
+
+    private byte[] sendPart(byte[] request) throws InterruptedException {
+      for (int retryCount = 0; ; retryCount++) {
+        var call = peers.getPeer(node).call(BlobProtocol.WRITE, request);
+        try {
+          return Futures.await(call);
+        } catch (LogLakeException exception) {
+          call.cancel(false);
+          if (exception.getErrorCode() != ErrorCode.OVERLOADED
+              || retryCount == MAX_OVERLOAD_RETRIES) {
+            throw exception;
+          }
+          Thread.sleep(ThreadLocalRandom.current().nextLong(50L << retryCount));
+        }
       }
     }
   }

@@ -17,6 +17,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class PeerTracker {
   private static final long SUSPECT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  private static final long WRITE_SUSPECT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   private final RpcClient client;
   private final String localHost;
   private final MeterRegistry meterRegistry;
@@ -44,6 +46,10 @@ final class PeerTracker {
     private volatile long lastResponseNanos = System.nanoTime() - SUSPECT_NANOS;
     private volatile long suspectUntilNanos = System.nanoTime();
 
+    // A disk that hangs, fails or is full can still answer reads, so writes have their own state.
+    private volatile long writeSuspectUntilNanos = System.nanoTime();
+    private volatile long stalledUntilNanos = System.nanoTime();
+
     private Peer(String address) {
       this.address = address;
       isLocal = HostAndPort.fromString(address).getHost().equals(localHost);
@@ -69,6 +75,27 @@ final class PeerTracker {
 
     void markSuspect() {
       suspectUntilNanos = System.nanoTime() + SUSPECT_NANOS;
+    }
+
+    boolean isSuspectForWrites() {
+      return isSuspect() || System.nanoTime() - writeSuspectUntilNanos < 0;
+    }
+
+    boolean hasStalledWrite() {
+      return System.nanoTime() - stalledUntilNanos < 0;
+    }
+
+    void recordWriteFailure(boolean isStall) {
+      writeSuspectUntilNanos = System.nanoTime() + WRITE_SUSPECT_NANOS;
+      // The period is not prolonged, so a node that has recovered gets the full timeout again.
+      if (isStall && !hasStalledWrite()) {
+        stalledUntilNanos = System.nanoTime() + 2 * WRITE_SUSPECT_NANOS;
+      }
+    }
+
+    void recordWriteSuccess() {
+      writeSuspectUntilNanos = System.nanoTime();
+      stalledUntilNanos = writeSuspectUntilNanos;
     }
 
     long getSilenceNanos() {

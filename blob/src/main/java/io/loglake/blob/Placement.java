@@ -44,6 +44,39 @@ final class Placement {
     return getTable().nodes;
   }
 
+  /** Returns the registered blob nodes that are not down. */
+  List<NodeInfo> getLiveNodes() {
+    return getNodes().stream().filter(node -> node.state() != NodeInfo.State.DOWN).toList();
+  }
+
+  /** Returns whether calls from every node to every other would be too many. */
+  boolean isLargeCluster() {
+    return getNodes().size() > 128;
+  }
+
+  /** Returns a placement that keeps the current nodes. */
+  Placement createSnapshot() {
+    NodeTable current = getTable();
+    Placement snapshot = new Placement(() -> current.source);
+    snapshot.table = current;
+    return snapshot;
+  }
+
+  /** Returns a placement in which {@code node} replaces any older registration of its id. */
+  Placement withNode(NodeInfo node) {
+    List<NodeInfo> nodes = new ArrayList<>(getNodes());
+    nodes.removeIf(other -> other.nodeId().equals(node.nodeId()));
+    nodes.add(node);
+    return new Placement(() -> nodes);
+  }
+
+  /** Returns whether {@code nodeId} holds {@code path} while no node is down or full. */
+  boolean isPrimaryTarget(String path, String nodeId) {
+    return selectNodes(path, REPLICA_COUNT, node -> node.state() != NodeInfo.State.DRAINING)
+        .stream()
+        .anyMatch(node -> node.nodeId().equals(nodeId));
+  }
+
   /** Returns the number of replicas that every object should have. */
   int getReplicaCount() {
     return Math.min(REPLICA_COUNT, getNodes().size());

@@ -13,6 +13,7 @@ import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.storage.ObjectStore.ObjectInfo;
 import io.loglake.rpc.RpcClient;
+import io.loglake.rpc.RpcMethod;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
@@ -55,6 +57,7 @@ final class RepairCoordinator implements AutoCloseable {
 
   private final NodeContext context;
   private final Placement placement;
+  private final BlobDisk disk;
   private final ReplicaStore store;
   private final ReplicaFetcher fetcher;
   private final RpcClient client;
@@ -69,7 +72,11 @@ final class RepairCoordinator implements AutoCloseable {
   private final Set<String> changedNodeIds = new HashSet<>();
   private Set<String> unsettledPaths = Set.of();
   private List<NodeInfo> lastNodes = List.of();
-  private Set<String> excludedNodeIds = Set.of();
+  private volatile Set<String> excludedNodeIds = Set.of();
+
+  /** The full nodes that the last check of an object skipped. */
+  private final Map<String, Set<String>> fullNodeIdsByPath = new ConcurrentHashMap<>();
+
   private Set<String> knownCorruptPaths = Set.of();
   private boolean hasNotifiedPeers;
   private long earliestPassNanos = System.nanoTime();
@@ -79,12 +86,13 @@ final class RepairCoordinator implements AutoCloseable {
   RepairCoordinator(
       NodeContext context,
       Placement placement,
-      ReplicaStore store,
+      BlobDisk disk,
       ReplicaFetcher fetcher,
       RpcClient client) {
     this.context = context;
     this.placement = placement;
-    this.store = store;
+    this.disk = disk;
+    this.store = disk.getStore();
     this.fetcher = fetcher;
     this.client = client;
     repairInterval = context.settings().get(BlobService.REPAIR_INTERVAL);
@@ -101,6 +109,30 @@ final class RepairCoordinator implements AutoCloseable {
 
   void requestPass() {
     isPassRequested.set(true);
+  }
+
+  /** Returns this node's markers, and those of its objects for which {@code node} is a target. */
+  List<ObjectInfo> listShare(NodeInfo node) throws IOException {
+    Placement current = placement.withNode(node);
+    Set<String> corruptPaths = store.getCorruptPaths();
+    List<ObjectInfo> share = new ArrayList<>();
+    for (ObjectInfo object : store.listObjects("")) {
+      Set<String> skippedIds =
+          Sets.union(excludedNodeIds, fullNodeIdsByPath.getOrDefault(object.path(), Set.of()));
+      List<NodeInfo> targets =
+          current.selectNodes(
+              object.path(),
+              Placement.REPLICA_COUNT,
+              other ->
+                  other.nodeId().equals(node.nodeId())
+                      ? node.state() == NodeInfo.State.UP
+                      : !skippedIds.contains(other.nodeId()));
+      if (BlobProtocol.isMarker(object.path())
+          || (targets.contains(node) && !corruptPaths.contains(object.path()))) {
+        share.add(object);
+      }
+    }
+    return share;
   }
 
   private interface DiskTask {
@@ -125,7 +157,7 @@ final class RepairCoordinator implements AutoCloseable {
   }
 
   private void scrubReplicas() throws IOException {
-    List<ObjectInfo> objects = store.listObjects("");
+    List<ObjectInfo> objects = store.listReplicas();
     // A node that restarts often still reaches every object.
     Collections.shuffle(objects);
     for (ObjectInfo object : objects) {
@@ -145,6 +177,7 @@ final class RepairCoordinator implements AutoCloseable {
   private void runPassIfDue() throws IOException {
     store.abortExpiredUploads();
     refreshMembership();
+    disk.addMembers(placement.getNodes());
     long startNanos = System.nanoTime();
     Set<String> corruptPaths = store.getCorruptPaths();
     if (startNanos - earliestPassNanos < 0 || lastNodes.isEmpty()) {
@@ -161,7 +194,7 @@ final class RepairCoordinator implements AutoCloseable {
     knownCorruptPaths = corruptPaths;
     corruptPaths.forEach(fetcher::enqueueFetch);
     List<ObjectInfo> objects =
-        store.listObjects("").stream()
+        store.listReplicas().stream()
             .filter(object -> isFullPass || isCheckDue(object.path()))
             .toList();
     Set<String> stillUnsettled = new HashSet<>();
@@ -175,6 +208,7 @@ final class RepairCoordinator implements AutoCloseable {
     earliestPassNanos = endNanos + Math.min(4 * (endNanos - startNanos), repairInterval.toNanos());
     nextRetryNanos = endNanos + RETRY_INTERVAL.toNanos();
     if (isFullPass) {
+      fullNodeIdsByPath.keySet().removeIf(path -> !store.getState(path).hasBytes());
       // Nodes that started together drift apart.
       nextPassNanos =
           endNanos
@@ -231,7 +265,7 @@ final class RepairCoordinator implements AutoCloseable {
       placement
           .selectNodes(
               context.nodeId(),
-              nodes.size() <= 4 * NOTIFIED_PEER_COUNT ? NOTIFIED_PEER_COUNT : 0,
+              placement.isLargeCluster() ? 0 : NOTIFIED_PEER_COUNT,
               node -> node.state() != NodeInfo.State.DOWN)
           .forEach(
               node -> {
@@ -247,10 +281,34 @@ final class RepairCoordinator implements AutoCloseable {
     final ObjectInfo object;
     final Map<String, ReplicaState> statesByNodeId = new HashMap<>();
     final Set<String> fullNodeIds = new HashSet<>();
+
+    /** The full nodes that have space for the object in their reserve. */
+    final List<NodeInfo> reserveNodes = new ArrayList<>();
+
     List<NodeInfo> targets = List.of();
 
     ObjectCheck(ObjectInfo object) {
       this.object = object;
+    }
+
+    /** Returns whether {@code node} has no space for a copy. */
+    boolean skipIfFull(NodeInfo node, StatResponse response) {
+      long remainingBytes = response.availableBytes() - object.sizeBytes();
+      if (remainingBytes >= 0) {
+        if (remainingBytes >= response.reservedBytes()
+            || placement.isPrimaryTarget(object.path(), node.nodeId())) {
+          return false;
+        }
+        reserveNodes.add(node);
+      }
+      return fullNodeIds.add(node.nodeId());
+    }
+
+    boolean hasOtherLiveTarget() {
+      return targets.stream()
+          .anyMatch(
+              node ->
+                  node.state() != NodeInfo.State.DOWN && !node.nodeId().equals(context.nodeId()));
     }
 
     void selectTargets() {
@@ -271,6 +329,7 @@ final class RepairCoordinator implements AutoCloseable {
       remaining = fetchStates(remaining);
     }
     Map<NodeInfo, List<String>> pathsToFetch = new HashMap<>();
+    Map<NodeInfo, List<String>> urgentPathsToFetch = new HashMap<>();
     List<String> unsettled = new ArrayList<>();
     for (ObjectCheck check : checks) {
       String path = check.object.path();
@@ -288,6 +347,17 @@ final class RepairCoordinator implements AutoCloseable {
           pathsToFetch.computeIfAbsent(target, _ -> new ArrayList<>()).add(path);
         }
       }
+      if (check.fullNodeIds.isEmpty()) {
+        fullNodeIdsByPath.remove(path);
+      } else {
+        fullNodeIdsByPath.put(path, check.fullNodeIds);
+      }
+      if (!check.reserveNodes.isEmpty() && !check.hasOtherLiveTarget()) {
+        urgentPathsToFetch
+            .computeIfAbsent(check.reserveNodes.getFirst(), _ -> new ArrayList<>())
+            .add(path);
+        isSettled = false;
+      }
       if (presentCount >= Placement.REPLICA_COUNT
           && check.targets.stream().noneMatch(node -> node.nodeId().equals(context.nodeId()))) {
         store.evictReplica(path, () -> areReplicasIntact(path, check.targets));
@@ -297,11 +367,16 @@ final class RepairCoordinator implements AutoCloseable {
         unsettled.add(path);
       }
     }
-    pathsToFetch.forEach(
-        (node, paths) -> {
-          var _ = BlobProtocol.callJson(client, node, BlobProtocol.REPLICATE, paths, Boolean.class);
-        });
+    requestFetches(BlobProtocol.REPLICATE_URGENTLY, urgentPathsToFetch);
+    requestFetches(BlobProtocol.REPLICATE, pathsToFetch);
     return unsettled;
+  }
+
+  private void requestFetches(RpcMethod method, Map<NodeInfo, List<String>> pathsByNode) {
+    pathsByNode.forEach(
+        (node, paths) -> {
+          var _ = BlobProtocol.callJson(client, node, method, paths, Boolean.class);
+        });
   }
 
   /** Asks each target once about all its objects, and returns the checks that found a full node. */
@@ -340,9 +415,8 @@ final class RepairCoordinator implements AutoCloseable {
                       for (ObjectCheck check : checksByNode.getOrDefault(node, List.of())) {
                         ReplicaState state = states.next();
                         check.statesByNodeId.put(node.nodeId(), state);
-                        if (state == ReplicaState.MISSING
-                            && response.availableBytes() < check.object.sizeBytes()) {
-                          check.fullNodeIds.add(node.nodeId());
+                        if ((state == ReplicaState.MISSING || state == ReplicaState.CORRUPT)
+                            && check.skipIfFull(node, response)) {
                           redirected.add(check);
                         }
                       }

@@ -10,9 +10,11 @@ import io.loglake.blob.BlobProtocol.WritePart;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.storage.ByteRange;
+import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.storage.ObjectStore.ObjectInfo;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -40,6 +42,11 @@ final class ReplicaStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaStore.class);
   private static final Duration UPLOAD_TIMEOUT = BlobProtocol.CALL_TIMEOUT.multipliedBy(2);
 
+  /** The share of the capacity that copies for absent or full nodes leave to new objects. */
+  private static final double RESERVE_SHARE = 0.15;
+
+  private static final Duration WRITE_ERROR_TIMEOUT = Duration.ofMinutes(1);
+
   private final Path objectDirectory;
   private final Path uploadDirectory;
   private final long maxBytes;
@@ -54,6 +61,8 @@ final class ReplicaStore {
       Collections.newSetFromMap(
           CacheBuilder.newBuilder().maximumSize(100_000).<String, Boolean>build().asMap());
 
+  private volatile long writeErrorUntilNanos = System.nanoTime();
+
   private record Upload(long remainingBytes, long lastPartNanos) {}
 
   ReplicaStore(Path directory, long maxBytes, long minFreeBytes) throws IOException {
@@ -66,10 +75,14 @@ final class ReplicaStore {
     // A crashed process may have left renames that are visible but not yet durable.
     forceFile(directory);
     forceFile(directory.resolve(".."));
-    for (ObjectInfo object : listObjects("")) {
+    for (ObjectInfo object : listReplicas()) {
       usedBytes.addAndGet(object.sizeBytes());
       objectCount.incrementAndGet();
     }
+  }
+
+  Path getObjectDirectory() {
+    return objectDirectory;
   }
 
   long getUsedBytes() {
@@ -90,6 +103,33 @@ final class ReplicaStore {
     return Math.min(
             maxBytes - usedBytes.get(), objectDirectory.toFile().getUsableSpace() - minFreeBytes)
         - reservedBytes;
+  }
+
+  /** Returns the part of {@link #getAvailableBytes} that handoff copies must leave free. */
+  long getReserveBytes() {
+    return (long) (RESERVE_SHARE * Math.max(0, usedBytes.get() + getAvailableBytes()));
+  }
+
+  /** Returns whether the disk has just failed a write, as a read-only one does. */
+  boolean hasRecentWriteError() {
+    return System.nanoTime() - writeErrorUntilNanos < 0;
+  }
+
+  /**
+   * Throws {@code DISK_FULL} unless the object fits. The limits apply neither to a catalog object,
+   * without which no space is freed, nor to the replacement of a corrupt replica.
+   */
+  void checkSpace(String path, long sizeBytes) {
+    long availableBytes =
+        path.startsWith(ObjectStore.CATALOG_PREFIX) || corruptPaths.contains(path)
+            ? objectDirectory.toFile().getUsableSpace()
+            : getAvailableBytes();
+    if (sizeBytes > availableBytes) {
+      throw new LogLakeException(
+          ErrorCode.DISK_FULL,
+          "The blob disk is full: directory=%s, sizeBytes=%d, availableBytes=%d"
+              .formatted(objectDirectory, sizeBytes, Math.max(0, availableBytes)));
+    }
   }
 
   /** Appends a part to its upload. After the last part, the replica is durable and visible. */
@@ -119,7 +159,11 @@ final class ReplicaStore {
       isFinished = remainingBytes == 0;
       if (isFinished) {
         commitUpload(part, uploadFile, target);
+        writeErrorUntilNanos = System.nanoTime();
       }
+    } catch (IOException exception) {
+      writeErrorUntilNanos = System.nanoTime() + WRITE_ERROR_TIMEOUT.toNanos();
+      throw exception;
     } finally {
       if (isFinished) {
         abortUpload(part.uploadId());
@@ -129,13 +173,7 @@ final class ReplicaStore {
 
   private void startUpload(WritePart part, Path uploadFile) throws IOException {
     synchronized (uploads) {
-      long availableBytes = getAvailableBytes();
-      if (part.sizeBytes() > availableBytes) {
-        throw new LogLakeException(
-            ErrorCode.DISK_FULL,
-            "The blob disk is full: directory=%s, sizeBytes=%d, availableBytes=%d"
-                .formatted(objectDirectory, part.sizeBytes(), Math.max(0, availableBytes)));
-      }
+      checkSpace(part.path(), part.sizeBytes());
       uploads.put(part.uploadId(), new Upload(part.sizeBytes(), System.nanoTime()));
     }
     Files.createFile(uploadFile);
@@ -173,7 +211,7 @@ final class ReplicaStore {
       corruptPaths.remove(part.path());
       evictingPaths.remove(part.path());
       usedBytes.addAndGet(part.sizeBytes() - previousBytes);
-      objectCount.addAndGet(exists ? 0 : 1);
+      objectCount.addAndGet(exists || BlobProtocol.isMarker(part.path()) ? 0 : 1);
     } finally {
       lock.unlock();
     }
@@ -221,6 +259,9 @@ final class ReplicaStore {
           .array();
     } catch (NoSuchFileException exception) {
       throw new LogLakeException(ErrorCode.UNDEFINED_OBJECT, "The node has no replica", exception);
+    } catch (IOException exception) {
+      recordReadError(request.path(), exception);
+      throw exception;
     } catch (LogLakeException exception) {
       recordCorruption(request.path(), exception);
       throw exception;
@@ -250,6 +291,8 @@ final class ReplicaStore {
     } catch (NoSuchFileException exception) {
       corruptPaths.remove(path);
       return deletedPaths.contains(path) ? ReplicaState.DELETED : ReplicaState.MISSING;
+    } catch (IOException exception) {
+      recordReadError(path, exception);
     } catch (LogLakeException exception) {
       recordCorruption(path, exception);
     }
@@ -266,6 +309,16 @@ final class ReplicaStore {
       forceDirectories(resolvePath(path));
     }
     return state;
+  }
+
+  /** A replica that the disk cannot read, as on a bad sector, is repaired like a corrupt one. */
+  private void recordReadError(String path, IOException failure) throws IOException {
+    if (failure instanceof ClosedChannelException) {
+      throw failure;
+    }
+    if (corruptPaths.add(path)) {
+      LOGGER.warn("Replica {} is unreadable: {}", path, failure.toString());
+    }
   }
 
   /** Records a {@code DATA_CORRUPTED} failure, and throws any other. */
@@ -311,11 +364,18 @@ final class ReplicaStore {
         deleteFiles(file);
         corruptPaths.remove(path);
         usedBytes.addAndGet(-sizeBytes);
-        objectCount.decrementAndGet();
+        objectCount.addAndGet(BlobProtocol.isMarker(path) ? 0 : -1);
       }
     } finally {
       lock.unlock();
     }
+  }
+
+  /** Returns all objects other than markers. */
+  List<ObjectInfo> listReplicas() throws IOException {
+    List<ObjectInfo> objects = listObjects("");
+    objects.removeIf(object -> BlobProtocol.isMarker(object.path()));
+    return objects;
   }
 
   List<ObjectInfo> listObjects(String prefix) throws IOException {
@@ -366,7 +426,7 @@ final class ReplicaStore {
     }
   }
 
-  private static void forceFile(Path fileOrDirectory) throws IOException {
+  static void forceFile(Path fileOrDirectory) throws IOException {
     try (FileChannel channel = FileChannel.open(fileOrDirectory)) {
       channel.force(true);
     }

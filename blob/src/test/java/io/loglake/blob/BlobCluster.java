@@ -1,5 +1,7 @@
 package io.loglake.blob;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
@@ -17,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -32,6 +36,7 @@ final class BlobCluster implements AutoCloseable {
   private final NettyRpcClient client = new NettyRpcClient(OPTIONS);
   private final Map<Integer, RunningNode> runningNodes = new HashMap<>();
   private final Map<Integer, NodeInfo> registeredNodes = new TreeMap<>();
+  private final Map<Integer, BlobDisk> disks = new HashMap<>();
   private volatile List<NodeInfo> nodes = List.of();
   final Map<String, String> settings =
       new HashMap<>(
@@ -58,19 +63,26 @@ final class BlobCluster implements AutoCloseable {
   }
 
   void startNode(int index) {
+    startNode(index, getDirectory(index));
+  }
+
+  void startNode(int index, Path dataDirectory) {
     NettyRpcServer server = new NettyRpcServer(OPTIONS);
     NodeContext context =
         new NodeContext(
             "blob-" + index,
-            getDirectory(index),
+            dataDirectory,
             new Settings(Map.copyOf(settings)),
             1,
             1 << 28,
             0,
             Clock.systemUTC(),
             new SimpleMeterRegistry());
+    BlobDisk disk = BlobDisk.open(context);
+    disks.put(index, disk);
     runningNodes.put(
-        index, new RunningNode(server, BlobService.start(context, () -> nodes, server, client)));
+        index,
+        new RunningNode(server, BlobService.start(context, disk, () -> nodes, server, client)));
     registerNode(index, server.getAddress(), NodeInfo.State.UP);
   }
 
@@ -89,11 +101,46 @@ final class BlobCluster implements AutoCloseable {
     registerNode(index, registeredNodes.get(index).rpcAddress(), state);
   }
 
-  private void registerNode(int index, String address, NodeInfo.State state) {
+  BlobService getService(int index) {
+    return runningNodes.get(index).service();
+  }
+
+  /** Removes a node from the membership, as a decommission or the loss of the catalog does. */
+  void deregisterNode(int index) {
+    registeredNodes.remove(index);
+    nodes = List.copyOf(registeredNodes.values());
+  }
+
+  void waitUntilCaughtUp() throws InterruptedException {
+    waitUntil(() -> disks.values().stream().allMatch(disk -> disk.getState().isCaughtUp()));
+  }
+
+  void waitUntilReady() throws InterruptedException {
+    waitUntil(
+        () ->
+            runningNodes.values().stream()
+                .allMatch(node -> node.service().findWaitReason().isEmpty()));
+  }
+
+  static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+    long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(40);
+    while (!condition.getAsBoolean()) {
+      assertThat(System.nanoTime() - deadline).as("nanoseconds past the deadline").isNegative();
+      Thread.sleep(20);
+    }
+  }
+
+  void registerNode(int index, String address, NodeInfo.State state) {
     registeredNodes.put(
         index,
         new NodeInfo(
-            "blob-" + index, Set.of(Role.BLOB), "zone-" + index % 3, address, 1, state, Map.of()));
+            "blob-" + index,
+            Set.of(Role.BLOB),
+            "zone-" + index % 3,
+            address,
+            1,
+            state,
+            Map.of(NodeInfo.BLOB_DISK_ID, disks.get(index).getDiskId())));
     nodes = List.copyOf(registeredNodes.values());
   }
 

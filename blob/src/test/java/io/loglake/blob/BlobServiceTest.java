@@ -1,5 +1,6 @@
 package io.loglake.blob;
 
+import static io.loglake.blob.BlobCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,8 +24,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -73,14 +72,6 @@ class BlobServiceTest {
         .isInstanceOfSatisfying(
             LogLakeException.class,
             failure -> assertThat(failure.getErrorCode()).isEqualTo(expectedCode));
-  }
-
-  private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
-    long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(40);
-    while (!condition.getAsBoolean()) {
-      assertThat(System.nanoTime() - deadline).as("nanoseconds past the deadline").isNegative();
-      Thread.sleep(20);
-    }
   }
 
   private boolean hasReplicaCount(int expectedCount) {

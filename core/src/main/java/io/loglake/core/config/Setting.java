@@ -9,6 +9,22 @@ import java.util.function.Function;
  */
 public record Setting<T>(
     String key, String defaultText, Function<String, T> parser, String description) {
+  /** Returns this setting of a number, size or duration, restricted to values above zero. */
+  public Setting<T> requirePositive() {
+    return new Setting<>(
+        key,
+        defaultText,
+        text -> {
+          T value = parser.apply(text);
+          if ((value instanceof Duration duration && duration.toMillis() <= 0)
+              || (value instanceof Number number && number.longValue() <= 0)) {
+            throw new IllegalArgumentException("expected a value above zero, got " + text);
+          }
+          return value;
+        },
+        description);
+  }
+
   public static Setting<String> ofString(String key, String defaultText, String description) {
     return new Setting<>(key, defaultText, text -> text, description);
   }

@@ -1,0 +1,164 @@
+package io.loglake.blob;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import io.loglake.blob.DiskState.Member;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.Json;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.NodeContext;
+import io.loglake.core.cluster.NodeInfo;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The directory of a blob node: its replicas and its {@link DiskState}. Thread-safe. */
+public final class BlobDisk {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BlobDisk.class);
+
+  private final ReplicaStore store;
+  private final Path stateFile;
+  private final String previousNodeId;
+  private volatile DiskState state;
+  private boolean isSaved = true;
+
+  private BlobDisk(NodeContext context) throws IOException {
+    store =
+        new ReplicaStore(
+            context.dataDirectory(),
+            context.settings().get(BlobService.MAX_SIZE),
+            context.settings().get(BlobService.MIN_FREE_SPACE));
+    // The file is among the replicas, so that it cannot outlive them.
+    stateFile = store.getObjectDirectory().resolve(".disk-state");
+    state = readState(context.nodeId());
+    previousNodeId = state.nodeId();
+    state =
+        new DiskState(
+            state.diskId(),
+            context.nodeId(),
+            state.isCaughtUp() && previousNodeId.equals(context.nodeId()),
+            state.members());
+    saveState();
+  }
+
+  /** Opens {@code context.dataDirectory()}, and gives it an id if it has none. */
+  public static BlobDisk open(NodeContext context) {
+    try {
+      return new BlobDisk(context);
+    } catch (IOException exception) {
+      throw new LogLakeException(
+          ErrorCode.INVALID_CONFIGURATION,
+          "Cannot open the blob directory %s: %s".formatted(context.dataDirectory(), exception),
+          exception);
+    }
+  }
+
+  public String getDiskId() {
+    return state.diskId();
+  }
+
+  /** Returns the node id of this disk's previous start, if it differs from the current one. */
+  public Optional<String> findPreviousNodeId() {
+    return Optional.of(previousNodeId).filter(nodeId -> !nodeId.equals(state.nodeId()));
+  }
+
+  ReplicaStore getStore() {
+    return store;
+  }
+
+  DiskState getState() {
+    return state;
+  }
+
+  /** Adds the registered {@code nodes}. A removed member is added again only if it is live. */
+  synchronized void addMembers(List<NodeInfo> nodes) {
+    Map<String, Member> added = new HashMap<>();
+    for (NodeInfo node : nodes) {
+      Member member = state.members().get(node.nodeId());
+      if (member == null || (member.isRemoved() && node.state() != NodeInfo.State.DOWN)) {
+        added.put(
+            node.nodeId(),
+            new Member(node.getBlobDiskId(), false, member == null ? 0 : member.version() + 1));
+      }
+    }
+    mergeMembers(added);
+  }
+
+  /** Returns whether {@code nodeId} was a member. */
+  synchronized boolean removeMember(String nodeId) {
+    Member member = state.members().get(nodeId);
+    if (member == null || member.isRemoved()) {
+      return false;
+    }
+    mergeMembers(Map.of(nodeId, new Member(member.firstDiskId(), true, member.version() + 1)));
+    return true;
+  }
+
+  synchronized void mergeMembers(Map<String, Member> members) {
+    updateState(state.mergeMembers(members));
+  }
+
+  synchronized void markCaughtUp() {
+    updateState(new DiskState(state.diskId(), state.nodeId(), true, state.members()));
+  }
+
+  private void updateState(DiskState updated) {
+    if (!isSaved || !updated.equals(state)) {
+      state = updated;
+      saveState();
+    }
+  }
+
+  /** A full disk must still serve reads, so a failed write is repeated at the next update. */
+  private void saveState() {
+    byte[] json = Json.encode(state);
+    Path temporaryFile = stateFile.resolveSibling(".disk-state.tmp");
+    try {
+      Files.write(
+          temporaryFile,
+          Bytes.concat(
+              json, Ints.toByteArray(BlobProtocol.computeChecksum(ByteBuffer.wrap(json)))));
+      ReplicaStore.forceFile(temporaryFile);
+      Files.move(temporaryFile, stateFile, StandardCopyOption.ATOMIC_MOVE);
+      ReplicaStore.forceFile(store.getObjectDirectory());
+      isSaved = true;
+    } catch (IOException exception) {
+      if (isSaved) {
+        LOGGER.warn("Cannot write {} yet: {}", stateFile, exception.toString());
+      }
+      isSaved = false;
+    }
+  }
+
+  /** A damaged file is replaced by the state of a new disk, which has to catch up. */
+  private DiskState readState(String nodeId) {
+    boolean isCaughtUp = false;
+    try {
+      byte[] bytes = Files.readAllBytes(stateFile);
+      int length = bytes.length - Integer.BYTES;
+      if (length > 0
+          && ByteBuffer.wrap(bytes).getInt(length)
+              == BlobProtocol.computeChecksum(ByteBuffer.wrap(bytes, 0, length))) {
+        return Json.decode(Arrays.copyOf(bytes, length), DiskState.class);
+      }
+      LOGGER.warn("The checksum of {} does not match", stateFile);
+    } catch (NoSuchFileException _) {
+      // Replicas without this file were stored by a version that did not write it.
+      isCaughtUp = store.getObjectCount() > 0;
+    } catch (IOException exception) {
+      LOGGER.warn("Cannot read {}: {}", stateFile, exception.toString());
+    }
+    return new DiskState(UUID.randomUUID().toString(), nodeId, isCaughtUp, Map.of());
+  }
+}

@@ -1,0 +1,253 @@
+package io.loglake.blob;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
+import io.loglake.blob.BlobProtocol.ObjectList;
+import io.loglake.blob.BlobProtocol.ReplicaState;
+import io.loglake.blob.BlobProtocol.WritePart;
+import io.loglake.core.BackgroundThreads;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.Futures;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.storage.ObjectStore.ObjectInfo;
+import io.loglake.rpc.RpcClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies the replicas that a starting node lacks, and keeps the node from being ready until then.
+ * An operator who waits for readiness between two disk replacements thus never removes a last copy.
+ * The node serves reads and writes meanwhile.
+ */
+final class CatchUp implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CatchUp.class);
+  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(50);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(3);
+
+  /** How long a disk that has lost nothing waits for each further peer, which may hang. */
+  private static final Duration PEER_TIMEOUT = Duration.ofSeconds(10);
+
+  /** In a large cluster, a new disk asks this many peers whether it replaces another. */
+  private static final int SAMPLED_PEER_COUNT = 16;
+
+  private final BlobDisk disk;
+  private final String nodeId;
+  private final String address;
+  private final Placement placement;
+  private final ReplicaFetcher fetcher;
+  private final RpcClient client;
+  private final ExecutorService executor =
+      Executors.newSingleThreadExecutor(BackgroundThreads.createFactory("blob-catch-up-"));
+  private volatile @Nullable String waitReason = "the node is not registered";
+
+  CatchUp(
+      BlobDisk disk,
+      String address,
+      Placement placement,
+      ReplicaFetcher fetcher,
+      RpcClient client) {
+    this.disk = disk;
+    this.nodeId = disk.getState().nodeId();
+    this.address = address;
+    this.placement = placement;
+    this.fetcher = fetcher;
+    this.client = client;
+  }
+
+  void start() {
+    executor.execute(this::runRounds);
+  }
+
+  /** Returns why the node is not ready, or empty once it is. */
+  Optional<String> findWaitReason() {
+    return Optional.ofNullable(waitReason);
+  }
+
+  private void runRounds() {
+    long delayNanos = MIN_RETRY_DELAY.toNanos();
+    try {
+      while (findRegistration().isEmpty()) {
+        Thread.sleep(MIN_RETRY_DELAY);
+      }
+      while (!executor.isShutdown()) {
+        long startNanos = System.nanoTime();
+        try {
+          runRound();
+        } catch (IOException | RuntimeException failure) {
+          reportWaitReason("a replica cannot be copied: " + failure.getMessage());
+        }
+        if (waitReason == null && disk.getState().isCaughtUp()) {
+          return;
+        }
+        delayNanos =
+            Math.min(2 * delayNanos + System.nanoTime() - startNanos, MAX_RETRY_DELAY.toNanos());
+        // The calls per second of a large cluster grow only linearly with its size.
+        Thread.sleep(
+            placement.isLargeCluster()
+                ? Duration.ofMillis(100L * placement.getNodes().size())
+                : Duration.ofNanos(delayNanos));
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private Optional<NodeInfo> findRegistration() {
+    return placement.getLiveNodes().stream()
+        .filter(
+            node ->
+                node.nodeId().equals(nodeId)
+                    && node.rpcAddress().equals(address)
+                    && Set.of("", disk.getDiskId()).contains(node.getBlobDiskId()))
+        .findFirst();
+  }
+
+  private void runRound() throws IOException, InterruptedException {
+    boolean wasCaughtUp = disk.getState().isCaughtUp();
+    if (waitReason != null
+        && placement.isLargeCluster()
+        && (wasCaughtUp || isFirstDiskInSample())) {
+      waitReason = null;
+      return;
+    }
+    disk.addMembers(placement.getNodes());
+    Map<String, ObjectList> lists = fetchShares(Integer.MAX_VALUE).values();
+    List<DiskState> peerStates = getDiskStates(lists);
+    peerStates.forEach(state -> disk.mergeMembers(state.members()));
+    Set<String> silentNodeIds =
+        Sets.difference(disk.getState().getMemberIds(), Sets.union(lists.keySet(), Set.of(nodeId)));
+    List<DiskState> caughtUpPeers = peerStates.stream().filter(DiskState::isCaughtUp).toList();
+    boolean hasLostNothing = wasCaughtUp || isFirstDiskOfNode(caughtUpPeers);
+    try {
+      copyReplicas(lists.values());
+      if (!wasCaughtUp) {
+        copyMarkers(lists.values());
+      }
+    } catch (LogLakeException failure) {
+      // Repair places the replicas of a full node elsewhere.
+      if (wasCaughtUp || (hasLostNothing && failure.getErrorCode() == ErrorCode.DISK_FULL)) {
+        waitReason = null;
+      }
+      throw failure;
+    }
+    // Half of the nodes have every marker, because a majority stored it.
+    if (silentNodeIds.isEmpty()
+        || (hasLostNothing && caughtUpPeers.size() >= silentNodeIds.size())) {
+      disk.markCaughtUp();
+    }
+    // An object with three replicas is on one of any two other nodes.
+    if (silentNodeIds.isEmpty()
+        || hasLostNothing
+        || (silentNodeIds.size() == 1
+            && !peerStates.isEmpty()
+            && caughtUpPeers.size() == peerStates.size())) {
+      waitReason = null;
+    }
+    reportWaitReason(
+        "blob nodes that may hold its replicas do not answer; start or decommission them: nodeIds="
+            + Iterables.limit(silentNodeIds, 10));
+  }
+
+  private NodeResponses<ObjectList> fetchShares(int maxPeerCount) throws InterruptedException {
+    NodeInfo self =
+        findRegistration()
+            .orElseThrow(
+                () -> new LogLakeException(ErrorCode.UNAVAILABLE, "The node is not registered"));
+    return NodeResponses.collect(
+        placement.selectNodes(
+            nodeId,
+            maxPeerCount,
+            node -> node.state() != NodeInfo.State.DOWN && !node.nodeId().equals(nodeId)),
+        node ->
+            BlobProtocol.callJson(client, node, BlobProtocol.LIST_SHARE, self, ObjectList.class),
+        _ -> disk.getState().isCaughtUp(),
+        PEER_TIMEOUT);
+  }
+
+  private boolean isFirstDiskInSample() throws InterruptedException {
+    return isFirstDiskOfNode(getDiskStates(fetchShares(SAMPLED_PEER_COUNT).values()));
+  }
+
+  private static List<DiskState> getDiskStates(Map<String, ObjectList> lists) {
+    return lists.values().stream().map(list -> Objects.requireNonNull(list.disk())).toList();
+  }
+
+  private boolean isFirstDiskOfNode(List<DiskState> peerStates) {
+    return !peerStates.isEmpty()
+        && peerStates.stream()
+            .map(state -> state.members().get(nodeId))
+            .allMatch(member -> member != null && member.firstDiskId().equals(disk.getDiskId()));
+  }
+
+  /** Tries every replica, and then throws the last failure. */
+  private void copyReplicas(Collection<ObjectList> lists) {
+    List<ObjectInfo> missingObjects = listMissingObjects(lists, false);
+    if (!missingObjects.isEmpty()) {
+      reportWaitReason(
+          "it copies its replicas: objectCount=%d, sizeBytes=%d"
+              .formatted(
+                  missingObjects.size(),
+                  missingObjects.stream().mapToLong(ObjectInfo::sizeBytes).sum()));
+    }
+    LogLakeException lastFailure = null;
+    for (List<ObjectInfo> batch : Iterables.partition(missingObjects, 16)) {
+      try {
+        Futures.await(
+            CompletableFuture.allOf(
+                batch.stream().map(this::fetchReplica).toArray(CompletableFuture<?>[]::new)));
+      } catch (LogLakeException failure) {
+        lastFailure = failure;
+      }
+    }
+    if (lastFailure != null) {
+      throw lastFailure;
+    }
+  }
+
+  private CompletableFuture<Void> fetchReplica(ObjectInfo object) {
+    disk.getStore().checkSpace(object.path(), object.sizeBytes());
+    return fetcher.fetchReplica(object.path(), true);
+  }
+
+  private void copyMarkers(Collection<ObjectList> lists) throws IOException {
+    for (ObjectInfo marker : listMissingObjects(lists, true)) {
+      disk.getStore().writePart(WritePart.createEmpty(marker.path()));
+    }
+  }
+
+  private List<ObjectInfo> listMissingObjects(Collection<ObjectList> lists, boolean isMarker) {
+    return lists.stream()
+        .flatMap(list -> list.objects().stream())
+        .filter(object -> BlobProtocol.isMarker(object.path()) == isMarker)
+        .distinct()
+        .filter(object -> disk.getStore().getState(object.path()) == ReplicaState.MISSING)
+        .toList();
+  }
+
+  /** A node that is ready stays ready. */
+  private void reportWaitReason(String reason) {
+    if (waitReason != null && !reason.equals(waitReason)) {
+      waitReason = reason;
+      LOGGER.info("The blob node is not ready: {}", reason);
+    }
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+    executor.close();
+  }
+}

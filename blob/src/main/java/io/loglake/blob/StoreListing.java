@@ -1,0 +1,161 @@
+package io.loglake.blob;
+
+import com.google.common.collect.Iterables;
+import io.loglake.blob.BlobProtocol.ObjectList;
+import io.loglake.blob.BlobProtocol.WritePart;
+import io.loglake.blob.BlobProtocol.WriteResponse;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.storage.ObjectStore;
+import io.loglake.core.storage.ObjectStore.ObjectInfo;
+import io.loglake.rpc.RpcClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/**
+ * Lists the objects of all blob nodes, and decides whether a listing is complete.
+ *
+ * <p>An object is on at least two disks, so a listing may lack one node. A catalog object also has
+ * an empty marker on a majority of the nodes, so a listing of those may lack any minority. A disk
+ * that has not caught up counts as lacking, unless every node answers.
+ */
+final class StoreListing {
+  /** A further response can still name members that the earlier ones do not know. */
+  private static final Duration GRACE_TIMEOUT = Duration.ofMillis(100);
+
+  private final Placement placement;
+  private final RpcClient client;
+
+  StoreListing(Placement placement, RpcClient client) {
+    this.placement = placement;
+    this.client = client;
+  }
+
+  /** Blocks until a majority of the nodes has the marker of the durable object {@code path}. */
+  void writeMarkers(String path) throws InterruptedException {
+    List<NodeInfo> nodes = placement.getNodes();
+    String markerPath = path + BlobProtocol.MARKER_SUFFIX;
+    Predicate<Map<String, WriteResponse>> isMajority =
+        values ->
+            2 * values.size()
+                > values.values().stream()
+                    .mapToInt(WriteResponse::memberCount)
+                    .reduce(nodes.size(), Math::max);
+    NodeResponses<WriteResponse> responses =
+        NodeResponses.collect(
+            nodes,
+            node ->
+                client
+                    .call(
+                        node.rpcAddress(),
+                        BlobProtocol.WRITE,
+                        WritePart.createEmpty(markerPath).encode(),
+                        BlobProtocol.CALL_TIMEOUT)
+                    .thenApply(response -> WriteResponse.decode(node, response)),
+            isMajority,
+            GRACE_TIMEOUT);
+    if (!isMajority.test(responses.values())) {
+      throw BlobProtocol.createCallError(
+          "A majority of the blob nodes must record a catalog object: path=%s, writtenCount=%d"
+              .formatted(path, responses.values().size()),
+          responses.failures());
+    }
+  }
+
+  /** Returns the objects of the nodes that answer; throws {@code UNAVAILABLE} if none does. */
+  List<ObjectInfo> listReachableObjects(String prefix) throws InterruptedException {
+    NodeResponses<ObjectList> responses =
+        NodeResponses.collect(placement.getLiveNodes(), node -> fetchList(node, prefix));
+    if (responses.values().isEmpty()) {
+      throw BlobProtocol.createCallError(
+          "No blob node answered a listing: prefix=" + prefix, responses.failures());
+    }
+    return mergeLists(responses.values(), false);
+  }
+
+  /** Returns every object; throws {@code UNAVAILABLE} if one may be missing. */
+  List<ObjectInfo> listAllObjects(String prefix) throws InterruptedException {
+    NodeResponses<ObjectList> responses =
+        NodeResponses.collect(
+            placement.getLiveNodes(),
+            node -> fetchList(node, prefix),
+            lists -> findBlockingNodeIds(prefix, lists).isEmpty() && !lists.isEmpty(),
+            GRACE_TIMEOUT);
+    Set<String> blockingNodeIds = findBlockingNodeIds(prefix, responses.values());
+    if (!blockingNodeIds.isEmpty() || responses.values().isEmpty()) {
+      throw new LogLakeException(
+          ErrorCode.UNAVAILABLE,
+          ("Too few blob nodes have answered and caught up for a complete listing; start the"
+                  + " others, or decommission those that are lost: prefix=%s, nodeIds=%s")
+              .formatted(prefix, Iterables.limit(blockingNodeIds, 10)));
+    }
+    return mergeLists(responses.values(), true);
+  }
+
+  private CompletableFuture<ObjectList> fetchList(NodeInfo node, String prefix) {
+    return BlobProtocol.callJson(client, node, BlobProtocol.LIST, prefix, ObjectList.class);
+  }
+
+  /** Returns the nodes that {@code lists} lack, or none if the lists are complete without them. */
+  private Set<String> findBlockingNodeIds(String prefix, Map<String, ObjectList> lists) {
+    Set<String> nodeIds = new TreeSet<>(mergeMemberIds(lists));
+    placement.getNodes().forEach(node -> nodeIds.add(node.nodeId()));
+    Set<String> lackingNodeIds = new TreeSet<>(nodeIds);
+    lists.forEach(
+        (nodeId, list) -> {
+          if (list.disk() == null || list.disk().isCaughtUp()) {
+            lackingNodeIds.remove(nodeId);
+          }
+        });
+    boolean isComplete =
+        lists.keySet().containsAll(nodeIds)
+            || lackingNodeIds.size() <= 1
+            || (2 * lackingNodeIds.size() < nodeIds.size() && areMarkersInUse(prefix, lists));
+    return isComplete && !lists.isEmpty() ? Set.of() : lackingNodeIds;
+  }
+
+  private static Set<String> mergeMemberIds(Map<String, ObjectList> lists) {
+    DiskState merged = new DiskState("", "", false, Map.of());
+    for (ObjectList list : lists.values()) {
+      if (list.disk() != null) {
+        merged = merged.mergeMembers(list.disk().members());
+      }
+    }
+    return merged.getMemberIds();
+  }
+
+  /** If no listed object has a marker, they come from a version that wrote none. */
+  private static boolean areMarkersInUse(String prefix, Map<String, ObjectList> lists) {
+    List<ObjectInfo> objects =
+        lists.values().stream().flatMap(list -> list.objects().stream()).toList();
+    return prefix.startsWith(ObjectStore.CATALOG_PREFIX)
+        && (objects.isEmpty()
+            || objects.stream().anyMatch(object -> BlobProtocol.isMarker(object.path())));
+  }
+
+  private static List<ObjectInfo> mergeLists(
+      Map<String, ObjectList> lists, boolean includesMarkers) {
+    Map<String, Long> sizesByPath = new TreeMap<>();
+    for (ObjectList list : lists.values()) {
+      for (ObjectInfo object : list.objects()) {
+        String path = object.path();
+        if (!BlobProtocol.isMarker(path)) {
+          sizesByPath.merge(path, object.sizeBytes(), Math::max);
+        } else if (includesMarkers) {
+          sizesByPath.putIfAbsent(
+              path.substring(0, path.length() - BlobProtocol.MARKER_SUFFIX.length()), 0L);
+        }
+      }
+    }
+    return sizesByPath.entrySet().stream()
+        .map(entry -> new ObjectInfo(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+}

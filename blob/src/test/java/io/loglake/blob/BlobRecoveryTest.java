@@ -1,0 +1,313 @@
+package io.loglake.blob;
+
+import static io.loglake.blob.BlobCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import io.loglake.core.Futures;
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.config.Setting;
+import io.loglake.core.config.Settings;
+import io.loglake.core.storage.ObjectStore.ObjectInfo;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Replaced, renamed, stalled, failing and full disks. */
+class BlobRecoveryTest {
+  /** Below the timeout of a call, for which an operation must not wait. */
+  private static final Duration OPERATION_TIMEOUT = BlobProtocol.CALL_TIMEOUT.minusSeconds(10);
+
+  private BlobCluster cluster;
+
+  @BeforeEach
+  void createCluster(@TempDir Path directory) {
+    cluster = new BlobCluster(directory);
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  private void startNodes(int count) throws InterruptedException {
+    cluster.startNodes(count);
+    cluster.waitUntilCaughtUp();
+  }
+
+  private void stopNodes(int... indexes) {
+    for (int index : indexes) {
+      cluster.stopNode(index);
+      cluster.setState(index, NodeInfo.State.DOWN);
+    }
+  }
+
+  private void replaceDisk(int index) throws IOException {
+    cluster.stopNode(index);
+    MoreFiles.deleteRecursively(cluster.getDirectory(index));
+    cluster.startNode(index);
+  }
+
+  private void writeObject(String path) {
+    Futures.await(cluster.store.writeObject(path, new byte[10_000]));
+  }
+
+  private List<String> writeObjects(int count) {
+    List<String> paths = IntStream.range(0, count).mapToObj(index -> "t/" + index).toList();
+    paths.forEach(this::writeObject);
+    return paths;
+  }
+
+  private List<String> listFromQuorum(String prefix) {
+    return Futures.await(cluster.store.listObjectsFromQuorum(prefix)).stream()
+        .map(ObjectInfo::path)
+        .toList();
+  }
+
+  private void waitForReason(int index, String expectedText) throws InterruptedException {
+    waitUntil(() -> cluster.getService(index).findWaitReason().orElse("").contains(expectedText));
+  }
+
+  private void waitUntilReplicated(String path) throws InterruptedException {
+    waitUntil(() -> Futures.await(cluster.store.checkReplicas(path)).isFullyReplicated());
+  }
+
+  @Test
+  void replacedDiskIsReadyOnlyWithAllItsReplicas() throws Exception {
+    cluster.settings.put("blob.repair_rate", "100KiB");
+    startNodes(3);
+    List<String> paths = writeObjects(20);
+    for (int node = 0; node < 3; node++) {
+      replaceDisk(node);
+      cluster.waitUntilReady();
+      for (String path : paths) {
+        assertThat(cluster.listHolders(path)).contains(node);
+      }
+    }
+  }
+
+  @Test
+  void replacedDiskWaitsForItsPeersAlsoAfterARestart() throws Exception {
+    startNodes(3);
+    writeObject("a");
+    stopNodes(1, 2);
+    replaceDisk(0);
+    waitForReason(0, "[blob-1, blob-2]");
+    cluster.stopNode(0);
+    cluster.startNode(0);
+    waitForReason(0, "[blob-1, blob-2]");
+
+    cluster.startNode(1);
+    cluster.waitUntilReady();
+    assertThat(cluster.listHolders("a")).containsExactly(0, 1);
+    // An object with two replicas could have been on the old disk and on the third node.
+    assertThatThrownBy(() -> listFromQuorum("")).hasMessageContaining("[blob-0, blob-2]");
+  }
+
+  @Test
+  void addedNodeIsReadyWhileOthersAreDown() throws Exception {
+    startNodes(5);
+    List<String> paths = writeObjects(10);
+    stopNodes(1, 2);
+    cluster.startNode(5);
+    cluster.waitUntilReady();
+    assertThat(Futures.await(cluster.store.findUnavailableObjects(Set.copyOf(paths)))).isEmpty();
+  }
+
+  @Test
+  void startsWithDamagedDiskState() throws Exception {
+    startNodes(3);
+    writeObject("a");
+    cluster.stopNode(0);
+    Files.writeString(cluster.getReplicaFile(0, ".disk-state"), "damaged");
+    cluster.startNode(0);
+    cluster.waitUntilReady();
+    assertThat(listFromQuorum("")).containsExactly("a");
+  }
+
+  @Test
+  void remembersItsPeersAfterTheCatalogIsLost() throws Exception {
+    startNodes(3);
+    writeObject("catalog-backups/1");
+    stopNodes(0);
+    writeObject("catalog-backups/2");
+    stopNodes(1, 2);
+    IntStream.range(0, 3).forEach(cluster::deregisterNode);
+
+    cluster.startNode(0);
+    cluster.waitUntilReady();
+    assertThatThrownBy(() -> listFromQuorum("catalog-backups/"))
+        .hasMessageContaining("[blob-1, blob-2]");
+    assertThatThrownBy(() -> writeObject("a")).hasMessageContaining("requiredCount=2");
+
+    cluster.startNode(1);
+    assertThat(listFromQuorum("catalog-backups/"))
+        .containsExactly("catalog-backups/1", "catalog-backups/2");
+  }
+
+  @Test
+  void listsCatalogObjectWhileAllItsReplicasAreInADownMinority() throws Exception {
+    startNodes(7);
+    writeObject("catalog-backups/1");
+    writeObject("catalog-backups/2");
+    stopNodes(
+        cluster.listHolders("catalog-backups/2").stream()
+            .mapToInt(node -> node)
+            .limit(3)
+            .toArray());
+
+    Futures.await(cluster.store.deleteObject("catalog-backups/1"));
+    waitUntil(() -> listFromQuorum("catalog-backups/").equals(List.of("catalog-backups/2")));
+    assertThat(Futures.await(cluster.store.hasQuorum())).isFalse();
+  }
+
+  @Test
+  void refusesCatalogObjectWithoutAMajority() throws Exception {
+    startNodes(5);
+    stopNodes(0, 1, 2);
+    writeObject("a");
+    assertThatThrownBy(() -> writeObject("catalog-backups/1")).hasMessageContaining("majority");
+  }
+
+  @Test
+  void nodeThatWasDownLearnsOfRemovedMembers() throws Exception {
+    startNodes(5);
+    writeObject("a");
+    stopNodes(2, 3, 4);
+    for (int node : new int[] {3, 4}) {
+      assertThat(Futures.await(cluster.store.removeMember("blob-" + node))).isTrue();
+      cluster.deregisterNode(node);
+    }
+    cluster.startNode(2);
+    assertThat(listFromQuorum("")).containsExactly("a");
+  }
+
+  @Test
+  void countsRenamedNodeOnce() throws Exception {
+    startNodes(3);
+    writeObject("a");
+    waitUntilReplicated("a");
+    stopNodes(0, 1, 2);
+    cluster.startNode(3, cluster.getDirectory(0));
+    cluster.registerNode(0, cluster.getServer(3).getAddress(), NodeInfo.State.UP);
+
+    assertThatThrownBy(() -> writeObject("b")).hasMessageContaining("writtenCount=1");
+    assertThat(Futures.await(cluster.store.checkReplicas("a")).intactNodeIds())
+        .containsExactly("blob-3");
+  }
+
+  @Test
+  void doesNotWaitForStalledThirdNode() throws Exception {
+    startNodes(3);
+    for (var method : List.of(BlobProtocol.WRITE, BlobProtocol.LIST, BlobProtocol.DELETE)) {
+      cluster.getServer(0).registerHandler(method, _ -> new CompletableFuture<>());
+    }
+    assertThat(CompletableFuture.runAsync(() -> writeObjects(15)))
+        .succeedsWithin(OPERATION_TIMEOUT);
+    assertThat(cluster.store.listObjectsFromQuorum("t/")).succeedsWithin(OPERATION_TIMEOUT);
+    assertThat(cluster.store.deleteObject("t/0")).succeedsWithin(OPERATION_TIMEOUT);
+  }
+
+  @Test
+  void handsOffFromStalledZone() throws Exception {
+    cluster.settings.put("blob.repair_interval", "1h");
+    startNodes(12);
+    for (int node = 0; node < 12; node += 3) {
+      cluster.getServer(node).registerHandler(BlobProtocol.WRITE, _ -> new CompletableFuture<>());
+    }
+    assertThat(cluster.store.writeObject("a", new byte[10])).succeedsWithin(OPERATION_TIMEOUT);
+    assertThat(cluster.listHolders("a")).hasSizeGreaterThanOrEqualTo(3);
+  }
+
+  @Test
+  void findsTheLastNodesWithSpace() throws Exception {
+    cluster.settings.put("blob.repair_interval", "1h");
+    cluster.startNodes(2);
+    cluster.settings.put("blob.max_size", "1");
+    IntStream.range(2, 30).forEach(cluster::startNode);
+    assertThat(writeObjects(20))
+        .allSatisfy(path -> assertThat(cluster.listHolders(path)).containsExactly(0, 1));
+  }
+
+  @Test
+  void repairsReplicaThatFailsWithAnIoError() throws Exception {
+    startNodes(3);
+    writeObject("a");
+    waitUntilReplicated("a");
+    // Opening a link to itself fails with ELOOP.
+    Path checksumFile = cluster.getReplicaFile(0, ".a.crc32c");
+    cluster.stopNode(0);
+    Files.delete(checksumFile);
+    Files.createSymbolicLink(checksumFile, checksumFile);
+    cluster.startNode(0);
+    waitUntilReplicated("a");
+    assertThat(checksumFile).isRegularFile();
+  }
+
+  @Test
+  void repairsCorruptReplicaOnFullNode() throws Exception {
+    startNodes(3);
+    writeObject("a");
+    waitUntilReplicated("a");
+    cluster.stopNode(0);
+    Files.write(cluster.getReplicaFile(0, "a"), new byte[9_999]);
+    cluster.settings.put("blob.max_size", "10000");
+    cluster.startNode(0);
+    waitUntilReplicated("a");
+    assertThat(cluster.getReplicaFile(0, "a")).hasSize(10_000);
+  }
+
+  @Test
+  void repairsAroundDiskThatFailsWrites() throws Exception {
+    startNodes(4);
+    Files.delete(cluster.getDirectory(1).resolve("uploads"));
+    stopNodes(3);
+    List<String> paths = writeObjects(10);
+    cluster.startNode(3);
+    waitUntil(() -> paths.stream().allMatch(path -> cluster.listHolders(path).size() == 3));
+  }
+
+  @Test
+  void keepsReserveUnlessAnObjectHasOneReplica() throws Exception {
+    cluster.settings.put("blob.max_size", "1000000");
+    // Nodes 0 and 3 share a zone, so each is a primary target of half of the objects.
+    startNodes(4);
+    List<String> paths = writeObjects(95);
+    stopNodes(1);
+    waitUntil(
+        () ->
+            cluster.getService(0).getObjectCount() >= 84
+                && cluster.getService(3).getObjectCount() >= 84);
+    // Several further repair passes must leave the reserve.
+    Thread.sleep(1000);
+    Futures.await(cluster.store.writeObject("new", new byte[100_000]));
+    Futures.await(cluster.store.deleteObject("new"));
+
+    stopNodes(2);
+    waitUntil(() -> paths.stream().allMatch(path -> cluster.listHolders(path).size() == 2));
+  }
+
+  @Test
+  void namesSettingsThatAreZero() {
+    for (Setting<?> setting :
+        List.of(
+            BlobService.REPAIR_RATE,
+            BlobService.REPAIR_INTERVAL,
+            BlobService.SCRUB_RATE,
+            BlobService.SCRUB_INTERVAL)) {
+      assertThatThrownBy(() -> new Settings(Map.of(setting.key(), "0")).get(setting))
+          .hasMessageContaining(setting.key());
+    }
+  }
+}
