@@ -1,5 +1,6 @@
 package io.loglake.rpc;
 
+import com.google.common.base.Preconditions;
 import com.google.common.net.HostAndPort;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
@@ -16,9 +17,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -29,6 +33,12 @@ public final class NettyRpcClient implements RpcClient, AutoCloseable {
   private final RpcOptions options;
   private final EventLoopGroup eventLoopGroup;
   private final List<EventLoop> eventLoops;
+  private final Function<HostAndPort, InetSocketAddress> resolver;
+
+  /** A name lookup blocks, so on an event loop it would delay the calls to all other servers. */
+  private final ExecutorService resolverThreads =
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().name("rpc-resolver-", 0).daemon().factory());
 
   /** An entry is used only by the event loop that its key hashes to. */
   private final Map<Route, ClientConnection> connections = new ConcurrentHashMap<>();
@@ -36,6 +46,11 @@ public final class NettyRpcClient implements RpcClient, AutoCloseable {
   private record Route(String address, boolean isBulk) {}
 
   public NettyRpcClient(RpcOptions options) {
+    this(options, target -> new InetSocketAddress(target.getHost(), target.getPort()));
+  }
+
+  NettyRpcClient(RpcOptions options, Function<HostAndPort, InetSocketAddress> resolver) {
+    this.resolver = resolver;
     this.options = options;
     eventLoopGroup =
         new MultiThreadIoEventLoopGroup(
@@ -90,18 +105,11 @@ public final class NettyRpcClient implements RpcClient, AutoCloseable {
       ClientConnection connection = connections.get(route);
       if (connection == null || connection.isClosed()) {
         HostAndPort target = HostAndPort.fromString(route.address());
-        InetSocketAddress socketAddress = new InetSocketAddress(target.getHost(), target.getPort());
+        Preconditions.checkArgument(target.hasPort(), "the address has no port");
+
         ClientConnection opened = createConnection(eventLoop, route, target);
         opened.startCall(method, request, result);
-        opened
-            .channel
-            .connect(socketAddress)
-            .addListener(
-                connecting -> {
-                  if (!connecting.isSuccess()) {
-                    opened.close(connecting.cause().toString());
-                  }
-                });
+        resolverThreads.execute(() -> connectChannel(opened, target));
       } else {
         connection.startCall(method, request, result);
       }
@@ -112,6 +120,18 @@ public final class NettyRpcClient implements RpcClient, AutoCloseable {
               "Cannot call %s: %s".formatted(route.address(), exception.getMessage()),
               exception));
     }
+  }
+
+  private void connectChannel(ClientConnection connection, HostAndPort target) {
+    connection
+        .channel
+        .connect(resolver.apply(target))
+        .addListener(
+            connecting -> {
+              if (!connecting.isSuccess()) {
+                connection.close(connecting.cause().toString());
+              }
+            });
   }
 
   private ClientConnection createConnection(EventLoop eventLoop, Route route, HostAndPort target) {
@@ -136,5 +156,6 @@ public final class NettyRpcClient implements RpcClient, AutoCloseable {
   @Override
   public void close() {
     eventLoopGroup.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+    resolverThreads.shutdown();
   }
 }

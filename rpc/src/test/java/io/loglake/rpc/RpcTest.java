@@ -7,6 +7,7 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Settings;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -212,5 +213,27 @@ class RpcTest {
             .start();
     assertThat(process.waitFor()).isZero();
     return Map.of("tls.certificate_file", certificateFile, "tls.key_file", keyFile);
+  }
+
+  @Test
+  void servesOtherCallsWhileANameLookupBlocks() {
+    CompletableFuture<InetSocketAddress> lookup = new CompletableFuture<>();
+    try (NettyRpcClient singleThreadClient =
+        new NettyRpcClient(
+            createOptions(Map.of()),
+            target ->
+                target.getHost().equals("slow")
+                    ? lookup.join()
+                    : new InetSocketAddress(target.getHost(), target.getPort()))) {
+      try {
+        var _ = singleThreadClient.call("slow:1", ECHO, new byte[0], TIMEOUT);
+
+        assertThat(singleThreadClient.call(server.getAddress(), ECHO, new byte[] {7}, TIMEOUT))
+            .succeedsWithin(TIMEOUT)
+            .isEqualTo(new byte[] {7});
+      } finally {
+        lookup.complete(InetSocketAddress.createUnresolved("slow", 1));
+      }
+    }
   }
 }
