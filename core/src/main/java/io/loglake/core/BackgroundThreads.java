@@ -50,6 +50,21 @@ public final class BackgroundThreads {
   }
 
   /**
+   * Wraps a periodic task, which a scheduled executor would end silently at its first failure. The
+   * failure goes to the thread's uncaught exception handler instead, and the task runs again.
+   */
+  public static Runnable reportFailures(Runnable task) {
+    return () -> {
+      try {
+        task.run();
+      } catch (RuntimeException | Error failure) {
+        Thread thread = Thread.currentThread();
+        thread.getUncaughtExceptionHandler().uncaughtException(thread, failure);
+      }
+    };
+  }
+
+  /**
    * Places the JVM's optimizing compiler between lookups and background threads. It is busy for a
    * node's first minutes, and scans gain from letting it finish. Its later threads inherit this.
    */

@@ -47,9 +47,7 @@ public final class NodeProcess {
       BackgroundThreads.lowerCompilerPriority();
     }
     Node node = new Node(roles, settings);
-    Thread.setDefaultUncaughtExceptionHandler(
-        (thread, failure) ->
-            LOG.error("Uncaught exception in thread {}", thread.getName(), failure));
+    Thread.setDefaultUncaughtExceptionHandler(NodeProcess::handleUncaughtFailure);
     Duration exitTimeout = settings.get(ServerSettings.SHUTDOWN_TIMEOUT).plusSeconds(30);
     Runtime.getRuntime()
         .addShutdownHook(
@@ -59,6 +57,7 @@ public final class NodeProcess {
                         Thread.ofPlatform().name("shutdown").daemon().start(node::close),
                         exitTimeout)));
     try {
+      NativeLibraries.loadAll();
       node.start();
     } catch (RuntimeException | LinkageError failure) {
       if (LogLakeException.from(failure).getErrorCode() == ErrorCode.INTERNAL_ERROR) {
@@ -67,5 +66,16 @@ public final class NodeProcess {
       throw failure;
     }
     Uninterruptibles.awaitUninterruptibly(new CountDownLatch(1));
+  }
+
+  /**
+   * After an error such as a class that cannot load, only a restart brings the thread's work back.
+   */
+  static void handleUncaughtFailure(Thread thread, Throwable failure) {
+    LOG.error("Uncaught exception in thread {}", thread.getName(), failure);
+    if (failure instanceof Error && !(failure instanceof StackOverflowError)) {
+      // The shutdown hook may wait for the failed thread.
+      Thread.ofPlatform().name("exit").start(() -> System.exit(1));
+    }
   }
 }

@@ -70,6 +70,7 @@ final class NodeLauncher {
                 .map(entry -> Path.of(entry).toAbsolutePath().toString())
                 .collect(Collectors.joining(File.pathSeparator)));
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
+    builder.environment().put("LOGLAKE_LOG_FILE", getLogFile().toAbsolutePath().toString());
     Process process = builder.start();
     PrivateFiles.writeFile(getRunFile(".pid"), process.pid() + "\n");
     return process;
