@@ -2,6 +2,8 @@ package io.loglake.cache;
 
 import io.loglake.cache.block.Block;
 import io.loglake.cache.column.RowRanges;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
@@ -15,15 +17,19 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Numbers the bucket keys of one shard densely, so that kernels index arrays by key across
- * segments. The NULL key is 0. Thread-safe.
+ * segments. The NULL key is 0. All numberings of a node share one heap limit; a kernel that would
+ * exceed it gets {@code OUT_OF_MEMORY} and leaves the work to the engine. Thread-safe.
  */
 public final class KeyOrdinals {
   public static final int NULL_ORDINAL = 0;
   private static final int LONG_KEY_BYTES = 32;
-  private static final int TEXT_KEY_BYTES = 128;
+
+  /** Without the text itself. */
+  private static final int TEXT_KEY_BYTES = 104;
 
   /** Names this numbering's blocks without keeping its maps reachable. */
   private final Object blockName = new Object();
@@ -37,7 +43,15 @@ public final class KeyOrdinals {
   private final List<byte[]> textKeys = new ArrayList<>();
   private volatile int limit = 1;
 
-  KeyOrdinals() {}
+  private final AtomicLong availableBytes;
+  private long usedBytes;
+  private volatile long reservedBytes;
+  private boolean isClosed;
+
+  /** {@code availableBytes} is the heap that the numberings of the node may still reserve. */
+  KeyOrdinals(AtomicLong availableBytes) {
+    this.availableBytes = availableBytes;
+  }
 
   /** Returns the address of an int array with the ordinal of each run of {@code reader}. */
   public long getRunOrdinals(SegmentReader reader) {
@@ -76,9 +90,30 @@ public final class KeyOrdinals {
     return limit;
   }
 
-  synchronized long getSizeBytes() {
-    return (long) LONG_KEY_BYTES * ordinalByLong.size()
-        + (long) TEXT_KEY_BYTES * ordinalByText.size();
+  long getSizeBytes() {
+    return reservedBytes;
+  }
+
+  /** Accepts no more keys, and returns the reserved heap. */
+  synchronized void close() {
+    isClosed = true;
+    availableBytes.addAndGet(reservedBytes);
+    reservedBytes = 0;
+  }
+
+  private synchronized void reserveKey(int sizeBytes) {
+    if (usedBytes + sizeBytes > reservedBytes) {
+      long addedBytes = sizeBytes + reservedBytes / 16;
+      if (isClosed
+          || availableBytes.getAndUpdate(bytes -> bytes < addedBytes ? bytes : bytes - addedBytes)
+              < addedBytes) {
+        throw new LogLakeException(
+            ErrorCode.OUT_OF_MEMORY,
+            "No heap is left to number bucket keys: usedBytes=" + usedBytes);
+      }
+      reservedBytes += addedBytes;
+    }
+    usedBytes += sizeBytes;
   }
 
   private Block buildBlock(SegmentReader reader) {
@@ -109,20 +144,25 @@ public final class KeyOrdinals {
   }
 
   private int assignOrdinal(long key) {
-    int ordinal = ordinalByLong.putIfAbsent(key, longKeys.size() + 1);
+    int ordinal = ordinalByLong.get(key);
     if (ordinal != NULL_ORDINAL) {
       return ordinal;
     }
+    reserveKey(LONG_KEY_BYTES);
     longKeys.add(key);
+    ordinalByLong.put(key, longKeys.size());
     return longKeys.size();
   }
 
   private int assignOrdinal(byte[] key) {
-    int ordinal = ordinalByText.putIfAbsent(ByteBuffer.wrap(key), textKeys.size() + 1);
+    ByteBuffer text = ByteBuffer.wrap(key);
+    int ordinal = ordinalByText.getInt(text);
     if (ordinal != NULL_ORDINAL) {
       return ordinal;
     }
+    reserveKey(TEXT_KEY_BYTES + key.length);
     textKeys.add(key);
+    ordinalByText.put(text, textKeys.size());
     return textKeys.size();
   }
 }

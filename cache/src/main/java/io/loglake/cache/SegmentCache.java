@@ -1,7 +1,7 @@
 package io.loglake.cache;
 
-import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.Maps;
 import io.loglake.cache.block.BlockCache;
 import io.loglake.cache.column.DictionaryBudget;
@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -68,7 +69,7 @@ public final class SegmentCache implements AutoCloseable {
   final DictionaryBudget dictionaryBudget;
   final Clock clock;
   final int segmentRows;
-  final Cache<ShardCache, KeyOrdinals> keyOrdinals;
+  final LoadingCache<ShardCache, KeyOrdinals> keyOrdinals;
   private final Map<Long, TableCache> tables = new ConcurrentHashMap<>();
   private final ScheduledExecutorService scheduler;
   private final ExecutorService maintenanceThreads;
@@ -101,12 +102,16 @@ public final class SegmentCache implements AutoCloseable {
             "loglake.cache.dictionary.bytes", dictionaryBudget, DictionaryBudget::getReservedBytes);
     keySegments = new KeySegments(blocks);
     loader = new SegmentLoader(node, segmentRows);
+    // Eviction follows the weights only every few seconds, so growth has a limit of its own.
+    AtomicLong availableOrdinalBytes = new AtomicLong(node.heapBytes() / 5);
     keyOrdinals =
         Caffeine.newBuilder()
-            .maximumWeight(node.heapBytes() / 5)
+            .maximumWeight(node.heapBytes() / 6)
             .<ShardCache, KeyOrdinals>weigher(
                 (_, ordinals) -> (int) Math.min(Integer.MAX_VALUE, ordinals.getSizeBytes()))
-            .build();
+            .<ShardCache, KeyOrdinals>removalListener(
+                (_, ordinals, _) -> Objects.requireNonNull(ordinals).close())
+            .build(_ -> new KeyOrdinals(availableOrdinalBytes));
     // A shard has one round at a time, which mostly waits for the loader.
     maintenanceThreads =
         Executors.newCachedThreadPool(BackgroundThreads.createFactory("cache-maintenance-"));
@@ -115,7 +120,7 @@ public final class SegmentCache implements AutoCloseable {
             Thread.ofPlatform().daemon().name("cache-scheduler").factory());
     var _ =
         scheduler.scheduleWithFixedDelay(
-            this::startMaintenance,
+            BackgroundThreads.reportFailures(this::startMaintenance),
             MAINTENANCE_INTERVAL.toMillis(),
             MAINTENANCE_INTERVAL.toMillis(),
             TimeUnit.MILLISECONDS);

@@ -30,15 +30,19 @@ import java.util.stream.Stream;
 
 /**
  * Builds segment blocks, most urgent first. A segment has one build at a time, and each skips what
- * is cached by then, which merges concurrent misses. The thread counts bound remote reads and
- * decoding memory; there are more threads than cores, so that fetching overlaps decoding. Small
- * segments and lookups have their own threads, so they never wait behind a cold scan. Thread-safe.
+ * is cached by then, which merges concurrent misses. The thread counts bound remote reads, and
+ * {@link LoadMemory} the heap; there are more threads than cores, so that fetching overlaps
+ * decoding. Small segments and lookups have their own threads, so they never wait behind a cold
+ * scan. Thread-safe.
  */
 final class SegmentLoader implements AutoCloseable {
   static final int SMALL_SEGMENT_ROWS = 100_000;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final Duration ROW_MAPPING_TIMEOUT = Duration.ofSeconds(5);
   private static final int HEAP_BYTES_PER_LOADED_ROW = 170;
+
+  /** The sort arrays of a build, without its compressed pages. */
+  private static final int BUILD_BYTES_PER_ROW = 24;
 
   /** With the request that follows, a block still counts as requested once. */
   private static final float READ_AHEAD_SCORE = 0.9f;
@@ -48,6 +52,7 @@ final class SegmentLoader implements AutoCloseable {
   private final ThreadPoolExecutor largeLoads;
   private final AtomicLong nextSequence = new AtomicLong();
   private final Counter remoteBytes;
+  private final LoadMemory memory;
 
   /** The decoded row order of recently built segments, whose other columns tend to follow. */
   final Cache<Segment, RowMapping> rowMappings;
@@ -78,6 +83,9 @@ final class SegmentLoader implements AutoCloseable {
   }
 
   SegmentLoader(NodeContext node, int segmentRows) {
+    memory = new LoadMemory(node.heapBytes() / 4);
+    node.meterRegistry()
+        .gauge("loglake.cache.load.memory.bytes", memory, LoadMemory::getReservedBytes);
     lookupLoads = createUrgentExecutor("cache-lookup-load-", 4 * node.coreCount() + 12);
     smallLoads = createUrgentExecutor("cache-small-load-", 2 * node.coreCount() + 4);
     largeLoads =
@@ -136,7 +144,12 @@ final class SegmentLoader implements AutoCloseable {
             segment.table.blocks.checkPinnedBytes();
             SegmentBuilder builder = new SegmentBuilder(segment, blocks, score);
             long startCpuNanos = THREADS.getCurrentThreadCpuTime();
-            action.accept(builder);
+            if (segment.keys != null) {
+              action.accept(builder);
+            } else {
+              memory.runReserved(
+                  isSmall(segment), estimateBuildBytes(segment), () -> action.accept(builder));
+            }
             if (priority == ReadPriority.SCAN && !isSmall(segment)) {
               missNanos.add(THREADS.getCurrentThreadCpuTime() - startCpuNanos);
             }
@@ -187,6 +200,15 @@ final class SegmentLoader implements AutoCloseable {
                 columns.stream(), table.columnUsage.getColumnsInUse(table.clock.millis()).stream())
             .toList()
         : columns;
+  }
+
+  private static long estimateBuildBytes(Segment segment) {
+    long pageBytesPerRow =
+        segment.files.stream()
+            .mapToLong(file -> file.sizeBytes() / Math.max(1, file.rowCount()))
+            .max()
+            .orElse(0);
+    return segment.estimatedRowCount * (BUILD_BYTES_PER_ROW + pageBytesPerRow);
   }
 
   private static boolean isSmall(Segment segment) {

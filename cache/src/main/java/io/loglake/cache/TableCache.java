@@ -1,6 +1,6 @@
 package io.loglake.cache;
 
-import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.loglake.cache.block.BlockCache;
 import io.loglake.cache.block.BlockGroup;
 import io.loglake.cache.column.ColumnCodec;
@@ -43,7 +43,7 @@ public final class TableCache {
   volatile TableSnapshot latest;
   volatile Set<Shard> ownedShards = Set.of();
   volatile Set<Shard> standbyShards = Set.of();
-  private final Cache<ShardCache, KeyOrdinals> keyOrdinals;
+  private final LoadingCache<ShardCache, KeyOrdinals> keyOrdinals;
   private final DictionaryBudget dictionaryBudget;
   private final Map<Integer, ColumnCodec> codecs = new ConcurrentHashMap<>();
   private final Deque<Compaction> compactions = new ConcurrentLinkedDeque<>();
@@ -147,7 +147,7 @@ public final class TableCache {
   }
 
   KeyOrdinals getKeyOrdinals(Shard shard) {
-    return keyOrdinals.get(getShard(shard), _ -> new KeyOrdinals());
+    return keyOrdinals.get(getShard(shard));
   }
 
   void observeSnapshot(TableSnapshot snapshot) {

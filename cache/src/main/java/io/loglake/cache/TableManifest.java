@@ -2,6 +2,7 @@ package io.loglake.cache;
 
 import io.loglake.cache.Segment.Structure;
 import io.loglake.cache.block.StoredBlock;
+import io.loglake.cache.column.ColumnCodec;
 import io.loglake.cache.column.StoredDictionary;
 import io.loglake.cache.column.ValueDictionary;
 import io.loglake.core.table.Column;
@@ -25,7 +26,14 @@ import java.util.stream.Stream;
  * @param columns all columns of the table
  */
 record TableManifest(long tableId, List<StoredSet> sets, List<StoredColumn> columns) {
-  record StoredColumn(Column column, boolean isInUse, List<StoredDictionary> dictionaries) {}
+  record StoredColumn(Column column, boolean isInUse, List<StoredDictionary> dictionaries) {
+    /** A full dictionary is not restored, because its values may have expired since. */
+    boolean canRestoreBlock(StoredBlock block) {
+      return IntStream.range(0, dictionaries.size())
+          .noneMatch(
+              index -> dictionaries.get(index).isFull() && ColumnCodec.hasCodes(block, index));
+    }
+  }
 
   record StoredSet(Shard shard, List<String> paths, int partCount, List<StoredSegment> segments) {}
 
@@ -90,6 +98,7 @@ record TableManifest(long tableId, List<StoredSet> sets, List<StoredColumn> colu
     for (StoredColumn stored : columns) {
       List<ValueDictionary> dictionaries = table.getCodec(stored.column).listDictionaries();
       if (!IntStream.range(0, dictionaries.size())
+          .filter(index -> !stored.dictionaries.get(index).isFull())
           .allMatch(index -> stored.dictionaries.get(index).tryCopyTo(dictionaries.get(index)))) {
         return;
       }
@@ -123,7 +132,7 @@ record TableManifest(long tableId, List<StoredSet> sets, List<StoredColumn> colu
     return stored;
   }
 
-  private static void restoreShard(ShardCache shard, List<StoredSet> sets) {
+  private void restoreShard(ShardCache shard, List<StoredSet> sets) {
     TableCache table = shard.table;
     Map<String, DataFile> fileByPath =
         table.latest.findFiles(shard.shard.buckets(), TimeRange.ALL).stream()
@@ -142,8 +151,12 @@ record TableManifest(long tableId, List<StoredSet> sets, List<StoredColumn> colu
         table.clusterColumns.restoreColumn(part.origin.clusterColumn());
         part.structures.forEach(
             (name, block) -> table.blocks.restoreBlock(segment.blocks, name, block));
-        part.columns.forEach(
-            (name, block) -> table.blocks.restoreBlock(segment.blocks, name, block));
+        for (StoredColumn column : columns) {
+          StoredBlock block = part.columns.get(column.column.fieldId());
+          if (block != null && column.canRestoreBlock(block)) {
+            table.blocks.restoreBlock(segment.blocks, column.column.fieldId(), block);
+          }
+        }
       }
       shard.publishSets(List.of(set));
     }

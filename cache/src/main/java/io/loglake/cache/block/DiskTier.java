@@ -1,5 +1,6 @@
 package io.loglake.cache.block;
 
+import io.loglake.core.DiskTimeout;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
@@ -8,10 +9,16 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +27,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Stores blocks as files with unique names. The checksums are kept elsewhere, so no file that was
- * changed or rolled back is trusted. Thread-safe.
+ * changed or rolled back is trusted. A hung disk acts as one that refuses reads and writes.
+ * Thread-safe.
  */
 final class DiskTier {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskTier.class);
@@ -30,6 +38,13 @@ final class DiskTier {
 
   private final Path directory;
   private final Set<String> unclaimedFileNames = ConcurrentHashMap.newKeySet();
+
+  private final DiskTimeout disk = new DiskTimeout("cache-disk-", Duration.ofSeconds(5));
+
+  /** The files to delete when the disk responds again. */
+  private final Queue<String> pendingDeletions = new ConcurrentLinkedQueue<>();
+
+  private volatile long usableBytes;
 
   DiskTier(Path directory, Set<String> restorableFileNames) {
     this.directory = directory;
@@ -58,13 +73,33 @@ final class DiskTier {
     List.copyOf(unclaimedFileNames).stream().filter(this::claimFile).forEach(this::deleteFile);
   }
 
-  /** Returns the free space of the file system, or 0 if it cannot be read. */
+  /** Returns the free space that the file system last reported, or 0 if it cannot be read. */
   long getUsableBytes() {
-    return directory.toFile().getUsableSpace();
+    disk.tryRun(() -> usableBytes = directory.toFile().getUsableSpace());
+    return usableBytes;
   }
 
   /** Returns null if the disk refuses the write. */
   @Nullable StoredBlock writeBlock(Block block) {
+    if (!block.tryRetain()) {
+      return null;
+    }
+    AtomicReference<@Nullable StoredBlock> written = new AtomicReference<>();
+    Runnable discardWrite =
+        () -> {
+          block.release();
+          Optional.ofNullable(written.get())
+              .map(StoredBlock::fileName)
+              .ifPresent(pendingDeletions::add);
+        };
+    if (!disk.tryRun(() -> written.set(writeFile(block)), discardWrite)) {
+      return null;
+    }
+    block.release();
+    return written.get();
+  }
+
+  private @Nullable StoredBlock writeFile(Block block) {
     String fileName = UUID.randomUUID() + ".block";
     try (FileChannel channel =
         FileChannel.open(
@@ -79,21 +114,43 @@ final class DiskTier {
 
   /** Returns null if the file is missing or corrupt. */
   @Nullable Block readBlock(StoredBlock stored) {
-    Path path = directory.resolve(stored.fileName());
     Block block = new Block(stored.header(), stored.sectionOffsets());
-    try (FileChannel channel = FileChannel.open(path)) {
-      if (transferChunks(block, channel::read) == stored.checksum()) {
-        return block;
-      }
-      LOGGER.warn("Discarding a cache file with a checksum mismatch: path={}", path);
-    } catch (IOException exception) {
-      LOGGER.debug("Cannot read a cache file: path={}", path, exception);
+    AtomicBoolean isIntact = new AtomicBoolean();
+    if (!disk.tryRun(() -> isIntact.set(tryReadFile(stored, block)), block::release)) {
+      return null;
+    }
+    if (isIntact.get()) {
+      return block;
     }
     block.release();
     return null;
   }
 
+  private boolean tryReadFile(StoredBlock stored, Block block) {
+    Path path = directory.resolve(stored.fileName());
+    try (FileChannel channel = FileChannel.open(path)) {
+      if (transferChunks(block, channel::read) == stored.checksum()) {
+        return true;
+      }
+      LOGGER.warn("Discarding a cache file with a checksum mismatch: path={}", path);
+    } catch (IOException exception) {
+      LOGGER.debug("Cannot read a cache file: path={}", path, exception);
+    }
+    return false;
+  }
+
   void deleteFile(String fileName) {
+    if (!disk.tryRun(
+        () -> {
+          for (String name = fileName; name != null; name = pendingDeletions.poll()) {
+            unlinkFile(name);
+          }
+        })) {
+      pendingDeletions.add(fileName);
+    }
+  }
+
+  private void unlinkFile(String fileName) {
     try {
       Files.deleteIfExists(directory.resolve(fileName));
     } catch (IOException exception) {

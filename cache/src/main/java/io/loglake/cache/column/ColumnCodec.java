@@ -1,17 +1,16 @@
 package io.loglake.cache.column;
 
-import com.google.common.collect.Streams;
 import io.loglake.cache.block.Block;
+import io.loglake.cache.block.StoredBlock;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DictionaryVector;
-import io.loglake.core.vector.MapVector;
-import io.loglake.core.vector.Vectors;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /** Encodes one column of a table in the layout that suits each segment's values. Thread-safe. */
 public final class ColumnCodec {
@@ -39,12 +38,23 @@ public final class ColumnCodec {
     return List.of(dictionary, mapKeyDictionary);
   }
 
+  /** Returns whether {@code block} holds codes of one of {@link #listDictionaries}. */
+  public static boolean hasCodes(StoredBlock block, int dictionaryIndex) {
+    long[] header = block.header();
+    return switch ((int) header[0]) {
+      case FIXED -> dictionaryIndex == 0 && header[1] != 0;
+      case MAP -> header[dictionaryIndex == 0 ? 2 : 1] != 0;
+      default -> false;
+    };
+  }
+
   public ValueDictionary getDictionary() {
     return dictionary;
   }
 
   /**
-   * Encodes the values at the positions of {@code rows} in the concatenation of {@code parts}.
+   * Encodes the values at the distinct positions of {@code rows} in the concatenation of {@code
+   * parts}.
    *
    * @param rowCount the total size of {@code parts}, each of which is valid until the next is read
    */
@@ -59,12 +69,10 @@ public final class ColumnCodec {
     if (type.isLongBacked() || type.kind() == TypeKind.DOUBLE) {
       return NumberColumnEncoder.encodeNumbers(parts, rowCount, rows);
     }
-    ColumnVector values =
-        VectorParts.gather(
-            type, Streams.stream(parts).map(ColumnCodec::copyCodes).toList(), rows.listPositions());
-    return values instanceof MapVector maps
-        ? VariableColumn.encodeMaps(maps, mapKeyDictionary, dictionary)
-        : VariableColumn.encodeText(Vectors.flatten(values));
+    return type.kind() == TypeKind.MAP
+        ? VariableColumnEncoder.encodeMaps(
+            parts, rowCount, rows.listPositions(), mapKeyDictionary, dictionary)
+        : VariableColumnEncoder.encodeText(parts, rowCount, rows.listPositions());
   }
 
   /**
@@ -85,7 +93,11 @@ public final class ColumnCodec {
 
   /** Encodes one value per run: the values at {@code positions} of {@code values}. */
   public Block encodeRunValues(ColumnVector values, int[] positions) {
-    return encodeColumn(List.of(values), values.size(), RowMapping.ofSingleRows(positions));
+    // Several runs can have one key, and encodeColumn needs distinct positions.
+    return encodeColumn(
+        List.of(values.gather(positions, positions.length)),
+        positions.length,
+        RowMapping.ofSingleRows(IntStream.range(0, positions.length).toArray()));
   }
 
   /** Returns a view of a block of {@link #encodeRunValues}. */
@@ -121,12 +133,5 @@ public final class ColumnCodec {
       }
     }
     return rows;
-  }
-
-  private static ColumnVector copyCodes(ColumnVector part) {
-    return part instanceof DictionaryVector text
-        ? new DictionaryVector(
-            Arrays.copyOf(text.codes(), text.size()), text.dictionary(), text.size())
-        : part;
   }
 }

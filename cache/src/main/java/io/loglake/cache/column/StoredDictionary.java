@@ -42,9 +42,7 @@ public record StoredDictionary(long[] numbers, byte[] text, int[] textOffsets, b
         return false;
       }
     }
-    if (isFull) {
-      dictionary.markFull();
-    }
+
     return true;
   }
 }

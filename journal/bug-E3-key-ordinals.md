@@ -1,0 +1,14 @@
+# E3: one count of distinct keys ends every query node
+
+**Found by.** Independent model tester, query execution.
+
+**How it showed.** `count(DISTINCT device_id)` over 40 million bucket keys ended all 4 GiB nodes with `OutOfMemoryError`.
+
+**Cause.** `KeyOrdinals` grew without a reservation and was weighed only every 5 s, at a fixed size for each text key.
+
+**Fix.** All ordinals of a node reserve from a fifth of the heap, by each key's length. Past that, the kernel declines and the engine answers in
+bounded memory.
+
+**Test.** `GrowingDictionaryTest.countsKeysInTheEngineWhenTheirOrdinalsExceedTheHeapLimit`.
+
+**Cost.** A second hash probe for each new key. Scans whose keys exceed the limit run at the speed of the engine.
