@@ -84,7 +84,7 @@ public final class CoveringScan {
 
   /** Adds the collected rows to the groups. Without {@code countsKeys}, they need no sort. */
   public void countRows(Query query, KeyOrdinals ordinals, boolean countsKeys) {
-    prepareSlices(query, ordinals, countsKeys);
+    prepareSlices(query.groups.getGroupLimit(), ordinals, countsKeys);
     counter.countSlices(slices, ordinals.getLimit());
     slices.count = 0;
     slices.groupCount = 0;
@@ -98,9 +98,10 @@ public final class CoveringScan {
     for (int column = 0; column < valueLists.size(); column++) {
       slices.addValues(column, valueLists.get(column));
     }
-    prepareSlices(query, ordinals, true);
+    int groupLimit = query.groups.getGroupLimit();
+    prepareSlices(groupLimit, ordinals, true);
     IntArrayList rowOrdinals = new IntArrayList();
-    counter.drainKeyGroups(slices, valueLists, query.groups.getGroupLimit(), result, rowOrdinals);
+    counter.drainKeyGroups(slices, valueLists, groupLimit, result, rowOrdinals);
     slices.count = 0;
     slices.groupCount = 0;
     return rowOrdinals.toIntArray();
@@ -108,8 +109,9 @@ public final class CoveringScan {
 
   /** Moves the groups of {@link #countRows} to {@code result}. */
   public void drainGroups(Query query, GroupCounts result) {
-    counter.reserveGroups(query.groups.getGroupLimit());
-    counter.drainGroups(query.groups.getGroupLimit(), result);
+    int groupLimit = query.groups.getGroupLimit();
+    counter.reserveGroups(groupLimit);
+    counter.drainGroups(groupLimit, result);
   }
 
   /** Moves the collected values of one of the {@link Query#valueColumns} to {@code consumer}. */
@@ -134,8 +136,8 @@ public final class CoveringScan {
     return valueLists.get(column);
   }
 
-  private void prepareSlices(Query query, KeyOrdinals ordinals, boolean sortsByKey) {
-    counter.reserveGroups(query.groups.getGroupLimit());
+  private void prepareSlices(int groupLimit, KeyOrdinals ordinals, boolean sortsByKey) {
+    counter.reserveGroups(groupLimit);
     if (sortsByKey) {
       slices.sortByKey(ordinals.getLimit());
     }

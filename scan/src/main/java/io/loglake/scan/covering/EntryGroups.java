@@ -7,7 +7,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the groups of the rows of index entries. Groups are numbers below 65,536. */
 public interface EntryGroups {
-  /** Returns one more than the largest group of the segments bound so far. */
+  /**
+   * Returns one more than the largest group of the segments bound so far. Loads of other queries
+   * can raise it between any two calls.
+   */
   int getGroupLimit();
 
   /** Returns the group columns, none or one. May overwrite {@code groups}. */

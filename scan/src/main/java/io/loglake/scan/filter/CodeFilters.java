@@ -80,7 +80,11 @@ final class CodeFilters {
     if (knownCodes != null && knownCodes.codes.length == 1) {
       // A cached bitmap is enough, even if the column itself has been evicted.
       Block bitmap = reader.findBlock(new BitmapName(column.fieldId(), knownCodes.codes[0]));
-      if (bitmap != null) {
+      // Another query may have loaded the segment since knownCodes was computed. All its values
+      // have
+      // codes once it has a bitmap, so the codes that are computed now are complete.
+      CodeSet currentCodes = bitmap == null ? null : codeSupplier.get();
+      if (bitmap != null && currentCodes != null && currentCodes.codes.length == 1) {
         return new BitmapFilter(bitmap, reader.getRuns());
       }
     }

@@ -1,0 +1,245 @@
+package io.loglake.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.loglake.cache.ReadContext;
+import io.loglake.cache.SegmentReader;
+import io.loglake.cache.TableCache;
+import io.loglake.core.storage.ObjectStore.ReadPriority;
+import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.Column;
+import io.loglake.core.table.Shard;
+import io.loglake.core.table.TableChange;
+import io.loglake.core.table.TableSchema;
+import io.loglake.core.table.TimeRange;
+import io.loglake.core.type.DataType;
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.Vectors;
+import io.loglake.engine.SimpleQueryContext;
+import io.loglake.engine.plan.PlanNode;
+import io.loglake.scan.covering.CoveringIndex;
+import io.loglake.scan.covering.CoveringScan;
+import io.loglake.scan.covering.EntryGroups;
+import io.loglake.scan.covering.GroupCounts;
+import io.loglake.scan.filter.Bitmaps;
+import io.loglake.scan.filter.Condition;
+import io.loglake.scan.filter.RowFilter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Dictionaries and key ordinals are shared by all queries of a node, and grow during a scan. */
+class GrowingDictionaryTest {
+  private static final Shard SHARD = Shard.of(BucketRange.ALL);
+  private static final Column KIND = new Column(16, "kind", DataType.VARCHAR, true);
+  private static final TableSchema SCHEMA =
+      new TableSchema(
+          Stream.concat(
+                  Stream.of(
+                      new Column(10, "user_id", DataType.VARCHAR, true),
+                      new Column(13, "event_time", DataType.TIMESTAMP, true),
+                      KIND),
+                  Column.HIDDEN_COLUMNS.stream())
+              .toList(),
+          10,
+          13,
+          List.of());
+
+  private final Plans plans = new Plans(SCHEMA);
+  private TestTable table;
+
+  @BeforeEach
+  void createTable(@TempDir Path directory) {
+    table = new TestTable(SCHEMA, directory, Map.of());
+  }
+
+  @AfterEach
+  void closeTable() {
+    table.close();
+  }
+
+  @Test
+  void matchesAValueThatGetsItsCodeWhileTheConditionBinds() {
+    appendRows(1, _ -> "user", _ -> "a");
+    execute(countRows("a"));
+    appendRows(3000, _ -> "user", row -> List.of("a", "m", "z").get(row % 3));
+    table.commitChange(
+        TableChange.Operation.ALTER, List.of(), List.of(table.getSnapshot().files().getFirst()));
+    TableCache cache = table.service.getCache().getTable(table.getSnapshot());
+    Condition condition =
+        new Condition(
+            cache, SCHEMA.columns(), plans.compare("kind", "in", "a", "m"), true, _ -> false);
+    ReadContext context = runAtFirstMiss(() -> execute(countRows("a")));
+
+    try (SegmentReader reader =
+        cache
+            .getView(table.getSnapshot(), SHARD)
+            .openReaders(List.of(KIND), TimeRange.ALL, context)
+            .getFirst()) {
+      RowFilter filter = condition.bind(reader, new SimpleQueryContext());
+
+      int matchCount = 0;
+      for (int run = 0; run < reader.getRuns().getRunCount(); run++) {
+        for (int offset = 0, length = reader.getRuns().getLength(run);
+            offset < length;
+            offset += Long.SIZE) {
+          matchCount +=
+              Long.bitCount(filter.matchRows(run, offset) & Bitmaps.getLowBits(length - offset));
+        }
+      }
+      assertThat(matchCount).isEqualTo(2000);
+    }
+  }
+
+  @Test
+  void drainsGroupsWhileTheirLimitGrows() {
+    EntryGroups groups =
+        new EntryGroups() {
+          private int groupLimit = 1;
+
+          @Override
+          public int getGroupLimit() {
+            groupLimit *= 4;
+            return groupLimit;
+          }
+
+          @Override
+          public List<ColumnVector> decodeGroups(int[] groupIds) {
+            throw new UnsupportedOperationException();
+          }
+
+          @Override
+          public Reader bind(CoveringIndex index) {
+            throw new UnsupportedOperationException();
+          }
+        };
+    GroupCounts result = new GroupCounts();
+
+    new CoveringScan()
+        .drainGroups(new CoveringScan.Query(TimeRange.ALL, groups, List.of()), result);
+
+    assertThat(result.getCount()).isZero();
+  }
+
+  @Test
+  void countsKeysInTheEngineWhenTheirOrdinalsExceedTheHeapLimit() {
+    appendRows(100_000, row -> "device-" + row, _ -> "a");
+    PlanNode plan =
+        Plans.aggregate(
+            plans.scan(List.of()),
+            List.of(),
+            List.of(new Plans.Measure("count", true, List.of(plans.column("user_id")), null)));
+    assertThat(hasKernel(plan)).isTrue();
+
+    table.heapBytes = 20 << 20;
+    table.restartService();
+
+    assertThat(hasKernel(plan)).isFalse();
+    assertThat(execute(plan)).containsExactly(List.of(100_000L));
+  }
+
+  @Test
+  void startsAFullDictionaryEmptyAfterARestart() {
+    PlanNode plan = countRows("kind-7");
+    for (int rowCount : new int[] {10, 70_000}) {
+      table.commitChange(
+          TableChange.Operation.APPEND,
+          List.of(
+              table.writeFile(1, List.of(createRows(rowCount, _ -> "user", row -> "kind-" + row)))),
+          List.of());
+      table.service.getCache().setOwnedShards(table.getSnapshot(), List.of(SHARD), List.of());
+      for (int round = 0; round < 12; round++) {
+        execute(plan);
+        table.runMaintenance();
+      }
+    }
+    assertThat(isDictionaryFull()).isTrue();
+
+    table.restartService();
+
+    assertThat(isDictionaryFull()).isFalse();
+    assertThat(execute(plan)).containsExactly(List.of(2L));
+  }
+
+  private boolean isDictionaryFull() {
+    return table
+        .service
+        .getCache()
+        .getTable(table.getSnapshot())
+        .getCodec(KIND)
+        .getDictionary()
+        .isFull();
+  }
+
+  private boolean hasKernel(PlanNode plan) {
+    return table
+            .service
+            .createSource(table.getSnapshot(), List.of(SHARD), new SimpleQueryContext())
+            .tryOpen(plan)
+        != null;
+  }
+
+  private PlanNode countRows(String kind) {
+    return Plans.aggregate(
+        plans.scan(List.of(plans.compare("kind", "=", kind))),
+        List.of(),
+        List.of(Plans.Measure.of("count")));
+  }
+
+  @CanIgnoreReturnValue
+  private List<List<Object>> execute(PlanNode plan) {
+    return table.execute(plan, table.getSnapshot(), List.of(SHARD));
+  }
+
+  private void appendRows(int rowCount, IntFunction<String> getKey, IntFunction<String> getKind) {
+    table.appendRows(createRows(rowCount, getKey, getKind));
+  }
+
+  private static Batch createRows(
+      int rowCount, IntFunction<String> getKey, IntFunction<String> getKind) {
+    return Vectors.createBatch(
+        SCHEMA.columns().stream().map(Column::type).toList(),
+        IntStream.range(0, rowCount)
+            .mapToObj(
+                row ->
+                    List.<Object>of(
+                        getKey.apply(row), (long) row, getKind.apply(row), 0L, (long) row, 0L))
+            .toList());
+  }
+
+  /** A reader asks for the priority between a miss in memory and its next look at the cache. */
+  private static ReadContext runAtFirstMiss(Runnable action) {
+    AtomicBoolean hasRun = new AtomicBoolean();
+    return new ReadContext() {
+      @Override
+      public ReadPriority getPriority() {
+        if (!hasRun.getAndSet(true)) {
+          action.run();
+        }
+        return ReadPriority.SCAN;
+      }
+
+      @Override
+      public <T> T await(CompletableFuture<T> future) {
+        return future.join();
+      }
+
+      @Override
+      public void recordHit() {}
+
+      @Override
+      public void recordMiss(long remoteBytes) {}
+    };
+  }
+}
