@@ -3,6 +3,7 @@ package io.loglake.core;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,9 @@ public class LogLakeException extends RuntimeException {
           new LogLakeException(ErrorCode.QUERY_CANCELED, "Operation was canceled", failure);
       case TimeoutException _ ->
           new LogLakeException(ErrorCode.UNAVAILABLE, "Operation timed out", failure);
+      case RejectedExecutionException _ ->
+          new LogLakeException(
+              ErrorCode.UNAVAILABLE, "The node is shutting down or has no free thread", failure);
       default -> new LogLakeException(ErrorCode.INTERNAL_ERROR, failure.toString(), failure);
     };
   }

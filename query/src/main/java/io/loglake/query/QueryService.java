@@ -2,6 +2,7 @@ package io.loglake.query;
 
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.core.BackgroundThreads;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
@@ -117,6 +118,7 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
             catalog, layouts, router, combiners, rpc, memory, node.settings().get(MAX_CONCURRENCY));
     combiner = coordinator.createCombiner(worker);
     server.registerHandler(Protocol.RUN_GROUP_TASK, combiner::runGroupTask);
+    server.registerHandler(Protocol.FIND_RUNNING_QUERIES, coordinator::findRunningQueries);
     node.meterRegistry()
         .gauge("loglake.query.running", coordinator, Coordinator::getRunningQueryCount);
     node.meterRegistry().gauge("loglake.query.memory.bytes", memory, MemoryPool::getReservedBytes);
@@ -194,13 +196,15 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
   private void schedule(Runnable action, Duration interval) {
     var _ =
         timers.scheduleWithFixedDelay(
-            () -> {
-              try {
-                action.run();
-              } catch (RuntimeException failure) {
-                LOG.warn("Query maintenance failed and will be retried: {}", failure.toString());
-              }
-            },
+            BackgroundThreads.reportFailures(
+                () -> {
+                  try {
+                    action.run();
+                  } catch (RuntimeException failure) {
+                    LOG.warn(
+                        "Query maintenance failed and will be retried: {}", failure.toString());
+                  }
+                }),
             0,
             interval.toMillis(),
             TimeUnit.MILLISECONDS);

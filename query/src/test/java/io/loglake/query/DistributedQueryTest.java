@@ -69,8 +69,8 @@ class DistributedQueryTest {
     treeCluster.close();
   }
 
-  private static TestCluster createCluster(
-      Path directory, int nodeCount, Map<String, String> settings) throws InterruptedException {
+  static TestCluster createCluster(Path directory, int nodeCount, Map<String, String> settings)
+      throws InterruptedException {
     TestCluster result = new TestCluster();
     EventGenerator generator = new EventGenerator(3, 1000, 5000, true, 0);
     for (String table : List.of("events", "recent", "empty")) {
@@ -326,7 +326,7 @@ class DistributedQueryTest {
   }
 
   @CanIgnoreReturnValue
-  private static List<String> assertMatchesReference(TestCluster target, String sql) {
+  static List<String> assertMatchesReference(TestCluster target, String sql) {
     List<String> expectedRows = TestCluster.runStatement(target.openReferenceSession(), sql);
     assertThat(expectedRows).isNotEmpty();
     assertThat(TestCluster.runStatement(target.openSession(), sql)).isEqualTo(expectedRows);

@@ -1,8 +1,11 @@
 package io.loglake.query;
 
+import com.google.common.reflect.Reflection;
+import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.Checkpoint;
 import io.loglake.catalog.LocalCatalog;
+import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeContext;
@@ -34,6 +37,7 @@ import io.loglake.sql.SqlService;
 import io.loglake.sql.SqlSession;
 import io.loglake.workload.EventSchema;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.util.ArrayList;
@@ -45,6 +49,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -56,11 +62,16 @@ final class TestCluster implements AutoCloseable {
   final List<SimpleMeterRegistry> registries = new ArrayList<>();
   private final ObjectStore store = new MemoryObjectStore();
   private final NettyRpcClient rpc = new NettyRpcClient(RpcOptions.create("secret"));
-  private final List<QueryService> services = new ArrayList<>();
+  final List<QueryService> services = new ArrayList<>();
   private final Map<Long, List<Batch>> batchesByTable = new HashMap<>();
 
   /** Runs before each call between nodes, with the address and the method. */
   volatile BiConsumer<String, RpcMethod> callObserver = (_, _) -> {};
+
+  volatile BiPredicate<String, RpcMethod> isCallDropped = (_, _) -> false;
+
+  /** Runs before a node opens a snapshot, with the id of the node. */
+  volatile Consumer<String> snapshotObserver = _ -> {};
 
   private final Set<NettyRpcServer> stoppedServers = ConcurrentHashMap.newKeySet();
   private volatile Predicate<RpcMethod> isFatalCall = _ -> false;
@@ -74,7 +85,10 @@ final class TestCluster implements AutoCloseable {
     RpcClient observedRpc =
         (address, method, request, timeout) -> {
           callObserver.accept(address, method);
-          return rpc.call(address, method, request, timeout);
+          return isCallDropped.test(address, method)
+              ? CompletableFuture.failedFuture(
+                  new LogLakeException(ErrorCode.UNAVAILABLE, "unreachable"))
+              : rpc.call(address, method, request, timeout);
         };
     for (int index = 0; index < nodeCount; index++) {
       String nodeId = "query-" + index;
@@ -91,11 +105,27 @@ final class TestCluster implements AutoCloseable {
       services.add(
           QueryService.start(
               node,
-              catalog.createClient(nodeId),
+              createObservedCatalog(nodeId),
               store,
               createStoppableServer(servers.get(index)),
               observedRpc));
     }
+  }
+
+  private Catalog createObservedCatalog(String nodeId) {
+    Catalog client = catalog.createClient(nodeId);
+    return Reflection.newProxy(
+        Catalog.class,
+        (_, method, arguments) -> {
+          if (method.getName().equals("openSnapshot")) {
+            snapshotObserver.accept(nodeId);
+          }
+          try {
+            return method.invoke(client, arguments);
+          } catch (InvocationTargetException failure) {
+            throw failure.getCause();
+          }
+        });
   }
 
   void appendFile(String tableName, Batch rows) {

@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.ErrorCode;
+import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.engine.PlanExecutor;
 import io.loglake.query.layout.LayoutService;
@@ -11,13 +12,18 @@ import io.loglake.query.plan.Fragmenter;
 import io.loglake.query.plan.StageEvaluator;
 import io.loglake.query.plan.StagePrinter;
 import io.loglake.query.worker.MemoryPool;
+import io.loglake.query.worker.Protocol;
 import io.loglake.query.worker.Worker;
 import io.loglake.rpc.RpcClient;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Collectors;
 
 /** Admits and runs the queries of this node's clients. */
 public final class Coordinator implements PlanExecutor {
@@ -40,7 +46,8 @@ public final class Coordinator implements PlanExecutor {
       RpcClient rpc,
       MemoryPool memory,
       Executor threads,
-      Semaphore hedgePermits) {}
+      Semaphore hedgePermits,
+      Set<String> runningAttemptIds) {}
 
   public Coordinator(
       Catalog catalog,
@@ -59,7 +66,8 @@ public final class Coordinator implements PlanExecutor {
             rpc,
             memory,
             Executors.newVirtualThreadPerTaskExecutor(),
-            new Semaphore(MAX_CONCURRENT_HEDGE_COUNT));
+            new Semaphore(MAX_CONCURRENT_HEDGE_COUNT),
+            ConcurrentHashMap.newKeySet());
     this.maxQueryCount = maxQueryCount;
     scanPermits = new Semaphore(maxQueryCount, true);
     lookupPermits = new Semaphore(maxQueryCount, true);
@@ -68,6 +76,17 @@ public final class Coordinator implements PlanExecutor {
   /** Returns the combiner of this node, which shares this coordinator's view of the workers. */
   public Combiner createCombiner(Worker localWorker) {
     return new Combiner(services, localWorker);
+  }
+
+  /** Handles {@link Protocol#FIND_RUNNING_QUERIES}. */
+  public CompletableFuture<byte[]> findRunningQueries(byte[] message) {
+    Set<String> queryIds = Json.decode(message, Protocol.QueryIds.class).queryIds();
+    return CompletableFuture.completedFuture(
+        Json.encode(
+            new Protocol.QueryIds(
+                queryIds.stream()
+                    .filter(services.runningAttemptIds()::contains)
+                    .collect(Collectors.toSet()))));
   }
 
   public int getRunningQueryCount() {

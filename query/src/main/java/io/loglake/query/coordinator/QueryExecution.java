@@ -12,6 +12,7 @@ import io.loglake.query.plan.Fragmenter;
 import io.loglake.query.plan.Stage;
 import io.loglake.query.worker.ConcatenatedStream;
 import io.loglake.query.worker.Protocol;
+import io.loglake.query.worker.QueryAccount;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,12 +22,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One query on its coordinator. If a worker takes an intermediate result with it before the first
- * row is returned, the query starts again on the same snapshot.
+ * row is returned, the query starts again on the same snapshot. It frees its rows, memory and
+ * permit as soon as it ends, fails or is canceled, even if the client never closes it.
  */
 final class QueryExecution implements PlanExecutor.Execution {
   private static final int MAX_ATTEMPT_COUNT = 3;
@@ -40,6 +43,11 @@ final class QueryExecution implements PlanExecutor.Execution {
    */
   private static final long WITHHELD_BYTES = 16 << 20;
 
+  /** Shared, because a stack trace per closed query is measurable. */
+  @SuppressWarnings("StaticAssignmentOfThrowable")
+  private static final LogLakeException CLOSED =
+      new LogLakeException(ErrorCode.QUERY_CANCELED, "Query was closed");
+
   private final PlanExecutor.Request request;
   private final Coordinator.Services services;
   private final Executor stageThreads;
@@ -48,10 +56,17 @@ final class QueryExecution implements PlanExecutor.Execution {
   private final long startNanos = System.nanoTime();
   private final CompletableFuture<LogLakeException> cancellation = new CompletableFuture<>();
   private final CompletableFuture<Boolean> hasTimedOut = new CompletableFuture<>();
-  private final List<StageRunner> attempts = new CopyOnWriteArrayList<>();
+  private final List<QueryAccount> attemptAccounts = new CopyOnWriteArrayList<>();
   private final Map<Long, ShardLayout> layoutByTable = new ConcurrentHashMap<>();
-  private final AtomicBoolean isClosed = new AtomicBoolean();
+  private volatile Supplier<Protocol.TaskTime> slowestTask = () -> TaskSender.NO_TASK;
+
+  /** Guards the following fields. The reader holds it for all of {@link #readBatch}. */
+  private final ReentrantLock readLock = new ReentrantLock();
+
+  private @Nullable StageRunner currentAttempt;
   private @Nullable BatchStream rows;
+  private boolean isExhausted;
+  private boolean isReleased;
 
   QueryExecution(
       PlanExecutor.Request request,
@@ -78,25 +93,51 @@ final class QueryExecution implements PlanExecutor.Execution {
                             "canceling statement due to statement timeout"));
                   }
                 });
+    var _ = cancellation.thenRun(this::releaseUnlessReading);
   }
 
   @Override
   public @Nullable Batch readBatch() {
+    readLock.lock();
+    try {
+      Batch batch = isExhausted ? null : readNextBatch();
+      if (batch == null) {
+        isExhausted = true;
+        releaseResources();
+      }
+      return batch;
+    } catch (RuntimeException failure) {
+      cancel(LogLakeException.from(failure));
+      throw failure;
+    } finally {
+      readLock.unlock();
+      if (cancellation.isDone()) {
+        releaseUnlessReading();
+      }
+    }
+  }
+
+  private @Nullable Batch readNextBatch() {
+    if (cancellation.isDone()) {
+      throw cancellation.join();
+    }
     while (rows == null) {
       StageRunner attempt = new StageRunner(this, services);
-      attempts.add(attempt);
+      currentAttempt = attempt;
+      slowestTask = attempt::getSlowestTask;
+      attemptAccounts.add(attempt.getAccount());
       var _ = cancellation.thenAccept(attempt.getAccount()::cancel);
       try {
         rows = startAttempt(attempt);
       } catch (LogLakeException failure) {
         attempt.close();
         if (failure.getErrorCode() != ErrorCode.UNAVAILABLE
-            || attempts.size() == MAX_ATTEMPT_COUNT) {
+            || attemptAccounts.size() == MAX_ATTEMPT_COUNT) {
           throw failure;
         }
       }
     }
-    attempts.getLast().getAccount().checkCanceled();
+    attemptAccounts.getLast().checkCanceled();
     return rows.readBatch();
   }
 
@@ -111,6 +152,15 @@ final class QueryExecution implements PlanExecutor.Execution {
               shards -> !getLayout(shards.getTableId()).selectEntries(shards).isEmpty());
     }
     BatchStream stream = attempt.openLocally(root);
+    try {
+      return withholdRows(stream, attempt.getAccount());
+    } catch (RuntimeException failure) {
+      stream.close();
+      throw failure;
+    }
+  }
+
+  private static BatchStream withholdRows(BatchStream stream, QueryAccount account) {
     List<Batch> withheldBatches = new ArrayList<>();
     for (long sizeBytes = 0; sizeBytes < WITHHELD_BYTES; ) {
       Batch batch = stream.readBatch();
@@ -118,7 +168,7 @@ final class QueryExecution implements PlanExecutor.Execution {
         stream.close();
         return BatchStream.of(withheldBatches);
       }
-      attempt.getAccount().reserveMemory(batch.getSizeBytes());
+      account.reserveMemory(batch.getSizeBytes());
       sizeBytes += 1 + batch.getSizeBytes();
       withheldBatches.add(batch);
     }
@@ -153,8 +203,7 @@ final class QueryExecution implements PlanExecutor.Execution {
 
   @Override
   public String describeSlowestTask() {
-    Protocol.TaskTime task =
-        attempts.isEmpty() ? TaskSender.NO_TASK : attempts.getLast().getSlowestTask();
+    Protocol.TaskTime task = slowestTask.get();
     return "%s, %.1f ms".formatted(task.nodeId(), task.durationNanos() / 1e6);
   }
 
@@ -165,20 +214,41 @@ final class QueryExecution implements PlanExecutor.Execution {
 
   @Override
   public long getCount(QueryContext.Counter counter) {
-    return attempts.stream().mapToLong(attempt -> attempt.getAccount().getCount(counter)).sum();
+    return attemptAccounts.stream().mapToLong(account -> account.getCount(counter)).sum();
   }
 
   @Override
   public void close() {
-    if (!isClosed.getAndSet(true)) {
-      if (!attempts.isEmpty()) {
-        attempts.getLast().close();
+    cancel(CLOSED);
+  }
+
+  /** A reader that is running releases the resources itself when it returns. */
+  private void releaseUnlessReading() {
+    if (!readLock.isHeldByCurrentThread() && readLock.tryLock()) {
+      try {
+        releaseResources();
+      } finally {
+        readLock.unlock();
       }
-      hasTimedOut.complete(false);
-      onClose.run();
-      if (rows != null) {
-        rows.close();
-      }
+    }
+  }
+
+  private void releaseResources() {
+    if (isReleased) {
+      return;
+    }
+    isReleased = true;
+    Protocol.TaskTime task = slowestTask.get();
+    slowestTask = () -> task;
+    if (currentAttempt != null) {
+      currentAttempt.close();
+      currentAttempt = null;
+    }
+    hasTimedOut.complete(false);
+    onClose.run();
+    if (rows != null) {
+      rows.close();
+      rows = null;
     }
   }
 }

@@ -64,6 +64,7 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
     account = new QueryAccount(services.memory());
     attemptId = Long.toHexString(ThreadLocalRandom.current().nextLong());
     sender = new TaskSender(services, account);
+    services.runningAttemptIds().add(attemptId);
   }
 
   /** Creates a runner in the attempt of {@code parent} that has the results of some stages. */
@@ -127,7 +128,11 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
       streams.add(
           () ->
               new OutputReader(
-                  services.rpc(), location, null, query.getRemainingTimeout(), account));
+                  services.router()::callWorker,
+                  location,
+                  null,
+                  query.getRemainingTimeout(),
+                  account));
     }
     return new ConcatenatedStream(streams, MAX_PARALLEL_FETCH_COUNT);
   }
@@ -190,7 +195,9 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
         CandidateGroups.trySelect(top, source -> awaitResults(List.of(source)), account);
     if (candidates != null) {
       List<TaskResult> results =
-          new StageRunner(this, candidates.fetchRows(services.rpc(), query.getRemainingTimeout()))
+          new StageRunner(
+                  this,
+                  candidates.fetchRows(services.router()::callWorker, query.getRemainingTimeout()))
               .runLocally(stage);
       if (candidates.isFinal(TaskResult.listRows(results))) {
         return results;
@@ -327,6 +334,7 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
 
   @Override
   public void close() {
+    services.runningAttemptIds().remove(attemptId);
     account.close();
     sender.releaseOutputs(attemptId);
   }

@@ -36,6 +36,9 @@ final class TaskGroup<U> {
 
   private static final int HEDGE_DELAY_FACTOR = 5;
 
+  /** Stands in for the median duration in a stage that has only one task. */
+  private static final long SINGLE_TASK_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   /** How the units of a stage are routed and run. */
   interface Transport<U> {
     /** Returns null if every node is excluded. */
@@ -79,7 +82,8 @@ final class TaskGroup<U> {
     while (!Futures.awaitCompletion(results, Duration.ofMillis(HEDGE_CHECK_MILLIS))) {
       long[] durations =
           assignments.stream().mapToLong(assignment -> assignment.durationNanos).sorted().toArray();
-      long medianNanos = durations[(durations.length - 1) / 2];
+      long medianNanos =
+          durations.length == 1 ? SINGLE_TASK_NANOS : durations[(durations.length - 1) / 2];
       long elapsedNanos = System.nanoTime() - startNanos;
       if (elapsedNanos > MIN_HEDGE_DELAY_NANOS && elapsedNanos / HEDGE_DELAY_FACTOR > medianNanos) {
         assignments.forEach(Assignment::tryHedge);

@@ -31,7 +31,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BinaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -219,11 +218,7 @@ final class TaskSender {
       NodeInfo combiner, Template template, CombinerRouter.Group group, int inlineBytes) {
     long startNanos = System.nanoTime();
     TaskRequest request = template.createRequest(List.of(), inlineBytes);
-    Set<String> suspectedNodeIds =
-        group.members().stream()
-            .map(NodeInfo::nodeId)
-            .filter(services.router()::isSuspected)
-            .collect(Collectors.toSet());
+    Set<String> suspectedNodeIds = services.router().listSuspectedNodeIds();
     byte[] header =
         FrameCompression.compress(
             Json.encode(new Protocol.GroupTaskRequest(request, group.entries(), suspectedNodeIds)));

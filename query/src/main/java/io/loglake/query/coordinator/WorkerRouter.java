@@ -2,7 +2,9 @@ package io.loglake.query.coordinator;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.Membership;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.query.layout.LayoutService;
@@ -11,6 +13,7 @@ import io.loglake.query.worker.Protocol;
 import io.loglake.query.worker.Worker;
 import io.loglake.query.worker.WorkerLoad;
 import io.loglake.rpc.RpcClient;
+import io.loglake.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -130,12 +133,36 @@ public final class WorkerRouter {
         .getNow(false);
   }
 
+  /** Calls the worker at {@code address}, and avoids it for a while if it is unreachable. */
+  CompletableFuture<byte[]> callWorker(
+      String address, RpcMethod method, byte[] request, Duration timeout) {
+    CompletableFuture<byte[]> call = rpc.call(address, method, request, timeout);
+    CompletableFuture<byte[]> result =
+        call.whenComplete(
+            (_, failure) -> {
+              if (failure != null
+                  && LogLakeException.from(failure).getErrorCode() == ErrorCode.UNAVAILABLE) {
+                getWorkers().values().stream()
+                    .filter(worker -> worker.rpcAddress().equals(address))
+                    .forEach(this::recordFailure);
+              }
+            });
+    var _ = result.whenComplete((_, _) -> call.cancel(false));
+    return result;
+  }
+
+  Set<String> listSuspectedNodeIds() {
+    return failureNanosByNode.keySet().stream()
+        .filter(this::isSuspected)
+        .collect(Collectors.toSet());
+  }
+
   void recordFailure(NodeInfo worker) {
     failureNanosByNode.put(worker.nodeId(), System.nanoTime());
   }
 
   /** Returns whether a call to the node has failed lately. */
-  boolean isSuspected(String nodeId) {
+  private boolean isSuspected(String nodeId) {
     Long failureNanos = failureNanosByNode.get(nodeId);
     return failureNanos != null && System.nanoTime() - failureNanos <= SUSPICION_NANOS;
   }

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -55,6 +56,9 @@ public final class LayoutService {
   private Map<Long, List<Integer>> fieldIdsInUseByTable = Map.of();
   private final long startNanos = System.nanoTime();
   private long measurementStartNanos = System.nanoTime();
+
+  /** A worker that missed a report would seem idle, so such a measurement moves no shard. */
+  private boolean isReportMissing;
 
   public LayoutService(NodeContext node, Catalog catalog, RpcClient rpc) {
     this.node = node;
@@ -123,7 +127,9 @@ public final class LayoutService {
                   .planLayout(
                       current.layout,
                       current.layout.isInUse() || !load.isEmpty(),
-                      load.values().stream().mapToLong(Long::longValue).sum() < minBusyNanos
+                      isReportMissing
+                              || load.values().stream().mapToLong(Long::longValue).sum()
+                                  < minBusyNanos
                           ? Map.of()
                           : load);
           if (!next.equals(current.layout)) {
@@ -145,6 +151,7 @@ public final class LayoutService {
     }
     if (isMeasurementComplete) {
       loadByTable.clear();
+      isReportMissing = false;
 
       measurementStartNanos = nowNanos;
     }
@@ -153,7 +160,7 @@ public final class LayoutService {
   private void collectLoad(List<NodeInfo> workers) {
     warmingNodeIds.clear();
     byte[] request = Json.encode(new Protocol.LoadRequest(fieldIdsInUseByTable));
-    List<CompletableFuture<Protocol.LoadReport>> reports =
+    List<CompletableFuture<Optional<Protocol.LoadReport>>> reports =
         workers.stream()
             .map(
                 worker ->
@@ -161,17 +168,21 @@ public final class LayoutService {
                         .handle(
                             (reply, failure) ->
                                 failure == null
-                                    ? Json.decode(reply, Protocol.LoadReport.class)
-                                    : new Protocol.LoadReport(Map.of(), true, Map.of())))
+                                    ? Optional.of(Json.decode(reply, Protocol.LoadReport.class))
+                                    : Optional.<Protocol.LoadReport>empty()))
             .toList();
-    fieldIdsInUseByTable = findCommonColumns(reports.stream().map(Futures::await).toList());
+    fieldIdsInUseByTable =
+        findCommonColumns(reports.stream().map(Futures::await).flatMap(Optional::stream).toList());
     for (int index = 0; index < workers.size(); index++) {
       String nodeId = workers.get(index).nodeId();
-      if (!Futures.await(reports.get(index)).isWarm()) {
+      Optional<Protocol.LoadReport> report = Futures.await(reports.get(index));
+      isReportMissing |= report.isEmpty();
+      if (report.filter(Protocol.LoadReport::isWarm).isEmpty()) {
         warmingNodeIds.add(nodeId);
       }
-      Futures.await(reports.get(index))
-          .busyNanosByTable()
+      report
+          .map(Protocol.LoadReport::busyNanosByTable)
+          .orElse(Map.of())
           .forEach(
               (tableId, nanos) ->
                   loadByTable

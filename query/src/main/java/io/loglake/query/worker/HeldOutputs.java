@@ -1,6 +1,7 @@
 package io.loglake.query.worker;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Sets;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.Json;
@@ -20,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,7 +30,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -36,7 +37,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The task outputs that are too large for a reply, until their query is released. Thread-safe. */
 public final class HeldOutputs {
-  private static final long MAX_IDLE_NANOS = TimeUnit.MINUTES.toNanos(10);
+  /** How long an output is idle before its coordinator is asked whether the query still runs. */
+  private static final Duration CONFIRMATION_INTERVAL = Duration.ofSeconds(5);
+
+  /** An output is dropped after this long with neither a read nor a confirmation. */
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofMinutes(1);
+
   private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(30);
 
   /** An output larger than this many times its inline limit is not encoded just to measure it. */
@@ -51,6 +57,8 @@ public final class HeldOutputs {
   private final RpcClient rpc;
   private final Map<String, HeldOutput> outputs = new ConcurrentHashMap<>();
 
+  private final Set<String> coordinatorIdsInCall = ConcurrentHashMap.newKeySet();
+
   /** A release can arrive before its task, because they may come through different combiners. */
   private final Set<String> releasedQueryIds =
       Collections.newSetFromMap(
@@ -64,7 +72,11 @@ public final class HeldOutputs {
   private final Semaphore encodingPermits;
 
   private record HeldOutput(
-      TaskRequest request, QueryAccount account, OutputBuffer buffer, AtomicLong lastAccessNanos) {}
+      TaskRequest request, QueryAccount account, OutputBuffer buffer, AtomicLong lastAccessNanos) {
+    boolean isIdleFor(Duration duration) {
+      return System.nanoTime() - lastAccessNanos.get() > duration.toNanos();
+    }
+  }
 
   /** Serves the outputs on {@code threads}, so that no request waits behind a scan. */
   HeldOutputs(
@@ -98,7 +110,7 @@ public final class HeldOutputs {
   }
 
   /**
-   * Sends {@code request} without waiting. A node that misses it drops the outputs after a timeout.
+   * Sends {@code request} without waiting. A node that misses it uses {@link #releaseAbandoned}.
    */
   public static void sendRelease(RpcClient rpc, String address, Protocol.ReleaseRequest request) {
     var _ =
@@ -169,25 +181,50 @@ public final class HeldOutputs {
         NO_ROWS, List.of(new OutputLocation(address, outputId, sizeBytes)), bounds);
   }
 
-  /**
-   * Drops the outputs that no coordinator will release: its node is down or its query has timed
-   * out.
-   */
+  /** Drops the outputs whose coordinator is down, is unreachable or no longer runs their query. */
   public void releaseAbandoned() {
-    Set<String> downNodeIds =
-        outputs.isEmpty()
-            ? Set.of()
-            : membership.getNodes().stream()
-                .filter(node -> node.state() == NodeInfo.State.DOWN)
-                .map(NodeInfo::nodeId)
-                .collect(Collectors.toSet());
+    if (outputs.isEmpty()) {
+      return;
+    }
+    Map<String, Set<String>> idleQueryIdsByCoordinator =
+        outputs.values().stream()
+            .filter(held -> held.isIdleFor(CONFIRMATION_INTERVAL))
+            .collect(
+                Collectors.groupingBy(
+                    held -> held.request.coordinatorId(),
+                    Collectors.mapping(held -> held.request.queryId(), Collectors.toSet())));
+    Set<String> downNodeIds = new HashSet<>();
+    for (NodeInfo node : membership.getNodes()) {
+      Set<String> queryIds = idleQueryIdsByCoordinator.get(node.nodeId());
+      if (node.state() == NodeInfo.State.DOWN) {
+        downNodeIds.add(node.nodeId());
+      } else if (queryIds != null && coordinatorIdsInCall.add(node.nodeId())) {
+        confirmQueries(node, queryIds);
+      }
+    }
     releaseOutputs(
         held ->
             downNodeIds.contains(held.request.coordinatorId())
-                || System.nanoTime() - held.lastAccessNanos.get()
-                    > Math.min(
-                        MAX_IDLE_NANOS,
-                        TimeUnit.MILLISECONDS.toNanos(held.request.timeoutMillis())));
+                || held.isIdleFor(CONFIRMATION_TIMEOUT));
+  }
+
+  private void confirmQueries(NodeInfo coordinator, Set<String> queryIds) {
+    var _ =
+        rpc.call(
+                coordinator.rpcAddress(),
+                Protocol.FIND_RUNNING_QUERIES,
+                Json.encode(new Protocol.QueryIds(queryIds)),
+                CONFIRMATION_INTERVAL)
+            .thenAccept(
+                reply -> {
+                  Set<String> runningIds = Json.decode(reply, Protocol.QueryIds.class).queryIds();
+                  outputs.values().stream()
+                      .filter(held -> runningIds.contains(held.request.queryId()))
+                      .forEach(held -> held.lastAccessNanos.set(System.nanoTime()));
+                  Set<String> endedIds = Sets.difference(queryIds, runningIds);
+                  releaseOutputs(held -> endedIds.contains(held.request.queryId()));
+                })
+            .whenComplete((_, _) -> coordinatorIdsInCall.remove(coordinator.nodeId()));
   }
 
   boolean isEmpty() {

@@ -38,6 +38,10 @@ public final class Protocol {
   public static final RpcMethod FETCH_OUTPUT = new RpcMethod("query.fetch_output", true);
 
   public static final RpcMethod RELEASE_QUERY = new RpcMethod("query.release.v2", false);
+
+  /** {@link QueryIds} for a coordinator. The reply has those that it still runs. */
+  public static final RpcMethod FIND_RUNNING_QUERIES = new RpcMethod("query.find_running", false);
+
   public static final RpcMethod TAKE_LOAD = new RpcMethod("query.take_load", false);
 
   /** The reply is a JSON boolean: whether the worker has lately finished no scan task. */
@@ -94,7 +98,7 @@ public final class Protocol {
   /**
    * Runs {@code task} for {@code entries} on their workers, and combines the outputs.
    *
-   * @param suspectedNodeIds the members of the group that the coordinator has just failed to reach
+   * @param suspectedNodeIds the workers that the coordinator has just failed to reach
    */
   public record GroupTaskRequest(
       TaskRequest task, List<ShardLayout.Entry> entries, Set<String> suspectedNodeIds) {}
@@ -111,6 +115,9 @@ public final class Protocol {
 
   /** Drops the outputs of a query on the receiver, which passes it on to {@code otherAddresses}. */
   public record ReleaseRequest(String queryId, Set<String> otherAddresses) {}
+
+  /** The request and the reply of {@link #FIND_RUNNING_QUERIES}. */
+  public record QueryIds(Set<String> queryIds) {}
 
   /** An input of a task: its frame of rows, and {@code partition} of each of {@code outputs}. */
   public record TaskInput(

@@ -14,11 +14,13 @@ import io.loglake.scan.ScanService;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,9 @@ public final class Worker implements AutoCloseable {
       Executors.newCachedThreadPool(BackgroundThreads.createFactory("query-scan-"));
   private final ExecutorService requestThreads = Executors.newVirtualThreadPerTaskExecutor();
   private final HeldOutputs outputs;
+
+  /** The tasks that have been accepted and not yet answered. */
+  private final Set<Task> pendingTasks = ConcurrentHashMap.newKeySet();
 
   private volatile boolean isDraining;
 
@@ -90,12 +95,15 @@ public final class Worker implements AutoCloseable {
 
   /** Handles {@link Protocol#RUN_TASK}. Canceling the future cancels the task. */
   public CompletableFuture<byte[]> runTask(byte[] message) {
-    if (isDraining) {
-      return CompletableFuture.failedFuture(
-          new LogLakeException(ErrorCode.UNAVAILABLE, "The worker is shutting down"));
-    }
     ByteBuffer frames = ByteBuffer.wrap(message);
     Task task = new Task(Protocol.readJson(frames, TaskRequest.class), resources);
+    // Added before the check, so that a drain either sees the task or refuses it.
+    pendingTasks.add(task);
+    if (isDraining) {
+      pendingTasks.remove(task);
+      task.close();
+      return CompletableFuture.failedFuture(createShutdownError());
+    }
     // The thread that completes the output or cancels the task also encodes the reply.
     CompletableFuture<Boolean> isComplete = task.getOutput().getReadableSignal();
     var _ = task.getAccount().getCancellation().thenAccept(isComplete::completeExceptionally);
@@ -109,8 +117,17 @@ public final class Worker implements AutoCloseable {
               task.close();
               return new byte[0];
             });
-    getRequestThreads(task.getRequest()).execute(() -> startTask(task, frames));
+    var _ = response.whenComplete((_, _) -> pendingTasks.remove(task));
+    try {
+      getRequestThreads(task.getRequest()).execute(() -> startTask(task, frames));
+    } catch (RejectedExecutionException failure) {
+      task.getAccount().cancel(LogLakeException.from(failure));
+    }
     return response;
+  }
+
+  private static LogLakeException createShutdownError() {
+    return new LogLakeException(ErrorCode.UNAVAILABLE, "The worker is shutting down");
   }
 
   /** Lookups get platform threads, because virtual threads do not preempt each other. */
@@ -127,7 +144,7 @@ public final class Worker implements AutoCloseable {
   }
 
   public boolean isIdle() {
-    return outputs.isEmpty() && resources.policy().getTaskCount() == 0;
+    return pendingTasks.isEmpty() && outputs.isEmpty() && resources.policy().getTaskCount() == 0;
   }
 
   private void startTask(Task task, ByteBuffer frames) {
@@ -197,8 +214,11 @@ public final class Worker implements AutoCloseable {
         resources.policy().getTaskCount(), ownership.getWarmStandbyIds(request.tableId()));
   }
 
+  /** Fails the remaining tasks with an error that their coordinators retry on another worker. */
   @Override
   public void close() {
+    startDraining();
+    pendingTasks.forEach(task -> task.getAccount().cancel(createShutdownError()));
     outputs.releaseAll();
     driverThreads.shutdown();
     scanThreads.shutdown();

@@ -18,6 +18,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class TaskGroupTest {
   private static final List<NodeInfo> NODES =
@@ -52,6 +53,19 @@ class TaskGroupTest {
   }
 
   @Test
+  @Timeout(120)
+  void hedgesTheOnlyTaskOfAStage() {
+    assertThat(
+            runUnits(
+                List.of(0),
+                (node, result) ->
+                    node.equals("a")
+                        ? new CompletableFuture<>()
+                        : CompletableFuture.completedFuture(result)))
+        .containsExactly(0);
+  }
+
+  @Test
   void failsWhenEveryNodeFails() {
     assertThatThrownBy(() -> runUnits((_, _) -> CompletableFuture.failedFuture(UNREACHABLE)))
         .hasMessage("unreachable");
@@ -79,6 +93,12 @@ class TaskGroupTest {
    */
   private static List<Integer> runUnits(
       BiFunction<String, TaskResult, CompletableFuture<TaskResult>> respond) {
+    return runUnits(UNITS, respond);
+  }
+
+  private static List<Integer> runUnits(
+      List<Integer> allUnits,
+      BiFunction<String, TaskResult, CompletableFuture<TaskResult>> respond) {
     TaskGroup.Transport<Integer> transport =
         new TaskGroup.Transport<>() {
           @Override
@@ -98,7 +118,7 @@ class TaskGroupTest {
         };
     return new TaskGroup<>(
             transport, new QueryAccount(new MemoryPool(1, 1)), new Semaphore(1), _ -> true)
-        .runUnits(UNITS).stream()
+        .runUnits(allUnits).stream()
             .flatMap(result -> result.rows().stream())
             .map(Batch::rowCount)
             .sorted()

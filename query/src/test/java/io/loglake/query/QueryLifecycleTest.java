@@ -1,0 +1,139 @@
+package io.loglake.query;
+
+import static io.loglake.query.DistributedQueryTest.assertMatchesReference;
+import static io.loglake.query.DistributedQueryTest.createCluster;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.BatchStream;
+import io.loglake.core.vector.ColumnVector;
+import io.loglake.query.worker.Protocol;
+import io.loglake.sql.SqlSession;
+import java.lang.ref.WeakReference;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * What happens to a query and its resources when a node stops, a call is lost or a client idles.
+ */
+@Timeout(180)
+class QueryLifecycleTest {
+  private static final String LARGE_RESULT_QUERY = "SELECT repeat(url, 20) FROM events";
+  private static final String EXCHANGE_QUERY =
+      "SELECT count(*) FROM (SELECT DISTINCT url FROM events) AS urls";
+
+  @TempDir Path directory;
+
+  @Test
+  void retriesATaskThatOutlivesTheDrainOfItsWorker() throws InterruptedException {
+    try (TestCluster cluster = createCluster(directory, 2, Map.of())) {
+      AtomicBoolean isClosed = new AtomicBoolean();
+      cluster.snapshotObserver =
+          nodeId -> {
+            if (nodeId.equals("query-1") && !isClosed.getAndSet(true)) {
+              cluster.services.removeLast().close();
+            }
+          };
+
+      assertMatchesReference(cluster, "SELECT count(url) FROM events");
+
+      assertThat(isClosed).isTrue();
+    }
+  }
+
+  @Test
+  void dropsOutputsWhoseReleaseWasLost() throws InterruptedException {
+    try (TestCluster cluster = createCluster(directory, 2, Map.of())) {
+      AtomicBoolean isDropped = new AtomicBoolean();
+      cluster.isCallDropped =
+          (_, method) -> {
+            isDropped.compareAndSet(false, method.equals(Protocol.RELEASE_QUERY));
+            return method.equals(Protocol.RELEASE_QUERY);
+          };
+
+      assertMatchesReference(cluster, EXCHANGE_QUERY);
+
+      assertThat(isDropped).isTrue();
+      cluster.waitUntilMemoryIsFree();
+    }
+  }
+
+  @Test
+  void keepsTheOutputsOfAQueryThatIsReadSlowly() throws InterruptedException {
+    try (TestCluster cluster = createCluster(directory, 2, Map.of());
+        BatchStream rows =
+            cluster
+                .openSession()
+                .prepareStatement(LARGE_RESULT_QUERY, List.of())
+                .execute(List.of())
+                .rows()) {
+      long rowCount = rows.readBatch().rowCount();
+      CountDownLatch confirmations = new CountDownLatch(4);
+      cluster.callObserver =
+          (_, method) -> {
+            if (method.equals(Protocol.FIND_RUNNING_QUERIES)) {
+              confirmations.countDown();
+            }
+          };
+
+      confirmations.await();
+
+      for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
+        rowCount += batch.rowCount();
+      }
+      assertThat(assertMatchesReference(cluster, "SELECT count(*) FROM events"))
+          .containsExactly("[" + rowCount + "]");
+    }
+  }
+
+  @Test
+  void freesACanceledQueryThatItsClientNeverCloses() throws InterruptedException {
+    try (TestCluster cluster = createCluster(directory, 2, Map.of("query.max_concurrency", "1"))) {
+      SqlSession session = cluster.openSession();
+      BatchStream rows =
+          session.prepareStatement(LARGE_RESULT_QUERY, List.of()).execute(List.of()).rows();
+      WeakReference<ColumnVector> firstValues = new WeakReference<>(rows.readBatch().getColumn(0));
+
+      session.cancelStatement();
+
+      cluster.waitUntilMemoryIsFree();
+      assertMatchesReference(cluster, "SELECT count(url) FROM events");
+      while (!firstValues.refersTo(null)) {
+        System.gc();
+        Thread.sleep(100);
+      }
+      assertThatThrownBy(rows::readBatch).hasMessageContaining("cancel");
+    }
+  }
+
+  @Test
+  void avoidsAWorkerThatOnlyItsCombinerReaches() throws InterruptedException {
+    try (TestCluster cluster = createCluster(directory, 7, Map.of("query.max_fan_out", "4"))) {
+      AtomicReference<String> cutAddress = new AtomicReference<>();
+      cluster.isCallDropped =
+          (address, method) ->
+              method.equals(Protocol.FETCH_OUTPUT)
+                  && (cutAddress.compareAndSet(null, address) || address.equals(cutAddress.get()));
+      String userId =
+          assertMatchesReference(cluster, "SELECT min(user_id) FROM recent")
+              .getFirst()
+              .replaceAll("[^0-9]", "");
+
+      assertMatchesReference(
+          cluster,
+          "SELECT rpad(min(page), 10000000, 'x') FROM recent WHERE user_id = "
+              + userId
+              + " GROUP BY user_id");
+
+      assertThat(cutAddress).doesNotHaveNullValue();
+    }
+  }
+}
