@@ -44,6 +44,12 @@ abstract class AbstractCatalog implements Catalog {
     state.getHeader().checkNotSuspended();
   }
 
+  /** Returns once a backup holds every definition of {@code incarnation} committed so far. */
+  void awaitDefinitionBackup(Incarnation incarnation) {}
+
+  /** Throws if a statement that began at {@code startNanos} is too old to be tried again. */
+  void checkRetryDeadline(long startNanos) {}
+
   /** Waits briefly for a snapshot that is on its way to the local replica. */
   void awaitDelivery(long snapshotId) {}
 
@@ -109,30 +115,35 @@ abstract class AbstractCatalog implements Catalog {
   }
 
   @Override
+  public void changeDefinitions(Consumer<DefinitionBatch> builder) {
+    commitDefinitions(builder);
+  }
+
+  @Override
   public TableDefinition createTable(
       String name, List<ColumnDefinition> columns, Map<String, String> options) {
     return Objects.requireNonNull(
-        submitCommand(new Command.CreateTable(name, columns, options)).createdTable());
+        commitDefinitions(batch -> batch.createTable(name, columns, options)).createdTable());
   }
 
   @Override
   public void addColumn(String tableName, ColumnDefinition column) {
-    submitCommand(new Command.AddColumn(tableName, column));
+    commitDefinitions(batch -> batch.addColumn(tableName, column));
   }
 
   @Override
   public void alterColumnType(String tableName, String columnName, DataType type) {
-    submitCommand(new Command.AlterColumnType(tableName, columnName, type));
+    commitDefinitions(batch -> batch.alterColumnType(tableName, columnName, type));
   }
 
   @Override
   public void setTableOptions(String tableName, Map<String, String> options) {
-    submitCommand(new Command.SetTableOptions(tableName, options));
+    commitDefinitions(batch -> batch.setTableOptions(tableName, options));
   }
 
   @Override
   public void dropTable(String tableName) {
-    submitCommand(new Command.DropTable(tableName));
+    commitDefinitions(batch -> batch.dropTable(tableName));
   }
 
   @Override
@@ -150,7 +161,11 @@ abstract class AbstractCatalog implements Catalog {
 
   @Override
   public CommitResult replaceFiles(
-      long tableId, Operation operation, List<DataFile> removedFiles, List<DataFile> addedFiles) {
+      long tableId,
+      Operation operation,
+      List<DataFile> removedFiles,
+      List<DataFile> addedFiles,
+      @Nullable Duration expectedRetention) {
     List<TableUpdate.RemovedFile> locations = locateFiles(tableId, removedFiles);
     while (true) {
       CommandResult result =
@@ -164,7 +179,8 @@ abstract class AbstractCatalog implements Catalog {
                       locations,
                       List.of(),
                       List.of(),
-                      Map.of())));
+                      Map.of()),
+                  convertToMillis(expectedRetention)));
       // A file that moved to a manifest in the meantime is still live.
       List<TableUpdate.RemovedFile> newLocations =
           result.isApplied() ? locations : locateFiles(tableId, removedFiles);
@@ -177,7 +193,11 @@ abstract class AbstractCatalog implements Catalog {
 
   @Override
   public CommitResult replaceRejectedFiles(
-      long tableId, Operation operation, List<DataFile> removedFiles, List<DataFile> addedFiles) {
+      long tableId,
+      Operation operation,
+      List<DataFile> removedFiles,
+      List<DataFile> addedFiles,
+      @Nullable Duration expectedRetention) {
     return submitCommand(
             new Command.ReplaceFiles(
                 new TableUpdate(
@@ -188,7 +208,8 @@ abstract class AbstractCatalog implements Catalog {
                     List.of(),
                     addedFiles,
                     removedFiles,
-                    Map.of())))
+                    Map.of()),
+                convertToMillis(expectedRetention)))
         .toCommitResult();
   }
 
@@ -246,10 +267,65 @@ abstract class AbstractCatalog implements Catalog {
   }
 
   CommandResult submitCommand(Command command) {
-    return submitRequest(
-            new CatalogStateMachine.Request(
-                ObjectPaths.createRandomId(random) + ObjectPaths.createRandomId(random), command))
+    return submitCommand(
+        command, state.getHeader().isInitialized() ? state.getIncarnation() : null);
+  }
+
+  private CommandResult submitCommand(Command command, @Nullable Incarnation incarnation) {
+    String requestId = ObjectPaths.createRandomId(random) + ObjectPaths.createRandomId(random);
+    return submitRequest(new CatalogStateMachine.Request(requestId, command, incarnation))
         .throwIfError();
+  }
+
+  private CommandResult commitDefinitions(Consumer<DefinitionBatch> builder) {
+    long startNanos = System.nanoTime();
+    synchronizeActiveReplica();
+    Incarnation incarnation = state.getIncarnation();
+    // The sequence is read before the definitions, so it never covers a change that they lack.
+    long sequence = state.getSequence();
+    DefinitionBatch firstBatch = buildBatch(builder);
+    DefinitionBatch batch = firstBatch;
+    while (true) {
+      CommandResult result =
+          batch.isEmpty()
+              ? CommandResult.APPLIED
+              : submitCommand(batch.createCommand(sequence), incarnation);
+      if (result.isApplied()) {
+        // An empty batch waits too, because it may repeat a statement whose backup failed.
+        confirmDurability(incarnation, batch.hasOnlyDrops());
+        return result;
+      }
+      sequence = state.getSequence();
+      checkRetryDeadline(startNanos);
+      if (batch.isStale()) {
+        batch = buildBatch(builder);
+        batch.checkSameTables(firstBatch);
+      }
+    }
+  }
+
+  private DefinitionBatch buildBatch(Consumer<DefinitionBatch> builder) {
+    var batch = new DefinitionBatch(state, 0, 0);
+    builder.accept(batch);
+    return batch;
+  }
+
+  void confirmDurability(Incarnation incarnation, boolean allowsFullStore) {
+    try {
+      awaitDefinitionBackup(incarnation);
+    } catch (LogLakeException exception) {
+      if (exception.getErrorCode() != ErrorCode.DISK_FULL || !allowsFullStore) {
+        throw new LogLakeException(
+            exception.getErrorCode(),
+            "The change is in effect, but the object store has no catalog backup of it yet: "
+                + exception.getMessage(),
+            exception);
+      }
+    }
+  }
+
+  private static @Nullable Long convertToMillis(@Nullable Duration duration) {
+    return duration == null ? null : duration.toMillis();
   }
 
   private List<TableUpdate.RemovedFile> locateFiles(long tableId, List<DataFile> files) {

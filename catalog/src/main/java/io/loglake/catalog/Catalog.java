@@ -41,6 +41,14 @@ public interface Catalog extends Membership {
   /** Calls {@code listener} after a node or a property changes. It must not block. */
   void addMetadataListener(Runnable listener);
 
+  /**
+   * Commits all changes that {@code builder} adds, or none, and returns once a backup holds them.
+   * If a table or a property that {@code builder} has read changes first, it runs again on a new
+   * batch. It never changes a table that has replaced the one that it first saw. The methods below
+   * that change one definition use this.
+   */
+  void changeDefinitions(Consumer<DefinitionBatch> builder);
+
   /** Validates the options, assigns field ids and adds the hidden columns. */
   TableDefinition createTable(
       String name, List<ColumnDefinition> columns, Map<String, String> options);
@@ -62,13 +70,22 @@ public interface Catalog extends Membership {
 
   /**
    * Replaces files only if all {@code removedFiles} are live. {@code operation} is COMPACT or
-   * RETENTION.
+   * RETENTION. With {@code expectedRetention}, it commits only if that is the table's retention.
    */
   CommitResult replaceFiles(
       long tableId,
       TableChange.Operation operation,
       List<DataFile> removedFiles,
-      List<DataFile> addedFiles);
+      List<DataFile> addedFiles,
+      @Nullable Duration expectedRetention);
+
+  default CommitResult replaceFiles(
+      long tableId,
+      TableChange.Operation operation,
+      List<DataFile> removedFiles,
+      List<DataFile> addedFiles) {
+    return replaceFiles(tableId, operation, removedFiles, addedFiles, null);
+  }
 
   /**
    * Moves the source positions of a stopped table, for an operator who accepts the gap or the
@@ -85,7 +102,16 @@ public interface Catalog extends Membership {
       long tableId,
       TableChange.Operation operation,
       List<DataFile> removedFiles,
-      List<DataFile> addedFiles);
+      List<DataFile> addedFiles,
+      @Nullable Duration expectedRetention);
+
+  default CommitResult replaceRejectedFiles(
+      long tableId,
+      TableChange.Operation operation,
+      List<DataFile> removedFiles,
+      List<DataFile> addedFiles) {
+    return replaceRejectedFiles(tableId, operation, removedFiles, addedFiles, null);
+  }
 
   /**
    * Returns the snapshot id of the newest catalog backup, or 0. That snapshot has not expired. A

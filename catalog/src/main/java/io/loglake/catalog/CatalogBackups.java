@@ -66,15 +66,13 @@ final class CatalogBackups {
     List<String> paths = listBackups(prefix);
     ownership.checkOwnership();
     // A failed deletion is repeated after the next backup.
-    paths.reversed().stream()
-        .skip(RETAINED_BACKUP_COUNT)
-        .forEach(path -> Futures.await(objectStore.deleteObject(path).exceptionally(_ -> null)));
+    deleteBackups(paths.reversed().stream().skip(RETAINED_BACKUP_COUNT).toList());
     return new Command.RecordBackup(
         image.header().catalogId(), image.baseSnapshot().snapshotId(), backupPath);
   }
 
   Optional<String> findNewestBackup(String storageId) {
-    return listBackups(getPrefix(storageId)).reversed().stream().findFirst();
+    return listBackupsOf(storageId).reversed().stream().findFirst();
   }
 
   /** Returns the sequence of the newest backup of {@code storageId}, or 0 if it has none. */
@@ -89,6 +87,15 @@ final class CatalogBackups {
         .forEach(path -> newestByStorageId.put(parseStorageId(path), path));
     newestByStorageId.remove(storageId);
     return List.copyOf(newestByStorageId.values());
+  }
+
+  /** Ignores failures. */
+  void deleteBackups(List<String> paths) {
+    paths.forEach(path -> Futures.await(objectStore.deleteObject(path).exceptionally(_ -> null)));
+  }
+
+  List<String> listBackupsOf(String storageId) {
+    return listBackups(getPrefix(storageId));
   }
 
   private static String getPrefix(String storageId) {

@@ -70,6 +70,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
   private final Duration heartbeatInterval;
   private final Duration claimInterval;
   private final Supplier<ObjectStore> objectStore;
+  private final Function<Membership, ObjectStore> objectStoreFactory;
   private final PeriodicTasks tasks = new PeriodicTasks();
   private final LoadingCache<Long, SnapshotState> fetchedSnapshots;
   private final RelaySelector relaySelector;
@@ -78,6 +79,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
   private final AtomicReference<@Nullable CompletableFuture<Void>> nextRead =
       new AtomicReference<>();
   private volatile @Nullable String leaderAddress;
+  private volatile QuorumReader.LeaderClock leaderClock = new QuorumReader.LeaderClock(-1, 0, 0);
   private volatile @Nullable String lastReadFailure;
   private volatile boolean isClosed;
   private int pollIndex;
@@ -86,7 +88,8 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
       NodeContext context,
       @Nullable NodeInfo self,
       RpcClient rpcClient,
-      Supplier<ObjectStore> objectStore) {
+      Supplier<ObjectStore> objectStore,
+      Function<Membership, ObjectStore> objectStoreFactory) {
     super(
         context.nodeId(),
         new CatalogState(
@@ -100,6 +103,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
     this.relay = new Relay(state);
     this.rpcClient = rpcClient;
     this.objectStore = objectStore;
+    this.objectStoreFactory = objectStoreFactory;
     this.quorumReader = new QuorumReader(addresses, rpcClient);
     this.requestTimeout = context.settings().get(CatalogSettings.REQUEST_TIMEOUT);
     this.claimInterval = context.settings().get(CatalogSettings.CLAIM_INTERVAL);
@@ -148,7 +152,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
       RpcClient rpcClient,
       Function<Membership, ObjectStore> objectStoreFactory) {
     var store = new CompletableFuture<ObjectStore>();
-    var client = new CatalogClient(context, self, rpcClient, store::join);
+    var client = new CatalogClient(context, self, rpcClient, store::join, objectStoreFactory);
     store.complete(objectStoreFactory.apply(client));
     client.tasks.startTask("catalog-read", Duration.ZERO, client::serveNextRead);
     client.tasks.startTask("catalog-poll", Duration.ZERO, MAX_POLL_RETRY_DELAY, client::pollDeltas);
@@ -224,12 +228,20 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
    */
   public Optional<String> restoreBackup(@Nullable String backupPath) {
     awaitOwnershipCheck();
-    return new CatalogRestorer(state, objectStore.get(), this::submitCommand, new SecureRandom())
-        .restoreBackup(
-            backupPath,
-            () ->
-                Uninterruptibles.sleepUninterruptibly(
-                    claimInterval.multipliedBy(CLAIM_INTERVALS_PER_RESTORE)));
+    Optional<String> restoredPath =
+        new CatalogRestorer(
+                state,
+                objectStore.get(),
+                objectStoreFactory,
+                this::submitCommand,
+                new SecureRandom())
+            .restoreBackup(
+                backupPath,
+                () ->
+                    Uninterruptibles.sleepUninterruptibly(
+                        claimInterval.multipliedBy(CLAIM_INTERVALS_PER_RESTORE)));
+    confirmDurability(state.getIncarnation(), true);
+    return restoredPath;
   }
 
   @Override
@@ -290,9 +302,29 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
     return call(
         address,
         CatalogProtocol.SUBMIT,
-        new CatalogProtocol.Submission(state.getPosition(), request),
+        new CatalogProtocol.Submission(
+            state.getPosition(), request, leaderClock.createDeadline(SUBMIT_TIMEOUT)),
         SUBMIT_TIMEOUT,
         SubmitReply.class);
+  }
+
+  @Override
+  void awaitDefinitionBackup(Incarnation incarnation) {
+    retryOnLeader(
+        leader ->
+            call(leader, CatalogProtocol.AWAIT_BACKUP, incarnation, SUBMIT_TIMEOUT, Boolean.class));
+  }
+
+  /**
+   * The client of a node that was paused may have given up and changed the definition elsewhere.
+   */
+  @Override
+  void checkRetryDeadline(long startNanos) {
+    if (System.nanoTime() - startNanos > requestTimeout.toNanos()) {
+      throw new LogLakeException(
+          ErrorCode.UNAVAILABLE,
+          "The statement was not applied: it exceeded catalog.request_timeout, and another one changed a definition meanwhile");
+    }
   }
 
   @Override
@@ -384,6 +416,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
     try {
       Position start = state.getPosition();
       QuorumReader.LeaderUpdate leader = quorumReader.readLeader(start);
+      leaderClock = leader.clock();
       leaderAddress = leader.leaderAddress();
       Position latest = leader.update().latest();
       if (start.includes(latest) && !start.equals(latest)) {
@@ -439,6 +472,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
               .includes(new Position(image.header().catalogId(), image.sequence()))) {
         relay.deltaLog.clear();
         state.loadImage(image);
+        fetchedSnapshots.invalidateAll();
       }
       if (state.getPosition().equals(start)) {
         throw new LogLakeException(

@@ -14,6 +14,9 @@ final class CatalogProtocol {
   /** {@link Submission} to {@link SubmitReply}, on the leader. */
   static final RpcMethod SUBMIT = new RpcMethod("catalog.submit", false);
 
+  /** {@link Incarnation} to true, on the leader, once a backup holds its latest definitions. */
+  static final RpcMethod AWAIT_BACKUP = new RpcMethod("catalog.await_backup", false);
+
   /** {@link Heartbeat} to {@link Update}, on the leader. */
   static final RpcMethod HEARTBEAT = new RpcMethod("catalog.heartbeat", false);
 
@@ -52,9 +55,14 @@ final class CatalogProtocol {
   /** A member's position, and some or all of the encoded deltas that follow {@code start}. */
   record Update(Position latest, Position start, List<byte[]> deltas) {}
 
-  record ReadReply(long term, @Nullable Update leaderUpdate) {}
+  /** {@code leaderTimeMillis} is the catalog time, if the member leads. */
+  record ReadReply(long term, @Nullable Update leaderUpdate, long leaderTimeMillis) {}
 
-  record Submission(Position position, CatalogStateMachine.Request request) {}
+  /** Only the leader of {@code term} may append a request, and only until that catalog time. */
+  record Deadline(long term, long catalogTimeMillis) {}
+
+  record Submission(
+      Position position, CatalogStateMachine.Request request, @Nullable Deadline deadline) {}
 
   record SubmitReply(CommandResult result, Update update) {}
 

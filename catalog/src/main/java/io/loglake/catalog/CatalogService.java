@@ -40,8 +40,10 @@ import org.jspecify.annotations.Nullable;
  * garbage.
  */
 public final class CatalogService implements AutoCloseable {
+  private static final long MAX_TABLE_ID_OFFSET = 1L << 52;
   private static final Duration REPLICATION_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration NODE_CHECK_INTERVAL = Duration.ofMillis(100);
+  private static final Duration BACKUP_CHECK_INTERVAL = Duration.ofMillis(20);
   private static final Duration TERM_CHECK_INTERVAL = Duration.ofMillis(20);
 
   private final NodeContext context;
@@ -130,6 +132,7 @@ public final class CatalogService implements AutoCloseable {
     // Every statement reads. Two thread switches would cost more than the work itself.
     rpcServer.registerHandler(CatalogProtocol.READ, this::handleRead);
     registerHandler(rpcServer, CatalogProtocol.SUBMIT, this::handleSubmit);
+    registerHandler(rpcServer, CatalogProtocol.AWAIT_BACKUP, this::handleAwaitBackup);
     registerHandler(
         rpcServer,
         CatalogProtocol.POLL,
@@ -193,7 +196,7 @@ public final class CatalogService implements AutoCloseable {
     tasks.startTask("catalog-term", TERM_CHECK_INTERVAL, this::startTermIfElected);
     startLeaderTask("catalog-claim", NODE_CHECK_INTERVAL, Leadership::renewClaimIfDue);
     startLeaderTask("catalog-nodes", NODE_CHECK_INTERVAL, Leadership::updateNodesAndEpoch);
-    startLeaderTask("catalog-backup", Duration.ofSeconds(1), Leadership::writeBackupIfDue);
+    startLeaderTask("catalog-backup", BACKUP_CHECK_INTERVAL, Leadership::runBackupRound);
     startLeaderTask("catalog-settle", Duration.ofSeconds(1), Leadership::settleFiles);
     startLeaderTask("catalog-collect", collectionInterval, Leadership::collectGarbage);
     context
@@ -230,18 +233,41 @@ public final class CatalogService implements AutoCloseable {
         .thenApply(
             status ->
                 CatalogCodec.encode(
-                    new ReadReply(
-                        status.term(),
-                        status.isLeader() && findLeadership(status.term()).isPresent()
-                            ? publisher.createUpdate(position)
-                            : null)));
+                    findLeadership(status.term())
+                        .filter(_ -> status.isLeader())
+                        .map(
+                            leader ->
+                                new ReadReply(
+                                    status.term(),
+                                    publisher.createUpdate(position),
+                                    leader.getCatalogTimeMillis()))
+                        .orElseGet(() -> new ReadReply(status.term(), null, 0))));
+  }
+
+  private CompletableFuture<byte[]> handleAwaitBackup(byte[] request) {
+    Incarnation incarnation = CatalogCodec.decode(request, Incarnation.class);
+    return getLeadership()
+        .getNextBackupRound()
+        .thenApply(
+            _ -> {
+              stateMachine.getState().checkIncarnation(incarnation);
+              return CatalogCodec.encode(true);
+            });
+  }
+
+  private boolean hasPassed(CatalogProtocol.@Nullable Deadline deadline) {
+    return deadline != null
+        && findLeadership(deadline.term())
+            .filter(leader -> leader.getCatalogTimeMillis() < deadline.catalogTimeMillis())
+            .isEmpty();
   }
 
   private CompletableFuture<byte[]> handleSubmit(byte[] request) {
     getLeadership();
     Submission submission = CatalogCodec.decode(request, Submission.class);
     return batcher
-        .enqueueRequest(submission.request(), request.length)
+        .enqueueRequest(
+            submission.request(), request.length, () -> hasPassed(submission.deadline()))
         .thenApplyAsync(
             result ->
                 CatalogCodec.encode(
@@ -283,7 +309,9 @@ public final class CatalogService implements AutoCloseable {
     String catalogId = stateMachine.getState().getHeader().catalogId();
     if (catalogId.isEmpty()) {
       catalogId = ObjectPaths.createRandomId(random);
-      requests.add(new Request("", new Command.Initialize(catalogId)));
+      // Nodes may outlive a catalog, and keep what they cache about a table under its id.
+      requests.add(
+          new Request("", new Command.Initialize(catalogId, random.nextLong(MAX_TABLE_ID_OFFSET))));
     }
     if (integrity != LogIntegrity.COMPLETE) {
       boolean isTruncated = integrity == LogIntegrity.TRUNCATED;
@@ -316,7 +344,8 @@ public final class CatalogService implements AutoCloseable {
 
   private CommandResult submitLeaderCommand(Command command) {
     return Futures.await(
-            batcher.enqueueRequest(new Request("", command), CatalogCodec.encode(command).length))
+            batcher.enqueueRequest(
+                new Request("", command), CatalogCodec.encode(command).length, () -> false))
         .throwIfError();
   }
 

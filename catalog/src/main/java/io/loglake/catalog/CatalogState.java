@@ -5,6 +5,8 @@ import com.google.common.collect.Sets;
 import io.loglake.catalog.Catalog.Property;
 import io.loglake.catalog.Catalog.SnapshotSummary;
 import io.loglake.catalog.CatalogProtocol.Position;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.table.TableChange;
 import java.util.ArrayList;
@@ -266,6 +268,22 @@ final class CatalogState {
 
   Position getPosition() {
     return position;
+  }
+
+  synchronized Incarnation getIncarnation() {
+    return new Incarnation(
+        header.storageId(), latestSnapshot.snapshotId() / CatalogStateMachine.RESTORE_ID_GAP);
+  }
+
+  /** Throws {@code UNAVAILABLE} if the catalog was emptied or restored since {@code expected}. */
+  void checkIncarnation(Incarnation expected) {
+    Incarnation actual = getIncarnation();
+    if (!actual.equals(expected)) {
+      throw new LogLakeException(
+          ErrorCode.UNAVAILABLE,
+          "The catalog was replaced or restored during the request: expected=%s, actual=%s"
+              .formatted(expected, actual));
+    }
   }
 
   ManifestStore getManifestStore() {

@@ -1,5 +1,6 @@
 package io.loglake.catalog;
 
+import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import io.loglake.catalog.CatalogState.Header;
@@ -10,6 +11,7 @@ import io.loglake.core.table.DataFile;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableChange.Operation;
 import io.loglake.core.table.TableDefinition;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -32,7 +34,6 @@ final class CatalogStateMachine {
 
   private static final int MAX_PROPERTY_LENGTH = 1 << 20;
   private static final long MAX_DELTA_LOG_BYTES = 16 << 20;
-  private static final int MAX_TABLE_COUNT = 10_000;
 
   /** A restore skips at least this many ids, so that none from the lost history is used again. */
   static final long RESTORE_ID_GAP = 1_000_000_000;
@@ -46,9 +47,19 @@ final class CatalogStateMachine {
   private final List<Command.StageRestorePart> restoreParts = new ArrayList<>();
   private volatile long catalogTimeMillis;
   private long wallTimeMillis;
+  private long tableIdOffset;
+  private volatile long definitionSequence;
 
-  /** A command with the id that its retries share. */
-  record Request(String requestId, Command command) {}
+  /**
+   * A command with the id that its retries share.
+   *
+   * @param incarnation the one that the command was derived from, or null if it assumes none
+   */
+  record Request(String requestId, Command command, @Nullable Incarnation incarnation) {
+    Request(String requestId, Command command) {
+      this(requestId, command, null);
+    }
+  }
 
   /**
    * One log entry.
@@ -67,7 +78,9 @@ final class CatalogStateMachine {
       List<String> drainingNodeIds,
       List<RecentResult> recentResults,
       @Nullable List<Claim> claims,
-      @Nullable List<Command.StageRestorePart> restoreParts) {}
+      @Nullable List<Command.StageRestorePart> restoreParts,
+      long tableIdOffset,
+      long definitionSequence) {}
 
   record Lease(String nodeId, long expiryMillis) {}
 
@@ -92,6 +105,11 @@ final class CatalogStateMachine {
 
   long getCatalogTimeMillis() {
     return catalogTimeMillis;
+  }
+
+  /** Returns the sequence of the last DDL statement, user change or restore. */
+  long getDefinitionSequence() {
+    return definitionSequence;
   }
 
   synchronized Optional<Claim> findClaim(String token) {
@@ -127,13 +145,17 @@ final class CatalogStateMachine {
         List.copyOf(drainingNodeIds),
         List.copyOf(recentResults.values()),
         claims.listClaims(),
-        List.copyOf(restoreParts));
+        List.copyOf(restoreParts),
+        tableIdOffset,
+        definitionSequence);
   }
 
   synchronized void loadImage(Image image) {
     deltaLog.clear();
     state.loadImage(image.state());
     catalogTimeMillis = image.catalogTimeMillis();
+    tableIdOffset = image.tableIdOffset();
+    definitionSequence = image.definitionSequence();
     leases.clear();
     leases.putAll(image.leases());
     drainingNodeIds.clear();
@@ -164,6 +186,9 @@ final class CatalogStateMachine {
     }
     CommandResult result;
     try {
+      if (request.incarnation() != null) {
+        state.checkIncarnation(request.incarnation());
+      }
       result = applyCommand(request.command(), pendingAppends);
     } catch (RuntimeException exception) {
       // A malformed command must not stop every member that applies it.
@@ -206,7 +231,7 @@ final class CatalogStateMachine {
                         .putUnencodedChars(range.end().topicId()));
         files = Stream.concat(checkpoint.dataFiles().stream(), checkpoint.rejectedFiles().stream());
       }
-      case Command.ReplaceFiles(TableUpdate update) -> {
+      case Command.ReplaceFiles(TableUpdate update, _) -> {
         hasher.putLong(-update.tableId());
         files =
             Stream.of(
@@ -226,33 +251,21 @@ final class CatalogStateMachine {
 
   private CommandResult applyCommand(Command command, Map<Long, TableUpdate> pendingAppends) {
     return switch (command) {
-      case Command.Initialize(String catalogId) ->
-          state.getHeader().isInitialized()
-              ? CommandResult.APPLIED
-              : emitDelta(
-                  new Delta.HeaderChange(new Header(catalogId, catalogId, 0, 0, 0, 0, null, null)));
-      case Command.CreateTable create -> createTable(create);
-      case Command.AddColumn add ->
-          commitDdl(
-              Operation.ALTER,
-              TableDefinitions.addColumn(getDefinition(add.tableName()), add.column()));
-      case Command.AlterColumnType alter ->
-          commitDdl(
-              Operation.ALTER,
-              TableDefinitions.alterColumnType(
-                  getDefinition(alter.tableName()), alter.columnName(), alter.columnType()));
-      case Command.SetTableOptions set ->
-          commitDdl(
-              Operation.ALTER,
-              TableDefinitions.setOptions(getDefinition(set.tableName()), set.options()));
-      case Command.DropTable drop -> commitDdl(Operation.DROP, getDefinition(drop.tableName()));
+      case Command.Initialize initialize -> initializeCatalog(initialize);
+      case Command.ChangeDefinitions change -> changeDefinitions(change);
+      case Command.TableCommand single -> commitDefinitions(List.of(single), List.of(), 0);
       case Command.CommitCheckpoint(Checkpoint checkpoint) ->
           appendCheckpoint(checkpoint, pendingAppends);
-      case Command.ReplaceFiles(TableUpdate update) ->
+      case Command.ReplaceFiles replace ->
           findConflict(
-                  update.tableId(),
-                  table -> CommitValidator.findConflict(state.getHeader(), table, update))
-              .orElseGet(() -> commitSnapshot(List.of(update), null));
+                  replace.update().tableId(),
+                  table ->
+                      findRetentionConflict(table, replace.expectedRetentionMillis())
+                          .or(
+                              () ->
+                                  CommitValidator.findConflict(
+                                      state.getHeader(), table, replace.update())))
+              .orElseGet(() -> commitSnapshot(List.of(replace.update()), null));
       case Command.SettleFiles(Delta.Settlement settlement) ->
           findConflict(
                   settlement.tableId(),
@@ -273,33 +286,62 @@ final class CatalogStateMachine {
     };
   }
 
-  /** A table's id is the id of the snapshot that creates it. */
-  private CommandResult createTable(Command.CreateTable create) {
-    if (state.getLatestSnapshot().findTable(create.name()).isPresent()) {
-      throw new LogLakeException(
-          ErrorCode.DUPLICATE_TABLE, "Table \"%s\" already exists".formatted(create.name()));
+  private CommandResult initializeCatalog(Command.Initialize initialize) {
+    if (state.getHeader().isInitialized()) {
+      return CommandResult.APPLIED;
     }
-    if (state.getLatestSnapshot().tables().size() == MAX_TABLE_COUNT) {
-      throw new LogLakeException(
-          ErrorCode.PROGRAM_LIMIT_EXCEEDED,
-          "A catalog can have at most %d tables".formatted(MAX_TABLE_COUNT));
-    }
-    TableDefinition definition =
-        TableDefinitions.createTable(
-            getNextSnapshotId(), create.name(), create.columns(), create.options());
-    return new CommandResult(
-        true, commitDdl(Operation.CREATE, definition).snapshotId(), "", null, definition);
+    tableIdOffset = initialize.tableIdOffset();
+    String catalogId = initialize.catalogId();
+    return emitDelta(
+        new Delta.HeaderChange(new Header(catalogId, catalogId, 0, 0, 0, 0, null, null)));
   }
 
-  private TableDefinition getDefinition(String tableName) {
-    return state
-        .getLatestSnapshot()
-        .findTable(tableName)
-        .orElseThrow(
-            () ->
-                new LogLakeException(
-                    ErrorCode.UNDEFINED_TABLE, "Table \"%s\" does not exist".formatted(tableName)))
-        .getDefinition();
+  private CommandResult changeDefinitions(Command.ChangeDefinitions change) {
+    if (change.observedSequence() < definitionSequence) {
+      return CommandResult.createConflict(
+          "A definition changed: sequence=%d, observedSequence=%d"
+              .formatted(definitionSequence, change.observedSequence()));
+    }
+    int minFieldId = TableDefinitions.computeMinFieldId(state.getIncarnation());
+    return change.propertyCommands().stream()
+        .flatMap(set -> findPropertyConflict(set).stream())
+        .findFirst()
+        .orElseGet(
+            () -> commitDefinitions(change.tableCommands(), change.propertyCommands(), minFieldId));
+  }
+
+  private CommandResult commitDefinitions(
+      List<Command.TableCommand> tableCommands,
+      List<Command.SetProperty> propertyCommands,
+      int minFieldId) {
+    var batch = new DefinitionBatch(state, tableIdOffset, minFieldId);
+    tableCommands.forEach(batch::addCommand);
+    TableDefinition createdTable = null;
+    // The lock keeps a backup from holding a part of the batch.
+    synchronized (state) {
+      propertyCommands.forEach(set -> emitDelta(new Delta.PropertyChange(set.key(), set.value())));
+      for (TableUpdate update : batch.getUpdates()) {
+        commitSnapshot(List.of(update), null);
+        if (update.operation() == Operation.CREATE) {
+          createdTable = update.definition();
+        }
+      }
+      definitionSequence = state.getSequence();
+    }
+    return new CommandResult(true, state.getLatestSnapshot().snapshotId(), "", null, createdTable);
+  }
+
+  private static Optional<String> findRetentionConflict(
+      TableState table, @Nullable Long expectedMillis) {
+    if (expectedMillis == null) {
+      return Optional.empty();
+    }
+    Duration expected = Duration.ofMillis(expectedMillis);
+    Duration actual = TableOptions.parse(table.getDefinition()).retention();
+    return expected.equals(actual)
+        ? Optional.empty()
+        : Optional.of(
+            "The retention option changed: expected=%s, actual=%s".formatted(expected, actual));
   }
 
   private Optional<CommandResult> findConflict(
@@ -378,10 +420,6 @@ final class CatalogStateMachine {
     }
   }
 
-  private CommandResult commitDdl(Operation operation, TableDefinition definition) {
-    return commitSnapshot(List.of(TableUpdate.createForDdl(operation, definition)), null);
-  }
-
   private CommandResult commitSnapshot(
       List<TableUpdate> updates, Delta.@Nullable Settlement settlement) {
     long snapshotId = getNextSnapshotId();
@@ -407,6 +445,11 @@ final class CatalogStateMachine {
   }
 
   private CommandResult setProperty(Command.SetProperty set) {
+    return findPropertyConflict(set)
+        .orElseGet(() -> emitDelta(new Delta.PropertyChange(set.key(), set.value())));
+  }
+
+  private Optional<CommandResult> findPropertyConflict(Command.SetProperty set) {
     if (set.value() != null && set.value().length() > MAX_PROPERTY_LENGTH) {
       throw new LogLakeException(
           ErrorCode.PROGRAM_LIMIT_EXCEEDED,
@@ -416,10 +459,11 @@ final class CatalogStateMachine {
     Catalog.Property property = state.findProperty(set.key());
     long version = property == null ? 0 : property.version();
     return version == set.expectedVersion()
-        ? emitDelta(new Delta.PropertyChange(set.key(), set.value()))
-        : CommandResult.createConflict(
-            "Property changed: key=%s, version=%d, expectedVersion=%d"
-                .formatted(set.key(), version, set.expectedVersion()));
+        ? Optional.empty()
+        : Optional.of(
+            CommandResult.createConflict(
+                "Property changed: key=%s, version=%d, expectedVersion=%d"
+                    .formatted(set.key(), version, set.expectedVersion())));
   }
 
   private CommandResult updateNodes(List<NodeInfo> nodes) {
@@ -616,6 +660,16 @@ final class CatalogStateMachine {
     long snapshotId =
         computeFirstId.applyAsLong(
             Math.max(getNextSnapshotId(), backup.baseSnapshot().snapshotId()));
+    List<TableState.Image> tables = backup.baseSnapshot().tables();
+    Map<String, Catalog.Property> properties = backup.properties();
+    if (claim != null) {
+      // Caches of running nodes compare versions, and may hold later ones than the backup.
+      tables = tables.stream().map(table -> table.withVersion(snapshotId)).toList();
+      properties =
+          Maps.transformValues(
+              properties, property -> new Catalog.Property(claim.number(), property.value()));
+      definitionSequence = claim.number();
+    }
     deltaLog.clear();
     state.loadImage(
         new CatalogState.Image(
@@ -630,10 +684,10 @@ final class CatalogStateMachine {
                 null,
                 null),
             computeFirstId.applyAsLong(Math.max(state.getSequence(), backup.sequence())),
-            new SnapshotState.Image(snapshotId, backup.baseSnapshot().tables(), null),
+            new SnapshotState.Image(snapshotId, tables, null),
             List.of(),
             state.getNodes(),
-            backup.properties()));
+            properties));
     return CommandResult.createApplied(snapshotId);
   }
 

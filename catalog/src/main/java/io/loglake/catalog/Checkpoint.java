@@ -1,5 +1,6 @@
 package io.loglake.catalog;
 
+import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
@@ -28,8 +29,13 @@ public record Checkpoint(
 
   /** Returns a positive value that changes when DDL changes how a record becomes a row. */
   public static long computeParsingFingerprint(TableDefinition definition) {
-    return definition.schema().columns().size() * 16L
-        + TableOptions.parse(definition).epochUnit().ordinal();
+    // This is the column count, plus the field ids that restores have skipped.
+    int fieldCount =
+        Column.HIDDEN_COLUMNS.size()
+            + (TableDefinitions.computeNextFieldId(definition.schema().columns())
+                    - Column.FIRST_USER_FIELD_ID)
+                / Column.FIELD_ID_STEP;
+    return fieldCount * 16L + TableOptions.parse(definition).epochUnit().ordinal();
   }
 
   /**

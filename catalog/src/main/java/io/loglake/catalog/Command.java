@@ -13,19 +13,35 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
 sealed interface Command {
   /** Gives a new catalog its identity. It has no effect afterwards. */
-  record Initialize(String catalogId) implements Command {}
+  /** A table's id is {@code tableIdOffset} plus the id of the snapshot that creates it. */
+  record Initialize(String catalogId, long tableIdOffset) implements Command {
+    Initialize(String catalogId) {
+      this(catalogId, 0);
+    }
+  }
+
+  /**
+   * Applies all commands or none. It conflicts if any definition has changed after {@code
+   * observedSequence}, so each name stands for the table or user that the sender saw.
+   */
+  record ChangeDefinitions(
+      long observedSequence, List<TableCommand> tableCommands, List<SetProperty> propertyCommands)
+      implements Command {}
+
+  /** A part of {@link ChangeDefinitions}. Stored log entries may hold it by itself. */
+  sealed interface TableCommand extends Command {}
 
   record CreateTable(String name, List<ColumnDefinition> columns, Map<String, String> options)
-      implements Command {}
+      implements TableCommand {}
 
-  record AddColumn(String tableName, ColumnDefinition column) implements Command {}
+  record AddColumn(String tableName, ColumnDefinition column) implements TableCommand {}
 
   record AlterColumnType(String tableName, String columnName, DataType columnType)
-      implements Command {}
+      implements TableCommand {}
 
-  record SetTableOptions(String tableName, Map<String, String> options) implements Command {}
+  record SetTableOptions(String tableName, Map<String, String> options) implements TableCommand {}
 
-  record DropTable(String tableName) implements Command {}
+  record DropTable(String tableName) implements TableCommand {}
 
   record CommitCheckpoint(Checkpoint checkpoint) implements Command {}
 
@@ -33,7 +49,9 @@ sealed interface Command {
       long tableId, Map<Integer, SourcePosition> expected, Map<Integer, SourcePosition> replacement)
       implements Command {}
 
-  record ReplaceFiles(TableUpdate update) implements Command {}
+  /** With {@code expectedRetentionMillis}, it conflicts unless that is the table's retention. */
+  record ReplaceFiles(TableUpdate update, @Nullable Long expectedRetentionMillis)
+      implements Command {}
 
   record SettleFiles(Delta.Settlement settlement) implements Command {}
 

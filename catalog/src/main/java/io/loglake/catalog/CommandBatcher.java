@@ -11,6 +11,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 
@@ -38,7 +39,11 @@ final class CommandBatcher {
   private long nextAppendNanos = System.nanoTime();
   private long nextEntryNanos = System.nanoTime();
 
-  private record Pending(Request request, int sizeBytes, CompletableFuture<CommandResult> result) {}
+  private record Pending(
+      Request request,
+      int sizeBytes,
+      BooleanSupplier isExpired,
+      CompletableFuture<CommandResult> result) {}
 
   CommandBatcher(
       Duration commitInterval,
@@ -49,7 +54,9 @@ final class CommandBatcher {
     this.replicator = replicator;
   }
 
-  synchronized CompletableFuture<CommandResult> enqueueRequest(Request request, int sizeBytes) {
+  /** The result fails if {@code isExpired} holds when the request is about to be appended. */
+  synchronized CompletableFuture<CommandResult> enqueueRequest(
+      Request request, int sizeBytes, BooleanSupplier isExpired) {
     if (sizeBytes > RaftOptions.MAX_ENTRY_BYTES - MAX_BATCH_BYTES) {
       throw new LogLakeException(
           ErrorCode.PROGRAM_LIMIT_EXCEEDED, "Catalog command is too large: sizeBytes=" + sizeBytes);
@@ -59,7 +66,7 @@ final class CommandBatcher {
           ErrorCode.UNAVAILABLE,
           "The catalog's command queue is full: queuedCount=" + MAX_QUEUED_COUNT);
     }
-    var pending = new Pending(request, sizeBytes, new CompletableFuture<>());
+    var pending = new Pending(request, sizeBytes, isExpired, new CompletableFuture<>());
     (request.command() instanceof Command.CommitCheckpoint ? checkpoints : otherCommands)
         .add(pending);
     notifyAll();
@@ -68,7 +75,22 @@ final class CommandBatcher {
 
   /** Waits for requests, replicates them and completes their results. One thread calls it. */
   void replicateNextBatch() {
-    List<Pending> batch = takeBatch();
+    List<Pending> batch = new ArrayList<>();
+    for (Pending pending : takeBatch()) {
+      if (pending.isExpired().getAsBoolean()) {
+        pending
+            .result()
+            .completeExceptionally(
+                new LogLakeException(
+                    ErrorCode.UNAVAILABLE,
+                    "The request reached the catalog's log after its deadline"));
+      } else {
+        batch.add(pending);
+      }
+    }
+    if (batch.isEmpty()) {
+      return;
+    }
     try {
       List<CommandResult> results = replicator.apply(batch.stream().map(Pending::request).toList());
       for (int index = 0; index < batch.size(); index++) {

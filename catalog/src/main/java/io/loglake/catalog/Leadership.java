@@ -1,6 +1,8 @@
 package io.loglake.catalog;
 
 import com.google.common.util.concurrent.RateLimiter;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.config.Settings;
@@ -9,6 +11,7 @@ import io.micrometer.core.instrument.Counter;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -26,6 +29,8 @@ final class Leadership {
 
   /** Orphan collection lists every object, so its interval grows with their number. */
   private static final long ORPHAN_INTERVAL_MILLIS_PER_FILE = 5;
+
+  private static final long BACKUP_RETRY_MILLIS = 1000;
 
   private final long term;
   private final CatalogStateMachine stateMachine;
@@ -46,6 +51,8 @@ final class Leadership {
   private final RateLimiter errorLimiter = RateLimiter.create(1.0 / 60);
   private long epochCheckMillis;
   private long nextBackupMillis;
+  private long backupRetryMillis;
+  private volatile CompletableFuture<Void> nextBackupRound = new CompletableFuture<>();
   private long nextOrphanScanMillis;
   private List<?> backupContent = List.of();
   private long nextClaimMillis;
@@ -136,18 +143,56 @@ final class Leadership {
     }
   }
 
-  void writeBackupIfDue() {
-    long snapshotId = state.getLatestSnapshot().snapshotId();
-    List<?> content = List.of(snapshotId, state.getProperties(""));
-    if (isSuspended()
-        || snapshotId == 0
-        || getCatalogTimeMillis() < nextBackupMillis
-        || content.equals(backupContent)) {
+  /** The result succeeds once a backup holds the definitions that are committed now. */
+  CompletableFuture<Void> getNextBackupRound() {
+    return nextBackupRound;
+  }
+
+  /** One thread calls it. */
+  void runBackupRound() {
+    if (getCatalogTimeMillis() < backupRetryMillis) {
       return;
     }
-    var _ = submitter.apply(backups.writeBackup(state.createImage(false), ownership));
+    CompletableFuture<Void> round = nextBackupRound;
+    nextBackupRound = new CompletableFuture<>();
+    try {
+      state.getHeader().checkNotSuspended();
+      writeBackupIfDue();
+      round.complete(null);
+    } catch (RuntimeException exception) {
+      backupRetryMillis = getCatalogTimeMillis() + BACKUP_RETRY_MILLIS;
+      round.completeExceptionally(exception);
+      throw exception;
+    }
+  }
+
+  /** A definition is due at once, because Kafka cannot replay it. */
+  private void writeBackupIfDue() {
+    String backupPath = state.getHeader().backupPath();
+    boolean hasNewDefinition =
+        stateMachine.getDefinitionSequence()
+            > (backupPath == null ? 0 : CatalogBackups.parseSequence(backupPath));
+    if (!hasNewDefinition && getCatalogTimeMillis() < nextBackupMillis) {
+      return;
+    }
+    long snapshotId = state.getLatestSnapshot().snapshotId();
+    List<?> content =
+        List.of(
+            snapshotId,
+            state.getProperties(""),
+            Nodes.listBlobNodes(state.getNodes()).stream().map(NodeInfo::nodeId).toList());
+    if (!hasNewDefinition
+        && ((snapshotId == 0 && backupPath == null) || content.equals(backupContent))) {
+      nextBackupMillis = getCatalogTimeMillis() + BACKUP_RETRY_MILLIS;
+      return;
+    }
+    CommandResult result =
+        submitter.apply(backups.writeBackup(state.createImage(false), ownership));
+    if (!result.isApplied()) {
+      throw new LogLakeException(ErrorCode.UNAVAILABLE, result.message());
+    }
     backupContent = content;
-    nextBackupMillis = getCatalogTimeMillis() + backupIntervalMillis;
+    nextBackupMillis = getCatalogTimeMillis() + Math.max(backupIntervalMillis, BACKUP_RETRY_MILLIS);
   }
 
   /** Keeps the files of the newest backup. */

@@ -1,6 +1,8 @@
 package io.loglake.catalog;
 
 import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.cluster.Role;
+import java.util.List;
 
 /** Operations on {@link NodeInfo}. */
 final class Nodes {
@@ -15,5 +17,9 @@ final class Nodes {
         node.coreCount(),
         state,
         node.attributes());
+  }
+
+  static List<NodeInfo> listBlobNodes(List<NodeInfo> nodes) {
+    return nodes.stream().filter(node -> node.roles().contains(Role.BLOB)).toList();
   }
 }

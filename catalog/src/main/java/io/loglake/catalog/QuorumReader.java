@@ -26,7 +26,18 @@ final class QuorumReader {
   private final List<String> addresses;
   private final RpcClient rpcClient;
 
-  record LeaderUpdate(String leaderAddress, Update update) {}
+  record LeaderUpdate(String leaderAddress, Update update, LeaderClock clock) {}
+
+  /**
+   * The leader's catalog time had reached {@code timeMillis} at the local {@code receivedNanos}.
+   */
+  record LeaderClock(long term, long timeMillis, long receivedNanos) {
+    /** Returns a deadline that has passed when {@code timeout} has elapsed on this node. */
+    CatalogProtocol.Deadline createDeadline(Duration timeout) {
+      return new CatalogProtocol.Deadline(
+          term, timeMillis + timeout.plusNanos(System.nanoTime() - receivedNanos).toMillis());
+    }
+  }
 
   QuorumReader(List<String> addresses, RpcClient rpcClient) {
     this.addresses = addresses;
@@ -64,7 +75,11 @@ final class QuorumReader {
             if (reply.leaderUpdate() != null
                 && replies.values().stream().filter(other -> other.term() <= reply.term()).count()
                     > addresses.size() / 2) {
-              result.complete(new LeaderUpdate(leaderAddress, reply.leaderUpdate()));
+              result.complete(
+                  new LeaderUpdate(
+                      leaderAddress,
+                      reply.leaderUpdate(),
+                      new LeaderClock(reply.term(), reply.leaderTimeMillis(), System.nanoTime())));
             }
           });
       if (result.isDone()) {

@@ -47,7 +47,7 @@ public final class TableDefinitions {
           "Table \"%s\" needs at least one column".formatted(name));
     }
     List<Column> columns = new ArrayList<>(Column.HIDDEN_COLUMNS);
-    definitions.forEach(definition -> insertColumn(columns, definition));
+    definitions.forEach(definition -> insertColumn(columns, definition, 0));
     String bucketKey = options.get(TableOptions.BUCKET_BY);
     String timeColumn = options.get(TableOptions.TIME_COLUMN);
     String partitionColumns = options.get(TableOptions.PARTITION_BY);
@@ -78,9 +78,28 @@ public final class TableDefinitions {
   }
 
   public static TableDefinition addColumn(TableDefinition table, ColumnDefinition definition) {
+    return addColumn(table, definition, 0);
+  }
+
+  /** Each incarnation has its own field ids, because a restore may undo added columns. */
+  static int computeMinFieldId(Incarnation incarnation) {
+    return Math.toIntExact(
+        Column.FIRST_USER_FIELD_ID
+            + incarnation.number() * MAX_COLUMN_COUNT * Column.FIELD_ID_STEP);
+  }
+
+  /** Returns the lowest user field id above those of {@code columns}. */
+  static int computeNextFieldId(List<Column> columns) {
+    return columns.stream()
+        .mapToInt(column -> column.fieldId() + Column.FIELD_ID_STEP)
+        .reduce(Column.FIRST_USER_FIELD_ID, Math::max);
+  }
+
+  static TableDefinition addColumn(
+      TableDefinition table, ColumnDefinition definition, int minFieldId) {
     TableSchema schema = table.schema();
     List<Column> columns = new ArrayList<>(schema.columns());
-    insertColumn(columns, definition);
+    insertColumn(columns, definition, minFieldId);
     if (!definition.nullable()) {
       throw new LogLakeException(
           ErrorCode.FEATURE_NOT_SUPPORTED,
@@ -143,7 +162,8 @@ public final class TableDefinitions {
   }
 
   /** Inserts a user column before the hidden columns. */
-  private static void insertColumn(List<Column> columns, ColumnDefinition definition) {
+  private static void insertColumn(
+      List<Column> columns, ColumnDefinition definition, int minFieldId) {
     String name = definition.name();
     validateName("column", name);
     if (columns.stream().anyMatch(column -> column.name().equals(name))) {
@@ -164,7 +184,7 @@ public final class TableDefinitions {
     columns.add(
         index,
         new Column(
-            Column.FIRST_USER_FIELD_ID + index * Column.FIELD_ID_STEP,
+            Math.max(minFieldId, computeNextFieldId(columns)),
             name,
             definition.type(),
             definition.nullable()));

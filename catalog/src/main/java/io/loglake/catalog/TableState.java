@@ -48,7 +48,19 @@ final class TableState implements TableSnapshot {
       List<DataFile> inlineFiles,
       List<ManifestReference> manifests,
       List<DataFile> rejectedFiles,
-      Map<Integer, SourcePosition> positions) {}
+      Map<Integer, SourcePosition> positions) {
+    Image withVersion(long newVersion) {
+      return new Image(
+          definition,
+          newVersion,
+          rowCount,
+          fileCount,
+          inlineFiles,
+          manifests,
+          rejectedFiles,
+          positions);
+    }
+  }
 
   private TableState(
       TableDefinition definition,

@@ -35,8 +35,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A catalog that is not current, or not the only owner of its objects, must not act on them. */
 @Execution(ExecutionMode.CONCURRENT)
 class CatalogOwnershipTest {
-  private static final long TABLE_ID = 1;
-
   @TempDir Path directory;
   private final FailingStore store = new FailingStore();
 
@@ -90,12 +88,12 @@ class CatalogOwnershipTest {
     store.isFull = true;
     try (var cluster = startCluster("first", 1)) {
       CatalogClient client = cluster.startClient("writer");
-      createTable(client, "events");
+      createTableWithoutBackup(client, "events");
       saveRows(client, 0, 5);
       cluster.stopAll();
       cluster.copyDisk(0);
       cluster.startAll();
-      createTable(client, "lost");
+      createTableWithoutBackup(client, "lost");
       if (hasWitness) {
         client.close();
       }
@@ -221,7 +219,7 @@ class CatalogOwnershipTest {
     assertSuspended(client);
     assertThat(listPaths("tables/")).hasSize(rowCount);
     client.restoreBackup(null);
-    assertThat(readTable(client, TABLE_ID).getRowCount()).isEqualTo(rowCount);
+    assertThat(readTable(client, getTableId(client)).getRowCount()).isEqualTo(rowCount);
     saveRows(client, rowCount, rowCount + 1);
   }
 
@@ -234,10 +232,21 @@ class CatalogOwnershipTest {
     assertThat(client.getBackupSnapshotId()).isZero();
   }
 
+  private static long getTableId(Catalog catalog) {
+    try (CatalogSnapshot snapshot = catalog.openLocalSnapshot()) {
+      return snapshot.findTable("events").orElseThrow().getDefinition().tableId();
+    }
+  }
+
+  private static void createTableWithoutBackup(Catalog catalog, String name) {
+    assertThatThrownBy(() -> createTable(catalog, name)).hasMessageContaining("is in effect");
+  }
+
   private void saveRows(Catalog catalog, long startOffset, long endOffset) {
     for (long offset = startOffset; offset < endOffset; offset++) {
       saveCheckpoint(
-          catalog, TestTables.createCheckpoint(catalog, TABLE_ID, 0, offset, offset + 1));
+          catalog,
+          TestTables.createCheckpoint(catalog, getTableId(catalog), 0, offset, offset + 1));
     }
   }
 

@@ -173,7 +173,9 @@ class CatalogRecoveryTest {
       cluster.settings.put("catalog.election_timeout", "300ms");
       cluster.voteReplyDelay = Duration.ofMillis(700);
 
-      assertThat(createTable(cluster.startAll().startClient("writer"), "events")).isEqualTo(1);
+      createTable(cluster.startAll().startClient("writer"), "events");
+
+      waitUntil(() -> cluster.getSnapshotId(cluster.awaitLeader()) == 1);
     }
   }
 

@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -69,6 +70,11 @@ final class TestCluster implements AutoCloseable {
       new ConcurrentHashMap<>();
   private final Set<String> cutLinks = ConcurrentHashMap.newKeySet();
   final AtomicInteger submitRepliesToLose = new AtomicInteger();
+  volatile boolean delaysSubmissions;
+
+  /** Each action delivers a submission whose sender has timed out, and waits for its outcome. */
+  final List<Runnable> delayedSubmissions = new CopyOnWriteArrayList<>();
+
   volatile Duration voteReplyDelay = Duration.ZERO;
 
   TestCluster(Path directory, int memberCount) {
@@ -297,6 +303,16 @@ final class TestCluster implements AutoCloseable {
       if (isStopped || cutLinks.contains(sourceName + ">" + address)) {
         return CompletableFuture.failedFuture(
             new LogLakeException(ErrorCode.UNAVAILABLE, "Link is cut"));
+      }
+      if (delaysSubmissions && method.equals(CatalogProtocol.SUBMIT)) {
+        delayedSubmissions.add(
+            () ->
+                rpcClient.call(address, method, request, timeout).exceptionally(_ -> null).join());
+        return CompletableFuture.supplyAsync(
+            () -> {
+              throw new LogLakeException(ErrorCode.UNAVAILABLE, "Request is delayed");
+            },
+            CompletableFuture.delayedExecutor(timeout.toMillis(), TimeUnit.MILLISECONDS));
       }
       return rpcClient
           .call(address, method, request, timeout)

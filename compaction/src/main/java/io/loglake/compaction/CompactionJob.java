@@ -1,9 +1,7 @@
 package io.loglake.compaction;
 
 import io.loglake.catalog.Catalog;
-import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.CommitResult;
-import io.loglake.catalog.TableOptions;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.Json;
@@ -18,7 +16,6 @@ import io.loglake.core.table.TimeRange;
 import io.loglake.format.EncodedFile;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 
@@ -83,27 +80,12 @@ final class CompactionJob {
         outputs,
         DataFile::rowChecksum,
         results.stream().mapToLong(MergeTask.Result::expiredChecksum).sum());
-    if (!isMerge && !isRetentionUnchanged()) {
-      return new CommitResult.Conflict("The retention option changed: tableId=" + key.tableId());
-    }
+    // The plan came from the local replica, which may be stale, and its tasks may take minutes.
     return key.isRejected()
-        ? catalog.replaceRejectedFiles(key.tableId(), plan.operation(), plan.inputs(), outputs)
-        : catalog.replaceFiles(key.tableId(), plan.operation(), plan.inputs(), outputs);
-  }
-
-  /**
-   * The plan came from the local replica, which may be stale, and its tasks may have taken minutes.
-   */
-  private boolean isRetentionUnchanged() {
-    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
-      return snapshot
-          .findTable(key.tableId())
-          .filter(
-              table ->
-                  Objects.equals(
-                      TableOptions.parse(table.getDefinition()).retention(), plan.retention()))
-          .isPresent();
-    }
+        ? catalog.replaceRejectedFiles(
+            key.tableId(), plan.operation(), plan.inputs(), outputs, plan.retention())
+        : catalog.replaceFiles(
+            key.tableId(), plan.operation(), plan.inputs(), outputs, plan.retention());
   }
 
   private List<MergeTask> createMergeTasks() {

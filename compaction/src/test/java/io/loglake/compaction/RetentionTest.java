@@ -4,6 +4,8 @@ import static io.loglake.compaction.CompactionHarness.DAY_MILLIS;
 import static io.loglake.compaction.CompactionHarness.NOW_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
+import io.loglake.catalog.Catalog;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableChange;
 import java.time.Duration;
@@ -60,6 +62,29 @@ class RetentionTest {
       harness.runJobs(Duration.ofSeconds(1));
       assertThat(harness.listFiles()).containsExactly(kept);
       assertThat(harness.callCounts).isEmpty();
+    }
+  }
+
+  @Test
+  void keepsRowsWhenRetentionIsExtendedDuringCommit() {
+    try (CompactionHarness harness = new CompactionHarness(Map.of("retention", "3d"))) {
+      harness.stopPlanners();
+      AtomicLong commitCount = new AtomicLong();
+      harness.addPlanner(
+          Reflection.newProxy(
+              Catalog.class,
+              (_, method, arguments) -> {
+                if (method.getName().equals("replaceFiles")
+                    && arguments[1] == TableChange.Operation.RETENTION) {
+                  commitCount.incrementAndGet();
+                  harness.catalog.setTableOptions("events", Map.of("retention", "30d"));
+                }
+                return method.invoke(harness.catalog, arguments);
+              }));
+      harness.appendRows(100, EXPIRY_MILLIS - 500);
+      harness.runUntilIdle();
+      assertThat(commitCount).hasValue(1);
+      assertThat(harness.readRows()).hasSize(100);
     }
   }
 
