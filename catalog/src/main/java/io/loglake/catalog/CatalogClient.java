@@ -70,7 +70,6 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
   private final Duration heartbeatInterval;
   private final Duration claimInterval;
   private final Supplier<ObjectStore> objectStore;
-  private final Function<Membership, ObjectStore> objectStoreFactory;
   private final PeriodicTasks tasks = new PeriodicTasks();
   private final LoadingCache<Long, SnapshotState> fetchedSnapshots;
   private final RelaySelector relaySelector;
@@ -88,8 +87,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
       NodeContext context,
       @Nullable NodeInfo self,
       RpcClient rpcClient,
-      Supplier<ObjectStore> objectStore,
-      Function<Membership, ObjectStore> objectStoreFactory) {
+      Supplier<ObjectStore> objectStore) {
     super(
         context.nodeId(),
         new CatalogState(
@@ -103,7 +101,6 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
     this.relay = new Relay(state);
     this.rpcClient = rpcClient;
     this.objectStore = objectStore;
-    this.objectStoreFactory = objectStoreFactory;
     this.quorumReader = new QuorumReader(addresses, rpcClient);
     this.requestTimeout = context.settings().get(CatalogSettings.REQUEST_TIMEOUT);
     this.claimInterval = context.settings().get(CatalogSettings.CLAIM_INTERVAL);
@@ -152,7 +149,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
       RpcClient rpcClient,
       Function<Membership, ObjectStore> objectStoreFactory) {
     var store = new CompletableFuture<ObjectStore>();
-    var client = new CatalogClient(context, self, rpcClient, store::join, objectStoreFactory);
+    var client = new CatalogClient(context, self, rpcClient, store::join);
     store.complete(objectStoreFactory.apply(client));
     client.tasks.startTask("catalog-read", Duration.ZERO, client::serveNextRead);
     client.tasks.startTask("catalog-poll", Duration.ZERO, MAX_POLL_RETRY_DELAY, client::pollDeltas);
@@ -229,12 +226,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
   public Optional<String> restoreBackup(@Nullable String backupPath) {
     awaitOwnershipCheck();
     Optional<String> restoredPath =
-        new CatalogRestorer(
-                state,
-                objectStore.get(),
-                objectStoreFactory,
-                this::submitCommand,
-                new SecureRandom())
+        new CatalogRestorer(state, objectStore.get(), this::submitCommand, new SecureRandom())
             .restoreBackup(
                 backupPath,
                 () ->

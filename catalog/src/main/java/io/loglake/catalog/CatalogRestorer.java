@@ -3,19 +3,12 @@ package io.loglake.catalog;
 import com.google.common.primitives.Longs;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
-import io.loglake.core.cluster.Membership;
-import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.storage.ObjectStore;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Loads a backup into a catalog, which becomes the owner of the backup's objects. */
@@ -24,7 +17,6 @@ final class CatalogRestorer {
 
   private final CatalogState state;
   private final ObjectStore objectStore;
-  private final Function<Membership, ObjectStore> objectStoreFactory;
   private final CatalogBackups backups;
   private final Consumer<Command> submitter;
   private final RandomGenerator random;
@@ -33,12 +25,10 @@ final class CatalogRestorer {
   CatalogRestorer(
       CatalogState state,
       ObjectStore objectStore,
-      Function<Membership, ObjectStore> objectStoreFactory,
       Consumer<Command> submitter,
       RandomGenerator random) {
     this.state = state;
     this.objectStore = objectStore;
-    this.objectStoreFactory = objectStoreFactory;
     this.backups = new CatalogBackups(objectStore);
     this.submitter = submitter;
     this.random = random;
@@ -69,7 +59,7 @@ final class CatalogRestorer {
     List<Claim> earlierClaims = claimStore.listClaims();
     long earlierSequence = backups.findNewestSequence(storageId);
     // An unusable backup must fail before the claim, which suspends the previous owner.
-    CatalogState.Image image = readImage(path, requestedPath == null);
+    CatalogState.Image image = readImage(path);
     renewalWaiter.run();
     List<Claim> claims = claimStore.listClaims();
     if (!earlierClaims.containsAll(claims)
@@ -92,10 +82,7 @@ final class CatalogRestorer {
     List<String> obsoletePaths =
         replacedStorageId.equals(storageId) ? List.of() : backups.listBackupsOf(replacedStorageId);
     submitImage(
-        requestedPath == null && finalPath.equals(path)
-            ? image
-            : readImage(finalPath, requestedPath == null),
-        claim);
+        requestedPath == null && finalPath.equals(path) ? image : readImage(finalPath), claim);
     // The replaced catalog had no tables. Its backups would make the next restore ambiguous.
     backups.deleteBackups(obsoletePaths);
     return finalPath;
@@ -133,54 +120,11 @@ final class CatalogRestorer {
     return paths.stream().findFirst();
   }
 
-  private CatalogState.Image readImage(Optional<String> path, boolean mustBeNewest) {
+  private CatalogState.Image readImage(Optional<String> path) {
     CatalogState.Image image =
         path.map(backups::readBackup).orElseGet(() -> state.createImage(false));
-    if (mustBeNewest && path.isPresent()) {
-      checkNewest(path.get(), image);
-    }
     backups.checkObjectsExist(image, state.getManifestStore());
     return image;
-  }
-
-  /**
-   * An emptied catalog knows only the blob nodes that have registered since, so a listing of all of
-   * them may still miss newer backups. This repeats it with the backup's other blob nodes as DOWN.
-   */
-  private void checkNewest(String path, CatalogState.Image image) {
-    List<NodeInfo> registeredNodes = state.getNodes();
-    Set<String> registeredIds =
-        registeredNodes.stream().map(NodeInfo::nodeId).collect(Collectors.toSet());
-    List<NodeInfo> missingNodes =
-        Nodes.listBlobNodes(image.nodes()).stream()
-            .filter(node -> !registeredIds.contains(node.nodeId()))
-            .map(node -> Nodes.withState(node, NodeInfo.State.DOWN))
-            .toList();
-    List<NodeInfo> allNodes =
-        Stream.concat(registeredNodes.stream(), missingNodes.stream())
-            .sorted(Comparator.comparing(NodeInfo::nodeId))
-            .toList();
-    ObjectStore store =
-        missingNodes.isEmpty() ? objectStore : objectStoreFactory.apply(() -> allNodes);
-    Optional<String> newestPath;
-    try {
-      newestPath = new CatalogBackups(store).findNewestBackup(image.header().storageId());
-    } catch (LogLakeException exception) {
-      throw new LogLakeException(
-          ErrorCode.UNAVAILABLE,
-          "A newer backup may exist; start all blob nodes and retry. If they are lost for good, restore with --backup %s: unregisteredNodeIds=%s, cause=%s"
-              .formatted(
-                  path,
-                  missingNodes.stream().map(NodeInfo::nodeId).toList(),
-                  exception.getMessage()),
-          exception);
-    }
-    if (!newestPath.equals(Optional.of(path))) {
-      throw new LogLakeException(
-          ErrorCode.UNAVAILABLE,
-          "The newest backup changed during the restore; stop its cluster if it is running, and retry: path=%s, newestPath=%s"
-              .formatted(path, newestPath.orElse(null)));
-    }
   }
 
   private void submitImage(CatalogState.Image image, Claim claim) {

@@ -176,11 +176,7 @@ final class Leadership {
       return;
     }
     long snapshotId = state.getLatestSnapshot().snapshotId();
-    List<?> content =
-        List.of(
-            snapshotId,
-            state.getProperties(""),
-            Nodes.listBlobNodes(state.getNodes()).stream().map(NodeInfo::nodeId).toList());
+    List<?> content = List.of(snapshotId, state.getProperties(""));
     if (!hasNewDefinition
         && ((snapshotId == 0 && backupPath == null) || content.equals(backupContent))) {
       nextBackupMillis = getCatalogTimeMillis() + BACKUP_RETRY_MILLIS;

@@ -1,8 +1,6 @@
 package io.loglake.catalog;
 
 import io.loglake.core.cluster.NodeInfo;
-import io.loglake.core.cluster.Role;
-import java.util.List;
 
 /** Operations on {@link NodeInfo}. */
 final class Nodes {
@@ -17,9 +15,5 @@ final class Nodes {
         node.coreCount(),
         state,
         node.attributes());
-  }
-
-  static List<NodeInfo> listBlobNodes(List<NodeInfo> nodes) {
-    return nodes.stream().filter(node -> node.roles().contains(Role.BLOB)).toList();
   }
 }

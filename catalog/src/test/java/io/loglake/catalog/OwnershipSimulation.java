@@ -133,9 +133,7 @@ final class OwnershipSimulation {
       CatalogState.Header header = state.getHeader();
       if (!hasTable() || header.needsRestore()) {
         if (random.nextInt(40) == 0) {
-          var restorer =
-              new CatalogRestorer(
-                  state, faultyStore, _ -> faultyStore, this::submitAsLeader, random);
+          var restorer = new CatalogRestorer(state, faultyStore, this::submitAsLeader, random);
           countEvent(
               restorer.restoreBackup(null, () -> {}).isPresent()
                   ? "restored backup"
