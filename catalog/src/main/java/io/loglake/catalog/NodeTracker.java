@@ -3,9 +3,11 @@ package io.loglake.catalog;
 import io.loglake.catalog.OpenSnapshots.Usage;
 import io.loglake.core.cluster.NodeInfo;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +18,10 @@ import org.jspecify.annotations.Nullable;
 final class NodeTracker {
   private final long nodeTimeoutMillis;
   private final long usageTimeoutMillis;
+
+  /** By node id and address, because several processes can claim one id. */
   private final Map<String, Report> reports = new TreeMap<>();
+
   private long listeningSinceMillis;
   private long lastCheckMillis;
 
@@ -32,7 +37,7 @@ final class NodeTracker {
 
   synchronized void recordHeartbeat(
       String nodeId, @Nullable NodeInfo node, Usage usage, long nowMillis) {
-    reports.put(nodeId, new Report(node, usage, nowMillis));
+    reports.put(createKey(nodeId, node), new Report(node, usage, nowMillis));
   }
 
   /**
@@ -41,7 +46,7 @@ final class NodeTracker {
    */
   synchronized void recordRelayedHeartbeat(
       String nodeId, @Nullable NodeInfo node, Usage usage, long nowMillis) {
-    Report last = reports.get(nodeId);
+    Report last = reports.get(createKey(nodeId, node));
     if (last == null || (Objects.equals(last.node(), node) && !last.usage().equals(Usage.NONE))) {
       recordHeartbeat(nodeId, node, usage, nowMillis);
     }
@@ -63,6 +68,7 @@ final class NodeTracker {
                 nowMillis - Math.max(report.receivedAtMillis(), listeningSinceMillis)
                     > usageTimeoutMillis);
     List<NodeInfo> changedNodes = new ArrayList<>();
+    Set<String> changedIds = new HashSet<>();
     for (Report report : reports.values()) {
       NodeInfo node = report.node();
       if (node != null && nowMillis - report.receivedAtMillis() <= nodeTimeoutMillis) {
@@ -70,17 +76,18 @@ final class NodeTracker {
         boolean isChanged =
             registered == null
                 ? node.state() != NodeInfo.State.DOWN
-                : !node.equals(
-                    registered.state() == NodeInfo.State.DRAINING
-                        ? Nodes.withState(registered, NodeInfo.State.UP)
-                        : registered);
-        if (isChanged) {
+                : NodeRules.mayUpdate(registered, node)
+                    && !node.equals(
+                        registered.state() == NodeInfo.State.DRAINING
+                            ? Nodes.withState(registered, NodeInfo.State.UP)
+                            : registered);
+        if (isChanged && changedIds.add(node.nodeId())) {
           changedNodes.add(node);
         }
       }
     }
     for (NodeInfo node : state.getNodes()) {
-      Report report = reports.get(node.nodeId());
+      Report report = reports.get(createKey(node.nodeId(), node));
       long silentSinceMillis =
           report == null
               ? listeningSinceMillis
@@ -99,11 +106,17 @@ final class NodeTracker {
   synchronized Usage getUsage(CatalogState state) {
     if (state.getNodes().stream()
         .anyMatch(
-            node -> node.state() != NodeInfo.State.DOWN && !reports.containsKey(node.nodeId()))) {
+            node ->
+                node.state() != NodeInfo.State.DOWN
+                    && !reports.containsKey(createKey(node.nodeId(), node)))) {
       return Usage.UNKNOWN;
     }
     // A node that registers later can open any snapshot that is retained now.
     var futureNodes = new Usage(Long.MAX_VALUE, state.getHeader().firstRetainedSnapshotId());
     return reports.values().stream().map(Report::usage).reduce(futureNodes, Usage::combine);
+  }
+
+  private static String createKey(String nodeId, @Nullable NodeInfo node) {
+    return node == null ? nodeId : nodeId + " " + node.rpcAddress();
   }
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -50,10 +51,16 @@ final class NodeCommand {
       name = "decommission",
       description = "Move a node's data to the others, stop it and remove it.")
   void decommissionNode(
-      @Mixin ClusterLocation location, @Parameters(paramLabel = "NODE") String nodeId) {
+      @Mixin ClusterLocation location,
+      @Option(
+              names = "--accept-data-loss",
+              description =
+                  "Remove a stopped blob node even if it may hold the last copy of a file.")
+          boolean acceptsDataLoss,
+      @Parameters(paramLabel = "NODE") String nodeId) {
     try (ClusterConnection connection = location.connect()) {
       new Decommissioner(connection)
-          .decommissionNode(nodeId, command.commandLine().getOut()::println);
+          .decommissionNode(nodeId, acceptsDataLoss, command.commandLine().getOut()::println);
     }
     location.findLocalCluster().ifPresent(cluster -> cluster.removeNode(nodeId));
   }

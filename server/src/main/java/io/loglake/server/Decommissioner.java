@@ -1,8 +1,12 @@
 package io.loglake.server;
 
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.loglake.blob.BlobObjectStore;
 import io.loglake.catalog.Catalog;
+import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.catalog.NodeRules;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
@@ -13,11 +17,14 @@ import io.loglake.rpc.RpcMethod;
 import io.loglake.rpc.RpcServer;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Locale;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Removes a blob, writer or query node for good: drains it, stops it and deregisters it. Safe to
@@ -29,14 +36,15 @@ public final class Decommissioner {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration EXIT_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
-  private static final int REPLICA_COUNT = 3;
 
   private final Catalog catalog;
   private final RpcClient rpcClient;
+  private final @Nullable BlobObjectStore blobs;
 
   public Decommissioner(ClusterConnection connection) {
     this.catalog = connection.getCatalog();
     this.rpcClient = connection.getRpcClient();
+    this.blobs = connection.getObjectStore() instanceof BlobObjectStore store ? store : null;
   }
 
   /** Registers the node's side. */
@@ -54,64 +62,106 @@ public final class Decommissioner {
         });
   }
 
-  /** Blocks until the node is gone. {@code progress} receives a line for each step. */
-  public void decommissionNode(String nodeId, Consumer<String> progress) {
-    NodeInfo node = getNode(nodeId);
-    checkRemovable(node);
-    if (node.state() != NodeInfo.State.DOWN) {
-      catalog.setNodeDraining(nodeId, true);
-      long reportedCount = 0;
-      // Writes that chose the node before they saw its new state may still arrive.
-      for (int emptyPollCount = 0; emptyPollCount < 3; ) {
-        Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
-        long replicaCount = Longs.fromByteArray(callNode(node, COUNT_REPLICAS));
-        emptyPollCount = replicaCount == 0 ? emptyPollCount + 1 : 0;
-        if (replicaCount != reportedCount) {
-          progress.accept("Draining %s: %,d replicas left".formatted(nodeId, replicaCount));
-        }
-        reportedCount = replicaCount;
+  /**
+   * Blocks until the node is gone. {@code progress} receives a line for each step.
+   *
+   * @param acceptsDataLoss whether to remove a stopped blob node that may hold a file's last copy
+   */
+  public void decommissionNode(String nodeId, boolean acceptsDataLoss, Consumer<String> progress) {
+    boolean isRegistered =
+        catalog.getNodes().stream().anyMatch(node -> node.nodeId().equals(nodeId));
+    // After the loss of the catalog, only the other blob disks know a node that has not returned.
+    if (isRegistered || !acceptsDataLoss || !removeFromStore(nodeId)) {
+      NodeInfo node = getNode(nodeId);
+      NodeRules.checkRemovable(node, catalog.getNodes());
+      if (node.state() != NodeInfo.State.DOWN) {
+        drainNode(node, progress);
+      } else if (blobs != null && node.roles().contains(Role.BLOB) && !acceptsDataLoss) {
+        checkOtherCopies(blobs, nodeId);
       }
-      callNode(node, EXIT);
-      Instant deadline = Instant.now().plus(EXIT_TIMEOUT);
-      while (getNode(nodeId).state() != NodeInfo.State.DOWN && Instant.now().isBefore(deadline)) {
-        Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
-      }
+      deregisterNode(nodeId);
     }
-    catalog.removeNode(nodeId);
     progress.accept("Removed " + nodeId);
   }
 
-  private void checkRemovable(NodeInfo node) {
-    for (Role role : node.roles()) {
-      long remainingCount =
-          catalog.getNodes().stream()
-              .filter(
-                  other ->
-                      other.roles().contains(role)
-                          && other.state() == NodeInfo.State.UP
-                          && !other.nodeId().equals(node.nodeId()))
-              .count();
-      int requiredCount =
-          switch (role) {
-            case CATALOG, KAFKA ->
-                throw new LogLakeException(
-                    ErrorCode.FEATURE_NOT_SUPPORTED,
-                    "Node %s has the %s role: replace it by starting a node with the same address and id"
-                        .formatted(node.nodeId(), role.name().toLowerCase(Locale.ROOT)));
-            case BLOB -> REPLICA_COUNT;
-            case WRITER, QUERY -> 1;
-          };
-      if (remainingCount < requiredCount) {
+  /** Removes a stopped node from the blob store's members and from the catalog. */
+  void deregisterNode(String nodeId) {
+    removeFromStore(nodeId);
+    catalog.removeNode(nodeId);
+  }
+
+  private boolean removeFromStore(String nodeId) {
+    return blobs != null && Futures.await(blobs.removeMember(nodeId));
+  }
+
+  private void drainNode(NodeInfo node, Consumer<String> progress) {
+    String nodeId = node.nodeId();
+    catalog.setNodeDraining(nodeId, true);
+    long reportedCount = 0;
+    // Writes that chose the node before they saw its new state may still arrive.
+    for (int emptyPollCount = 0; emptyPollCount < 3; ) {
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+      if (getNode(nodeId).state() == NodeInfo.State.UP) {
         throw new LogLakeException(
-            ErrorCode.INVALID_PARAMETER_VALUE,
-            "Without %s, %d %s nodes would be up, and %d are needed: add a node first"
-                .formatted(
-                    node.nodeId(),
-                    remainingCount,
-                    role.name().toLowerCase(Locale.ROOT),
-                    requiredCount));
+            ErrorCode.QUERY_CANCELED, "Node %s was undrained and stays".formatted(nodeId));
+      }
+      long replicaCount = Longs.fromByteArray(callNode(node, COUNT_REPLICAS));
+      emptyPollCount = replicaCount == 0 ? emptyPollCount + 1 : 0;
+      if (replicaCount != reportedCount) {
+        progress.accept("Draining %s: %,d replicas left".formatted(nodeId, replicaCount));
+      }
+      reportedCount = replicaCount;
+    }
+    callNode(node, EXIT);
+    Instant deadline = Instant.now().plus(EXIT_TIMEOUT);
+    while (getNode(nodeId).state() != NodeInfo.State.DOWN && Instant.now().isBefore(deadline)) {
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+    }
+  }
+
+  /** Throws unless the live nodes hold every file that a query or a restore can still need. */
+  private void checkOtherCopies(BlobObjectStore store, String nodeId) {
+    try (CatalogSnapshot latest = catalog.openLatestSnapshot()) {
+      Set<String> paths = new HashSet<>(latest.listObjectPaths());
+      checkAvailable(store, paths);
+      if (!Futures.await(store.hasQuorum())) {
+        checkAvailable(store, Sets.difference(listRetainedPaths(), paths));
+      }
+    } catch (LogLakeException failure) {
+      throw new LogLakeException(
+          failure.getErrorCode(),
+          ("Node %s is down and may hold the last copy of a file: start it and repeat the command,"
+                  + " or add --accept-data-loss if its disk is lost (%s)")
+              .formatted(nodeId, failure.getMessage()),
+          failure);
+    }
+  }
+
+  private static void checkAvailable(BlobObjectStore store, Set<String> paths) {
+    Set<String> unavailablePaths = Futures.await(store.findUnavailableObjects(paths));
+    if (!unavailablePaths.isEmpty()) {
+      throw new LogLakeException(
+          ErrorCode.UNAVAILABLE,
+          "unavailableFileCount=%d, firstPath=%s"
+              .formatted(unavailablePaths.size(), unavailablePaths.iterator().next()));
+    }
+  }
+
+  /** The snapshot of the newest backup is among the retained ones. */
+  private Set<String> listRetainedPaths() {
+    Set<String> paths = new HashSet<>();
+    Set<Long> snapshotIds = new TreeSet<>(Set.of(catalog.getBackupSnapshotId()));
+    catalog.listSnapshots().forEach(summary -> snapshotIds.add(summary.snapshotId()));
+    for (long snapshotId : snapshotIds) {
+      try (CatalogSnapshot snapshot = catalog.openSnapshot(snapshotId)) {
+        paths.addAll(snapshot.listObjectPaths());
+      } catch (LogLakeException failure) {
+        if (failure.getErrorCode() != ErrorCode.SNAPSHOT_EXPIRED) {
+          throw failure;
+        }
       }
     }
+    return paths;
   }
 
   private byte[] callNode(NodeInfo node, RpcMethod method) {
