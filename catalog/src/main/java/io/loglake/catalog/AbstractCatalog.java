@@ -229,6 +229,12 @@ abstract class AbstractCatalog implements Catalog {
   }
 
   @Override
+  public String getIncarnationId() {
+    Incarnation incarnation = state.getIncarnation();
+    return incarnation.storageId() + "/" + incarnation.number();
+  }
+
+  @Override
   public void setNodeDraining(String drainedNodeId, boolean isDraining) {
     submitCommand(new Command.SetNodeDraining(drainedNodeId, isDraining));
   }

@@ -119,6 +119,9 @@ public interface Catalog extends Membership {
    */
   long getBackupSnapshotId();
 
+  /** Returns a value that changes when the catalog is emptied or restored. Never blocks. */
+  String getIncarnationId();
+
   /** Sets or clears a node's DRAINING state, which persists across restarts. */
   void setNodeDraining(String nodeId, boolean isDraining);
 

@@ -4,6 +4,10 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.storage.ObjectStore;
+import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.TableChange;
+import io.loglake.core.table.TimeRange;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -11,12 +15,16 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Writes and finds images of the latest snapshot and the properties in the object store. */
 final class CatalogBackups {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CatalogBackups.class);
   private static final int RETAINED_BACKUP_COUNT = 2;
   private static final Pattern PATH =
       Pattern.compile(ObjectPaths.BACKUP_PREFIX + "(\\w+)/00(\\d{18})-\\w+\\.backup");
@@ -65,6 +73,7 @@ final class CatalogBackups {
     Futures.await(objectStore.writeObject(backupPath, CatalogCodec.encodeWithChecksum(image)));
     List<String> paths = listBackups(prefix);
     ownership.checkOwnership();
+    new BackupSeals(objectStore, image.header().storageId()).writeSealIfMissing();
     // A failed deletion is repeated after the next backup.
     deleteBackups(paths.reversed().stream().skip(RETAINED_BACKUP_COUNT).toList());
     return new Command.RecordBackup(
@@ -114,6 +123,56 @@ final class CatalogBackups {
   CatalogState.Image readBackup(String path) {
     return CatalogCodec.decode(
         Futures.await(objectStore.readObject(path)), CatalogState.Image.class);
+  }
+
+  /** Returns {@code image} without the files that were deleted from a full store since. */
+  CatalogState.Image omitPurgedFiles(CatalogState.Image image, ManifestStore manifestStore) {
+    String storageId = image.header().storageId();
+    if (!new BackupSeals(objectStore, storageId).wereSealsDeleted()) {
+      return image;
+    }
+    Set<String> storedPaths =
+        Futures.await(objectStore.listObjectsFromQuorum(ObjectPaths.getTablePrefix(storageId)))
+            .stream()
+            .map(ObjectStore.ObjectInfo::path)
+            .collect(Collectors.toSet());
+    List<TableState.Image> tables =
+        image.baseSnapshot().tables().stream()
+            .map(
+                table ->
+                    omitMissingFiles(TableState.fromImage(table, manifestStore), storedPaths)
+                        .toImage())
+            .toList();
+    return new CatalogState.Image(
+        image.header(),
+        image.sequence(),
+        new SnapshotState.Image(image.baseSnapshot().snapshotId(), tables, null),
+        List.of(),
+        image.nodes(),
+        image.properties());
+  }
+
+  private static TableState omitMissingFiles(TableState table, Set<String> storedPaths) {
+    Predicate<DataFile> isMissing = file -> !storedPaths.contains(file.path());
+    List<DataFile> files =
+        table.findFiles(BucketRange.ALL, TimeRange.ALL).stream().filter(isMissing).toList();
+    if (!files.isEmpty()) {
+      LOGGER.warn(
+          "Omitting files that were dropped or had expired while the store was full: table={}, fileCount={}",
+          table.getDefinition().name(),
+          files.size());
+    }
+    return table.applyUpdate(
+        table.getVersion(),
+        new TableUpdate(
+            table.getDefinition().tableId(),
+            TableChange.Operation.RETENTION,
+            null,
+            List.of(),
+            table.locateFiles(files),
+            List.of(),
+            table.getRejectedFiles().stream().filter(isMissing).toList(),
+            Map.of()));
   }
 
   /** Throws {@code UNAVAILABLE} unless every object that {@code image} refers to exists. */

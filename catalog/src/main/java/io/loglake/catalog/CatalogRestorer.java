@@ -122,7 +122,9 @@ final class CatalogRestorer {
 
   private CatalogState.Image readImage(Optional<String> path) {
     CatalogState.Image image =
-        path.map(backups::readBackup).orElseGet(() -> state.createImage(false));
+        path.map(backups::readBackup)
+            .map(backup -> backups.omitPurgedFiles(backup, state.getManifestStore()))
+            .orElseGet(() -> state.createImage(false));
     backups.checkObjectsExist(image, state.getManifestStore());
     return image;
   }

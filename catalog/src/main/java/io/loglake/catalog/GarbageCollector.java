@@ -6,7 +6,10 @@ import io.loglake.catalog.CatalogState.History;
 import io.loglake.catalog.OpenSnapshots.Usage;
 import io.loglake.core.Futures;
 import io.loglake.core.storage.ObjectStore;
+import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableChange;
+import io.loglake.core.table.TimeRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -33,6 +36,7 @@ final class GarbageCollector {
   private final ObjectStore objectStore;
   private final Function<Command, CommandResult> submitter;
   private final StoreOwnership ownership;
+  private long purgedSnapshotId;
 
   GarbageCollector(
       CatalogState state,
@@ -93,6 +97,45 @@ final class GarbageCollector {
             .isApplied()
         ? deleteObjects(paths)
         : 0;
+  }
+
+  /**
+   * Makes room in a store that refuses a backup: deletes the dropped and expired files of expired
+   * snapshots, although the newest backup lists them. It keeps manifests and the inputs of
+   * compaction, which a restore needs. Returns the count. One thread calls it.
+   */
+  int purgeDiscardedFiles(Usage usage) {
+    History history = state.getHistory();
+    long lastId = Math.min(history.header().firstRetainedSnapshotId(), usage.oldestReadableId());
+    List<DataFile> files = new ArrayList<>();
+    List<SnapshotState> snapshots = history.snapshots();
+    for (int index = 1; index < snapshots.size(); index++) {
+      SnapshotState snapshot = snapshots.get(index);
+      if (snapshot.snapshotId() <= purgedSnapshotId || snapshot.snapshotId() > lastId) {
+        continue;
+      }
+      for (TableUpdate update : Objects.requireNonNull(snapshot.commit()).updates()) {
+        if (update.operation() == TableChange.Operation.DROP) {
+          TableState table = snapshots.get(index - 1).getTable(update.tableId());
+          files.addAll(table.findFiles(BucketRange.ALL, TimeRange.ALL));
+          files.addAll(table.getRejectedFiles());
+        } else if (update.operation() == TableChange.Operation.RETENTION
+            && update.addedFiles().isEmpty()
+            && update.addedRejectedFiles().isEmpty()) {
+          update.removedFiles().forEach(removed -> files.add(removed.file()));
+          files.addAll(update.removedRejectedFiles());
+        }
+      }
+    }
+    if (!files.isEmpty()) {
+      ownership.checkOwnership();
+      new BackupSeals(objectStore, history.header().storageId()).deleteSeals();
+    }
+    int deletedCount = deleteObjects(files.stream().map(DataFile::path).toList());
+    if (deletedCount == files.size()) {
+      purgedSnapshotId = Math.max(purgedSnapshotId, lastId);
+    }
+    return deletedCount;
   }
 
   /**

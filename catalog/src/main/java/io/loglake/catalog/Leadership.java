@@ -162,8 +162,17 @@ final class Leadership {
     } catch (RuntimeException exception) {
       backupRetryMillis = getCatalogTimeMillis() + BACKUP_RETRY_MILLIS;
       round.completeExceptionally(exception);
+      if (LogLakeException.from(exception).getErrorCode() == ErrorCode.DISK_FULL) {
+        freeFullStore();
+      }
       throw exception;
     }
+  }
+
+  private void freeFullStore() {
+    OpenSnapshots.Usage usage = nodeTracker.getUsage(state);
+    collector.expireSnapshots(getCatalogTimeMillis() - retentionMillis, Long.MAX_VALUE, usage);
+    deletedObjects.increment(collector.purgeDiscardedFiles(usage));
   }
 
   /** A definition is due at once, because Kafka cannot replay it. */
@@ -198,9 +207,11 @@ final class Leadership {
     }
     long nowMillis = getCatalogTimeMillis();
     OpenSnapshots.Usage usage = nodeTracker.getUsage(state);
-    collector.expireSnapshots(
-        nowMillis - retentionMillis, state.getHeader().backupSnapshotId(), usage);
-    deletedObjects.increment(collector.collectReplacedObjects(usage));
+    long backupSnapshotId = state.getHeader().backupSnapshotId();
+    collector.expireSnapshots(nowMillis - retentionMillis, backupSnapshotId, usage);
+    deletedObjects.increment(
+        collector.collectReplacedObjects(
+            usage.combine(new OpenSnapshots.Usage(Long.MAX_VALUE, backupSnapshotId))));
     if (nowMillis >= nextOrphanScanMillis && state.getHeader().isInitialized()) {
       long fileCount =
           state.getLatestSnapshot().tables().values().stream()

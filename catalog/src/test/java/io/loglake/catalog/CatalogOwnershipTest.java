@@ -15,6 +15,7 @@ import io.loglake.core.storage.MemoryObjectStore;
 import io.loglake.core.storage.ObjectStore.ObjectInfo;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.SourcePosition;
+import io.loglake.core.table.TableChange.Operation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -192,20 +193,40 @@ class CatalogOwnershipTest {
   }
 
   @Test
-  void keepsFilesOfNewestBackupWhileStoreIsFull() {
+  void freesFullStoreAndKeepsNewestBackupRestorable() {
+    List<DataFile> keptFiles;
     try (var cluster = startCluster("first", 1)) {
       CatalogClient client = cluster.startClient("writer");
-      createTable(client, "events");
+      long tableId = createTable(client, "events");
       saveRows(client, 0, 3);
-      waitUntil(() -> client.getBackupSnapshotId() == 4);
+      saveCheckpoint(
+          client, TestTables.createCheckpoint(client, createTable(client, "dropped"), 0, 0, 1));
+      waitUntil(() -> client.getBackupSnapshotId() == 6);
+      List<DataFile> files = TestTables.listFiles(client, tableId);
+      keptFiles = files.subList(1, 3);
+      DataFile merged = TestTables.createFile(client.allocateFilePath(tableId), 1, 2);
+      store.writeObject(merged.path(), new byte[1]).join();
       store.isFull = true;
 
-      client.dropTable("events");
+      client.replaceFiles(tableId, Operation.COMPACT, keptFiles, List.of(merged));
+      client.replaceFiles(tableId, Operation.RETENTION, files.subList(0, 1), List.of());
+      client.dropTable("dropped");
 
-      waitUntil(() -> store.refusedWriteCount.get() >= 6);
-      assertThat(listPaths("tables/")).hasSize(3);
-      store.isFull = false;
-      waitUntil(() -> listPaths("tables/").isEmpty());
+      waitUntil(() -> listPaths("tables/").size() <= 3);
+      int refusedCount = store.refusedWriteCount.get();
+      waitUntil(() -> store.refusedWriteCount.get() >= refusedCount + 6);
+      assertThat(listPaths("tables/"))
+          .containsExactlyInAnyOrder(
+              keptFiles.get(0).path(), keptFiles.get(1).path(), merged.path());
+    }
+    store.isFull = false;
+    try (var cluster = startCluster("second", 1)) {
+      CatalogClient client = cluster.startClient("tool");
+      client.restoreBackup(null);
+
+      assertThat(TestTables.listFiles(client, getTableId(client)))
+          .containsExactlyInAnyOrderElementsOf(keptFiles);
+      assertThat(listPaths("catalog-seals/")).hasSize(1);
     }
   }
 
