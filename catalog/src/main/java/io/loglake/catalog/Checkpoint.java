@@ -39,8 +39,16 @@ public record Checkpoint(
   }
 
   /**
-   * Offsets from {@code startOffset} up to {@code end}. A partition's first range may start
-   * anywhere.
+   * Offsets from {@code startOffset} up to {@code end}.
+   *
+   * @param requiresPosition whether the range conflicts if its partition has no position. A range
+   *     that was read from a topic needs one, or records below it could be skipped. Without it, as
+   *     for generated rows, a partition's first range may start anywhere.
    */
-  public record SourceRange(int partition, long startOffset, SourcePosition end) {}
+  public record SourceRange(
+      int partition, long startOffset, SourcePosition end, boolean requiresPosition) {
+    public SourceRange(int partition, long startOffset, SourcePosition end) {
+      this(partition, startOffset, end, false);
+    }
+  }
 }

@@ -46,6 +46,11 @@ final class CommitValidator {
               range.partition(),
               pending.getOrDefault(
                   range.partition(), table.getSourcePositions().get(range.partition())));
+      if (position == null && range.requiresPosition()) {
+        return Optional.of(
+            "The partition has no committed start offset: partition=%d, startOffset=%d"
+                .formatted(range.partition(), range.startOffset()));
+      }
       if (position != null && position.nextOffset() != range.startOffset()) {
         return Optional.of(
             "Range does not start at the committed offset: partition=%d, startOffset=%d, committedOffset=%d"

@@ -4,6 +4,7 @@ import io.loglake.blob.BlobObjectStore;
 import io.loglake.blob.ReplicaReport;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.catalog.ReusedOffsets;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.storage.ObjectStore;
@@ -29,6 +30,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Reads every file of a table at one snapshot and checks it against the catalog. */
 public final class TableVerifier {
@@ -36,6 +38,10 @@ public final class TableVerifier {
   private final ObjectStore store;
   private final Map<Integer, SourcePosition> positions;
   private final OffsetCoverage coverage = new OffsetCoverage();
+  private final Map<Integer, List<ReusedRange>> reusedRangesByPartition;
+
+  /** Offsets that may have one more row, and those of them that do. */
+  private record ReusedRange(ReusedOffsets.Range offsets, OffsetCoverage coverage) {}
 
   /**
    * The result of a verification.
@@ -59,9 +65,16 @@ public final class TableVerifier {
     }
   }
 
-  private TableVerifier(ObjectStore store, Map<Integer, SourcePosition> positions) {
+  private TableVerifier(
+      ObjectStore store,
+      Map<Integer, SourcePosition> positions,
+      List<ReusedOffsets.Range> reusedRanges) {
     this.store = store;
     this.positions = positions;
+    reusedRangesByPartition =
+        reusedRanges.stream()
+            .map(range -> new ReusedRange(range, new OffsetCoverage()))
+            .collect(Collectors.groupingBy(range -> range.offsets().partition()));
   }
 
   /** Verifies the latest snapshot with {@code threadCount} files in progress at once. */
@@ -70,7 +83,11 @@ public final class TableVerifier {
     try (CatalogSnapshot snapshot = catalog.openLatestSnapshot();
         ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
       TableSnapshot table = snapshot.getTable(tableName);
-      TableVerifier verifier = new TableVerifier(store, table.getSourcePositions());
+      TableVerifier verifier =
+          new TableVerifier(
+              store,
+              table.getSourcePositions(),
+              ReusedOffsets.listRanges(catalog, table.getDefinition().tableId()));
       List<DataFile> files = table.findFiles(BucketRange.ALL, TimeRange.ALL);
       List<Future<List<String>>> checks = new ArrayList<>();
       // In time order, blocks of offsets complete early and free their memory.
@@ -195,10 +212,17 @@ public final class TableVerifier {
       SourcePosition position = positions.get(partition);
       Function<String, String> location =
           _ -> "partition=%d, offset=%d".formatted(partition, offset);
-      if (position == null || offset >= position.nextOffset()) {
+      List<ReusedRange> reusedRanges = reusedRangesByPartition.getOrDefault(partition, List.of());
+      if ((position == null || offset >= position.nextOffset())
+          && reusedRanges.stream().noneMatch(range -> range.offsets().containsOffset(offset))) {
         problems.computeIfAbsent("A row has an offset that is not committed", location);
       }
-      if (!coverage.addOffset(partition, offset)) {
+      if (!coverage.addOffset(partition, offset)
+          && reusedRanges.stream()
+              .noneMatch(
+                  range ->
+                      range.offsets().containsOffset(offset)
+                          && range.coverage().addOffset(partition, offset))) {
         problems.computeIfAbsent("A source offset has two rows", location);
       }
     }

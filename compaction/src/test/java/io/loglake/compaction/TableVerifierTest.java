@@ -4,6 +4,7 @@ import static io.loglake.compaction.CompactionHarness.NOW_MILLIS;
 import static io.loglake.core.Futures.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.loglake.catalog.ReusedOffsets;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TimeRange;
 import java.util.List;
@@ -27,6 +28,39 @@ class TableVerifierTest {
     assertThat(harness.verifyTable())
         .extracting("rowCount", "rejectedRecordCount", "skippedOffsetCount", "problems")
         .containsExactly(70_000L, 1L, 3L, List.of());
+  }
+
+  @Test
+  void allowsOneMoreRowForEachReuseOfAnOffset() {
+    DataFile file = harness.appendRows(10, NOW_MILLIS);
+    new ReusedOffsets(List.of(new ReusedOffsets.Range(0, 0, 10)))
+        .storeRanges(harness.catalog, harness.tableId, 1);
+
+    appendCopy(file);
+    assertThat(harness.verifyTable().problems()).isEmpty();
+
+    appendCopy(file);
+    assertThat(harness.verifyTable().problems())
+        .isNotEmpty()
+        .allMatch(problem -> problem.startsWith("A source offset has two rows"));
+  }
+
+  private void appendCopy(DataFile file) {
+    String path = harness.catalog.allocateFilePath(harness.tableId);
+    await(harness.store.writeObject(path, await(harness.store.readObject(file.path()))));
+    harness.commitOffsets(
+        0,
+        List.of(
+            new DataFile(
+                path,
+                0,
+                file.rowCount(),
+                file.sizeBytes(),
+                file.footerBytes(),
+                file.buckets(),
+                file.times(),
+                file.rowChecksum(),
+                Map.of())));
   }
 
   @Test

@@ -30,6 +30,15 @@ public record Assignment(
         catalog, TableProperties.getKeyPrefix(tableId) + "assignment", Assignment.class);
   }
 
+  /**
+   * Returns the index, among the writers of {@code partition}, of the one that reads {@code
+   * offset}.
+   */
+  public int getWriterIndex(int partition, long offset) {
+    Stripes stripes = stripesByPartition.get(partition);
+    return stripes == null ? 0 : (int) (offset / stripes.length() % stripes.writerIds().size());
+  }
+
   /** Returns the writers of each partition, by partition number. */
   public List<List<String>> listWriterIds() {
     List<List<String>> writerIds = new ArrayList<>(Collections.nCopies(partitionCount, List.of()));

@@ -3,6 +3,7 @@ package io.loglake.ingest;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.CommitResult;
+import io.loglake.catalog.ReusedOffsets;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -54,8 +56,11 @@ public final class IngestAdmin {
 
   public List<PartitionStatus> listPartitions() {
     try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
+      AtomicReference<@Nullable LogLakeException> kafkaOutage = new AtomicReference<>();
       return snapshot.getTables().stream()
-          .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_TABLES, this::listPartitions))
+          .gather(
+              Gatherers.mapConcurrent(
+                  MAX_CONCURRENT_TABLES, table -> listPartitions(table, kafkaOutage)))
           .flatMap(List::stream)
           .toList();
     }
@@ -74,6 +79,7 @@ public final class IngestAdmin {
       Map<Integer, StoppedPartition> stoppedPartitions = StoppedPartition.findAll(catalog, table);
       Map<Integer, SourcePosition> expected = new HashMap<>();
       Map<Integer, SourcePosition> replacements = new HashMap<>();
+      List<ReusedOffsets.Range> reusedRanges = new ArrayList<>();
       table
           .getSourcePositions()
           .forEach(
@@ -83,6 +89,10 @@ public final class IngestAdmin {
                 if (!isSameTopic || stopped != null) {
                   long resumeOffset = isSameTopic && stopped != null ? stopped.resumeOffset() : 0;
                   expected.put(partition, position);
+                  if (resumeOffset < position.nextOffset()) {
+                    reusedRanges.add(
+                        new ReusedOffsets.Range(partition, resumeOffset, position.nextOffset()));
+                  }
                   replacements.put(
                       partition,
                       new SourcePosition(
@@ -92,6 +102,14 @@ public final class IngestAdmin {
                 }
               });
       long tableId = table.getDefinition().tableId();
+      if (findTopicError(table, Optional.of(topic)).isPresent()) {
+        // The new topic can have more partitions.
+        startOffsets.forEach(
+            (partition, offset) ->
+                replacements.putIfAbsent(
+                    partition, new SourcePosition(topic.topicId(), offset, -1)));
+      }
+      new ReusedOffsets(reusedRanges).storeRanges(catalog, tableId, snapshot.getSnapshotId());
       if (!expected.isEmpty()
           && catalog.resetSourcePositions(tableId, expected, replacements)
               instanceof CommitResult.Conflict conflict) {
@@ -121,6 +139,11 @@ public final class IngestAdmin {
   }
 
   public List<PartitionStatus> listPartitions(TableSnapshot table) {
+    return listPartitions(table, new AtomicReference<>());
+  }
+
+  private List<PartitionStatus> listPartitions(
+      TableSnapshot table, AtomicReference<@Nullable LogLakeException> kafkaOutage) {
 
     TableDefinition definition = table.getDefinition();
     Map<Integer, Long> endOffsets = Map.of();
@@ -128,8 +151,7 @@ public final class IngestAdmin {
     String outage = "The partition does not exist yet or has no reachable leader";
     String topicError = null;
     try {
-      Optional<SourceTopics.Topic> topic =
-          topics.findTopic(SourceTopics.getTopicName(definition), OFFSET_TIMEOUT);
+      Optional<SourceTopics.Topic> topic = findTopic(definition, kafkaOutage);
       topicError = findTopicError(table, topic).orElse(null);
       if (topic.isPresent()) {
         endOffsets =
@@ -197,6 +219,22 @@ public final class IngestAdmin {
               error));
     }
     return statuses;
+  }
+
+  /** The tables of one listing share {@code kafkaOutage}, so it waits for one timeout only. */
+  private Optional<SourceTopics.Topic> findTopic(
+      TableDefinition table, AtomicReference<@Nullable LogLakeException> kafkaOutage) {
+    if (kafkaOutage.get() instanceof LogLakeException outage) {
+      throw outage;
+    }
+    try {
+      return topics.findTopic(SourceTopics.getTopicName(table), OFFSET_TIMEOUT);
+    } catch (LogLakeException exception) {
+      if (exception.getErrorCode() == ErrorCode.UNAVAILABLE) {
+        kafkaOutage.set(exception);
+      }
+      throw exception;
+    }
   }
 
   private static @Nullable String findStallCause(

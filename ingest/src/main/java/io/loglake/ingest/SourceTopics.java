@@ -8,18 +8,24 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Settings;
 import io.loglake.core.table.TableDefinition;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.CreateTopicsResult;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -27,12 +33,14 @@ import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +53,16 @@ public final class SourceTopics implements AutoCloseable {
    */
   public static final int MAX_MESSAGE_BYTES = 16 << 20;
 
-  private static final String OWNED_TOPIC_PREFIX = "ingest/owned_topic/";
+  /** The options of every topic that LogLake creates. */
+  private static final Map<String, String> TOPIC_OPTIONS =
+      Map.of(
+          "unclean.leader.election.enable", "false",
+          "flush.messages", "1",
+          "message.timestamp.type", "LogAppendTime",
+          "cleanup.policy", "delete",
+          "retention.ms", "-1",
+          "retention.bytes", "-1");
+
   private static final int MAX_REPLICA_COUNT = 3;
   private static final int MAX_VISIBILITY_ATTEMPTS = 100;
   private static final Duration VISIBILITY_DELAY = Duration.ofMillis(20);
@@ -54,7 +71,9 @@ public final class SourceTopics implements AutoCloseable {
   private final Settings settings;
   private final Catalog catalog;
   private final VersionedProperty<KafkaRegistry> registry;
+  private final TopicOwnership ownership;
   private @Nullable Admin admin;
+  private String adminBootstrapServers = "";
 
   /** An existing topic. A re-created topic has another {@code topicId}. */
   public record Topic(String name, String topicId, int partitionCount) {}
@@ -63,6 +82,7 @@ public final class SourceTopics implements AutoCloseable {
     this.settings = settings;
     this.catalog = catalog;
     registry = KafkaRegistry.openProperty(catalog);
+    ownership = new TopicOwnership(catalog);
   }
 
   public static String getTopicName(TableDefinition table) {
@@ -97,6 +117,11 @@ public final class SourceTopics implements AutoCloseable {
         .collect(Collectors.joining(","));
   }
 
+  /** Returns whether a client that was given {@code bootstrapServers} must be replaced. */
+  public boolean haveAddressesChanged(String bootstrapServers) {
+    return hasCluster() && !getBootstrapServers().equals(bootstrapServers);
+  }
+
   /** Returns a mutable map of the connection and security properties of any Kafka client. */
   public Map<String, Object> createClientProperties() {
     return KafkaSecurity.createClientProperties(settings, getBootstrapServers());
@@ -106,32 +131,43 @@ public final class SourceTopics implements AutoCloseable {
   public void createTopicIfMissing(TableDefinition table) {
     String name = getTopicName(table);
 
-    if (findTopic(name).isPresent()) {
+    Optional<Topic> existing = findTopic(name);
+    if (existing.isPresent()) {
+      completeCreation(existing.get());
       return;
     }
     int replicaCount = Math.min(MAX_REPLICA_COUNT, countBrokers());
     int partitionCount = TableOptions.parse(table).kafkaPartitions();
-    NewTopic topic =
-        new NewTopic(name, partitionCount, (short) replicaCount)
-            .configs(
-                Map.of(
-                    "min.insync.replicas", Integer.toString(Math.min(2, replicaCount)),
-                    "unclean.leader.election.enable", "false",
-                    "flush.messages", "1",
-                    "message.timestamp.type", "LogAppendTime",
-                    "cleanup.policy", "delete",
-                    "retention.ms", "-1",
-                    "retention.bytes", "-1"));
+    Map<String, String> options = new HashMap<>(TOPIC_OPTIONS);
+    options.put("min.insync.replicas", Integer.toString(Math.min(2, replicaCount)));
+    NewTopic topic = new NewTopic(name, partitionCount, (short) replicaCount).configs(options);
+    ownership.beginCreation(name);
     CreateTopicsResult result = getAdmin().createTopics(List.of(topic));
     try {
-      catalog.compareAndSetProperty(
-          OWNED_TOPIC_PREFIX + awaitResult(result.topicId(name)), 0, name);
+      ownership.recordOwnedTopic(name, awaitResult(result.topicId(name)).toString());
+      ownership.endCreation(name);
     } catch (LogLakeException exception) {
       if (!(exception.getCause() instanceof TopicExistsException)) {
+        if (exception.getErrorCode() == ErrorCode.INVALID_CONFIGURATION) {
+          ownership.endCreation(name);
+        }
         throw exception;
       }
     }
     waitForPartitions(name, 1);
+  }
+
+  /**
+   * Records the owner of a topic whose creation was interrupted. The options tell it from a topic
+   * that a user created after the failure.
+   */
+  public void completeCreation(Topic topic) {
+    if (ownership.isCreationPending(topic.name())) {
+      if (hasOwnOptions(topic.name())) {
+        ownership.recordOwnedTopic(topic.name(), topic.topicId());
+      }
+      ownership.endCreation(topic.name());
+    }
   }
 
   Topic getOrCreateTopic(TableDefinition table) {
@@ -162,20 +198,32 @@ public final class SourceTopics implements AutoCloseable {
     }
   }
 
-  public boolean isOwnedTopic(String topicId) {
-    return !catalog.getProperties(OWNED_TOPIC_PREFIX + topicId).isEmpty();
+  /** Without a unique id, the options tell the topic from one that a user re-created. */
+  public boolean isOwnedTopic(Topic topic) {
+    return ownership.isOwned(topic.name(), topic.topicId())
+        && (TopicOwnership.isUniqueId(topic.topicId()) || hasOwnOptions(topic.name()));
+  }
+
+  private boolean hasOwnOptions(String topicName) {
+    return readTopicOptions(topicName).entrySet().containsAll(TOPIC_OPTIONS.entrySet());
   }
 
   /** Returns false without the DescribeConfigs permission. Readers still detect removed records. */
   boolean isKnownToBeCompacted(Topic topic) {
-    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic.name());
+    return readTopicOptions(topic.name()).getOrDefault("cleanup.policy", "").contains("compact");
+  }
+
+  /** Returns no options without the DescribeConfigs permission. */
+  public Map<String, String> readTopicOptions(String topicName) {
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topicName);
     try {
       return awaitResult(getAdmin().describeConfigs(List.of(resource)).all()).values().stream()
-          .map(configuration -> configuration.get("cleanup.policy"))
-          .anyMatch(policy -> policy != null && policy.value().contains("compact"));
+          .flatMap(configuration -> configuration.entries().stream())
+          .filter(entry -> entry.value() != null)
+          .collect(Collectors.toMap(ConfigEntry::name, ConfigEntry::value));
     } catch (LogLakeException exception) {
       if (exception.getCause() instanceof AuthorizationException) {
-        return false;
+        return Map.of();
       }
       throw exception;
     }
@@ -275,14 +323,52 @@ public final class SourceTopics implements AutoCloseable {
   /** Counts registered brokers too, so that an outage does not lower a new topic's replication. */
   private int countBrokers() {
     KafkaRegistry bundled = registry.read().value();
-    return bundled != null && settings.get(IngestSettings.BOOTSTRAP_SERVERS).isEmpty()
-        ? Math.max(bundled.controllerCount(), bundled.brokers().size())
-        : awaitResult(getAdmin().describeCluster().nodes()).size();
+    if (bundled != null && settings.get(IngestSettings.BOOTSTRAP_SERVERS).isEmpty()) {
+      return Math.max(bundled.controllerCount(), bundled.brokers().size());
+    }
+    try {
+      return awaitResult(
+              getAdmin()
+                  .describeCluster(new DescribeClusterOptions().includeFencedBrokers(true))
+                  .nodes())
+          .size();
+    } catch (LogLakeException exception) {
+      if (exception.getCause() instanceof UnsupportedVersionException) {
+        return countBrokersByReplicas();
+      }
+      throw exception;
+    }
   }
 
-  /** Returns the shared admin client, which {@link #close} closes. */
+  /** Before version 4.0, Kafka shows a broker that is down only as a replica of its topics. */
+  private int countBrokersByReplicas() {
+    Collection<Node> liveBrokers = awaitResult(getAdmin().describeCluster().nodes());
+    if (liveBrokers.size() >= MAX_REPLICA_COUNT) {
+      return liveBrokers.size();
+    }
+    Set<String> topicNames =
+        awaitResult(getAdmin().listTopics(new ListTopicsOptions().listInternal(true)).names());
+    Stream<Node> replicas =
+        awaitResult(getAdmin().describeTopics(topicNames).allTopicNames()).values().stream()
+            .flatMap(topic -> topic.partitions().stream())
+            .flatMap(partition -> partition.replicas().stream());
+    return (int) Stream.concat(liveBrokers.stream(), replicas).map(Node::id).distinct().count();
+  }
+
+  /** Returns the shared admin client, which {@link #close} or a change of addresses closes. */
   public synchronized Admin getAdmin() {
+    if (admin instanceof Admin outdated && haveAddressesChanged(adminBootstrapServers)) {
+      admin = null;
+      Thread.ofVirtual()
+          .start(
+              () -> {
+                // Other threads may still be about to call it.
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(2 * CALL_TIMEOUT_MILLIS));
+                outdated.close(Duration.ZERO);
+              });
+    }
     if (admin == null) {
+      adminBootstrapServers = getBootstrapServers();
       Map<String, Object> properties = createClientProperties();
       properties.put("default.api.timeout.ms", CALL_TIMEOUT_MILLIS);
       properties.put("request.timeout.ms", CALL_TIMEOUT_MILLIS / 3);

@@ -34,7 +34,7 @@ public record StoppedPartition(
         partition,
         position,
         divergentOffset,
-        "Kafka truncated the log to offset %d; the committed offset is %d"
+        "Kafka truncated the log to offset %d; the committed offset is %d. The records between them are saved: do not produce them again"
             .formatted(divergentOffset, position.nextOffset()));
   }
 
@@ -48,9 +48,10 @@ public record StoppedPartition(
             .formatted(position.nextOffset(), logStartOffset - 1));
   }
 
-  /** Stops the partition, unless it is already stopped at this position. */
+  /** Stops the partition, unless it is already stopped and would resume no later. */
   public void publish(Catalog catalog, TableSnapshot table) {
-    if (!findAll(catalog, table).containsKey(partition)) {
+    StoppedPartition earlier = findAll(catalog, table).get(partition);
+    if (earlier == null || resumeOffset < earlier.resumeOffset()) {
       LOG.error(
           "Partition {} of table {} is stopped until ALTER TABLE ... RESUME INGEST: {}",
           partition,

@@ -43,6 +43,7 @@ public final class TopicLifecycle {
           "Topic %s has cleanup.policy=compact, so Kafka may remove records before they are saved. Use cleanup.policy=delete, or accept that with the table option kafka_allow_compacted = 'true'"
               .formatted(topic.name()));
     }
+    topics.completeCreation(topic);
     checkDeletedOffsets(table, topic, noticeConsumer);
     if (table.options().containsKey(TableOptions.KAFKA_PARTITIONS)
         && options.kafkaPartitions() != topic.partitionCount()) {
@@ -79,12 +80,42 @@ public final class TopicLifecycle {
   }
 
   /**
+   * Commits the start offset of each partition that has no position, unless another node does so
+   * first. Returns false if Kafka did not tell the offsets. A table's first positions cover all
+   * partitions, so any later one was added after the table started and is read from offset 0.
+   */
+  public boolean commitStartOffsets(TableSnapshot table, SourceTopics.Topic topic) {
+    Map<Integer, SourcePosition> positions = table.getSourcePositions();
+    Optional<Map<Integer, Long>> requiredOffsets =
+        findRequiredStartOffsets(table.getDefinition(), topic);
+    Map<Integer, Long> offsets = requiredOffsets.orElse(Map.of());
+    if (requiredOffsets.isEmpty() && positions.isEmpty()) {
+      offsets = topics.listOffsets(topic, OffsetSpec.earliest(), OFFSET_TIMEOUT);
+      if (offsets.size() < topic.partitionCount()) {
+        return false;
+      }
+    }
+    Map<Integer, SourcePosition> startPositions = new HashMap<>();
+    for (int partition = 0; partition < topic.partitionCount(); partition++) {
+      if (!positions.containsKey(partition)) {
+        startPositions.put(
+            partition,
+            new SourcePosition(topic.topicId(), offsets.getOrDefault(partition, 0L), -1));
+      }
+    }
+    if (!startPositions.isEmpty()) {
+      catalog.resetSourcePositions(table.getDefinition().tableId(), Map.of(), startPositions);
+    }
+    return true;
+  }
+
+  /**
    * Returns the first offset of {@code table} in each partition; an absent partition starts at 0.
    * The result is empty if the table starts at whichever offsets are the earliest.
    */
-  public Optional<Map<Integer, Long>> findRequiredStartOffsets(
+  private Optional<Map<Integer, Long>> findRequiredStartOffsets(
       TableDefinition table, SourceTopics.Topic topic) {
-    if (TableOptions.parse(table).startsAtEarliest() || !topics.isOwnedTopic(topic.topicId())) {
+    if (TableOptions.parse(table).startsAtEarliest() || !topics.isOwnedTopic(topic)) {
       return Optional.empty();
     }
     DroppedRecords dropped = DroppedRecords.openProperty(catalog, table).read().value();
@@ -136,7 +167,8 @@ public final class TopicLifecycle {
           definition.name(),
           exception.getMessage());
     }
-    if (topicId == null || !topics.isOwnedTopic(topicId)) {
+    if (topicId == null
+        || !new TopicOwnership(catalog).isOwned(SourceTopics.getTopicName(definition), topicId)) {
       return;
     }
     for (var position : table.getSourcePositions().entrySet()) {

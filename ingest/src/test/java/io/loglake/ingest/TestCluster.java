@@ -43,6 +43,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
@@ -99,6 +100,23 @@ public final class TestCluster implements AutoCloseable {
   public void startKafka() {
     kafka =
         KafkaService.start(createContext("kafka", Map.of(), meters), catalog, rpcServer, rpcClient);
+  }
+
+  public void restartKafkaOnAnotherPort() {
+    stopKafka();
+    settings.put("kafka.port", findFreePort());
+    startKafka();
+  }
+
+  /** Creates a topic as a user would, and waits until the broker knows it. */
+  public SourceTopics.Topic createForeignTopic(String name, Map<String, String> options) {
+    Futures.await(
+        topics
+            .getAdmin()
+            .createTopics(List.of(new NewTopic(name, 1, (short) 1).configs(options)))
+            .all());
+    waitUntil("topic " + name, () -> topics.findTopic(name).isPresent());
+    return topics.findTopic(name).orElseThrow();
   }
 
   public void stopKafka() {

@@ -2,6 +2,7 @@ package io.loglake.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.loglake.catalog.ReusedOffsets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,6 +58,11 @@ class TruncatedLogTest {
       cluster.assertIds("events", LongStream.range(0, 20));
       assertThat(cluster.admin.resumePartitions("events")).isEqualTo(2);
       cluster.assertIds("events", LongStream.range(0, 60));
+      assertThat(
+              ReusedOffsets.listRanges(
+                  cluster.catalog, cluster.getTable("events").getDefinition().tableId()))
+          .containsExactlyInAnyOrder(
+              new ReusedOffsets.Range(0, 5, 10), new ReusedOffsets.Range(1, 5, 10));
     }
   }
 

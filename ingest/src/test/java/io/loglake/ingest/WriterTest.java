@@ -54,7 +54,7 @@ class WriterTest {
   private static TestCluster cluster;
 
   /** Replaces calls of one method; {@code call} runs the real one. */
-  private interface Interceptor {
+  interface Interceptor {
     Object intercept(java.util.concurrent.Callable<Object> call, Object[] arguments)
         throws Exception;
   }
@@ -645,8 +645,7 @@ class WriterTest {
         .get(0);
   }
 
-  private static <T> T intercept(
-      Class<T> type, T target, String methodName, Interceptor interceptor) {
+  static <T> T intercept(Class<T> type, T target, String methodName, Interceptor interceptor) {
     return Reflection.newProxy(
         type,
         (_, method, arguments) -> {

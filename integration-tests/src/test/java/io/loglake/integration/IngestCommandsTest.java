@@ -175,6 +175,8 @@ class IngestCommandsTest {
 
     cluster.produce("resumed", List.of("{\"id\":2}"));
     cluster.waitForRowCount("resumed", 2);
+    Programs.runLogLake("verify", "--dir", cluster.getDirectory().toString(), "--table", "resumed")
+        .requireSuccess();
   }
 
   private Programs.Outcome runImport(String table, Path... files) {

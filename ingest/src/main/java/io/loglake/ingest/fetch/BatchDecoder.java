@@ -2,6 +2,7 @@ package io.loglake.ingest.fetch;
 
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import io.loglake.ingest.RejectionKey;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -37,6 +38,7 @@ public final class BatchDecoder implements AutoCloseable {
   private InputStream input = InputStream.nullInputStream();
   private int position;
   private int limit;
+  private long rejectingTableId;
 
   /** The offset in the decompressed batch of {@code buffer[0]}. */
   private long bufferOffset;
@@ -55,6 +57,7 @@ public final class BatchDecoder implements AutoCloseable {
    */
   public void decodeBatch(RecordBatch batch, ByteBuffer source, RecordConsumer consumer) {
     if (!(batch instanceof DefaultRecordBatch current)) {
+      rejectingTableId = RejectionKey.NO_TABLE_ID;
       decodeLegacyBatch(batch, consumer);
       return;
     }
@@ -76,6 +79,11 @@ public final class BatchDecoder implements AutoCloseable {
       input = InputStream.nullInputStream();
       buffer = buffer.length > BUFFER_BYTES ? new byte[BUFFER_BYTES] : buffer;
     }
+  }
+
+  /** Returns the table in the {@link RejectionKey} of the record that is being consumed. */
+  public long getRejectingTableId() {
+    return rejectingTableId;
   }
 
   @Override
@@ -118,7 +126,7 @@ public final class BatchDecoder implements AutoCloseable {
       position++;
       long timestampDelta = readVarLong();
       long offset = baseOffset + readVarLong();
-      skipBytes(Math.max(0, readVarLong()));
+      readKey(Math.max(0, readVarLong()));
       fillBuffer(MAX_PREFIX_BYTES);
       long valueLength = readVarLong();
       int length = Math.clamp(valueLength, 0, MAX_VALUE_BYTES);
@@ -138,6 +146,15 @@ public final class BatchDecoder implements AutoCloseable {
     if (position != limit) {
       throw new IOException("The batch has more records than its header states");
     }
+  }
+
+  private void readKey(long length) throws IOException {
+    rejectingTableId = RejectionKey.NO_TABLE_ID;
+    if (length == RejectionKey.LENGTH) {
+      fillBuffer(RejectionKey.LENGTH);
+      rejectingTableId = RejectionKey.decodeTableId(buffer, position);
+    }
+    skipBytes(length);
   }
 
   /** Reads a zigzag-encoded integer. */

@@ -4,18 +4,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
-import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientResponse;
-import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -27,7 +24,6 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.internals.ClusterResourceListeners;
 import org.apache.kafka.common.message.FetchResponseData;
-import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -68,8 +64,7 @@ public final class BatchFetcher implements AutoCloseable {
 
   private final String topicName;
   private final boolean allowsGaps;
-  private final Metrics metrics = new Metrics();
-  private final ApiVersions apiVersions = new ApiVersions();
+  private final BrokerConnections connections;
   private final Metadata metadata;
   private final NetworkClient client;
   private final LongConsumer byteCounter;
@@ -79,7 +74,9 @@ public final class BatchFetcher implements AutoCloseable {
    */
   private final Map<Integer, Cursor> cursors = new LinkedHashMap<>();
 
-  private final Set<Node> busyNodes = new HashSet<>();
+  /** When each outstanding fetch was sent, by {@link BrokerConnections#getActiveNanos}. */
+  private final Map<Node, Long> requestNanosByNode = new HashMap<>();
+
   private final List<Runnable> responseHandlers = new ArrayList<>();
   private final List<FetchResult> results = new ArrayList<>();
 
@@ -114,13 +111,15 @@ public final class BatchFetcher implements AutoCloseable {
 
   /**
    * {@code byteCounter} receives the size of every fetched record set. Without {@code allowsGaps},
-   * a missing offset is a failure.
+   * a missing offset is a failure. {@code memoryAcquirer} is called before a large response is
+   * received, and may block.
    */
   public BatchFetcher(
       Map<String, Object> clientProperties,
       String topicName,
       boolean allowsGaps,
-      LongConsumer byteCounter) {
+      LongConsumer byteCounter,
+      Runnable memoryAcquirer) {
     this.allowsGaps = allowsGaps;
     this.topicName = topicName;
     this.byteCounter = byteCounter;
@@ -154,21 +153,8 @@ public final class BatchFetcher implements AutoCloseable {
             return MetadataRequest.Builder.forTopicNames(List.of(topicName), false);
           }
         };
-    List<String> bootstrapServers = configuration.getList(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG);
-    ClientUtils.maybeBootstrapMetadataSynchronously(configuration, bootstrapServers, metadata);
-    client =
-        ClientUtils.createNetworkClient(
-            configuration,
-            bootstrapServers,
-            metrics,
-            "writer",
-            logContext,
-            apiVersions,
-            Time.SYSTEM,
-            2,
-            metadata,
-            metrics.sensor("throttle"),
-            null);
+    connections = new BrokerConnections(configuration, metadata, logContext, memoryAcquirer);
+    client = connections.client;
   }
 
   /**
@@ -184,11 +170,14 @@ public final class BatchFetcher implements AutoCloseable {
     cursors.remove(partition);
   }
 
-  /** Returns what arrives within {@code timeout}, and requests more. */
-  public List<FetchResult> pollResults(Duration timeout) {
-    sendRequests();
+  /** Returns what arrives within {@code timeout}, and requests more if {@code sendsRequests}. */
+  public List<FetchResult> pollResults(Duration timeout, BooleanSupplier sendsRequests) {
+    if (sendsRequests.getAsBoolean()) {
+      sendRequests();
+    }
     client.poll(timeout.toMillis(), Time.SYSTEM.milliseconds());
     metadata.maybeThrowAnyException();
+    disconnectSilentBrokers();
     if (responseHandlers.isEmpty() && results.isEmpty()) {
       return List.of();
     }
@@ -197,15 +186,32 @@ public final class BatchFetcher implements AutoCloseable {
     List<FetchResult> arrived = List.copyOf(results);
     results.clear();
     // The next responses fill the socket buffers while the caller converts these.
-    sendRequests();
+    if (sendsRequests.getAsBoolean()) {
+      sendRequests();
+    }
     client.poll(0, Time.SYSTEM.milliseconds());
     return arrived;
   }
 
+  /** Returns whether a response is in memory, wholly or partly, and not yet returned. */
+  public boolean holdsResponses() {
+    return !responseHandlers.isEmpty() || connections.hasPartialResponse();
+  }
+
   @Override
   public void close() {
-    client.close();
-    metrics.close();
+    connections.close();
+  }
+
+  /** The client's own request timeout would count the waits for memory. */
+  private void disconnectSilentBrokers() {
+    requestNanosByNode.forEach(
+        (node, requestNanos) -> {
+          if (connections.getActiveNanos() - requestNanos
+              > TimeUnit.MILLISECONDS.toNanos(REQUEST_TIMEOUT_MILLIS)) {
+            client.disconnect(node.idString());
+          }
+        });
   }
 
   private void sendRequests() {
@@ -220,7 +226,7 @@ public final class BatchFetcher implements AutoCloseable {
       Node node = leader.leader.map(leaderNode -> selectReplica(cursor, leaderNode)).orElse(null);
       if (node == null || isOutdatedLeader(cursor, leader.epoch.orElse(Integer.MAX_VALUE))) {
         metadata.requestUpdate(false);
-      } else if (!busyNodes.contains(node)) {
+      } else if (!requestNanosByNode.containsKey(node)) {
         boolean hasConnectionFailed = client.connectionFailed(node);
         if (!isReady(node, nowMillis)) {
           if (hasConnectionFailed) {
@@ -230,7 +236,7 @@ public final class BatchFetcher implements AutoCloseable {
         }
         boolean checksEpoch =
             cursor.lastEpoch >= 0
-                && apiVersions.get(node.idString()).latestUsableVersion(ApiKeys.FETCH)
+                && connections.apiVersions.get(node.idString()).latestUsableVersion(ApiKeys.FETCH)
                     >= FETCH_VERSION;
         requests
             .computeIfAbsent(node, _ -> new LinkedHashMap<>())
@@ -254,7 +260,7 @@ public final class BatchFetcher implements AutoCloseable {
                   partition ->
                       requested.put(partition.partition(), cursors.get(partition.partition())));
           requested.values().forEach(cursor -> cursor.isInFlight = true);
-          busyNodes.add(node);
+          requestNanosByNode.put(node, connections.getActiveNanos());
           FetchRequest.Builder request =
               FetchRequest.Builder.forConsumer(
                       FETCH_VERSION, MAX_WAIT_MILLIS, MIN_RESPONSE_BYTES, partitions)
@@ -266,7 +272,7 @@ public final class BatchFetcher implements AutoCloseable {
                   request,
                   nowMillis,
                   true,
-                  REQUEST_TIMEOUT_MILLIS,
+                  Integer.MAX_VALUE,
                   response ->
                       responseHandlers.add(() -> handleResponse(node, requested, response))),
               nowMillis);
@@ -310,7 +316,7 @@ public final class BatchFetcher implements AutoCloseable {
   }
 
   private void handleResponse(Node node, Map<Integer, Cursor> requested, ClientResponse response) {
-    busyNodes.remove(node);
+    requestNanosByNode.remove(node);
     requested.values().forEach(cursor -> cursor.isInFlight = false);
     // The response is stale for a partition that was stopped or restarted after the request.
     requested.values().removeIf(cursor -> cursor != cursors.get(cursor.partition.partition()));

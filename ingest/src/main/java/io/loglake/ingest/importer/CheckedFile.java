@@ -19,7 +19,8 @@ final class CheckedFile {
     this.input = input;
   }
 
-  static CheckedFile checkFile(InputFile input, TableDefinition table, ImportReporter reporter) {
+  static CheckedFile checkFile(
+      InputFile input, TableDefinition table, RecordSizeLimit sizeLimit, ImportReporter reporter) {
     CheckedFile file = new CheckedFile(input);
     RecordConverter converter = new RecordConverter(table);
     input.readRecords(
@@ -27,6 +28,11 @@ final class CheckedFile {
         (record, lineNumber) -> {
           if (file.recordCount == Integer.MAX_VALUE) {
             throw input.createError("more than %d records; split it".formatted(file.recordCount));
+          }
+          if (!sizeLimit.acceptsRecord(record)) {
+            throw input.createError(
+                "line %d is too long for the Kafka topic: recordBytes=%d, max.message.bytes=%d"
+                    .formatted(lineNumber, record.length, sizeLimit.maxBatchBytes()));
           }
           // The record index stands in for the partition, and the line number for the offset.
           converter.addRecord(record, 0, record.length, file.recordCount++, lineNumber, 0);

@@ -1,8 +1,11 @@
 package io.loglake.ingest.importer;
 
+import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
+import io.loglake.core.table.Column;
 import io.loglake.core.table.TableDefinition;
+import io.loglake.core.type.TypeKind;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -11,6 +14,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -20,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 /** Reads the rows of a CSV file as JSON records, and reports the lines that are not rows. */
 final class CsvReader {
   private static final Pattern QUOTED_CELL = Pattern.compile(" *(\"[^\"]*+\")++ *");
+
+  private static final Pattern QUOTED_TEXT = Pattern.compile("\"[^\"]*+\"");
 
   private final InputFile file;
   private final ImportOptions options;
@@ -69,7 +75,7 @@ final class CsvReader {
                     ? QuoteMode.MINIMAL
                     : QuoteMode.ALL_NON_NULL)
             .setIgnoreEmptyLines(header.names().size() > 1)
-            .setIgnoreSurroundingSpaces(headerLine.contains(header.separator() + " "))
+            .setIgnoreSurroundingSpaces(hasPaddedCells(headerLine, header.separator()))
             .get();
     readRows(header, format, consumer);
   }
@@ -98,7 +104,9 @@ final class CsvReader {
           cells.add(Strings.nullToEmpty(row.get(index)));
           values.add(nullTextRow.get(index) == null ? null : row.get(index));
         }
-        if (Iterables.all(cells, String::isBlank) && !values.contains("")) {
+        if (Iterables.all(cells, String::isBlank)
+            && !values.contains("")
+            && !(header.acceptsCellCount(cells) && hasTextValue(header, values))) {
           emptyRowCount++;
         } else if (headerFinder.findNextHeader(header, cells, lineNumber)
             instanceof CsvHeader next) {
@@ -118,6 +126,25 @@ final class CsvReader {
     if (emptyRowCount > 0) {
       warningConsumer.accept("skipping rows without any value: " + emptyRowCount);
     }
+  }
+
+  /** Returns whether a space follows every separator of the header, outside quoted names. */
+  private static boolean hasPaddedCells(String headerLine, char separator) {
+    List<String> names =
+        Splitter.on(separator)
+            .omitEmptyStrings()
+            .splitToList(QUOTED_TEXT.matcher(headerLine).replaceAll("name"));
+    return names.size() > 1 && names.stream().skip(1).allMatch(name -> name.startsWith(" "));
+  }
+
+  /** Whitespace is a value in a text column only. */
+  private static boolean hasTextValue(CsvHeader header, List<@Nullable String> values) {
+    return IntStream.range(0, Math.min(values.size(), header.columns().size()))
+        .anyMatch(
+            index ->
+                values.get(index) != null
+                    && header.columns().get(index) instanceof Column column
+                    && column.type().kind() == TypeKind.VARCHAR);
   }
 
   /** Returns whether each line is one tab-separated row, and some quote is not CSV quoting. */

@@ -74,15 +74,17 @@ public final class FileImporter {
   public Result importFiles(String tableName, List<Path> paths, ImportOptions options)
       throws IOException, InterruptedException {
     TableDefinition table = findTable(tableName).getDefinition();
+    topics.createTopicIfMissing(table);
+    RecordSizeLimit sizeLimit = RecordSizeLimit.readLimit(topics, SourceTopics.getTopicName(table));
     List<Path> temporaryFiles = new ArrayList<>();
     try {
       List<CheckedFile> files = new ArrayList<>();
       for (Path path : paths) {
         InputFile input =
             new InputFile(path.toString(), makeRereadable(path, temporaryFiles), options);
-        files.add(CheckedFile.checkFile(input, table, reporter));
+        files.add(CheckedFile.checkFile(input, table, sizeLimit, reporter));
       }
-      topics.createTopicIfMissing(table);
+
       requireNoStoppedPartition(table);
       Result result =
           loadFiles(files, table, new ImportHistory(catalog, table, options.importId()));

@@ -1,6 +1,7 @@
 package io.loglake.ingest.importer;
 
 import io.loglake.core.table.TableDefinition;
+import io.loglake.ingest.RejectionKey;
 import io.loglake.ingest.importer.ImportProducer.Marker;
 import io.loglake.ingest.importer.ImportState.Progress;
 import java.time.Duration;
@@ -66,7 +67,9 @@ final class ImportAttempt {
     nextIndex = progress.nextIndex();
     rejectedCount = progress.rejectedCount();
     rejectedIndexes.or(progress.decodeRejectedIndexes());
-    file.getInput().readRecords(table, (record, _) -> sendIfMissing(record, readCount++), _ -> {});
+    file.getInput()
+        .readRecords(
+            table, (record, _) -> sendIfMissing(record, readCount++, table.tableId()), _ -> {});
     if (uncommittedCount > 0) {
       commitRecords();
     }
@@ -107,7 +110,7 @@ final class ImportAttempt {
         Map.of());
   }
 
-  private void sendIfMissing(byte[] record, int index) {
+  private void sendIfMissing(byte[] record, int index, long tableId) {
     boolean isRejected = file.isRejected(index);
     if (index == nextIndex && index < entry.state().content().recordCount()) {
       nextIndex++;
@@ -119,7 +122,7 @@ final class ImportAttempt {
       return;
     }
     rejectedIndexes.set(index, isRejected);
-    producer.sendRecord(record);
+    producer.sendRecord(isRejected ? RejectionKey.encodeKey(tableId) : null, record);
     uncommittedValidCount += isRejected ? 0 : 1;
     if (uncommittedCount++ == 0) {
       commitDeadlineNanos = System.nanoTime() + COMMIT_INTERVAL.toNanos();

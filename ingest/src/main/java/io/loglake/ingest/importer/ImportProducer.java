@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * stored as a consumer group offset. Methods throw {@link KafkaException}.
  */
 final class ImportProducer implements AutoCloseable {
-  private static final int MAX_RECORD_BYTES = SourceTopics.MAX_MESSAGE_BYTES - (1 << 20);
+  static final int MAX_RECORD_BYTES = SourceTopics.MAX_MESSAGE_BYTES - (1 << 20);
 
   /**
    * Bounds how long the open transaction of a killed import holds back other producers' records.
@@ -50,11 +50,12 @@ final class ImportProducer implements AutoCloseable {
         "loglake-import-"
             + Hashing.sha256().hashString(topic.topicId() + importKey, StandardCharsets.UTF_8);
     Map<String, Object> properties = topics.createClientProperties();
-    properties.putIfAbsent("compression.type", "zstd");
+    properties.put("compression.type", getCompressionType(topics));
     properties.putIfAbsent("batch.size", 512 << 10);
     properties.putIfAbsent("linger.ms", 50);
     properties.putIfAbsent("retry.backoff.ms", 10);
     properties.put("max.request.size", SourceTopics.MAX_MESSAGE_BYTES);
+    properties.put("partitioner.ignore.keys", true);
     properties.put("transactional.id", transactionalId);
     properties.put("transaction.timeout.ms", TRANSACTION_TIMEOUT_MILLIS);
     producer =
@@ -62,6 +63,10 @@ final class ImportProducer implements AutoCloseable {
     // Closing aborts the open transaction, so Ctrl-C does not leave it to time out.
     shutdownHook = new Thread(() -> producer.close(CLOSE_TIMEOUT));
     Runtime.getRuntime().addShutdownHook(shutdownHook);
+  }
+
+  static String getCompressionType(SourceTopics topics) {
+    return topics.createClientProperties().getOrDefault("compression.type", "zstd").toString();
   }
 
   /**
@@ -89,7 +94,7 @@ final class ImportProducer implements AutoCloseable {
     }
   }
 
-  void sendRecord(byte[] record) {
+  void sendRecord(byte @Nullable [] key, byte[] record) {
     beginTransaction();
     // A record that Kafka cannot hold is cut; it is still over 1 MiB, and so rejected.
     byte[] value =
@@ -97,7 +102,7 @@ final class ImportProducer implements AutoCloseable {
     // A failed send also fails the commit.
     var _ =
         producer.send(
-            new ProducerRecord<>(topicName, value),
+            new ProducerRecord<>(topicName, key, value),
             (metadata, exception) -> {
               if (exception == null) {
                 endOffsets.merge(metadata.partition(), metadata.offset() + 1, Math::max);

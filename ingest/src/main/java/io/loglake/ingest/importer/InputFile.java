@@ -29,6 +29,7 @@ import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
@@ -235,8 +236,16 @@ final class InputFile {
     input.mark(2);
     boolean isGzip = (input.read() | input.read() << 8) == GZIPInputStream.GZIP_MAGIC;
     input.reset();
+    if (isGzip) {
+      // GZIPInputStream takes a damaged header of a later member for the end of the file.
+      input =
+          GzipCompressorInputStream.builder()
+              .setInputStream(input)
+              .setDecompressConcatenated(true)
+              .get();
+    }
     return BOMInputStream.builder()
-        .setInputStream(isGzip ? new GZIPInputStream(input, BUFFER_BYTES) : input)
+        .setInputStream(input)
         .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
         .get();
   }

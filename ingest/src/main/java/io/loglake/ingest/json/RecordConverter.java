@@ -53,6 +53,7 @@ public final class RecordConverter {
   private long inputBytes;
   private long recordNumber;
   private boolean hasMatchedField;
+  private @Nullable String forcedRejectionReason;
 
   /** The result of the records added since the previous call of {@link #takeBatches}. */
   public record Batches(Batch rows, Batch rejectedRows) {
@@ -123,6 +124,22 @@ public final class RecordConverter {
     convertGroup();
     backoffCount = Math.max(0, backoffCount - 1);
     convertRecord(bytes, start, length, partition, offset, arrivalMillis);
+  }
+
+  /** Like {@link #addRecord}, but a valid record is rejected too, with {@code reasonIfValid}. */
+  public void rejectRecord(
+      byte @Nullable [] bytes,
+      int start,
+      int length,
+      int partition,
+      long offset,
+      long arrivalMillis,
+      String reasonIfValid) {
+    inputBytes += length;
+    convertGroup();
+    forcedRejectionReason = reasonIfValid;
+    convertRecord(bytes, start, length, partition, offset, arrivalMillis);
+    forcedRejectionReason = null;
   }
 
   /** Converts the records of the group in order; one that fails there is converted alone. */
@@ -212,6 +229,9 @@ public final class RecordConverter {
       scanner.loadText(bytes, start, length);
       parseRecord(length);
       checkValues();
+      if (forcedRejectionReason != null) {
+        throw new InvalidRecordException(forcedRejectionReason);
+      }
     } catch (InvalidRecordException exception) {
       columns.forEach(column -> column.clearRows(rowCount, rowCount + 1));
       rejectedRows.add(

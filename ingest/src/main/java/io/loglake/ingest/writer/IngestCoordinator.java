@@ -14,10 +14,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
@@ -32,7 +34,7 @@ final class IngestCoordinator implements AutoCloseable {
   private static final Duration MIN_ROUND_INTERVAL = Duration.ofMillis(100);
   private static final Duration TRIM_INTERVAL = Duration.ofSeconds(5);
 
-  /** Only this many writers compete for the lease. */
+  /** This many writers compete for the lease in every round, and about as many random others. */
   private static final int CANDIDATE_COUNT = 3;
 
   private final WriterContext context;
@@ -104,11 +106,11 @@ final class IngestCoordinator implements AutoCloseable {
       if (isRoundDue) {
         lastWriters = writers;
         nextRoundNanos = System.nanoTime() + ROUND_INTERVAL.toNanos();
+        boolean isCandidate = holdsLease || isLeaseCandidate(writers.keySet());
         holdsLease = false;
         holdsLease =
-            writers.keySet().stream()
-                    .limit(CANDIDATE_COUNT)
-                    .anyMatch(context.node().nodeId()::equals)
+            isCandidate
+                && writers.containsKey(context.node().nodeId())
                 && System.nanoTime() - nextLeaseAttemptNanos >= 0
                 && context.catalog().tryAcquireLease(LEASE_NAME, LEASE_DURATION);
         List.copyOf(coordinators.keySet()).stream()
@@ -125,6 +127,12 @@ final class IngestCoordinator implements AutoCloseable {
             writers);
       }
     }
+  }
+
+  /** The first writers may be up and still be unable to reach the catalog leader or Kafka. */
+  private boolean isLeaseCandidate(Set<String> writerIds) {
+    return writerIds.stream().limit(CANDIDATE_COUNT).anyMatch(context.node().nodeId()::equals)
+        || ThreadLocalRandom.current().nextDouble() * writerIds.size() < CANDIDATE_COUNT;
   }
 
   private void coordinateConcurrently(List<TableSnapshot> tables, Map<String, Integer> writers) {
@@ -159,6 +167,12 @@ final class IngestCoordinator implements AutoCloseable {
         List.of(
             Gauge.builder(
                     "loglake.ingest.lag.records", coordinator, TableCoordinator::getLagRecords)
+                .tag("table", table.name())
+                .register(registry),
+            Gauge.builder(
+                    "loglake.ingest.stalled.partitions",
+                    coordinator,
+                    TableCoordinator::getStalledPartitionCount)
                 .tag("table", table.name())
                 .register(registry),
             Gauge.builder(

@@ -1,5 +1,6 @@
 package io.loglake.ingest.writer;
 
+import com.google.common.collect.Sets;
 import io.loglake.ingest.Assignment;
 import io.loglake.ingest.SourceTopics;
 import java.time.Duration;
@@ -10,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -38,20 +40,26 @@ final class PartitionAssigner {
 
   private final SourceTopics.Topic topic;
   private final SortedMap<String, Integer> coreCounts;
+  private final Map<Integer, Set<String>> excludedWritersByPartition;
   private final double[] loads;
   private final double splitRate;
   private final Duration checkpointInterval;
   private final int totalCoreCount;
   private final double loadPerCore;
 
-  /** {@code rates} holds the records a second to read from each partition. */
+  /**
+   * {@code rates} holds the records a second to read from each partition. {@code
+   * excludedWritersByPartition} must leave each partition a writer.
+   */
   PartitionAssigner(
       SourceTopics.Topic topic,
       Map<String, Integer> coreCountsByWriter,
+      Map<Integer, Set<String>> excludedWritersByPartition,
       double[] rates,
       double splitRate,
       Duration checkpointInterval) {
     this.topic = topic;
+    this.excludedWritersByPartition = excludedWritersByPartition;
     this.splitRate = splitRate;
     this.checkpointInterval = checkpointInterval;
     coreCounts = new TreeMap<>(coreCountsByWriter);
@@ -60,11 +68,21 @@ final class PartitionAssigner {
     loadPerCore = Arrays.stream(loads).sum() / totalCoreCount;
   }
 
-  /** Returns whether {@code assignment} gives every partition of the topic to live writers. */
+  /** Returns whether {@code assignment} gives every partition of the topic to eligible writers. */
   boolean isComplete(Assignment assignment) {
+    List<List<String>> owners = assignment.listWriterIds();
     return assignment.topicId().equals(topic.topicId())
         && assignment.partitionCount() == loads.length
-        && assignment.listWriterIds().stream().allMatch(coreCounts.keySet()::containsAll);
+        && IntStream.range(0, loads.length)
+            .allMatch(
+                partition ->
+                    owners.get(partition).stream()
+                        .allMatch(writerId -> isEligible(writerId, partition)));
+  }
+
+  private boolean isEligible(String writerId, int partition) {
+    return coreCounts.containsKey(writerId)
+        && !excludedWritersByPartition.getOrDefault(partition, Set.of()).contains(writerId);
   }
 
   /** Returns {@code previous} itself if it is complete and no clearly better assignment exists. */
@@ -178,6 +196,7 @@ final class PartitionAssigner {
       for (String writerId :
           partition < previousOwners.size() ? previousOwners.get(partition) : List.<String>of()) {
         if (owners.get(partition).size() < pieceCounts[partition]
+            && isEligible(writerId, partition)
             && loadsByWriter.getOrDefault(writerId, 0.0) + pieceLoad
                 <= getFairShare(writerId) * TARGET_IMBALANCE) {
           owners.get(partition).add(writerId);
@@ -190,7 +209,7 @@ final class PartitionAssigner {
       while (owners.get(partition).size() < pieceCounts[partition]) {
         String writerId =
             Collections.min(
-                coreCounts.keySet(),
+                Sets.filter(coreCounts.keySet(), candidate -> isEligible(candidate, partition)),
                 Comparator.comparingDouble(
                     candidate ->
                         (loadsByWriter.getOrDefault(candidate, 0.0) + pieceLoad)

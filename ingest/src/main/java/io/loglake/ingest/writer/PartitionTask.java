@@ -35,9 +35,6 @@ final class PartitionTask {
 
   SourcePosition position;
 
-  /** Whether the next segment carries this task's range even if it is empty. */
-  boolean isRangeRequired;
-
   /** Whether the fetcher is positioned for this task. */
   boolean isFetching;
 

@@ -21,7 +21,7 @@ final class ReadSession {
     }
 
     Checkpoint.SourceRange toSourceRange() {
-      return new Checkpoint.SourceRange(getPartition(), start.nextOffset(), end);
+      return new Checkpoint.SourceRange(getPartition(), start.nextOffset(), end, true);
     }
   }
 

@@ -10,7 +10,6 @@ import io.loglake.ingest.StoppedPartition;
 import io.loglake.ingest.TopicLifecycle;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -49,36 +48,26 @@ final class SessionStarter {
         || IngestAdmin.findTopicError(snapshot.get(), topic).isPresent()) {
       return;
     }
-    Map<Integer, SourcePosition> positions = snapshot.get().getSourcePositions();
-    Set<Integer> stoppedPartitions =
-        StoppedPartition.findAll(context.catalog(), snapshot.get()).keySet();
-    Map<Integer, Long> earliestOffsets =
-        context
-            .topics()
-            .listOffsets(
-                topicName,
-                tasks.stream()
-                    .map(task -> task.share.partition())
-                    .filter(partition -> !positions.containsKey(partition))
-                    .toList(),
-                OffsetSpec.earliest(),
-                OFFSET_TIMEOUT);
-    Optional<Map<Integer, Long>> requiredOffsets =
-        new TopicLifecycle(context.catalog(), context.topics())
-            .findRequiredStartOffsets(snapshot.get().getDefinition(), topic.get());
+    TableSnapshot latest = snapshot.get();
+    if (!latest
+        .getSourcePositions()
+        .keySet()
+        .containsAll(tasks.stream().map(task -> task.share.partition()).toList())) {
+      if (!new TopicLifecycle(context.catalog(), context.topics())
+          .commitStartOffsets(latest, topic.get())) {
+        tasks.forEach(
+            task -> task.failure = "Cannot get the earliest offset of every partition from Kafka");
+      }
+      latest = context.findLatestTable(table.tableId()).orElse(latest);
+    }
+    Set<Integer> stoppedPartitions = StoppedPartition.findAll(context.catalog(), latest).keySet();
     for (PartitionTask task : tasks) {
       int partition = task.share.partition();
-      SourcePosition committed = positions.get(partition);
-      if (committed != null && !stoppedPartitions.contains(partition)) {
+      SourcePosition committed = latest.getSourcePositions().get(partition);
+      if (committed != null
+          && committed.topicId().equals(topicId)
+          && !stoppedPartitions.contains(partition)) {
         task.startSession(committed);
-      } else if (earliestOffsets.get(partition) instanceof Long earliestOffset) {
-        long startOffset =
-            requiredOffsets
-                .map(offsets -> offsets.getOrDefault(partition, 0L))
-                .orElse(earliestOffset);
-        task.startSession(new SourcePosition(topicId, startOffset, -1));
-        // Committing the first position pins the topic id and makes later expiry visible.
-        task.isRangeRequired = true;
       }
     }
   }

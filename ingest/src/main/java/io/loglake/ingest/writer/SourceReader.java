@@ -27,6 +27,7 @@ import java.util.Set;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,7 +49,7 @@ final class SourceReader {
   private final String topicId;
   private final CheckpointPipeline pipeline;
   private final SessionStarter sessionStarter;
-  private final RecordConverter converter;
+
   private final Counter inputBytesCounter;
   private final Counter throttledSecondsCounter;
   private final Map<Integer, PartitionTask> tasksByPartition = new HashMap<>();
@@ -60,6 +61,7 @@ final class SourceReader {
   private volatile Set<PartitionTask> assignedTasks = Set.of();
   private volatile double slowdownFactor = 1;
   private volatile boolean isStopping;
+  private ReadBufferPool.@Nullable Buffers buffers;
   private boolean hasProducerTimestamps;
   private long inputBytes;
   private long conversionNanos;
@@ -72,7 +74,7 @@ final class SourceReader {
     this.topicId = topicId;
     this.pipeline = pipeline;
     sessionStarter = new SessionStarter(context, table, topicId);
-    converter = new RecordConverter(table);
+
     inputBytesCounter = context.getCounter("input.bytes", table);
     throttledSecondsCounter = context.getCounter("throttled.seconds", table);
     thread =
@@ -117,20 +119,15 @@ final class SourceReader {
   private void readUntilStopped() {
     Counter fetchedBytes = context.getCounter("fetched.bytes", table);
     while (!isStopping) {
-      try (BatchDecoder decoder = new BatchDecoder();
-          BatchFetcher fetcher =
-              new BatchFetcher(
-                  context.topics().createClientProperties(),
-                  SourceTopics.getTopicName(table),
-                  TableOptions.parse(table).allowsCompactedTopic(),
-                  fetchedBytes::increment)) {
-        while (!isStopping) {
-          readForOneInterval(fetcher, decoder);
-        }
+      try {
+        readUntilAddressesChange(fetchedBytes);
       } catch (InterruptedException | RuntimeException exception) {
         tasksByPartition.values().forEach(PartitionTask::invalidateSession);
         advancedTasks.clear();
-        converter.takeBatches();
+        if (buffers != null) {
+          buffers.converter().takeBatches();
+        }
+        releaseBuffers();
         if (!isStopping) {
           assignedTasks.forEach(
               task -> task.failure = "Cannot read the topic: " + exception.getMessage());
@@ -143,29 +140,54 @@ final class SourceReader {
         List.copyOf(tasksByPartition.values()).forEach(this::releaseTask);
       }
     }
+    context.readBuffers().removeReader(this);
   }
 
-  private void readForOneInterval(BatchFetcher fetcher, BatchDecoder decoder)
-      throws InterruptedException {
+  private void readUntilAddressesChange(Counter fetchedBytes) throws InterruptedException {
+    String bootstrapServers = context.topics().getBootstrapServers();
+    try (BatchFetcher fetcher =
+        new BatchFetcher(
+            context.topics().createClientProperties(),
+            SourceTopics.getTopicName(table),
+            TableOptions.parse(table).allowsCompactedTopic(),
+            fetchedBytes::increment,
+            this::acquireBuffers)) {
+      while (!isStopping && !context.topics().haveAddressesChanged(bootstrapServers)) {
+        readForOneInterval(fetcher);
+      }
+    }
+    releaseBuffers();
+  }
+
+  private void readForOneInterval(BatchFetcher fetcher) throws InterruptedException {
     updateTasks(fetcher);
     long deadlineNanos = System.nanoTime() + MAINTENANCE_NANOS;
     while (System.nanoTime() - deadlineNanos < 0 && !isStopping) {
-      if (pipeline.isFull()) {
+      if (isBlockingOtherReaders()) {
+        // Even a paused reader converts the responses that it holds, and so frees its buffers.
+        if (!fetcher.holdsResponses()) {
+          break;
+        }
+      } else if (pipeline.isFull()) {
         Thread.sleep(WAIT_INTERVAL);
         continue;
-      }
-      if (isThrottled()) {
+      } else if (isThrottled()) {
         Thread.sleep(WAIT_INTERVAL);
         throttledSecondsCounter.increment(WAIT_INTERVAL.toMillis() / 1e3);
         continue;
       }
-      List<FetchResult> results = fetcher.pollResults(POLL_TIMEOUT);
+      List<FetchResult> results =
+          fetcher.pollResults(POLL_TIMEOUT, () -> !isBlockingOtherReaders());
+      if (results.stream().anyMatch(FetchResult.Batches.class::isInstance)) {
+        acquireBuffers();
+        waitForPipeline();
+      }
       long startNanos = System.nanoTime();
       for (FetchResult result : results) {
         PartitionTask task = Objects.requireNonNull(tasksByPartition.get(result.partition()));
         task.failure = result instanceof FetchResult.Failed failed ? failed.cause() : null;
         switch (result) {
-          case FetchResult.Batches batches -> convertBatches(task, batches, decoder);
+          case FetchResult.Batches batches -> convertBatches(task, batches);
           case FetchResult.Failed _, FetchResult.Idle _ -> {}
           case FetchResult.OutOfRange _ -> handleMissingOffset(task, OptionalLong.empty());
           case FetchResult.Diverged diverged ->
@@ -180,6 +202,27 @@ final class SourceReader {
       conversionNanos = results.isEmpty() ? 0 : conversionEndNanos - startNanos;
     }
     appendSegment();
+    if (!fetcher.holdsResponses()) {
+      releaseBuffers();
+    }
+  }
+
+  private ReadBufferPool.Buffers acquireBuffers() {
+    if (buffers == null) {
+      buffers = context.readBuffers().acquireBuffers(this, table);
+    }
+    return buffers;
+  }
+
+  private void releaseBuffers() {
+    if (buffers != null) {
+      context.readBuffers().releaseBuffers(this, buffers);
+      buffers = null;
+    }
+  }
+
+  private boolean isBlockingOtherReaders() {
+    return buffers != null && context.readBuffers().hasWaitingReaders();
   }
 
   /** Uses the current {@code slowdownFactor}, so a pause ends as soon as the debt is cleared. */
@@ -188,13 +231,12 @@ final class SourceReader {
         < Math.min(conversionNanos * (slowdownFactor - 1), (double) MAX_THROTTLE_NANOS);
   }
 
-  private void convertBatches(
-      PartitionTask task, FetchResult.Batches result, BatchDecoder decoder) {
+  private void convertBatches(PartitionTask task, FetchResult.Batches result) {
     long startOffset = task.position.nextOffset();
     long stripeEnd = task.share.getStripeEnd(startOffset);
     for (FetchResult.SourceBatch batch : result.batches()) {
       try {
-        convertBatch(task, batch, stripeEnd, decoder);
+        convertBatch(task, batch, stripeEnd);
       } catch (UncheckedIOException | KafkaException exception) {
         restartTask(task, "Cannot decode a Kafka batch: " + exception.getMessage());
         return;
@@ -229,8 +271,7 @@ final class SourceReader {
    * Converts the records below {@code stripeEnd}. The position also passes markers and aborted
    * records.
    */
-  private void convertBatch(
-      PartitionTask task, FetchResult.SourceBatch batch, long stripeEnd, BatchDecoder decoder) {
+  private void convertBatch(PartitionTask task, FetchResult.SourceBatch batch, long stripeEnd) {
     RecordBatch header = batch.header();
     int partition = task.share.partition();
     int epoch = header.partitionLeaderEpoch();
@@ -250,19 +291,27 @@ final class SourceReader {
           hasProducerTimestamps && table.schema().timeFieldId() == Column.ARRIVAL_TIME.fieldId()
               ? context.node().clock().millis()
               : Long.MIN_VALUE;
+      RecordConverter converter = acquireBuffers().converter();
+      BatchDecoder decoder = acquireBuffers().decoder();
       decoder.decodeBatch(
           header,
           batch.bytes(),
           (offset, timestampMillis, bytes, start, length) -> {
             if (offset >= startOffset && offset < stripeEnd) {
               inputBytes += length;
-              converter.addRecord(
-                  bytes,
-                  start,
-                  length,
-                  partition,
-                  offset,
-                  Math.max(timestampMillis, minArrivalMillis));
+              long arrivalMillis = Math.max(timestampMillis, minArrivalMillis);
+              if (decoder.getRejectingTableId() == table.tableId()) {
+                converter.rejectRecord(
+                    bytes,
+                    start,
+                    length,
+                    partition,
+                    offset,
+                    arrivalMillis,
+                    "Invalid when it was imported; repeat the import to load it into the altered table");
+              } else {
+                converter.addRecord(bytes, start, length, partition, offset, arrivalMillis);
+              }
               if (converter.isFull()) {
                 advanceTask(task, offset + 1, epoch);
                 appendSegment();
@@ -284,8 +333,10 @@ final class SourceReader {
     }
   }
 
+  /** The pipeline may wait for a stripe whose reader waits for these buffers. */
   private void waitForPipeline() {
-    while (pipeline.isFull() && !isStopping) {
+    while ((isBlockingOtherReaders() ? context.memory().isExhausted() : pipeline.isFull())
+        && !isStopping) {
       Uninterruptibles.sleepUninterruptibly(WAIT_INTERVAL);
     }
   }
@@ -311,7 +362,7 @@ final class SourceReader {
       task.rangeStart = task.position;
     }
     advancedTasks.clear();
-    RecordConverter.Batches batches = converter.takeBatches();
+    RecordConverter.Batches batches = acquireBuffers().converter().takeBatches();
     if (hasProducerTimestamps) {
       // Rejected records always expire by their arrival time.
       LongVector times =
@@ -353,10 +404,7 @@ final class SourceReader {
     sessionStarter.startSessions(
         idleTasks.stream().filter(task -> !task.hasValidSession()).toList());
     for (PartitionTask task : idleTasks) {
-      if (task.isRangeRequired && task.hasValidSession()) {
-        advancedTasks.add(task);
-      }
-      task.isRangeRequired = false;
+
       if (task.hasValidSession() && sessionStarter.isPositionInLog(task)) {
         task.isFetching = true;
         // A stripe also reads the record before it, whose epoch must match the preceding stripe's.

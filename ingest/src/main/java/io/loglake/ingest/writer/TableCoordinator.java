@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -38,8 +39,8 @@ final class TableCoordinator {
   private static final double DRAIN_SECONDS = 30;
 
   /**
-   * A writer whose partitions all lag without a commit for this many checkpoint intervals is
-   * excluded.
+   * A partition that lags without a commit for this many checkpoint intervals leaves its writer. A
+   * writer with only such partitions is excluded.
    */
   private static final int STALL_INTERVAL_COUNT = 4;
 
@@ -57,17 +58,19 @@ final class TableCoordinator {
   private Optional<String> topicError = Optional.empty();
   private volatile long lagRecords;
   private volatile int stoppedPartitionCount;
+  private volatile int stalledPartitionCount;
 
   private static final class PartitionHistory {
     long endOffset = -1;
     long sampleNanos;
     double arrivalRate;
-    long committedOffset = -1;
     long lagRecords;
-    long progressNanos = System.nanoTime();
+    boolean isReachable;
+    final PartitionProgress progress;
 
-    /** Like {@link #progressNanos}, but a new assignment does not reset it. */
-    long commitNanos = System.nanoTime();
+    PartitionHistory(long stallNanos) {
+      progress = new PartitionProgress(stallNanos, System.nanoTime());
+    }
   }
 
   TableCoordinator(WriterContext context, long tableId) {
@@ -81,6 +84,10 @@ final class TableCoordinator {
 
   int getStoppedPartitionCount() {
     return stoppedPartitionCount;
+  }
+
+  int getStalledPartitionCount() {
+    return stalledPartitionCount;
   }
 
   void coordinateTable(TableSnapshot table, Map<String, Integer> coreCountsByWriter) {
@@ -97,6 +104,7 @@ final class TableCoordinator {
     topicError = error;
     if (error.isPresent()) {
       stoppedPartitionCount = table.getSourcePositions().size();
+      stalledPartitionCount = 0;
       histories.clear();
       return;
     }
@@ -106,24 +114,32 @@ final class TableCoordinator {
     }
     SourceTopics.Topic topic = foundTopic.get();
     boolean areRatesKnown = !histories.isEmpty();
-    double[] rates = measureRates(table, topic);
-    publishStalls(definition.tableId());
     VersionedProperty.Entry<Assignment> entry = property.read();
     Assignment previous = entry.value();
+    double[] rates = measureRates(table, topic, previous);
+    publishStalls(definition.tableId());
     if (!areRatesKnown && previous != null && previous.topicId().equals(topic.topicId())) {
       // A new coordinator needs a second sample of the offsets before it moves anything.
       return;
     }
 
+    Map<String, Integer> availableWriters = excludeStalledWriters(previous, coreCountsByWriter);
+    Map<Integer, Set<String>> excludedWritersByPartition = new HashMap<>();
+    histories.forEach(
+        (partition, history) ->
+            excludedWritersByPartition.put(
+                partition, history.progress.updateExcludedWriters(availableWriters.keySet())));
     Map<String, Integer> writers =
         selectWriters(
             definition,
-            excludeStalledWriters(previous, coreCountsByWriter),
-            Arrays.stream(rates).sum());
+            availableWriters,
+            Arrays.stream(rates).sum(),
+            excludedWritersByPartition.values().stream().mapToInt(Set::size).max().orElse(0) + 1);
     PartitionAssigner assigner =
         new PartitionAssigner(
             topic,
             writers,
+            excludedWritersByPartition,
             rates,
             context.node().settings().get(IngestSettings.SPLIT_RATE),
             context.checkpointInterval());
@@ -139,7 +155,7 @@ final class TableCoordinator {
       nextRebalanceNanos =
           System.nanoTime()
               + context.checkpointInterval().multipliedBy(previous == null ? 0 : 2).toNanos();
-      histories.values().forEach(history -> history.progressNanos = System.nanoTime());
+
       LOG.info(
           "Assigned table {}: partitions={}, writers={}, stripes={}",
           definition.name(),
@@ -154,7 +170,7 @@ final class TableCoordinator {
    * Rendezvous hashing spreads such tables over the writers.
    */
   private Map<String, Integer> selectWriters(
-      TableDefinition table, Map<String, Integer> writers, double totalRate) {
+      TableDefinition table, Map<String, Integer> writers, double totalRate, int minWriterCount) {
     double neededCount = 2 * totalRate / context.node().settings().get(IngestSettings.SPLIT_RATE);
     if (neededCount > writerLimit || neededCount < writerLimit / 8.0) {
       writerLimit = Math.clamp((long) (2 * neededCount), MIN_WRITER_COUNT, Integer.MAX_VALUE);
@@ -166,14 +182,16 @@ final class TableCoordinator {
                     Hashing.murmur3_32_fixed()
                         .hashUnencodedChars(table.tableId() + writer.getKey())
                         .asInt()))
-        .limit(writerLimit)
+        .limit(Math.max(writerLimit, minWriterCount))
         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
   /**
    * Returns the records a second to read from each partition; 0 for one that cannot be read yet.
    */
-  private double[] measureRates(TableSnapshot table, SourceTopics.Topic topic) {
+  private double[] measureRates(
+      TableSnapshot table, SourceTopics.Topic topic, @Nullable Assignment assignment) {
+    List<List<String>> writerIds = assignment == null ? List.of() : assignment.listWriterIds();
     Map<Integer, Long> endOffsets =
         context.topics().listOffsets(topic, OffsetSpec.latest(), OFFSET_TIMEOUT);
     Set<Integer> stoppedPartitions = StoppedPartition.findAll(context.catalog(), table).keySet();
@@ -181,7 +199,8 @@ final class TableCoordinator {
     double intervalSeconds = context.checkpointInterval().toMillis() / 1000.0;
     double[] rates = new double[topic.partitionCount()];
     for (int partition = 0; partition < rates.length; partition++) {
-      PartitionHistory history = histories.computeIfAbsent(partition, _ -> new PartitionHistory());
+      PartitionHistory history =
+          histories.computeIfAbsent(partition, _ -> new PartitionHistory(getStallNanos()));
       Long endOffset = endOffsets.get(partition);
       if (endOffset != null) {
         double seconds = (nowNanos - history.sampleNanos) / 1e9;
@@ -196,14 +215,17 @@ final class TableCoordinator {
       SourcePosition position = table.getSourcePositions().get(partition);
       long committedOffset = position == null ? -1 : position.nextOffset();
       history.lagRecords = Math.max(0, history.endOffset - Math.max(0, committedOffset));
-      if (committedOffset != history.committedOffset
-          || history.lagRecords == 0
-          || endOffset == null
-          || stoppedPartitions.contains(partition)) {
-        history.progressNanos = nowNanos;
-        history.commitNanos = nowNanos;
-      }
-      history.committedOffset = committedOffset;
+      history.isReachable = endOffset != null;
+      // Without an end offset the lag is unknown, and other writers may still reach the broker.
+      history.progress.recordSample(
+          nowNanos,
+          committedOffset,
+          assignment != null && partition < writerIds.size()
+              ? writerIds
+                  .get(partition)
+                  .get(assignment.getWriterIndex(partition, Math.max(0, committedOffset)))
+              : null,
+          (history.lagRecords > 0 || endOffset == null) && !stoppedPartitions.contains(partition));
       if (position != null && !stoppedPartitions.contains(partition)) {
         rates[partition] =
             history.arrivalRate
@@ -226,13 +248,14 @@ final class TableCoordinator {
     Map<Integer, String> causes = new HashMap<>();
     histories.forEach(
         (partition, history) -> {
-          if (System.nanoTime() - history.commitNanos > getStallNanos()) {
+          if (history.progress.isStalled()) {
             causes.put(
                 partition,
-                "No commit for over %d s, and no error: the writer is overloaded or blocked"
+                "No commit for over %d s, and no error: the writer is overloaded, blocked or cut off from the catalog"
                     .formatted(TimeUnit.NANOSECONDS.toSeconds(getStallNanos())));
           }
         });
+    stalledPartitionCount = causes.size();
     StallReport.publishCauses(context.catalog(), tableId, StallReport.COORDINATOR_ID, causes);
   }
 
@@ -246,7 +269,8 @@ final class TableCoordinator {
       Predicate<Integer> isStalled =
           partition ->
               histories.get(partition) instanceof PartitionHistory history
-                  && nowNanos - history.progressNanos > stallNanos;
+                  && history.isReachable
+                  && history.progress.findStalledWriter() != null;
       Predicate<Integer> hasLag =
           partition ->
               histories.get(partition) instanceof PartitionHistory history
@@ -257,7 +281,8 @@ final class TableCoordinator {
               (writerId, partitions) -> {
                 if (partitions.stream().anyMatch(isStalled)
                     && partitions.stream().filter(hasLag).allMatch(isStalled)) {
-                  excludedUntilNanos.putIfAbsent(writerId, nowNanos + 3 * stallNanos);
+                  excludedUntilNanos.putIfAbsent(
+                      writerId, nowNanos + PartitionProgress.EXCLUSION_STALL_COUNT * stallNanos);
                 }
               });
       assignment
@@ -265,16 +290,10 @@ final class TableCoordinator {
           .forEach(
               (partition, stripes) -> {
                 if (isStalled.test(partition)
-                    && histories.get(partition) instanceof PartitionHistory history) {
+                    && histories.get(partition) instanceof PartitionHistory history
+                    && history.progress.findStalledWriter() instanceof String writerId) {
                   excludedUntilNanos.putIfAbsent(
-                      stripes
-                          .writerIds()
-                          .get(
-                              (int)
-                                  (history.committedOffset
-                                      / stripes.length()
-                                      % stripes.writerIds().size())),
-                      nowNanos + 3 * stallNanos);
+                      writerId, nowNanos + PartitionProgress.EXCLUSION_STALL_COUNT * stallNanos);
                 }
               });
     }

@@ -141,7 +141,7 @@ final class TableWriter implements AutoCloseable {
 
   /**
    * Restarts sessions whose next commit must conflict: the previous owner committed after the
-   * session started, or a catalog restore moved the position back.
+   * session started, or a catalog restore moved the position back or removed it.
    */
   private void invalidateSupersededSessions(Map<Integer, SourcePosition> positions) {
     long nowNanos = System.nanoTime();
@@ -151,13 +151,14 @@ final class TableWriter implements AutoCloseable {
         ReadSession session = task.session;
         SourcePosition committed = positions.get(task.share.partition());
         long expectedOffset = session == null ? -1 : session.getExpectedCommittedOffset();
-        if (session == null || committed == null || expectedOffset < 0) {
+        if (session == null || expectedOffset < 0) {
           continue;
         }
         long ownOffset = task.share.findNextOffset(expectedOffset);
-        if (committed.nextOffset() > ownOffset) {
+        if (committed != null && committed.nextOffset() > ownOffset) {
           session.invalidate();
-        } else if (task.share.findNextOffset(committed.nextOffset()) < ownOffset) {
+        } else if (committed == null
+            || task.share.findNextOffset(committed.nextOffset()) < ownOffset) {
           aheadSessions.add(session);
           if (nowNanos - aheadSinceNanos.computeIfAbsent(session, _ -> nowNanos)
               > MAX_REPLICA_DELAY_NANOS) {

@@ -12,6 +12,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -80,10 +81,11 @@ final class TopicTrimmer {
                   Collectors.groupingBy(table -> SourceTopics.getTopicName(table.getDefinition())))
               .entrySet()) {
         try {
-          context
-              .topics()
-              .findTopic(tablesOfTopic.getKey())
-              .filter(topic -> context.topics().isOwnedTopic(topic.topicId()))
+          Optional<SourceTopics.Topic> foundTopic =
+              context.topics().findTopic(tablesOfTopic.getKey());
+          foundTopic.ifPresent(context.topics()::completeCreation);
+          foundTopic
+              .filter(context.topics()::isOwnedTopic)
               .ifPresent(topic -> trimTopic(topic, tablesOfTopic.getValue(), backup, newestBackup));
         } catch (LogLakeException exception) {
           LOG.warn("Cannot trim topic {}: {}", tablesOfTopic.getKey(), exception.getMessage());

@@ -26,6 +26,7 @@ record WriterContext(
     CheckpointWriter checkpointWriter,
     ExecutorService encodingExecutor,
     MemoryBudget memory,
+    ReadBufferPool readBuffers,
     long checkpointBytes,
     Duration checkpointInterval) {
   Counter getCounter(String name, TableDefinition table) {

@@ -65,6 +65,7 @@ public final class WriterService implements AutoCloseable {
       ObjectStore objectStore,
       RpcServer rpcServer,
       RpcClient rpcClient) {
+
     Settings settings = node.settings();
     long rowBytes = (long) (node.heapBytes() * ROW_HEAP_FRACTION);
     WriterContext context =
@@ -81,6 +82,7 @@ public final class WriterService implements AutoCloseable {
                 node.coreCount() + 1,
                 Thread.ofPlatform().daemon().name("ingest-encoder-", 0).factory()),
             new MemoryBudget(rowBytes),
+            new ReadBufferPool(node.heapBytes()),
             Math.min(
                 settings.get(IngestSettings.CHECKPOINT_SIZE), rowBytes / MIN_CHECKPOINTS_IN_MEMORY),
             settings.get(IngestSettings.CHECKPOINT_INTERVAL));

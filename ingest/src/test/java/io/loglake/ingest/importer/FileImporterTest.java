@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import io.loglake.catalog.Catalog;
+import io.loglake.core.type.DataType;
 import io.loglake.ingest.TableProperties;
 import io.loglake.ingest.TestCluster;
 import io.loglake.ingest.importer.FileImporter.Result;
@@ -13,8 +14,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
@@ -137,6 +140,46 @@ class FileImporterTest {
 
     importFile(cluster.catalog);
     cluster.assertIds(tableName, LongStream.of(7, 8));
+  }
+
+  @Test
+  void sendsNothingIfALineExceedsTheTopicsLimit() throws Exception {
+    cluster.createForeignTopic("limited", Map.of("max.message.bytes", "100000"));
+    cluster.createTable("limited", 1);
+    FileImporter importer = new FileImporter(cluster.catalog, cluster.topics, messages::add);
+    byte[] noise = new byte[120_000];
+    new Random(1).nextBytes(noise);
+    String lines = "{\"id\":%d}\n{\"id\":1,\"note\":\"%s\"}\n";
+    Path json =
+        Files.writeString(
+            file.resolveSibling("long.jsonl"), lines.formatted(7, HexFormat.of().formatHex(noise)));
+
+    assertThatThrownBy(
+            () -> importer.importFiles("limited", List.of(file, json), ImportOptions.DEFAULTS))
+        .hasMessageContaining("line 2 is too long")
+        .hasMessageContaining("max.message.bytes=100000");
+
+    Files.writeString(json, lines.formatted(0, "compressible".repeat(20_000)));
+    importer.importFiles("limited", List.of(json), ImportOptions.DEFAULTS);
+    cluster.assertIds("limited", LongStream.range(0, 2));
+  }
+
+  @Test
+  void savesARecordOnceIfTheTableIsAlteredBeforeItsRejectionIsCommitted() throws Exception {
+    cluster.catalog.addColumn(
+        tableName, new Catalog.ColumnDefinition("at", DataType.TIMESTAMP, true));
+    Files.writeString(file, "id,at\n0,1700000000\n1,\n2,1700000000\n");
+    cluster.stopWriter("writer");
+    try {
+      failImport(6);
+      cluster.catalog.setTableOptions(tableName, Map.of("epoch_unit", "s"));
+    } finally {
+      cluster.startWriter("writer");
+    }
+
+    assertThat(importFile(cluster.catalog)).isEqualTo(new Result(2, 0, 1));
+
+    cluster.assertIds(tableName, LongStream.range(0, 3));
   }
 
   private void failImport(int eventNumber) {

@@ -3,6 +3,7 @@ package io.loglake.ingest.importer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.LocalCatalog;
 import io.loglake.core.table.Column;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InputFileTest {
   private static final TableDefinition TABLE =
@@ -231,6 +233,48 @@ class InputFileTest {
             () ->
                 readRows(Arrays.copyOf(compressed, compressed.length - 12), ImportOptions.DEFAULTS))
         .hasMessageContaining("truncated");
+  }
+
+  @Test
+  void readsJoinedGzipMembersWhollyOrFails() throws IOException {
+    byte[] first = compressBytes("{\"order_id\":1}\n".getBytes(StandardCharsets.UTF_8));
+    byte[] joined = Bytes.concat(first, first);
+
+    assertThat(readRows(joined, ImportOptions.DEFAULTS))
+        .isEqualTo("[[1, null, null, null], [1, null, null, null]]");
+    for (int index = first.length; index < first.length + 3; index++) {
+      byte[] damaged = joined.clone();
+      damaged[index] ^= 1;
+      assertThatThrownBy(() -> readRows(damaged, ImportOptions.DEFAULTS))
+          .hasMessageContaining("gz");
+    }
+    for (int length = first.length + 1; length < joined.length; length++) {
+      byte[] truncated = Arrays.copyOf(joined, length);
+      assertThatThrownBy(() -> readRows(truncated, ImportOptions.DEFAULTS))
+          .hasMessageContaining("gz");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"city, state\"", " city"})
+  void keepsSpacesInCellsUnlessTheWholeHeaderIsPadded(String lastName) throws IOException {
+    assertThat(readRows("order_id,note," + lastName + "\n1,  padded  ,x\n"))
+        .isEqualTo("[[1,   padded  , null, null]]");
+    assertThat(readRows("order_id, note, " + lastName + "\n1, \"a,b\", x\n"))
+        .isEqualTo("[[1, a,b, null, null]]");
+  }
+
+  @Test
+  void keepsRowsOfEmptyOrBlankText() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("input"), "order_id,note\n\"\",\"\"\n\" \",\" \"\n,\n  \n");
+    List<Long> lineNumbers = new ArrayList<>();
+
+    new InputFile("input", file, ImportOptions.DEFAULTS)
+        .readRecords(TABLE, (_, lineNumber) -> lineNumbers.add(lineNumber), warnings::add);
+
+    assertThat(lineNumbers).containsExactly(2L, 3L);
   }
 
   private static ImportOptions createHeaderlessOptions(ImportOptions.Quoting quoting) {

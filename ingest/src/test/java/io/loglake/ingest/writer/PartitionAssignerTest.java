@@ -7,6 +7,7 @@ import io.loglake.ingest.SourceTopics;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -72,6 +73,19 @@ class PartitionAssignerTest {
         .isEmpty();
   }
 
+  @Test
+  void givesNoPieceOfAPartitionToAWriterThatItExcludes() {
+    double[] rates = {500_000, 10, 10};
+    Assignment previous = createAssigner(2, rates).computeAssignment(null);
+    PartitionAssigner assigner =
+        createAssigner(2, rates, Map.of(0, Set.of("writer-0"), 1, Set.of("writer-1")));
+
+    assertThat(assigner.isComplete(previous)).isFalse();
+    Assignment assignment = assigner.computeAssignment(previous);
+    assertThat(assignment.listWriterIds().get(0)).containsOnly("writer-1");
+    assertThat(assignment.listWriterIds().get(1)).containsOnly("writer-0");
+  }
+
   private static long countMoves(Assignment before, Assignment after) {
     return IntStream.range(0, before.partitionCount())
         .filter(
@@ -81,6 +95,11 @@ class PartitionAssignerTest {
   }
 
   private static PartitionAssigner createAssigner(int writerCount, double[] rates) {
+    return createAssigner(writerCount, rates, Map.of());
+  }
+
+  private static PartitionAssigner createAssigner(
+      int writerCount, double[] rates, Map<Integer, Set<String>> excludedWritersByPartition) {
     Map<String, Integer> coreCounts =
         IntStream.range(0, writerCount)
             .boxed()
@@ -88,6 +107,7 @@ class PartitionAssignerTest {
     return new PartitionAssigner(
         new SourceTopics.Topic("events", "id", rates.length),
         coreCounts,
+        excludedWritersByPartition,
         rates,
         10_000,
         Duration.ofSeconds(10));

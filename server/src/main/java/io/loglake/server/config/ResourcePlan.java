@@ -113,6 +113,10 @@ public record ResourcePlan(Set<Role> roles, int coreCount, long memoryBytes) {
     if (roles.contains(Role.QUERY) || roles.contains(Role.WRITER)) {
       options.add("-XX:+UseTransparentHugePages");
     }
+    if (roles.contains(Role.WRITER)) {
+      // Each table's reader thread would otherwise keep a native copy of its largest response.
+      options.add("-Djdk.nio.maxCachedBufferSize=" + MIB / 4);
+    }
     if (roles.equals(Set.of(Role.WRITER))) {
       // Buffered rows outlive a young collection, so survivor spaces only copy them again.
       options.addAll(

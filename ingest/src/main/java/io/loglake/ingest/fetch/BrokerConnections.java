@@ -1,0 +1,130 @@
+package io.loglake.ingest.fetch;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.DefaultHostResolver;
+import org.apache.kafka.clients.Metadata;
+import org.apache.kafka.clients.MetadataRecoveryStrategy;
+import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.common.memory.MemoryPool;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.network.KafkaChannel;
+import org.apache.kafka.common.network.NetworkReceive;
+import org.apache.kafka.common.network.Selector;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+
+/**
+ * A Kafka network client that lets its owner wait for memory before it receives a large response.
+ */
+final class BrokerConnections implements AutoCloseable {
+  private static final int MAX_SMALL_RESPONSE_BYTES = 16 << 10;
+  private static final int MAX_IN_FLIGHT_REQUESTS = 2;
+
+  final ApiVersions apiVersions = new ApiVersions();
+  final NetworkClient client;
+  private final Metrics metrics = new Metrics();
+  private final Selector selector;
+  private final Runnable memoryAcquirer;
+  private long memoryWaitNanos;
+
+  /** {@code memoryAcquirer} is called before a large response is allocated, and may block. */
+  BrokerConnections(
+      ConsumerConfig configuration,
+      Metadata metadata,
+      LogContext logContext,
+      Runnable memoryAcquirer) {
+    this.memoryAcquirer = memoryAcquirer;
+    List<String> bootstrapServers = configuration.getList(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG);
+    ClientUtils.maybeBootstrapMetadataSynchronously(configuration, bootstrapServers, metadata);
+    selector =
+        new Selector(
+            NetworkReceive.UNLIMITED,
+            configuration.getLong("connections.max.idle.ms"),
+            metrics,
+            Time.SYSTEM,
+            "writer",
+            Map.of(),
+            false,
+            false,
+            ClientUtils.createChannelBuilder(configuration, Time.SYSTEM, logContext),
+            new ResponsePool(),
+            logContext);
+    client =
+        new NetworkClient(
+            null,
+            metadata,
+            selector,
+            configuration.getString("client.id"),
+            MAX_IN_FLIGHT_REQUESTS,
+            configuration.getLong("reconnect.backoff.ms"),
+            configuration.getLong("reconnect.backoff.max.ms"),
+            configuration.getInt("send.buffer.bytes"),
+            configuration.getInt("receive.buffer.bytes"),
+            configuration.getInt("request.timeout.ms"),
+            configuration.getLong("socket.connection.setup.timeout.ms"),
+            configuration.getLong("socket.connection.setup.timeout.max.ms"),
+            Time.SYSTEM,
+            true,
+            apiVersions,
+            metrics.sensor("throttle"),
+            logContext,
+            new DefaultHostResolver(),
+            null,
+            configuration.getLong("metadata.recovery.rebootstrap.trigger.ms"),
+            MetadataRecoveryStrategy.forName(configuration.getString("metadata.recovery.strategy")),
+            ClientUtils.bootstrapConfiguration(configuration, bootstrapServers),
+            configuration.getBoolean("metadata.cluster.check.enable"));
+  }
+
+  /** Returns the time of a monotonic clock that stands still during waits for memory. */
+  long getActiveNanos() {
+    return System.nanoTime() - memoryWaitNanos;
+  }
+
+  boolean hasPartialResponse() {
+    return selector.channels().stream()
+        .map(KafkaChannel::currentReceive)
+        .anyMatch(receive -> receive != null && receive.memoryAllocated());
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    metrics.close();
+  }
+
+  private final class ResponsePool implements MemoryPool {
+    @Override
+    public ByteBuffer tryAllocate(int sizeBytes) {
+      if (sizeBytes > MAX_SMALL_RESPONSE_BYTES) {
+        long startNanos = System.nanoTime();
+        memoryAcquirer.run();
+        memoryWaitNanos += System.nanoTime() - startNanos;
+      }
+      return ByteBuffer.allocate(sizeBytes);
+    }
+
+    @Override
+    public void release(ByteBuffer buffer) {}
+
+    @Override
+    public long size() {
+      return Long.MAX_VALUE;
+    }
+
+    @Override
+    public long availableMemory() {
+      return Long.MAX_VALUE;
+    }
+
+    @Override
+    public boolean isOutOfMemory() {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package io.loglake.ingest;
+
+import static io.loglake.ingest.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.loglake.catalog.Catalog;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.config.Settings;
+import io.loglake.core.table.TableDefinition;
+import io.loglake.core.type.DataType;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.Uuid;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Topics and Kafka connections after failures. */
+class SourceTopicsTest {
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) {
+    cluster = new TestCluster(directory, Map.of());
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @AfterEach
+  void resetCluster() {
+    cluster.reset();
+  }
+
+  @Test
+  void ownsATopicWhoseCreatorFailedBeforeItRecordedThat() {
+    failCreation("interrupted", "ingest/owned_topic/", false);
+    SourceTopics.Topic topic = waitForTopic("interrupted");
+    assertThat(cluster.topics.isOwnedTopic(topic)).isFalse();
+
+    cluster.startWriter(
+        "a", cluster.catalog.createClient("a"), cluster.store, Map.of("kafka.trim_delay", "0s"));
+
+    waitUntil("ownership", () -> cluster.topics.isOwnedTopic(topic));
+  }
+
+  @Test
+  void doesNotOwnATopicThatAUserCreatedAfterAFailedCreation() {
+    failCreation("manual", "ingest/pending_topic/", true);
+    SourceTopics.Topic topic = cluster.createForeignTopic("manual", Map.of());
+
+    cluster.topics.completeCreation(topic);
+
+    assertThat(cluster.topics.isOwnedTopic(topic)).isFalse();
+  }
+
+  @Test
+  void tellsItsTopicsFromOthersWithoutTopicIds() {
+    String zeroId = Uuid.ZERO_UUID.toString();
+    cluster.createTable("own_first", 1);
+    cluster.createTable("own_second", 1);
+    cluster.createTable("of_another_cluster", 1);
+    cluster.createForeignTopic("recreated", Map.of());
+    Stream.of("own_first", "own_second", "recreated")
+        .forEach(name -> new TopicOwnership(cluster.catalog).recordOwnedTopic(name, zeroId));
+
+    assertThat(List.of("own_first", "own_second", "of_another_cluster", "recreated"))
+        .filteredOn(name -> cluster.topics.isOwnedTopic(new SourceTopics.Topic(name, zeroId, 1)))
+        .containsExactly("own_first", "own_second");
+  }
+
+  @Test
+  void followsTheOnlyBrokerToAnotherPort() {
+    cluster.createTable("moved", 2);
+    cluster.startWriter("a");
+    cluster.produceIds("moved", 2, 0, 10);
+    cluster.assertIds("moved", LongStream.range(0, 10));
+
+    cluster.restartKafkaOnAnotherPort();
+
+    cluster.produceIds("moved", 2, 10, 20);
+    cluster.assertIds("moved", LongStream.range(0, 20));
+    assertThat(cluster.topics.findTopic("moved")).isPresent();
+  }
+
+  @Test
+  void listsManyTablesWithinOneTimeoutWhileKafkaHangs() throws IOException {
+    try (ServerSocket silentBroker = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        TestCluster client =
+            new TestCluster(
+                Map.of("kafka.bootstrap_servers", "localhost:" + silentBroker.getLocalPort()))) {
+      for (int index = 0; index < 1000; index++) {
+        createTableWithoutTopic(client.catalog, "table_" + index);
+      }
+
+      assertThat(CompletableFuture.supplyAsync(client.admin::listPartitions))
+          .succeedsWithin(Duration.ofSeconds(30))
+          .satisfies(
+              statuses ->
+                  assertThat(statuses)
+                      .hasSize(1000)
+                      .allMatch(status -> status.state().equals("unavailable")));
+    }
+  }
+
+  /** Fails the write of the property with {@code keyPrefix}, after it if {@code isWritten}. */
+  private static void failCreation(String name, String keyPrefix, boolean isWritten) {
+    TableDefinition table = createTableWithoutTopic(cluster.catalog, name);
+    Catalog failing =
+        WriterTest.intercept(
+            Catalog.class,
+            cluster.catalog,
+            "compareAndSetProperty",
+            (call, arguments) -> {
+              if (!arguments[0].toString().startsWith(keyPrefix)) {
+                return call.call();
+              }
+              if (isWritten) {
+                call.call();
+              }
+              throw new LogLakeException(ErrorCode.UNAVAILABLE, "Injected failure");
+            });
+    try (SourceTopics topics = new SourceTopics(Settings.DEFAULTS, failing)) {
+      assertThatThrownBy(() -> topics.createTopicIfMissing(table))
+          .hasMessageContaining("Injected failure");
+    }
+  }
+
+  private static TableDefinition createTableWithoutTopic(Catalog catalog, String name) {
+    return catalog.createTable(
+        name,
+        List.of(new Catalog.ColumnDefinition("id", DataType.BIGINT, false)),
+        Map.of("kafka_partitions", "1"));
+  }
+
+  private static SourceTopics.Topic waitForTopic(String name) {
+    waitUntil("topic " + name, () -> cluster.topics.findTopic(name).isPresent());
+    return cluster.topics.findTopic(name).orElseThrow();
+  }
+}

@@ -1,0 +1,112 @@
+package io.loglake.ingest;
+
+import static io.loglake.ingest.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.loglake.catalog.Catalog;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No record below the first committed range of a partition is skipped. */
+class StartOffsetTest {
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) {
+    cluster = new TestCluster(directory, Map.of());
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @AfterEach
+  void resetCluster() {
+    cluster.reset();
+  }
+
+  @Test
+  void waitsForTheFirstStripeOfANewPartition() {
+    cluster.createTable("striped", 1);
+    cluster.produceIds("striped", 1, 0, 200);
+    String topicId = cluster.topics.findTopic("striped").orElseThrow().topicId();
+    Assignment.openProperty(cluster.catalog, getTableId("striped"))
+        .compareAndSet(
+            0,
+            new Assignment(
+                "striped",
+                topicId,
+                1,
+                Map.of(),
+                Map.of(0, new Assignment.Stripes(List.of("a", "b"), 100))));
+
+    startWriterWithoutLease("b");
+
+    waitUntil("a position", () -> !cluster.getTable("striped").getSourcePositions().isEmpty());
+    assertThat(cluster.getTable("striped").getSourcePositions().get(0).nextOffset()).isZero();
+    startWriterWithoutLease("a");
+    cluster.assertIds("striped", LongStream.range(0, 200));
+  }
+
+  /** A restore also removes the rows. Here they stay, so those that are read again appear twice. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void readsFromTheStartAfterItsPositionWasRemoved(int laterRecordCount) {
+    String name = "restored_" + laterRecordCount;
+    cluster.createTable(name, 1);
+    cluster.produceIds(name, 1, 0, 5);
+    cluster.startWriter("a");
+    cluster.assertIds(name, LongStream.range(0, 5));
+
+    cluster.catalog.resetSourcePositions(
+        getTableId(name), cluster.getTable(name).getSourcePositions(), Map.of());
+    cluster.produceIds(name, 1, 5, 5 + laterRecordCount);
+
+    cluster.assertIds(
+        name,
+        LongStream.concat(LongStream.range(0, 5), LongStream.range(0, 5 + laterRecordCount))
+            .sorted());
+  }
+
+  @Test
+  void stopsAtExpiredOffsetsOfAnAddedPartition() {
+    SourceTopics.Topic topic = cluster.createForeignTopic("added", Map.of());
+    cluster.createTable("added", 1);
+    cluster.startWriter("a");
+    waitUntil("a position", () -> !cluster.getTable("added").getSourcePositions().isEmpty());
+    cluster.stopWriter("a");
+    cluster.topics.increasePartitionCount(topic, 2);
+    cluster.produceIds("added", 2, 0, 20);
+    cluster.topics.deleteRecords(topic, Map.of(1, 5L));
+
+    cluster.startWriter("a");
+
+    WriterTest.waitUntilStopped(cluster, "Offsets 0 to 4 were deleted");
+  }
+
+  private static void startWriterWithoutLease(String nodeId) {
+    cluster.startWriter(
+        nodeId,
+        WriterTest.intercept(
+            Catalog.class,
+            cluster.catalog.createClient(nodeId),
+            "tryAcquireLease",
+            (_, _) -> false),
+        cluster.store,
+        Map.of());
+  }
+
+  private static long getTableId(String name) {
+    return cluster.getTable(name).getDefinition().tableId();
+  }
+}

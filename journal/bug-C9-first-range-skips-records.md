@@ -1,0 +1,18 @@
+# C9: a partition's first range skips earlier records
+
+**Found by.** An independent model tester, recorded histories; another, operator tools.
+
+**How it showed.** 0 of 200 rows in a new striped partition, 150 of 200 after offsets of an added partition expired, and
+1,000 of 2,000 after a writer was paused through a restore. The state was `running`.
+
+**Cause.** The catalog accepted any start offset for a partition without a position, and each writer took the earliest
+offset that it saw.
+
+**Fix.** A writer commits the start offsets by compare-and-set before it reads. The first commit covers all partitions,
+so a later partition starts at 0. The catalog refuses a writer's range without a position, and a session whose position
+vanished restarts.
+
+**Test.** `StartOffsetTest`, `StartPositionTest`.
+
+**Cost.** A flag in each logged range: old log entries lack it and replay as before, and writers of the earlier version
+stay unchecked. A new table on a user's topic starts only once every partition has a leader.

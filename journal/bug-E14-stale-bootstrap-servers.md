@@ -1,0 +1,14 @@
+# E14: Kafka clients keep their first addresses
+
+**Found by.** An independent model tester, operator tools; another, ingest.
+
+**How it showed.** Nothing was saved for 310 s after the only broker moved to another port, or when the first registered
+broker stayed down.
+
+**Cause.** The admin client and the fetchers read the registered addresses once.
+
+**Fix.** Both are replaced when the registered addresses change.
+
+**Test.** `SourceTopicsTest.followsTheOnlyBrokerToAnotherPort`.
+
+**Cost.** Readers reconnect when a broker is added or moves.
