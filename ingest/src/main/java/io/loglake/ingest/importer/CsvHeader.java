@@ -72,6 +72,12 @@ record CsvHeader(
             .allMatch(String::isBlank);
   }
 
+  boolean hasUnnamedValue(List<String> cells) {
+    return names.contains("")
+        && IntStream.range(0, Math.min(cells.size(), names.size()))
+            .anyMatch(index -> names.get(index).isEmpty() && !cells.get(index).isBlank());
+  }
+
   /** Splits {@code line} at every separator, quoted or not. */
   List<String> splitLine(String line) {
     return Splitter.on(separator).splitToList(line);

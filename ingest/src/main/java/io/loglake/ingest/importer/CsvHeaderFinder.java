@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -23,6 +24,7 @@ final class CsvHeaderFinder {
 
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
   private static final Pattern NUMBER_OR_TIME = Pattern.compile("\\s*[+-]?\\d[\\d\\s.,:/TZ+-]*");
+  private static final Pattern EMPTY_LINE = Pattern.compile("[\\s,;|\"]*");
   private static final String COLUMNS_HINT =
       "; if the file has no header, name its columns with --columns";
 
@@ -62,6 +64,7 @@ final class CsvHeaderFinder {
       List<String> nextLines = lines.subList(index + 1, lines.size());
       if (header.countKnownColumns() > 1
           || (header.countKnownColumns() == 1
+              && !isTitle(header, nextLines)
               && (header.listUnknownNames().isEmpty() || fitsNextLine(header, nextLines)))) {
         requireNoRow(header);
         skipTitle(header, lines.subList(0, index));
@@ -78,10 +81,17 @@ final class CsvHeaderFinder {
 
   /** Returns null unless {@code cells} are the header of a concatenated file. */
   @Nullable CsvHeader findNextHeader(CsvHeader current, List<String> cells, long lineNumber) {
+    int numberCount = 0;
     for (String cell : cells) {
       if (!cell.isEmpty() && Character.isDigit(cell.charAt(0)) && !current.names().contains(cell)) {
-        return null;
+        numberCount++;
       }
+    }
+    // A header with a new name that starts with a digit must have all current columns.
+    if (numberCount > 0
+        && cells.size() - numberCount
+            < current.columns().size() - Collections.frequency(current.columns(), null)) {
+      return null;
     }
     CsvHeader next = CsvHeader.matchNames(lineNumber, current.separator(), cells, matcher);
     if (next.countKnownColumns() == 0) {
@@ -89,18 +99,49 @@ final class CsvHeaderFinder {
     }
     Set<String> currentNames = current.normalizeNames();
     boolean hasAllNames = next.normalizeNames().containsAll(currentNames);
-    boolean hasOnlyColumns = next.countKnownColumns() > 1 && next.listUnknownNames().isEmpty();
+    boolean hasAllColumns =
+        current.columns().stream().filter(Objects::nonNull).allMatch(next.columns()::contains);
+    if (numberCount > 0 && !hasAllColumns) {
+      return null;
+    }
+    boolean hasMostlyColumns =
+        next.countKnownColumns() > Math.max(1, next.listUnknownNames().size());
     if ((hasAllNames && currentNames.size() > 1)
+        || (hasAllColumns && current.countKnownColumns() > 1)
         || next.sharesNonTextColumn(current)
-        || (hasOnlyColumns && !encoder.isValidRow(current, cells))) {
+        || ((hasAllColumns || next.countKnownColumns() > 1)
+            && !encoder.isValidRow(current, cells))) {
       warningConsumer.accept("line %d is a header, not a row".formatted(lineNumber));
       return next.names().equals(current.names()) ? next : validateHeader(next);
     }
-    if (hasAllNames || hasOnlyColumns) {
+    if (hasMostlyColumns && current.lineNumber() > 0) {
+      throw file.createError(
+          "line %d may be a row or the header of another export; split the file there, or remove its header and pass --columns"
+              .formatted(lineNumber));
+    }
+    if (hasAllColumns || hasMostlyColumns) {
       warningConsumer.accept(
-          "line %d holds only column names, but is read as a row".formatted(lineNumber));
+          "line %d holds column names, but is read as a row".formatted(lineNumber));
     }
     return null;
+  }
+
+  /** Returns whether a line with one column name is the title above a header with more. */
+  private boolean isTitle(CsvHeader candidate, List<String> nextLines) {
+    boolean isAdjacent = true;
+    for (String line : nextLines) {
+      if (parseHeader(0, line).countKnownColumns() > 1) {
+        // A spreadsheet pads a title with empty cells.
+        if (!isAdjacent && candidate.names().contains("")) {
+          throw file.createError(
+              "line %d may be a header or a title; remove the lines above the header"
+                  .formatted(candidate.lineNumber()));
+        }
+        return isAdjacent;
+      }
+      isAdjacent &= EMPTY_LINE.matcher(line).matches();
+    }
+    return false;
   }
 
   private static boolean fitsNextLine(CsvHeader header, List<String> nextLines) {

@@ -85,6 +85,7 @@ final class CsvReader {
     CsvHeader header = firstHeader;
     CsvNumbers numbers = new CsvNumbers(file, options.hasDecimalComma());
     long emptyRowCount = 0;
+    long unnamedValueRowCount = 0;
     // A parser tells quoted from unquoted text for one null string, so --null needs a second one.
     try (CSVParser parser = format.parse(openRows(header));
         CSVParser nullTextParser =
@@ -113,6 +114,7 @@ final class CsvReader {
           header = next;
         } else {
           validateRow(header, cells, lineNumber);
+          unnamedValueRowCount += header.hasUnnamedValue(cells) ? 1 : 0;
           consumer.accept(
               encoder.encodeRow(
                   header,
@@ -123,6 +125,10 @@ final class CsvReader {
       }
     }
     numbers.validateColumns();
+    if (unnamedValueRowCount > 0) {
+      warningConsumer.accept(
+          "ignoring columns without a name; rows with values in them: " + unnamedValueRowCount);
+    }
     if (emptyRowCount > 0) {
       warningConsumer.accept("skipping rows without any value: " + emptyRowCount);
     }

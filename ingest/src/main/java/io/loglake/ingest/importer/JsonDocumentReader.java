@@ -3,6 +3,7 @@ package io.loglake.ingest.importer;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import io.loglake.core.Json;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -31,7 +32,11 @@ final class JsonDocumentReader {
   /** Unlike Jackson's own copy, this keeps the text of numbers. */
   private static byte[] copyValue(JsonParser parser) throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
-    try (JsonGenerator generator = Json.MAPPER.createGenerator(output)) {
+    try (JsonGenerator generator =
+        Json.MAPPER
+            .writer()
+            .with(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
+            .createGenerator(output)) {
       do {
         if (parser.currentToken().isNumeric()) {
           generator.writeNumber(parser.getText());

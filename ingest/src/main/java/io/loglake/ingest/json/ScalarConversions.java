@@ -20,6 +20,9 @@ final class ScalarConversions {
   /** Bounds the quadratic cost of BigDecimal. */
   private static final int MAX_NUMBER_LENGTH = 1100;
 
+  private static final int ISO_DATE_LENGTH = "YYYY-MM-DD".length();
+  private static final Pattern OFFSET_SUFFIX = Pattern.compile("[+-][\\d:]+$");
+
   private ScalarConversions() {}
 
   /** Returns the value as a LongVector stores it, or the bits of a double. */
@@ -70,7 +73,15 @@ final class ScalarConversions {
   }
 
   private static long convertDate(String text) {
-    long millis = parseTimestampMillis(text);
+    // An offset must not move the date that was written.
+    long millis = parseIsoMillis(text);
+    if (text.length() != ISO_DATE_LENGTH || millis == IsoTimestamps.INVALID) {
+      millis =
+          TimestampFormats.convertToIso(text) instanceof String isoText
+                  && parseIsoMillis(isoText) != IsoTimestamps.INVALID
+              ? parseIsoMillis(OFFSET_SUFFIX.matcher(isoText).replaceFirst(""))
+              : IsoTimestamps.INVALID;
+    }
     if (millis == IsoTimestamps.INVALID || millis % IsoTimestamps.MILLIS_PER_DAY != 0) {
       throw new InvalidRecordException("is not a date of the form YYYY-MM-DD");
     }

@@ -17,9 +17,12 @@ final class TimestampFormats {
   private static final String WEEKDAY = "(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]{0,6},? )?";
   private static final String FRACTION = "(?<fraction>[.,]\\d{1,12})?";
 
-  /** Other zone abbreviations are ambiguous, as is the sign in {@code GMT+2}. */
+  /**
+   * Other zone abbreviations are ambiguous, as is the sign in {@code GMT+2}. A bracketed zone name
+   * adds nothing to the offset before it.
+   */
   private static final String ZONE =
-      "(?: ?(?:z|(?:\\+0000 )?(?:utc|gmt)|(?<offset>[+-]\\d\\d(?::?\\d\\d)?)))?";
+      "(?: ?(?:z|(?:\\+0000 )?(?:utc|gmt)|(?<offset>[+-]\\d\\d(?::?\\d\\d)?))(?:\\[[a-z][\\w/+-]{0,63}])?)?";
 
   private static final String TIME =
       "(?:(?:[t:]|,? )(?<hour>\\d\\d?):(?<minute>\\d\\d)(?::(?<second>\\d\\d)%s)?(?:\\h?(?<meridiem>[ap])m)?%s)?"

@@ -156,6 +156,9 @@ final class CheckpointPipeline implements AutoCloseable {
       }
     } catch (ExecutionException | InterruptedException | RuntimeException exception) {
       checkpoint.invalidateSessions();
+      if (exception.getCause() instanceof Error error) {
+        throw error;
+      }
       lastFailure =
           "The last checkpoint failed: " + Throwables.getRootCause(exception).getMessage();
       if (!isClosed) {

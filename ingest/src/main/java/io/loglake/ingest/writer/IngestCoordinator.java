@@ -1,6 +1,7 @@
 package io.loglake.ingest.writer;
 
 import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.core.BackgroundThreads;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
 import io.loglake.core.table.TableDefinition;
@@ -79,7 +80,10 @@ final class IngestCoordinator implements AutoCloseable {
   private void scheduleRepeatedly(Runnable action, Duration delay) {
     var _ =
         executor.scheduleWithFixedDelay(
-            () -> runLoggingFailure(action), 0, delay.toMillis(), TimeUnit.MILLISECONDS);
+            BackgroundThreads.reportFailures(() -> runLoggingFailure(action)),
+            0,
+            delay.toMillis(),
+            TimeUnit.MILLISECONDS);
   }
 
   private void runLoggingFailure(Runnable action) {

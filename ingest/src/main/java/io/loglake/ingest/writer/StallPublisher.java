@@ -1,6 +1,7 @@
 package io.loglake.ingest.writer;
 
 import com.google.common.collect.Maps;
+import io.loglake.core.BackgroundThreads;
 import io.loglake.ingest.StallReport;
 import java.time.Duration;
 import java.util.Map;
@@ -32,7 +33,10 @@ final class StallPublisher implements AutoCloseable {
   void start() {
     var _ =
         executor.scheduleWithFixedDelay(
-            this::publishStalls, 0, ROUND_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+            BackgroundThreads.reportFailures(this::publishStalls),
+            0,
+            ROUND_INTERVAL.toMillis(),
+            TimeUnit.MILLISECONDS);
   }
 
   /** {@code current} has an entry for every table, with the cause of each failing partition. */

@@ -1,7 +1,9 @@
 package io.loglake.ingest.writer;
 
+import com.google.common.util.concurrent.RateLimiter;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.config.Settings;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.ingest.IngestSettings;
@@ -29,6 +31,7 @@ final class TopicTrimmer {
   private final WriterContext context;
   private final long delayNanos;
   private final Deque<Backup> backups = new ArrayDeque<>();
+  private final RateLimiter warningLimiter = RateLimiter.create(1.0 / 3600);
 
   private record Backup(
       long snapshotId, long seenNanos, Map<Long, Map<Integer, SourcePosition>> positionsByTable) {
@@ -43,6 +46,15 @@ final class TopicTrimmer {
   }
 
   void trimTopics() {
+    Settings settings = context.node().settings();
+    if (!settings.get(IngestSettings.BOOTSTRAP_SERVERS).isEmpty()
+        && !TrimOwnership.tryAcquire(context.catalog(), settings)) {
+      if (warningLimiter.tryAcquire()) {
+        LOG.warn(
+            "Topics are not trimmed, because this catalog was restored from a copy of the object store. If the original cluster is gone, set retention.ms on them");
+      }
+      return;
+    }
     long snapshotId = context.catalog().getBackupSnapshotId();
     if (snapshotId == 0) {
       // The catalog is suspended or was restored, so the earlier backups may not be its own.

@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.core.BackgroundThreads;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.config.FileSettings;
 import io.loglake.core.config.Settings;
@@ -92,7 +93,10 @@ public final class WriterService implements AutoCloseable {
     node.meterRegistry().gauge("loglake.ingest.tasks", service, running -> running.taskCount);
     var _ =
         service.supervisor.scheduleWithFixedDelay(
-            service::runMaintenance, 0, MAINTENANCE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+            BackgroundThreads.reportFailures(service::runMaintenance),
+            0,
+            MAINTENANCE_INTERVAL.toMillis(),
+            TimeUnit.MILLISECONDS);
     service.coordinator.start();
     service.stallPublisher.start();
     return service;

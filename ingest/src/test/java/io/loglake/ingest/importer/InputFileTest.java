@@ -277,6 +277,18 @@ class InputFileTest {
     assertThat(lineNumbers).containsExactly(2L, 3L);
   }
 
+  @Test
+  void keepsNestedTextOfAJsonArrayAndRejectsUnpairedSurrogates() throws IOException {
+    String nested = "{\"k\":\"" + "a😀".repeat(5000) + "\"}";
+
+    assertThat(
+            readRows(
+                "[{\"order_id\":1,\"note\":"
+                    + nested
+                    + "},{\"order_id\":2,\"note\":\"\\ud83dx\"},{\"order_id\":3,\"note\":\"\\ude00\\ud83d\"}]"))
+        .isEqualTo("[[1, " + nested + ", null, null]]");
+  }
+
   private static ImportOptions createHeaderlessOptions(ImportOptions.Quoting quoting) {
     return new ImportOptions(
         null, StandardCharsets.UTF_8, "", false, List.of("order_id", "note"), quoting, "");

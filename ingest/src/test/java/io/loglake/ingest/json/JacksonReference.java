@@ -138,7 +138,13 @@ final class JacksonReference {
         yield number;
       }
       case DATE -> {
-        long millis = parseTimestamp(text);
+        parseTimestamp(text);
+        Matcher matcher = TIMESTAMP.matcher(text);
+        long millis =
+            parseTimestamp(
+                matcher.matches() && matcher.group(5) != null
+                    ? text.substring(0, matcher.start(5)).strip()
+                    : text);
         require(millis % 86_400_000 == 0);
         yield millis / 86_400_000;
       }

@@ -93,6 +93,8 @@ class RecordConverterTest {
       t | {"t":"1970/1/1 12:01 AM"}             | 60000
       t | {"t":"1970/1/1 12:00 PM"}             | 43200000
       d | {"d":"02-Jan-1970"}                   | 1
+      d | {"d":"1970-01-02T00:00:00+09:00"}     | 1
+      t | {"t":"1970-01-01T01:01+01:00[Europe/Paris]"} | 60000
       l | {"l":-9223372036854775808}            | -9223372036854775808
       l | {"l":"9223372036854775807"}           | 9223372036854775807
       n | {"n":9999.990}                        | 999999
@@ -155,6 +157,8 @@ class RecordConverterTest {
       {"t":"31/Feb/2015:08:05:32"}      | unambiguous
       {"t":"01/Foo/2015:08:05:32"}      | unambiguous
       {"t":"2026/03/04 13:00 PM"}       | unambiguous
+      {"t":"2026-03-04T10:00[Europe/Paris]"} | unambiguous
+      {"d":"2027-01-07T19:00:00-05:00"} | not a date
       {"payload":{"i":1}}               | No field matches a column, such as b, i, l
       {"x":01}                          | Invalid JSON
       {"x":"\\ud800"}                   | unpaired surrogate

@@ -1,0 +1,85 @@
+package io.loglake.ingest.importer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.loglake.catalog.Catalog;
+import io.loglake.catalog.LocalCatalog;
+import io.loglake.core.Json;
+import io.loglake.core.table.TableDefinition;
+import io.loglake.core.type.DataType;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** In the texts, a slash separates lines. */
+class CsvHeaderFinderTest {
+  private static final TableDefinition TABLE =
+      new LocalCatalog()
+          .createTable(
+              "visits",
+              List.of(
+                  new Catalog.ColumnDefinition("city", DataType.VARCHAR, true),
+                  new Catalog.ColumnDefinition("country", DataType.VARCHAR, true),
+                  new Catalog.ColumnDefinition("zip", DataType.VARCHAR, true),
+                  new Catalog.ColumnDefinition("clicks", DataType.BIGINT, true)),
+              Map.of());
+
+  private final List<String> warnings = new ArrayList<>();
+  @TempDir private Path directory;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "City,,/,,/city,country,clicks/Lyon,FR,1/Osaka,JP,2",
+        "City//city;country/Lyon;FR/Osaka;JP",
+        "city,country,note/Lyon,FR,x/country,city,comment/JP,Osaka,x",
+        "city,country,zip,clicks,2024/Lyon,FR,,1,1/country,city,zip,clicks,2025/JP,Osaka,,2,1",
+        "city,country,clicks/Lyon,FR,1/clicks,country,city,7d_trend/2,JP,Osaka,x",
+        "city,country,clicks/Lyon,FR,1/country,city,comment/JP,Osaka,x",
+        "city,country,note/Lyon,FR,city/Osaka,JP,zip"
+      })
+  void readsEachRowByItsOwnHeader(String text) throws IOException {
+    assertThat(readCities(text)).containsExactly("Lyon FR", "Osaka JP");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "City,,/January,,/city,country,zip/Lyon,FR,1 | line 1 may be a header or a title",
+        "city,country,zip/Lyon,FR,1/country,city,comment/JP,Osaka,x | line 3 may be a row or the header"
+      })
+  void refusesAnAmbiguousHeader(String text, String expectedMessage) {
+    assertThatThrownBy(() -> readCities(text)).hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void reportsValuesInAColumnWithoutAName() throws IOException {
+    assertThat(readCities(",city,country/0,Lyon,FR")).containsExactly("Lyon FR");
+    assertThat(warnings).singleElement().asString().contains("without a name");
+  }
+
+  private List<String> readCities(String text) throws IOException {
+    Path file = Files.writeString(directory.resolve("input"), text.replace('/', '\n'));
+    List<String> cities = new ArrayList<>();
+    new InputFile("input", file, ImportOptions.DEFAULTS)
+        .readRecords(
+            TABLE,
+            (record, _) -> {
+              JsonNode fields = Json.decode(record, JsonNode.class);
+              cities.add(fields.path("city").asText() + " " + fields.path("country").asText());
+            },
+            warnings::add);
+    return cities;
+  }
+}
