@@ -1,6 +1,8 @@
 package io.loglake.engine;
 
+import io.loglake.engine.memory.Spiller;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The cancellation state, memory account and counters of one query on one node. Thread-safe. */
 public interface QueryContext {
@@ -22,6 +24,11 @@ public interface QueryContext {
     return Long.MAX_VALUE;
   }
 
+  /** Returns null if this context has no disk. */
+  default @Nullable Spiller getSpiller() {
+    return null;
+  }
+
   void addCount(Counter counter, long amount);
 
   /** Waits for I/O and lets another task use this task's core in the meantime. */
@@ -33,8 +40,6 @@ public interface QueryContext {
     ROWS_SCANNED,
     FILES_SCANNED,
     FILES_PRUNED,
-    BYTES_PRUNED,
-    PARTITIONS_PRUNED,
     BUCKETS_PRUNED,
     CACHE_HITS,
     CACHE_MISSES,

@@ -6,12 +6,10 @@ import io.loglake.cache.column.FixedColumn;
 import io.loglake.cache.column.RowRanges;
 import io.loglake.cache.column.Runs;
 import io.loglake.core.table.Column;
-import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.ColumnVector;
+import io.loglake.engine.function.FixedTimeBins;
 import io.loglake.engine.plan.Expression;
-import io.loglake.engine.plan.Expression.Call;
-import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.scan.filter.Bitmaps;
 import io.loglake.scan.filter.RunIndex;
 import io.loglake.scan.filter.Selection;
@@ -288,33 +286,12 @@ final class Grouping {
         && !task.table.getCodec(column).getDictionary().isFull()) {
       return new GroupDimension.Coded(column, task.table.getCodec(column).getDictionary());
     }
-    if (expression instanceof Call call
-        && call.arguments().size() >= 2
-        && call.arguments().getFirst() instanceof Literal unit
-        && call.type().equals(DataType.TIMESTAMP)
-        && call.arguments().get(1).type().equals(DataType.TIMESTAMP)
-        && task.pipeline.isColumn(call.arguments().get(1), task.schema.timeFieldId())) {
-      if (call.function().equals("date_trunc")
-          && call.arguments().size() == 2
-          && unit.value() instanceof String name) {
-        long widthMillis =
-            switch (name) {
-              case "second" -> 1000;
-              case "minute" -> 60_000;
-              case "hour" -> 3_600_000;
-              case "day" -> 86_400_000;
-              default -> throw new KernelDeclinedException("time unit " + name);
-            };
-        return new GroupDimension.TimeBin(widthMillis, 0);
-      }
-      if (call.function().equals("date_bin")
-          && unit.value() instanceof Long widthMillis
-          && widthMillis >= 1000
-          && widthMillis <= 1 << 30
-          && call.arguments().getLast() instanceof Literal origin
-          && origin.value() instanceof Long originMillis) {
-        return new GroupDimension.TimeBin(widthMillis, Math.floorMod(originMillis, widthMillis));
-      }
+    FixedTimeBins bins = FixedTimeBins.findBins(expression, task::computeRowTimes);
+    if (bins != null
+        && bins.widthMillis() >= 1000
+        && bins.widthMillis() <= 1 << 30
+        && task.pipeline.isColumn(bins.time(), task.schema.timeFieldId())) {
+      return new GroupDimension.TimeBin(bins.widthMillis(), bins.originMillis());
     }
     throw new KernelDeclinedException("unsupported group expression");
   }

@@ -2,6 +2,7 @@ package io.loglake.scan;
 
 import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
+import io.loglake.engine.function.TemporalRewrites;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.ColumnReference;
@@ -38,7 +39,11 @@ record ScanPipeline(PlanNode.TableScan scan, List<Expression> conjuncts, List<Ex
   ScanPipeline addConjunct(Expression predicate) {
     return new ScanPipeline(
         scan,
-        Stream.concat(conjuncts.stream(), Expressions.splitConjuncts(predicate).stream()).toList(),
+        Stream.concat(
+                conjuncts.stream(),
+                TemporalRewrites.rewriteConjuncts(predicate).stream()
+                    .flatMap(conjunct -> Expressions.splitConjuncts(conjunct).stream()))
+            .toList(),
         outputs);
   }
 

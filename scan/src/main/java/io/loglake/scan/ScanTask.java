@@ -8,6 +8,7 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.DataFile;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TableSnapshot;
@@ -84,6 +85,21 @@ final class ScanTask implements ReadContext {
 
   TimeRange getTimes() {
     return predicates.times();
+  }
+
+  /** Returns a range that holds the time of every selected row. */
+  TimeRange computeRowTimes() {
+    TimeRange times = getTimes();
+    long minMillis = Long.MAX_VALUE;
+    long maxMillis = Long.MIN_VALUE;
+    for (Shard shard : shards) {
+      for (DataFile file : snapshot.findFiles(shard.buckets(), times)) {
+        minMillis = Math.min(minMillis, file.times().minMillis());
+        maxMillis = Math.max(maxMillis, file.times().maxMillis());
+      }
+    }
+    return new TimeRange(
+        Math.max(minMillis, times.minMillis()), Math.min(maxMillis, times.maxMillis()));
   }
 
   boolean isLookup() {

@@ -9,6 +9,7 @@ import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.engine.plan.Expressions;
 import io.loglake.engine.plan.PlanNode;
+import io.loglake.engine.value.Interval;
 import io.loglake.scan.Plans.Measure;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -251,7 +252,7 @@ final class RandomWorkload {
                         plans.column("event_time")),
                     Plans.call(
                         "date_bin",
-                        new Literal(7000L, DataType.INTERVAL),
+                        new Literal(new Interval(0, 0, 7_000_000), DataType.INTERVAL),
                         plans.column("event_time"),
                         new Literal(1234L, DataType.TIMESTAMP))))
         .limit(selectRandom(0, 1, 1, 1, 2))

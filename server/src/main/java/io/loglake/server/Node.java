@@ -14,6 +14,7 @@ import io.loglake.core.config.NodeSettings;
 import io.loglake.core.config.Settings;
 import io.loglake.core.security.ScramVerifier;
 import io.loglake.core.storage.ObjectStore;
+import io.loglake.engine.memory.MemoryPool;
 import io.loglake.iceberg.RestCatalogHandler;
 import io.loglake.iceberg.S3Credentials;
 import io.loglake.iceberg.S3ReadHandler;
@@ -264,9 +265,13 @@ public final class Node implements AutoCloseable {
             new MeteredPlanExecutor(executor, meterRegistry),
             connection.getObjectStore(),
             settings);
+
     sql.attachIngest(new SqlIngestControl(connection.getCatalog(), topics));
+    MemoryPool memory = new MemoryPool(Runtime.getRuntime().maxMemory() / 8, Long.MAX_VALUE);
+    sql.attachNode(nodeId, memory, rpcServer, connection.getRpcClient());
+
     sql.warmUp();
-    new QueryEndpoint(context, httpAuthenticator, sql::openSession).register(http);
+    new QueryEndpoint(context, httpAuthenticator, sql::openSession, memory).register(http);
     new StatusEndpoint(context, connection.getCatalog(), topics).register(http, httpAuthenticator);
     S3Credentials s3Credentials =
         new S3Credentials(
@@ -286,7 +291,7 @@ public final class Node implements AutoCloseable {
     http.addHandler("/", new ConsoleAssets());
     // Running HTTP queries must finish before the executor closes.
     addService(http);
-    addService(new PostgresServer(context, authenticator, sql::openSession));
+    addService(new PostgresServer(context, authenticator, sql::openSession, memory));
   }
 
   private static void waitForCatalog(CatalogClient client) {

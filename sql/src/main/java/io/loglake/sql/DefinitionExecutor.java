@@ -8,7 +8,10 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.sql.parser.Command;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Executes the statements that change tables and users. */
@@ -32,27 +35,38 @@ final class DefinitionExecutor {
     this.users = users;
   }
 
-  /** Returns the command tag. */
-  String executeDefinition(Command.Definition command, UserAccount user) {
+  static void checkPrivilege(Command.Definition command, UserAccount user) {
     boolean changesOwnPassword =
         command instanceof Command.DefineUser change
             && !change.isNew()
             && change.name().equals(user.name())
             && change.isAdmin() == null
-            && change.maxConcurrentQueries() == null;
+            && change.maxConcurrentQueries() == null
+            && change.timeLimitMillis() == null
+            && change.memoryLimitBytes() == null;
     if (!user.isAdmin() && !changesOwnPassword) {
       throw new LogLakeException(
           ErrorCode.INSUFFICIENT_PRIVILEGE,
           "permission denied: user \"" + user.name() + "\" has the role read_only");
     }
+  }
+
+  void executeDefinition(
+      Command.Definition command, UserAccount user, Consumer<String> noticeConsumer) {
+    checkPrivilege(command, user);
     switch (command) {
       case Command.CreateTable create ->
-          runIgnoring(create.ifNotExists(), ErrorCode.DUPLICATE_TABLE, () -> createTable(create));
+          runIgnoring(
+              create.ifNotExists(),
+              ErrorCode.DUPLICATE_TABLE,
+              () -> createTable(create, noticeConsumer));
       case Command.AddColumn add ->
           runIgnoring(
               add.ifNotExists(),
               ErrorCode.DUPLICATE_COLUMN,
               () -> catalog.addColumn(add.tableName(), add.column()));
+      case Command.AlterColumnType alter ->
+          catalog.alterColumnType(alter.tableName(), alter.columnName(), alter.type());
       case Command.SetTableOptions set -> setTableOptions(set);
       case Command.ResumeIngest resume -> ingest.get().resumePartitions(resume.tableName());
       case Command.DropTable drop ->
@@ -60,9 +74,12 @@ final class DefinitionExecutor {
       case Command.DefineUser define -> users.defineUser(define);
       case Command.DropUser drop -> users.dropUser(drop);
     }
+  }
+
+  static String getCommandTag(Command.Definition command) {
     return switch (command) {
       case Command.CreateTable _ -> "CREATE TABLE";
-      case Command.AddColumn _, Command.SetTableOptions _, Command.ResumeIngest _ -> "ALTER TABLE";
+      case Command.AlterTable _ -> "ALTER TABLE";
       case Command.DropTable _ -> "DROP TABLE";
       case Command.DefineUser define -> define.isNew() ? "CREATE ROLE" : "ALTER ROLE";
       case Command.DropUser _ -> "DROP ROLE";
@@ -70,20 +87,24 @@ final class DefinitionExecutor {
   }
 
   /** The commit comes last, so a statement that fails on its topic leaves no table. */
-  private void createTable(Command.CreateTable create) {
+  private void createTable(Command.CreateTable create, Consumer<String> noticeConsumer) {
     try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
       if (snapshot.findTable(create.name()).isPresent()) {
         throw new LogLakeException(
             ErrorCode.DUPLICATE_TABLE, "Table \"%s\" already exists".formatted(create.name()));
       }
     }
+    TableOptions.validateNewOptions(create.options());
     TableDefinition table =
         TableDefinitions.createTable(0, create.name(), create.columns(), create.options());
-    optionalIngest.get().ifPresent(control -> control.prepareCreate(table, _ -> {}));
+    List<String> notices = new ArrayList<>();
+    optionalIngest.get().ifPresent(control -> control.prepareCreate(table, notices::add));
     catalog.createTable(create.name(), create.columns(), create.options());
+    notices.forEach(noticeConsumer);
   }
 
   private void setTableOptions(Command.SetTableOptions set) {
+    TableOptions.validateNewOptions(set.options());
     if (set.options().containsKey(TableOptions.KAFKA_PARTITIONS)) {
       try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
         TableDefinition table =

@@ -34,12 +34,9 @@ final class ExplainReport {
             .formatted(
                 runner.getCount(Counter.ROWS_SCANNED), runner.getCount(Counter.FILES_SCANNED)));
     lines.add(
-        "Pruned: partitions=%d buckets=%d files=%d bytes=%d"
+        "Pruned: buckets=%d files=%d"
             .formatted(
-                runner.getCount(Counter.PARTITIONS_PRUNED),
-                runner.getCount(Counter.BUCKETS_PRUNED),
-                runner.getCount(Counter.FILES_PRUNED),
-                runner.getCount(Counter.BYTES_PRUNED)));
+                runner.getCount(Counter.BUCKETS_PRUNED), runner.getCount(Counter.FILES_PRUNED)));
     lines.add(
         "Cache: hits=%d misses=%d remote_bytes=%d"
             .formatted(

@@ -1,12 +1,15 @@
 package io.loglake.sql;
 
 import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.engine.QueryContext;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.sql.binder.BindEnvironment;
 import io.loglake.sql.binder.BoundQuery;
 import io.loglake.sql.plan.ColumnAllocator;
 import io.loglake.sql.plan.QueryPlan;
+import java.time.ZoneId;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
@@ -21,14 +24,39 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   private final SqlService service;
   private final SessionParameters parameters;
   private final UserAccount user;
+  private final int processId;
+  private final Transaction transaction;
+
   private final long startTimeMillis = System.currentTimeMillis();
   private volatile @Nullable CatalogSnapshot snapshot;
+  private @Nullable QueryContext context;
   private @Nullable Function<QueryPlan, Literal> scalarEvaluator;
 
-  StatementEnvironment(SqlService service, SessionParameters parameters, UserAccount user) {
+  StatementEnvironment(
+      SqlService service,
+      int processId,
+      SessionParameters parameters,
+      UserAccount user,
+      Transaction transaction) {
+    this.transaction = transaction;
     this.service = service;
+    this.processId = processId;
     this.parameters = parameters;
     this.user = user;
+  }
+
+  @Override
+  public int getProcessId() {
+    return processId;
+  }
+
+  void setContext(QueryContext newContext) {
+    context = newContext;
+  }
+
+  /** Reserves heap until the running statement ends. */
+  void reserveMemory(long bytes) {
+    Objects.requireNonNull(context).reserveMemory(bytes);
   }
 
   UserAccount getUser() {
@@ -51,6 +79,11 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   }
 
   @Override
+  public void checkTableRead(String tableName) {
+    transaction.checkTableRead(tableName);
+  }
+
+  @Override
   public CatalogSnapshot getSnapshot() {
     CatalogSnapshot current = snapshot;
     if (current == null) {
@@ -67,6 +100,7 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
 
   @Override
   public Optional<BoundQuery> findSystemTable(String name, ColumnAllocator allocator) {
+    transaction.checkCatalogRead();
     return service.getSystemTables().findTable(name, allocator, this);
   }
 
@@ -78,6 +112,16 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   @Override
   public long getStartTimeMillis() {
     return startTimeMillis;
+  }
+
+  @Override
+  public long getTransactionTimeMillis() {
+    return parameters.isInTransaction() ? parameters.getTransactionTimeMillis() : startTimeMillis;
+  }
+
+  @Override
+  public ZoneId getTimeZone() {
+    return parameters.getTimeZone();
   }
 
   @Override

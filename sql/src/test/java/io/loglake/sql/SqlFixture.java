@@ -1,10 +1,12 @@
 package io.loglake.sql;
 
+import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.LocalCatalog;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Settings;
 import io.loglake.core.storage.MemoryObjectStore;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.TableDefinition;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
@@ -20,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.parallel.Execution;
 
 /**
  * A SQL service over an in-process catalog, with tables in memory and plans run by the engine on
@@ -44,7 +47,7 @@ final class SqlFixture implements PlanExecutor {
         "events",
         """
         SELECT n::bigint % 3, TIMESTAMP '2024-01-01' + n * INTERVAL '1 minute', (ARRAY['view', 'buy'])[n % 2 + 1], n,
-          (n / 4.0)::decimal(12, 2), '{"plan": "pro"}'::json
+          (n / 4.0)::decimal(12, 2), '{"plan": "pro"}'::map<varchar, varchar>
         FROM generate_series(1, 10) AS n""");
   }
 
@@ -144,5 +147,11 @@ final class SqlFixture implements PlanExecutor {
                         (column.fieldId() - Column.FIRST_USER_FIELD_ID) / Column.FIELD_ID_STEP))
             .toList(),
         batch.rowCount());
+  }
+
+  TableDefinition getDefinition(String tableName) {
+    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
+      return snapshot.getTable(tableName).getDefinition();
+    }
   }
 }

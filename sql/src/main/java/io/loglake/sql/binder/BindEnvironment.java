@@ -4,6 +4,7 @@ import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.sql.plan.ColumnAllocator;
 import io.loglake.sql.plan.QueryPlan;
+import java.time.ZoneId;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -12,6 +13,9 @@ public interface BindEnvironment {
   /** Returns the statement's snapshot, which the first call opens. */
   CatalogSnapshot getSnapshot();
 
+  /** Throws if the uncommitted DDL of the transaction affects {@code tableName}. */
+  void checkTableRead(String tableName);
+
   /** Returns a table of the schema {@code system}. */
   Optional<BoundQuery> findSystemTable(String name, ColumnAllocator allocator);
 
@@ -19,6 +23,13 @@ public interface BindEnvironment {
   String getParameter(String name);
 
   long getStartTimeMillis();
+
+  int getProcessId();
+
+  /** Returns the time of BEGIN, or the start time of a statement outside a transaction. */
+  long getTransactionTimeMillis();
+
+  ZoneId getTimeZone();
 
   /**
    * Runs a plan that outputs one row of one column. Returns empty if the statement is only being

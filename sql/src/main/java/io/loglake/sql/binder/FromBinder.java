@@ -140,7 +140,7 @@ final class FromBinder {
     BindEnvironment environment = binder.getEnvironment();
     Optional<BoundTable> table =
         schema.isEmpty() || schema.equals("public")
-            ? environment.getSnapshot().findTable(name).map(this::bindStoredTable)
+            ? findStoredTable(name).map(this::bindStoredTable)
             : Optional.empty();
     return table
         .or(
@@ -167,12 +167,17 @@ final class FromBinder {
                         "table")));
   }
 
+  private Optional<TableSnapshot> findStoredTable(String name) {
+    binder.getEnvironment().checkTableRead(name);
+    return binder.getEnvironment().getSnapshot().findTable(name);
+  }
+
   private BoundTable bindStoredTable(TableSnapshot table) {
     TableDefinition definition = table.getDefinition();
     List<ColumnReference> outputs = new ArrayList<>();
     List<Field> fields = new ArrayList<>();
     for (Column column : definition.schema().columns()) {
-      outputs.add(binder.createStoredColumn(column.type()));
+      outputs.add(allocator.createColumn(column.type()));
       fields.add(
           new Field(
               definition.name(),
