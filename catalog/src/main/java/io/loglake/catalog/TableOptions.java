@@ -60,6 +60,12 @@ public record TableOptions(
   private static final Pattern RETENTION_PATTERN =
       Pattern.compile("\\s*(\\d{1,18}(?:\\.\\d{1,9})?)\\s*([a-z]+)\\s*");
   private static final int MAX_KAFKA_PARTITIONS = 10_000;
+
+  /**
+   * Kafka creates a topic, its options and its partitions in one batch of at most 10,000 records.
+   */
+  private static final int MAX_NEW_KAFKA_PARTITIONS = 9_990;
+
   private static final Map<String, TimeUnit> EPOCH_UNITS =
       Map.of(
           "s",
@@ -100,7 +106,7 @@ public record TableOptions(
     }
     return new TableOptions(
         parseTopic(tableName, options),
-        parsePartitionCount(options.getOrDefault(KAFKA_PARTITIONS, "16")),
+        parsePartitionCount(options.getOrDefault(KAFKA_PARTITIONS, "16"), MAX_KAFKA_PARTITIONS),
         parseRetention(options.getOrDefault(RETENTION, "none")),
         epochUnit,
         start != null,
@@ -120,6 +126,9 @@ public record TableOptions(
 
   /** Refuses values in a new statement that {@link #parse} must accept in a stored table. */
   public static void validateNewOptions(Map<String, String> options) {
+    if (options.get(KAFKA_PARTITIONS) instanceof String partitionCount) {
+      parsePartitionCount(partitionCount, MAX_NEW_KAFKA_PARTITIONS);
+    }
     String retention = options.getOrDefault(RETENTION, "none");
     Matcher matcher = RETENTION_PATTERN.matcher(retention.toLowerCase(Locale.ROOT));
     if (matcher.matches() && matcher.group(2).equals("m")) {
@@ -144,11 +153,10 @@ public record TableOptions(
     }
   }
 
-  private static int parsePartitionCount(String text) {
+  private static int parsePartitionCount(String text, int maxCount) {
     Integer count = Ints.tryParse(text.strip());
-    if (count == null || count < 1 || count > MAX_KAFKA_PARTITIONS) {
-      throw createValueError(
-          KAFKA_PARTITIONS, text, "an integer from 1 to " + MAX_KAFKA_PARTITIONS);
+    if (count == null || count < 1 || count > maxCount) {
+      throw createValueError(KAFKA_PARTITIONS, text, "an integer from 1 to " + maxCount);
     }
     return count;
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,5 +35,13 @@ class TableOptionsTest {
     assertThatThrownBy(() -> TableOptions.validateNewOptions(options))
         .hasMessageContaining("ambiguous");
     assertThat(TableOptions.parse("events", options).retention()).hasMinutes(13);
+  }
+
+  @Test
+  void refusesMorePartitionsThanKafkaCreatesOnlyInNewStatements() {
+    Map<String, String> options = Map.of("kafka_partitions", "10000");
+    assertThatThrownBy(() -> TableOptions.validateNewOptions(options))
+        .hasMessageContainingAll("kafka_partitions", "1 to 9990");
+    assertThat(TableOptions.parse("events", options).kafkaPartitions()).isEqualTo(10_000);
   }
 }

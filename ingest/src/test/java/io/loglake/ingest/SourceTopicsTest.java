@@ -18,8 +18,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -81,6 +83,43 @@ class SourceTopicsTest {
     assertThat(List.of("own_first", "own_second", "of_another_cluster", "recreated"))
         .filteredOn(name -> cluster.topics.isOwnedTopic(new SourceTopics.Topic(name, zeroId, 1)))
         .containsExactly("own_first", "own_second");
+  }
+
+  @Test
+  void doesNotTrimAnExternalKafkaFromAClonedCatalog() {
+    try (TestCluster clone =
+        new TestCluster(
+            Map.of(
+                "kafka.bootstrap_servers",
+                cluster.topics.getBootstrapServers(),
+                "kafka.trim_delay",
+                "0s"))) {
+      new VersionedProperty<>(clone.catalog, "ingest/trim_ownership", Object.class)
+          .compareAndSet(0, Map.of("incarnationId", "other", "storeAddresses", List.of("/other")));
+      clone.createTable("cloned", 1);
+      clone.produceIds("cloned", 1, 0, 10);
+      // The coordinator lists these properties after each round of trimming.
+      AtomicInteger roundCount = new AtomicInteger();
+      Catalog observed =
+          WriterTest.intercept(
+              Catalog.class,
+              clone.catalog.createClient("a"),
+              "getProperties",
+              (call, arguments) -> {
+                roundCount.addAndGet(arguments[0].equals("ingest/table/") ? 1 : 0);
+                return call.call();
+              });
+
+      clone.startWriter("a", observed, clone.store, Map.of());
+
+      clone.assertIds("cloned", LongStream.range(0, 10));
+      roundCount.set(0);
+      waitUntil("two rounds of trimming", () -> roundCount.get() >= 2);
+      assertThat(
+              clone.topics.listOffsets(
+                  waitForTopic("cloned"), OffsetSpec.earliest(), Duration.ofSeconds(30)))
+          .containsEntry(0, 0L);
+    }
   }
 
   @Test

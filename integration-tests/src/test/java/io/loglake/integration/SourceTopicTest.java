@@ -137,6 +137,13 @@ class SourceTopicTest {
     cluster.waitForRowCount("held", 2);
   }
 
+  @Test
+  void refusesToChangeTheTopic() throws SQLException {
+    cluster.execute("CREATE TABLE fixed_topic (id BIGINT) WITH (kafka_partitions = '1')");
+
+    assertRefused("ALTER TABLE fixed_topic SET (kafka_topic = 'other')", "cannot change");
+  }
+
   private static void assertRefused(String sql, String expectedMessage) {
     assertThatThrownBy(() -> cluster.execute(sql)).hasMessageContaining(expectedMessage);
   }
