@@ -27,7 +27,10 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Applies log entries deterministically. It reads no clock and performs no I/O. */
+/**
+ * Applies log entries deterministically. It reads no clock and performs no I/O. Stored entries must
+ * keep their outcomes, so a changed rule needs a new command, or a field that they lack.
+ */
 final class CatalogStateMachine {
   /** How long a result is remembered, so that a retry receives it again. */
   static final long RESULT_RETENTION_MILLIS = 600_000;
@@ -253,7 +256,10 @@ final class CatalogStateMachine {
     return switch (command) {
       case Command.Initialize initialize -> initializeCatalog(initialize);
       case Command.ChangeDefinitions change -> changeDefinitions(change);
-      case Command.TableCommand single -> commitDefinitions(List.of(single), List.of(), 0);
+      case Command.TableCommand single -> {
+        UnbatchedCommands.validateOptions(single);
+        yield commitDefinitions(List.of(single), List.of(), 0);
+      }
       case Command.CommitCheckpoint(Checkpoint checkpoint) ->
           appendCheckpoint(checkpoint, pendingAppends);
       case Command.ReplaceFiles replace ->

@@ -55,6 +55,33 @@ class CatalogFormatTest {
     assertHoldsFixtureTable();
   }
 
+  record RecordedStep(
+      CatalogStateMachine.Entry entry, boolean isApplied, long snapshotId, long sequence) {}
+
+  record RecordedLog(List<RecordedStep> steps, CatalogState.Image finalState) {}
+
+  /**
+   * Commit 48cf409 recorded these random commands, valid and invalid, with their outcomes. A member
+   * replays its log at every start, so a new rule must never change the outcome of a stored entry.
+   */
+  @Test
+  void replaysStoredEntriesWithTheirOriginalOutcomes() throws IOException {
+    RecordedLog log = CatalogCodec.decode(readFixture("log-with-outcomes"), RecordedLog.class);
+
+    for (RecordedStep expected : log.steps()) {
+      CommandResult result = stateMachine.applyEntry(expected.entry()).getFirst();
+      assertThat(
+              new RecordedStep(
+                  expected.entry(),
+                  result.isApplied(),
+                  result.snapshotId(),
+                  stateMachine.getState().getSequence()))
+          .isEqualTo(expected);
+    }
+
+    assertThat(stateMachine.getState().createImage(false)).isEqualTo(log.finalState());
+  }
+
   @Test
   void rejectsUnknownVersion() throws IOException {
     byte[] backup = readFixture("backup");
