@@ -120,6 +120,12 @@ abstract class AbstractCatalog implements Catalog {
   }
 
   @Override
+  public DefinitionBatch createValidationBatch() {
+    synchronizeActiveReplica();
+    return buildBatch(_ -> {});
+  }
+
+  @Override
   public TableDefinition createTable(
       String name, List<ColumnDefinition> columns, Map<String, String> options) {
     return Objects.requireNonNull(

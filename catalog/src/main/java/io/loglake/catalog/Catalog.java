@@ -49,6 +49,9 @@ public interface Catalog extends Membership {
    */
   void changeDefinitions(Consumer<DefinitionBatch> builder);
 
+  /** Returns a batch on the latest definitions, to validate changes without committing them. */
+  DefinitionBatch createValidationBatch();
+
   /** Validates the options, assigns field ids and adds the hidden columns. */
   TableDefinition createTable(
       String name, List<ColumnDefinition> columns, Map<String, String> options);

@@ -187,6 +187,11 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
     return state.getHeader().needsRestore();
   }
 
+  /** Returns whether the replica shows any suspension. Never blocks. */
+  public boolean isSuspended() {
+    return state.getHeader().suspension() != null;
+  }
+
   public boolean isClosed() {
     return isClosed;
   }

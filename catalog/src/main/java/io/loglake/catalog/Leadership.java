@@ -145,7 +145,7 @@ final class Leadership {
 
   /** The result succeeds once a backup holds the definitions that are committed now. */
   CompletableFuture<Void> getNextBackupRound() {
-    return nextBackupRound;
+    return hasNewDefinition() ? nextBackupRound : CompletableFuture.completedFuture(null);
   }
 
   /** One thread calls it. */
@@ -175,12 +175,16 @@ final class Leadership {
     deletedObjects.increment(collector.purgeDiscardedFiles(usage));
   }
 
+  private boolean hasNewDefinition() {
+    String backupPath = state.getHeader().backupPath();
+    return stateMachine.getDefinitionSequence()
+        > (backupPath == null ? 0 : CatalogBackups.parseSequence(backupPath));
+  }
+
   /** A definition is due at once, because Kafka cannot replay it. */
   private void writeBackupIfDue() {
     String backupPath = state.getHeader().backupPath();
-    boolean hasNewDefinition =
-        stateMachine.getDefinitionSequence()
-            > (backupPath == null ? 0 : CatalogBackups.parseSequence(backupPath));
+    boolean hasNewDefinition = hasNewDefinition();
     if (!hasNewDefinition && getCatalogTimeMillis() < nextBackupMillis) {
       return;
     }

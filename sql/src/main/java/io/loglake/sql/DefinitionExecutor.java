@@ -2,16 +2,19 @@ package io.loglake.sql;
 
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
-import io.loglake.catalog.TableDefinitions;
+import io.loglake.catalog.DefinitionBatch;
 import io.loglake.catalog.TableOptions;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.sql.parser.Command;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Executes the statements that change tables and users. */
@@ -23,6 +26,13 @@ final class DefinitionExecutor {
 
   private final Supplier<IngestControl> ingest;
   private final UserDirectory users;
+
+  /**
+   * A validated statement of an open transaction.
+   *
+   * @param targetId identifies the committed table or user that had the statement's name, if any
+   */
+  record PendingDefinition(Command.Definition command, Optional<String> targetId) {}
 
   DefinitionExecutor(
       Catalog catalog,
@@ -51,29 +61,36 @@ final class DefinitionExecutor {
     }
   }
 
+  /** Returns nothing if IF EXISTS or IF NOT EXISTS skips {@code command}. */
+  Optional<PendingDefinition> validateDefinition(
+      List<PendingDefinition> earlier, Command.Definition command) {
+    DefinitionBatch batch = catalog.createValidationBatch();
+    Optional<String> targetId = findTargetId(batch, command);
+    earlier.forEach(definition -> addToBatch(batch, definition.command(), _ -> {}, _ -> {}));
+    if (!addToBatch(batch, command, _ -> {}, _ -> {})) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new PendingDefinition(
+            command instanceof Command.DefineUser define
+                ? UserDirectory.replacePasswordWithVerifier(define)
+                : command,
+            targetId));
+  }
+
   void executeDefinition(
       Command.Definition command, UserAccount user, Consumer<String> noticeConsumer) {
-    checkPrivilege(command, user);
-    switch (command) {
-      case Command.CreateTable create ->
-          runIgnoring(
-              create.ifNotExists(),
-              ErrorCode.DUPLICATE_TABLE,
-              () -> createTable(create, noticeConsumer));
-      case Command.AddColumn add ->
-          runIgnoring(
-              add.ifNotExists(),
-              ErrorCode.DUPLICATE_COLUMN,
-              () -> catalog.addColumn(add.tableName(), add.column()));
-      case Command.AlterColumnType alter ->
-          catalog.alterColumnType(alter.tableName(), alter.columnName(), alter.type());
-      case Command.SetTableOptions set -> setTableOptions(set);
-      case Command.ResumeIngest resume -> ingest.get().resumePartitions(resume.tableName());
-      case Command.DropTable drop ->
-          runIgnoring(drop.ifExists(), ErrorCode.UNDEFINED_TABLE, () -> dropTable(drop.name()));
-      case Command.DefineUser define -> users.defineUser(define);
-      case Command.DropUser drop -> users.dropUser(drop);
-    }
+    commitDefinitions(List.of(command), _ -> {}, user, noticeConsumer);
+  }
+
+  /** Applies all {@code definitions} or none. */
+  void executeTransaction(
+      List<PendingDefinition> definitions, UserAccount user, Consumer<String> noticeConsumer) {
+    commitDefinitions(
+        definitions.stream().map(PendingDefinition::command).toList(),
+        batch -> definitions.forEach(definition -> checkSameTarget(batch, definition)),
+        user,
+        noticeConsumer);
   }
 
   static String getCommandTag(Command.Definition command) {
@@ -86,50 +103,120 @@ final class DefinitionExecutor {
     };
   }
 
-  /** The commit comes last, so a statement that fails on its topic leaves no table. */
-  private void createTable(Command.CreateTable create, Consumer<String> noticeConsumer) {
-    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
-      if (snapshot.findTable(create.name()).isPresent()) {
-        throw new LogLakeException(
-            ErrorCode.DUPLICATE_TABLE, "Table \"%s\" already exists".formatted(create.name()));
-      }
-    }
-    TableOptions.validateNewOptions(create.options());
-    TableDefinition table =
-        TableDefinitions.createTable(0, create.name(), create.columns(), create.options());
+  /** Topics change after validation and before the commit, so a failure leaves no table. */
+  private void commitDefinitions(
+      List<Command.Definition> commands,
+      Consumer<DefinitionBatch> precondition,
+      UserAccount user,
+      Consumer<String> noticeConsumer) {
+    commands.forEach(command -> checkPrivilege(command, user));
     List<String> notices = new ArrayList<>();
-    optionalIngest.get().ifPresent(control -> control.prepareCreate(table, notices::add));
-    catalog.createTable(create.name(), create.columns(), create.options());
+    catalog.changeDefinitions(
+        batch -> {
+          notices.clear();
+          precondition.accept(batch);
+          List<Consumer<IngestControl>> topicActions = new ArrayList<>();
+          commands.forEach(command -> addToBatch(batch, command, topicActions::add, notices::add));
+          topicActions.forEach(optionalIngest.get()::ifPresent);
+        });
     notices.forEach(noticeConsumer);
-  }
-
-  private void setTableOptions(Command.SetTableOptions set) {
-    TableOptions.validateNewOptions(set.options());
-    if (set.options().containsKey(TableOptions.KAFKA_PARTITIONS)) {
-      try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
-        TableDefinition table =
-            TableDefinitions.setOptions(
-                snapshot.getTable(set.tableName()).getDefinition(), set.options());
-        optionalIngest.get().ifPresent(control -> control.resizeTopic(table));
+    Set<String> resumedNames = new LinkedHashSet<>();
+    for (Command.Definition command : commands) {
+      if (command instanceof Command.ResumeIngest resume) {
+        resumedNames.add(resume.tableName());
+      } else if (command instanceof Command.DropTable drop) {
+        resumedNames.remove(drop.name());
       }
     }
-    catalog.setTableOptions(set.tableName(), set.options());
+    resumedNames.forEach(name -> ingest.get().resumePartitions(name));
   }
 
-  private void dropTable(String name) {
-    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
-      optionalIngest.get().ifPresent(control -> control.prepareDrop(snapshot.getTable(name)));
-    }
-    catalog.dropTable(name);
-  }
-
-  private static void runIgnoring(boolean ignoresError, ErrorCode ignoredCode, Runnable action) {
-    try {
-      action.run();
-    } catch (LogLakeException exception) {
-      if (!ignoresError || exception.getErrorCode() != ignoredCode) {
-        throw exception;
+  /** Returns false if IF EXISTS or IF NOT EXISTS skips {@code command}. */
+  private boolean addToBatch(
+      DefinitionBatch batch,
+      Command.Definition command,
+      Consumer<Consumer<IngestControl>> topicActionConsumer,
+      Consumer<String> noticeConsumer) {
+    switch (command) {
+      case Command.CreateTable create -> {
+        if (create.ifNotExists() && batch.findTable(create.name()).isPresent()) {
+          return false;
+        }
+        batch.createTable(create.name(), create.columns(), create.options());
+        TableOptions.validateNewOptions(create.options());
+        TableDefinition table = batch.getTable(create.name());
+        topicActionConsumer.accept(control -> control.prepareCreate(table, noticeConsumer));
       }
+      case Command.AddColumn add -> {
+        if (add.ifNotExists()
+            && batch.getTable(add.tableName()).schema().columns().stream()
+                .anyMatch(column -> column.name().equals(add.column().name()))) {
+          return false;
+        }
+        batch.addColumn(add.tableName(), add.column());
+      }
+      case Command.AlterColumnType alter ->
+          batch.alterColumnType(alter.tableName(), alter.columnName(), alter.type());
+      case Command.SetTableOptions set -> {
+        TableOptions.validateNewOptions(set.options());
+        batch.setTableOptions(set.tableName(), set.options());
+        if (set.options().containsKey(TableOptions.KAFKA_PARTITIONS)) {
+          TableDefinition table = batch.getTable(set.tableName());
+          topicActionConsumer.accept(control -> control.resizeTopic(table));
+        }
+      }
+      case Command.ResumeIngest resume -> batch.getTable(resume.tableName());
+      case Command.DropTable drop -> {
+        if (drop.ifExists() && batch.findTable(drop.name()).isEmpty()) {
+          return false;
+        }
+        TableDefinition table = batch.getTable(drop.name());
+        batch.dropTable(drop.name());
+        topicActionConsumer.accept(control -> prepareDrop(control, table));
+      }
+      case Command.DefineUser define -> users.defineUser(batch, define);
+      case Command.DropUser drop -> {
+        boolean userExists = UserDirectory.findStoredAccount(batch, drop.name()).isPresent();
+        users.dropUser(batch, drop);
+        return userExists;
+      }
+    }
+    return true;
+  }
+
+  /** A table that the same transaction creates has no snapshot, and has read no record. */
+  private void prepareDrop(IngestControl control, TableDefinition definition) {
+    try (CatalogSnapshot snapshot = catalog.openLocalSnapshot()) {
+      snapshot
+          .findTable(definition.name())
+          .filter(table -> table.getDefinition().tableId() == definition.tableId())
+          .ifPresent(control::prepareDrop);
+    }
+  }
+
+  /** A user has no id, but its verifier has a random salt. */
+  private static Optional<String> findTargetId(DefinitionBatch batch, Command.Definition command) {
+    Function<String, Optional<String>> findTableId =
+        name -> batch.findTable(name).map(table -> Long.toString(table.tableId()));
+    Function<String, Optional<String>> findVerifier =
+        name -> UserDirectory.findStoredAccount(batch, name).map(UserAccount::scramVerifier);
+    return switch (command) {
+      case Command.CreateTable _ -> Optional.empty();
+      case Command.AlterTable alter -> findTableId.apply(alter.tableName());
+      case Command.DropTable drop -> findTableId.apply(drop.name());
+      case Command.DefineUser define ->
+          define.isNew() ? Optional.empty() : findVerifier.apply(define.name());
+      case Command.DropUser drop -> findVerifier.apply(drop.name());
+    };
+  }
+
+  private static void checkSameTarget(DefinitionBatch batch, PendingDefinition definition) {
+    Optional<String> targetId = findTargetId(batch, definition.command());
+    if (targetId.isPresent() && !targetId.equals(definition.targetId())) {
+      throw new LogLakeException(
+          ErrorCode.UNDEFINED_OBJECT,
+          "the transaction was rolled back, because another session replaced the table, user or password that its %s had seen"
+              .formatted(getCommandTag(definition.command())));
     }
   }
 }

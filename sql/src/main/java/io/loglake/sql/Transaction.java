@@ -2,6 +2,7 @@ package io.loglake.sql;
 
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.sql.DefinitionExecutor.PendingDefinition;
 import io.loglake.sql.parser.Command;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +18,7 @@ final class Transaction {
   private final SqlService service;
   private final String userName;
   private final SessionParameters parameters;
-  private final List<Command.Definition> pendingDefinitions = new ArrayList<>();
+  private final List<PendingDefinition> pendingDefinitions = new ArrayList<>();
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final List<String> notices = new ArrayList<>();
   private boolean isInBatch;
@@ -111,9 +112,10 @@ final class Transaction {
     if (parameters.isInTransaction()) {
       checkEntryCount(pendingDefinitions, "DDL statements");
       DefinitionExecutor.checkPrivilege(definition, service.getUsers().getAccount(userName));
-      if (new DefinitionValidator(service, pendingDefinitions).validateDefinition(definition)) {
-        pendingDefinitions.add(definition);
-      }
+      service
+          .getDefinitions()
+          .validateDefinition(pendingDefinitions, definition)
+          .ifPresent(pendingDefinitions::add);
     } else {
       applyDefinition(definition);
     }
@@ -122,7 +124,8 @@ final class Transaction {
 
   /** Refuses a read of {@code tableName} that would miss this transaction's own DDL. */
   void checkTableRead(String tableName) {
-    if (pendingDefinitions.stream().anyMatch(definition -> affectsTable(definition, tableName))) {
+    if (pendingDefinitions.stream()
+        .anyMatch(pending -> affectsTable(pending.command(), tableName))) {
       checkCatalogRead();
     }
   }
@@ -180,18 +183,11 @@ final class Transaction {
   }
 
   private void applyChanges() {
-    for (int index = 0; index < pendingDefinitions.size(); index++) {
-      try {
-        applyDefinition(pendingDefinitions.get(index));
-      } catch (LogLakeException failure) {
-        throw index == 0
-            ? failure
-            : new LogLakeException(
-                failure.getErrorCode(),
-                "only the first %d of the transaction's %d changes took effect: %s"
-                    .formatted(index, pendingDefinitions.size(), failure.getMessage()),
-                failure);
-      }
+    if (!pendingDefinitions.isEmpty()) {
+      service
+          .getDefinitions()
+          .executeTransaction(
+              pendingDefinitions, service.getUsers().getAccount(userName), notices::add);
     }
   }
 

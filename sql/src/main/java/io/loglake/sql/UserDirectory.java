@@ -1,6 +1,7 @@
 package io.loglake.sql;
 
 import io.loglake.catalog.Catalog;
+import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.security.ScramVerifier;
@@ -84,8 +85,9 @@ final class UserDirectory {
     }
   }
 
-  void defineUser(Command.DefineUser command) {
+  void defineUser(DefinitionBatch batch, Command.DefineUser command) {
     updateAccount(
+        batch,
         command.name(),
         current -> {
           validateCommand(command, current != null);
@@ -106,13 +108,27 @@ final class UserDirectory {
         });
   }
 
-  void dropUser(Command.DropUser command) {
+  void dropUser(DefinitionBatch batch, Command.DropUser command) {
     updateAccount(
+        batch,
         command.name(),
         current -> {
           validateCommand(command, current != null);
           return null;
         });
+  }
+
+  /** Derives the verifier once, because a transaction validates its statements repeatedly. */
+  static Command.DefineUser replacePasswordWithVerifier(Command.DefineUser command) {
+    String verifier = command.password() == null ? null : createVerifier(command.password());
+    return new Command.DefineUser(
+        command.name(),
+        command.isNew(),
+        verifier,
+        command.isAdmin(),
+        command.maxConcurrentQueries(),
+        command.timeLimitMillis(),
+        command.memoryLimitBytes());
   }
 
   /** psql's password command sends a verifier in place of the password. */
@@ -129,21 +145,18 @@ final class UserDirectory {
     }
   }
 
-  private void updateAccount(
-      String name, Function<@Nullable UserAccount, @Nullable UserAccount> update) {
-    String key = UserAccount.KEY_PREFIX + name;
-    while (true) {
-      // Opening the latest snapshot brings the local replica, and so its properties, up to date.
-      catalog.openLatestSnapshot().close();
-      Catalog.Property property = catalog.getProperties(key).get(key);
-      UserAccount updated =
-          update.apply(property == null ? null : UserAccount.decode(property.value()));
-      if (catalog.compareAndSetProperty(
-          key,
-          property == null ? 0 : property.version(),
-          updated == null ? null : updated.encode())) {
-        return;
-      }
+  static Optional<UserAccount> findStoredAccount(DefinitionBatch batch, String name) {
+    return batch.findProperty(UserAccount.KEY_PREFIX + name).map(UserAccount::decode);
+  }
+
+  private static void updateAccount(
+      DefinitionBatch batch,
+      String name,
+      Function<@Nullable UserAccount, @Nullable UserAccount> update) {
+    UserAccount current = findStoredAccount(batch, name).orElse(null);
+    UserAccount updated = update.apply(current);
+    if (current != null || updated != null) {
+      batch.setProperty(UserAccount.KEY_PREFIX + name, updated == null ? null : updated.encode());
     }
   }
 
