@@ -4,7 +4,7 @@
 - **Symptom:** After a cut of 17 s, the client dropped and created the table and saved 1,000 rows. TCP then retransmitted the first DROP, in 6 of 12 cuts.
 - **Cause:** A command had no deadline and carried only a name.
 - **Fix:** Definitions commit as a batch that names the last change its sender saw, and conflicts with any later one. The sender retries within `catalog.request_timeout`, and only on the same table ids. Every request also names the catalog's incarnation, and a leader appends it only in the term and the 4 s for which its sender waited.
-- **Test:** `LateCommandTest`.
+- **Test:** `LateCommandTest`, `ConcurrentDefinitionTest`.
 - **Cost:** New log entries and request fields. Concurrent DDL statements commit one per log entry.
 
 A table id alone would not stop a late `SET (retention)` on the same table, or a late `CREATE USER` after a `DROP USER`. The state check alone would not protect a client that sees its DROP fail and keeps the table.

@@ -1,13 +1,11 @@
 package io.loglake.catalog;
 
 import com.google.common.collect.Maps;
-import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import io.loglake.catalog.CatalogState.Header;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
-import io.loglake.core.table.DataFile;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableChange.Operation;
 import io.loglake.core.table.TableDefinition;
@@ -24,7 +22,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -176,7 +173,7 @@ final class CatalogStateMachine {
    * refused request is refused too.
    */
   private CommandResult applyRequest(Request request, Map<Long, TableUpdate> pendingAppends) {
-    String contentKey = computeContentKey(request.command());
+    String contentKey = ContentKeys.computeContentKey(request.command());
     RecentResult earlier =
         recentResults.getOrDefault(request.requestId(), recentResults.get(contentKey));
     if (earlier != null) {
@@ -215,41 +212,6 @@ final class CatalogStateMachine {
           true;
       default -> false;
     };
-  }
-
-  private static String computeContentKey(Command command) {
-    var hasher = Hashing.murmur3_128().newHasher();
-    Stream<DataFile> files;
-    switch (command) {
-      case Command.CommitCheckpoint(Checkpoint checkpoint) -> {
-        hasher.putLong(checkpoint.tableId());
-        checkpoint
-            .ranges()
-            .forEach(
-                range ->
-                    hasher
-                        .putInt(range.partition())
-                        .putLong(range.startOffset())
-                        .putLong(range.end().nextOffset())
-                        .putUnencodedChars(range.end().topicId()));
-        files = Stream.concat(checkpoint.dataFiles().stream(), checkpoint.rejectedFiles().stream());
-      }
-      case Command.ReplaceFiles(TableUpdate update, _) -> {
-        hasher.putLong(-update.tableId());
-        files =
-            Stream.of(
-                    update.removedFiles().stream().map(TableUpdate.RemovedFile::file).toList(),
-                    update.addedFiles(),
-                    update.removedRejectedFiles(),
-                    update.addedRejectedFiles())
-                .flatMap(List::stream);
-      }
-      default -> {
-        return "";
-      }
-    }
-    files.forEach(file -> hasher.putUnencodedChars(file.path()));
-    return hasher.hash().toString();
   }
 
   private CommandResult applyCommand(Command command, Map<Long, TableUpdate> pendingAppends) {
