@@ -97,6 +97,10 @@ final class FileReaders {
   }
 
   private CompletableFuture<OpenFile> openFile(DataFile file) {
+    if (openFiles.synchronous().getIfPresent(file.path()) instanceof OpenFile open
+        && open.reader.hasReadCorruptBytes()) {
+      closeReader(file);
+    }
     return openFiles.get(
         file.path(),
         (_, _) -> {

@@ -1,6 +1,5 @@
 package io.loglake.format;
 
-import com.google.common.base.Suppliers;
 import io.loglake.core.storage.ByteRange;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
@@ -22,7 +21,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.Encoding;
 
@@ -35,19 +33,19 @@ public final class DataFileReader {
   private final ObjectStore store;
   private final DataFile file;
   private final FileDirectory directory;
+  private final FileDecoder decoder;
   private final RangeCache<IndexSegment> segments;
-  private final RangeCache<Supplier<BytesVector>> dictionaries;
+  private final RangeCache<BytesVector> dictionaries;
   private final AtomicLong sizeBytes = new AtomicLong();
 
   private DataFileReader(ObjectStore store, DataFile file, FileDirectory directory) {
     this.store = store;
     this.file = file;
     this.directory = directory;
+    decoder = new FileDecoder(file.path());
     sizeBytes.set(512 + 48L * directory.chunks().size() + 160L * directory.segments().size());
     segments = new RangeCache<>(id -> directory.segments().get(id).location(), this::decodeSegment);
-    dictionaries =
-        new RangeCache<>(
-            this::locateDictionary, (_, page) -> Suppliers.memoize(() -> decodeDictionary(page)));
+    dictionaries = new RangeCache<>(this::locateDictionary, (_, page) -> decodeDictionary(page));
   }
 
   public static CompletableFuture<DataFileReader> open(
@@ -66,6 +64,11 @@ public final class DataFileReader {
 
   public DataFile getFile() {
     return file;
+  }
+
+  /** Returns whether fetched bytes were corrupt, in which case no cache may keep them. */
+  public boolean hasReadCorruptBytes() {
+    return decoder.hasFailed();
   }
 
   /** Returns the heap that this reader retains. It grows as segments and dictionaries are read. */
@@ -218,7 +221,7 @@ public final class DataFileReader {
                                   loadedDictionaries.get(id)));
                         }
                         return new FetchedRows(
-                            file.path(),
+                            decoder,
                             columns,
                             RowRange.countRows(rows),
                             chunksByFieldId,
@@ -292,8 +295,7 @@ public final class DataFileReader {
 
   private IndexSegment decodeSegment(int id, byte[] block) {
     IndexSegment segment =
-        PageCodec.decode(
-            file.path(),
+        decoder.decode(
             codec ->
                 IndexSegment.read(
                     codec.readBlock(block, 0, block.length),
@@ -305,8 +307,7 @@ public final class DataFileReader {
 
   private BytesVector decodeDictionary(byte[] bytes) {
     BytesVector dictionary =
-        PageCodec.decode(
-            file.path(),
+        decoder.decode(
             codec -> {
               PageCodec.Page page = codec.readPage(bytes, 0, bytes.length);
               BytesVector entries =

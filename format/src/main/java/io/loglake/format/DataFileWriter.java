@@ -1,11 +1,9 @@
 package io.loglake.format;
 
-import com.google.common.primitives.Longs;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.vector.Batch;
-import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DictionaryVector;
 import io.loglake.core.vector.LongVector;
@@ -15,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -50,7 +49,7 @@ public final class DataFileWriter {
   private final List<List<ColumnChunkWriter>> writersByColumn;
   private final List<ColumnChunkWriter> writers;
   private final IndexBuilder index = new IndexBuilder();
-  private final long[] textBytesByColumn;
+  private final List<ColumnWidth> widths;
   private int maxPageRows;
   private long rowCount;
   private long rowChecksum;
@@ -68,7 +67,7 @@ public final class DataFileWriter {
                         .map(leaf -> new ColumnChunkWriter(leaf, level, dictionaryBytes))
                         .toList())
             .toList();
-    textBytesByColumn = new long[writersByColumn.size()];
+    widths = writersByColumn.stream().map(_ -> new ColumnWidth()).toList();
     writers = writersByColumn.stream().flatMap(List::stream).toList();
   }
 
@@ -116,6 +115,14 @@ public final class DataFileWriter {
 
     List<RowRange> pages = PageSplitter.splitRows(batches, inputRowCount, positions, maxPageRows);
     ColumnGatherer gatherer = new ColumnGatherer(inputRowCount, positions, maxPageRows);
+    // The text of a row that is not written must not outlive that row in a dictionary of this file.
+    BitSet skippedRows = new BitSet();
+    if (positions.length < inputRowCount) {
+      skippedRows.set(0, inputRowCount);
+      for (int position : positions) {
+        skippedRows.clear(position);
+      }
+    }
     RowChecksum checksum = new RowChecksum(positions.length);
     try (PageCodec codec = PageCodec.acquire()) {
       // The bucket key comes first, because its bounds tell the other columns which pages have one
@@ -124,7 +131,11 @@ public final class DataFileWriter {
       for (int step = 0; step < writersByColumn.size(); step++) {
         int columnIndex = (keyIndex + step) % writersByColumn.size();
         writeColumn(
-            columnIndex, stageColumn(columnIndex, batches, gatherer), pages, checksum, codec);
+            columnIndex,
+            stageColumn(columnIndex, batches, skippedRows, gatherer),
+            pages,
+            checksum,
+            codec);
       }
     }
     pages.forEach(page -> index.finishPage(page.getRowCount()));
@@ -133,29 +144,54 @@ public final class DataFileWriter {
   }
 
   private ColumnGatherer.StagedColumn stageColumn(
-      int columnIndex, List<Batch> batches, ColumnGatherer gatherer) {
+      int columnIndex, List<Batch> batches, BitSet skippedRows, ColumnGatherer gatherer) {
     List<ColumnChunkWriter> leaves = writersByColumn.get(columnIndex);
     List<VectorSlice> slices = VectorSlice.listColumn(batches, columnIndex);
     return switch (schema.columns().get(columnIndex).type().kind()) {
       case VARCHAR ->
-          leaves.getFirst().encodeWithDictionary(slices) instanceof DictionaryVector codes
+          leaves.getFirst().encodeWithDictionary(slices, skippedRows)
+                  instanceof DictionaryVector codes
               ? gatherer.stageCodes(codes)
               : gatherer.stageText(slices);
       case BINARY -> gatherer.stageText(slices);
-      case MAP ->
-          gatherer.stageMaps(
-              slices,
-              joinEntries(slices, MapVector::keys, leaves.getFirst()),
-              joinEntries(slices, MapVector::values, leaves.getLast()));
+      case MAP -> {
+        BitSet skippedEntries = findEntriesOfRows(slices, skippedRows);
+        yield gatherer.stageMaps(
+            slices,
+            joinEntries(slices, skippedEntries, MapVector::keys, leaves.getFirst()),
+            joinEntries(slices, skippedEntries, MapVector::values, leaves.getLast()));
+      }
       default -> gatherer.stageNumbers(slices);
     };
   }
 
+  /** Returns the positions of the entries of {@code rows} among all entries of {@code maps}. */
+  private static BitSet findEntriesOfRows(List<VectorSlice> maps, BitSet rows) {
+    BitSet entries = new BitSet();
+    int row = rows.nextSetBit(0);
+    int firstRow = 0;
+    int firstEntry = 0;
+    for (VectorSlice slice : maps) {
+      int[] offsets = ((MapVector) slice.vector()).offsets();
+      int shift = firstEntry - offsets[0];
+      for (; row >= 0 && row < firstRow + slice.size(); row = rows.nextSetBit(row + 1)) {
+        entries.set(offsets[row - firstRow] + shift, offsets[row - firstRow + 1] + shift);
+      }
+      firstRow += slice.size();
+      firstEntry = offsets[slice.size()] + shift;
+    }
+    return entries;
+  }
+
   private static ColumnVector joinEntries(
-      List<VectorSlice> maps, Function<MapVector, ColumnVector> child, ColumnChunkWriter leaf) {
+      List<VectorSlice> maps,
+      BitSet skippedEntries,
+      Function<MapVector, ColumnVector> child,
+      ColumnChunkWriter leaf) {
     List<VectorSlice> entries = maps.stream().map(slice -> slice.sliceEntries(child)).toList();
     return Objects.requireNonNullElseGet(
-        leaf.encodeWithDictionary(entries), () -> VectorSlice.concatenate(entries));
+        leaf.encodeWithDictionary(entries, skippedEntries),
+        () -> VectorSlice.concatenateCompactly(entries));
   }
 
   private void writeColumn(
@@ -170,7 +206,7 @@ public final class DataFileWriter {
     for (RowRange page : pages) {
       ColumnVector values = source.gatherRows(page.start(), page.getRowCount());
       checksum.addValues(column, values, page.start());
-      textBytesByColumn[columnIndex] += estimateTextBytes(values);
+      widths.get(columnIndex).addPage(page.getRowCount(), VectorSlice.of(values).countTextBytes());
       if (column.fieldId() == schema.bucketFieldId()) {
         index.addKeys(values);
       }
@@ -187,22 +223,6 @@ public final class DataFileWriter {
         leaves.getFirst().writeFlatPage(values, codec);
       }
     }
-  }
-
-  /**
-   * Estimates the decoded size of text, assuming that all entries of a dictionary are equally
-   * frequent.
-   */
-  private static long estimateTextBytes(ColumnVector values) {
-    return switch (values) {
-      case BytesVector text -> text.offsets()[text.size()] - text.offsets()[0];
-      case DictionaryVector codes ->
-          codes.size()
-              * estimateTextBytes(codes.dictionary())
-              / Math.max(1, codes.dictionary().size());
-      case MapVector maps -> estimateTextBytes(maps.keys()) + estimateTextBytes(maps.values());
-      default -> 0;
-    };
   }
 
   /** Assembles the file, which needs at least one row. The writer cannot be used afterwards. */
@@ -252,7 +272,7 @@ public final class DataFileWriter {
             index.getTimes(),
             rowChecksum,
             index.findHotBuckets(),
-            (int) (Longs.max(textBytesByColumn) / rowCount)),
+            widths.stream().mapToInt(ColumnWidth::computeRowBytes).max().orElseThrow()),
         content.array());
   }
 

@@ -9,13 +9,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Supplier;
 import org.apache.parquet.format.Encoding;
 import org.jspecify.annotations.Nullable;
 
 /** The fetched pages of one leaf column, and their decoding. */
-record FetchedChunk(
-    int maxDefinitionLevel, List<Page> pages, @Nullable Supplier<BytesVector> dictionary) {
+record FetchedChunk(int maxDefinitionLevel, List<Page> pages, @Nullable BytesVector dictionary) {
 
   /** A compressed page, of which {@code rows} are selected. */
   record Page(byte[] bytes, int offset, int length, int tag, int rowCount, List<RowRange> rows) {
@@ -130,7 +128,7 @@ record FetchedChunk(
         position += range.getRowCount();
       }
     }
-    return new DictionaryVector(codes, Objects.requireNonNull(dictionary).get(), rowCount);
+    return new DictionaryVector(codes, Objects.requireNonNull(dictionary), rowCount);
   }
 
   /** Decodes the text values of a page that are not NULL. */
@@ -138,10 +136,10 @@ record FetchedChunk(
     if (page.getEncoding() == Encoding.RLE_DICTIONARY) {
       int[] codes = new int[valueCount];
       RleHybrid.decode(body, body.readByte(), codes, 0, valueCount);
-      return new DictionaryVector(codes, Objects.requireNonNull(dictionary).get(), valueCount);
+      return new DictionaryVector(codes, Objects.requireNonNull(dictionary), valueCount);
     }
     return valueCount == 0 && dictionary != null
-        ? new DictionaryVector(new int[0], dictionary.get(), 0)
+        ? new DictionaryVector(new int[0], dictionary, 0)
         : TextCodec.decode(page.getEncoding(), body, valueCount);
   }
 

@@ -17,19 +17,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The compressed pages of some rows. Decoding is CPU work on the calling thread. Thread-safe. */
 public final class FetchedRows {
-  private final String path;
+  private final FileDecoder decoder;
   private final List<Column> columns;
   private final int rowCount;
   private final Map<Integer, FetchedChunk> chunksByFieldId;
   private final long fetchedBytes;
 
   FetchedRows(
-      String path,
+      FileDecoder decoder,
       List<Column> columns,
       int rowCount,
       Map<Integer, FetchedChunk> chunksByFieldId,
       long fetchedBytes) {
-    this.path = path;
+    this.decoder = decoder;
     this.columns = columns;
     this.rowCount = rowCount;
     this.chunksByFieldId = chunksByFieldId;
@@ -55,7 +55,7 @@ public final class FetchedRows {
         .mapToObj(
             index ->
                 new FetchedRows(
-                    path,
+                    decoder,
                     columns,
                     RowRange.countRows(pages.get(index).rows()),
                     Maps.transformValues(chunksByFieldId, chunk -> chunk.selectPage(index)),
@@ -88,8 +88,7 @@ public final class FetchedRows {
     if (chunk == null || rowCount == 0) {
       return createNulls(type);
     }
-    return PageCodec.decode(
-        path,
+    return decoder.decode(
         codec ->
             switch (type.kind()) {
               case VARCHAR, BINARY -> chunk.decodeText(rowCount, unused, codec);

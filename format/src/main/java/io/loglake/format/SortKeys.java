@@ -24,8 +24,12 @@ public final class SortKeys {
   /** Joins the sort columns of {@code batches}, which have all columns of {@code schema}. */
   public SortKeys(TableSchema schema, List<Batch> batches) {
     ColumnVector keyColumn =
-        VectorSlice.concatenateColumn(batches, schema.getColumnIndex(schema.bucketFieldId()));
-    keys = keyColumn instanceof DictionaryVector encoded ? encoded.flatten() : keyColumn;
+        VectorSlice.concatenateCompactly(
+            VectorSlice.listColumn(batches, schema.getColumnIndex(schema.bucketFieldId())));
+    keys =
+        keyColumn instanceof DictionaryVector encoded && !VectorSlice.of(encoded).hasLongEntries()
+            ? encoded.flatten()
+            : keyColumn;
     times =
         (LongVector)
             VectorSlice.concatenateColumn(batches, schema.getColumnIndex(schema.timeFieldId()));
@@ -60,10 +64,10 @@ public final class SortKeys {
     if (keys instanceof LongVector longs) {
       return longs.values()[position];
     }
-    BytesVector text = (BytesVector) keys;
+    BytesVector text = getEntries(keys);
+    int entry = getEntryIndex(keys, position);
     return Long.reverseBytes(
-            ByteSink.readPartialWord(
-                text.bytes(), text.offsets()[position], text.getLength(position)))
+            ByteSink.readPartialWord(text.bytes(), text.offsets()[entry], text.getLength(entry)))
         ^ Long.MIN_VALUE;
   }
 
@@ -102,15 +106,25 @@ public final class SortKeys {
       return Long.compare(
           longs.values()[position], ((LongVector) otherKeys).values()[otherPosition]);
     }
-    BytesVector text = (BytesVector) keys;
-    BytesVector otherText = (BytesVector) otherKeys;
+    BytesVector text = getEntries(keys);
+    BytesVector otherText = getEntries(otherKeys);
+    int entry = getEntryIndex(keys, position);
+    int otherEntry = getEntryIndex(otherKeys, otherPosition);
     return Arrays.compareUnsigned(
         text.bytes(),
-        text.offsets()[position],
-        text.offsets()[position + 1],
+        text.offsets()[entry],
+        text.offsets()[entry + 1],
         otherText.bytes(),
-        otherText.offsets()[otherPosition],
-        otherText.offsets()[otherPosition + 1]);
+        otherText.offsets()[otherEntry],
+        otherText.offsets()[otherEntry + 1]);
+  }
+
+  private static BytesVector getEntries(ColumnVector text) {
+    return text instanceof DictionaryVector encoded ? encoded.dictionary() : (BytesVector) text;
+  }
+
+  private static int getEntryIndex(ColumnVector text, int position) {
+    return text instanceof DictionaryVector encoded ? encoded.codes()[position] : position;
   }
 
   /**

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The values of {@code vector} from {@code start} (inclusive) to {@code end} (exclusive). */
 public record VectorSlice(ColumnVector vector, int start, int end) {
+  private static final long MAX_SHORT_TEXT_BYTES = 32;
+
   public static VectorSlice of(ColumnVector vector) {
     return new VectorSlice(vector, 0, vector.size());
   }
@@ -52,12 +54,58 @@ public record VectorSlice(ColumnVector vector, int start, int end) {
     return switch (vector) {
       case BytesVector text ->
           Integer.BYTES * size + text.offsets()[text.size()] - text.offsets()[0];
-      case DictionaryVector encoded ->
-          size * estimateFlatBytes(encoded.dictionary()) / Math.max(1, encoded.dictionary().size());
+      case DictionaryVector encoded -> Integer.BYTES * size + of(encoded).countTextBytes();
       case MapVector maps ->
           Integer.BYTES * size + estimateFlatBytes(maps.keys()) + estimateFlatBytes(maps.values());
       default -> Long.BYTES * size;
     };
+  }
+
+  /** Returns the decoded size of the text in this slice. */
+  long countTextBytes() {
+    return switch (vector) {
+      case BytesVector text -> text.offsets()[end] - text.offsets()[start];
+      case DictionaryVector encoded -> {
+        long byteCount = 0;
+        for (int position = start; position < end; position++) {
+          int code = encoded.codes()[position];
+          byteCount += code < 0 ? 0 : encoded.dictionary().getLength(code);
+        }
+        yield byteCount;
+      }
+      case MapVector _ ->
+          sliceEntries(MapVector::keys).countTextBytes()
+              + sliceEntries(MapVector::values).countTextBytes();
+      default -> 0;
+    };
+  }
+
+  /**
+   * As {@link #concatenate}, but a mix of flat and dictionary-encoded text stays encoded unless its
+   * values are short, because decoding copies an entry once for each use.
+   */
+  static ColumnVector concatenateCompactly(List<VectorSlice> slices) {
+    return concatenate(
+        slices.stream().anyMatch(VectorSlice::hasLongEntries)
+            ? slices.stream().map(VectorSlice::encode).toList()
+            : slices);
+  }
+
+  /** Returns whether decoding this slice would multiply its size. */
+  boolean hasLongEntries() {
+    return vector instanceof DictionaryVector && countTextBytes() > MAX_SHORT_TEXT_BYTES * size();
+  }
+
+  private VectorSlice encode() {
+    if (vector instanceof DictionaryVector) {
+      return this;
+    }
+    BytesVector text = (BytesVector) concatenate(List.of(this));
+    int[] codes = new int[size()];
+    Arrays.setAll(codes, position -> text.isNull(position) ? -1 : position);
+    return of(
+        new DictionaryVector(
+            codes, new BytesVector(text.bytes(), text.offsets(), null, size()), size()));
   }
 
   /** Returns the column at {@code columnIndex} of all {@code batches} as one vector. */

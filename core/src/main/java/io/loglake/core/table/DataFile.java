@@ -11,8 +11,8 @@ import java.util.Map;
  * @param rowChecksum an order-independent checksum; the sum over files is invariant under
  *     compaction
  * @param hotBucketRowCounts the row counts of the few buckets far larger than the others
- * @param widestColumnBytes the mean decoded bytes a row of the largest text or map column; 0 if
- *     unknown
+ * @param widestColumnBytes the decoded bytes a row of the largest text or map column, where that
+ *     column is densest; 0 if unknown
  */
 public record DataFile(
     String path,
