@@ -11,8 +11,10 @@ offset that it saw.
 **Fix.** A writer commits the start offsets by compare-and-set before it reads. The first commit covers all partitions,
 so a later partition starts at 0. The catalog refuses a writer's range without a position, and a session whose position
 vanished restarts.
+CREATE TABLE stores the earliest offsets of a user's topic, so an expiry before the first read stops the partition.
 
 **Test.** `StartOffsetTest`, `StartPositionTest`.
 
 **Cost.** A flag in each logged range: old log entries lack it and replay as before, and writers of the earlier version
-stay unchecked. A new table on a user's topic starts only once every partition has a leader.
+stay unchecked. If a partition of a user's topic has no leader at CREATE TABLE,
+the table starts only once all have one.

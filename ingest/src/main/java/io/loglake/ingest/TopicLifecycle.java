@@ -10,9 +10,11 @@ import io.loglake.core.table.TableSnapshot;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,8 +58,15 @@ public final class TopicLifecycle {
   private void checkDeletedOffsets(
       TableDefinition table, SourceTopics.Topic topic, Consumer<String> noticeConsumer) {
     Optional<Map<Integer, Long>> requiredOffsets = findRequiredStartOffsets(table, topic);
+    Map<Integer, Long> earliestOffsets =
+        topics.listOffsets(topic, OffsetSpec.earliest(), OFFSET_TIMEOUT);
+    storeInitialOffsets(
+        table,
+        requiredOffsets.isEmpty() && earliestOffsets.size() == topic.partitionCount()
+            ? new InitialOffsets(topic.topicId(), earliestOffsets)
+            : null);
     long missingCount =
-        topics.listOffsets(topic, OffsetSpec.earliest(), OFFSET_TIMEOUT).entrySet().stream()
+        earliestOffsets.entrySet().stream()
             .mapToLong(
                 start ->
                     Math.max(
@@ -90,8 +99,8 @@ public final class TopicLifecycle {
         findRequiredStartOffsets(table.getDefinition(), topic);
     Map<Integer, Long> offsets = requiredOffsets.orElse(Map.of());
     if (requiredOffsets.isEmpty() && positions.isEmpty()) {
-      offsets = topics.listOffsets(topic, OffsetSpec.earliest(), OFFSET_TIMEOUT);
-      if (offsets.size() < topic.partitionCount()) {
+      offsets = findEarliestOffsets(table.getDefinition(), topic);
+      if (offsets == null) {
         return false;
       }
     }
@@ -107,6 +116,27 @@ public final class TopicLifecycle {
       catalog.resetSourcePositions(table.getDefinition().tableId(), Map.of(), startPositions);
     }
     return true;
+  }
+
+  /** Returns null if a partition has no reachable leader. */
+  private @Nullable Map<Integer, Long> findEarliestOffsets(
+      TableDefinition table, SourceTopics.Topic topic) {
+    if (!TableOptions.parse(table).startsAtEarliest()
+        && InitialOffsets.openProperty(catalog, table).read().value()
+            instanceof InitialOffsets initial
+        && initial.topicId().equals(topic.topicId())) {
+      return initial.offsetsByPartition();
+    }
+    Map<Integer, Long> offsets = topics.listOffsets(topic, OffsetSpec.earliest(), OFFSET_TIMEOUT);
+    return offsets.size() < topic.partitionCount() ? null : offsets;
+  }
+
+  private void storeInitialOffsets(TableDefinition table, @Nullable InitialOffsets offsets) {
+    VersionedProperty<InitialOffsets> property = InitialOffsets.openProperty(catalog, table);
+    VersionedProperty.Entry<InitialOffsets> previous = property.read();
+    if (!Objects.equals(previous.value(), offsets)) {
+      property.compareAndSet(previous.version(), offsets);
+    }
   }
 
   /**
@@ -147,6 +177,7 @@ public final class TopicLifecycle {
   public void prepareDrop(TableSnapshot table) {
     TableDefinition definition = table.getDefinition();
 
+    storeInitialOffsets(definition, null);
     String topicId =
         table.getSourcePositions().values().stream()
             .findAny()

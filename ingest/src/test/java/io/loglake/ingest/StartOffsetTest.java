@@ -94,6 +94,21 @@ class StartOffsetTest {
     WriterTest.waitUntilStopped(cluster, "Offsets 0 to 4 were deleted");
   }
 
+  @Test
+  void stopsAtOffsetsThatExpireBetweenCreateTableAndTheFirstRead() {
+    SourceTopics.Topic topic = cluster.createForeignTopic("unread", Map.of());
+    cluster.produceIds("unread", 1, 0, 10);
+    cluster.topics.deleteRecords(topic, Map.of(0, 2L));
+    cluster.createTable("unread", 1);
+    new TopicLifecycle(cluster.catalog, cluster.topics)
+        .prepareCreate(cluster.getTable("unread").getDefinition(), _ -> {});
+    cluster.topics.deleteRecords(topic, Map.of(0, 5L));
+
+    cluster.startWriter("a");
+
+    WriterTest.waitUntilStopped(cluster, "Offsets 2 to 4 were deleted");
+  }
+
   private static void startWriterWithoutLease(String nodeId) {
     cluster.startWriter(
         nodeId,

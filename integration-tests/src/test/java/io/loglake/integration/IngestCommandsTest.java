@@ -103,7 +103,7 @@ class IngestCommandsTest {
   @Test
   void importsTheOutputOfTheSqlCommand(@TempDir Path directory) throws Exception {
     cluster.execute(
-        "CREATE TABLE exported (id BIGINT, at TIMESTAMP, ok BOOLEAN, amount DECIMAL(9, 3), note VARCHAR, tags MAP<VARCHAR, VARCHAR>) WITH (kafka_partitions = '1')");
+        "CREATE TABLE exported (id BIGINT, at TIMESTAMPTZ, ok BOOLEAN, amount DECIMAL(9, 3), note VARCHAR, tags MAP<VARCHAR, VARCHAR>) WITH (kafka_partitions = '1')");
     cluster.produce(
         "exported",
         List.of(

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.loglake.core.Futures;
+import java.net.URI;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
@@ -142,6 +145,51 @@ class SourceTopicTest {
     cluster.execute("CREATE TABLE fixed_topic (id BIGINT) WITH (kafka_partitions = '1')");
 
     assertRefused("ALTER TABLE fixed_topic SET (kafka_topic = 'other')", "cannot change");
+  }
+
+  @Test
+  void refusesAnAmbiguousRetentionUnit() throws SQLException {
+    assertRefused("CREATE TABLE monthly (id BIGINT) WITH (retention = '13m')", "ambiguous");
+    cluster.execute(
+        "CREATE TABLE monthly (id BIGINT) WITH (retention = '13 months', kafka_partitions = '1')");
+    assertRefused("ALTER TABLE monthly SET (retention = '13M')", "ambiguous");
+  }
+
+  @Test
+  void sendsANoticeWhenTheUsersTopicDoesNotStartAtOffsetZero() throws SQLException {
+    createTopic("shortened", Map.of());
+    cluster.produce("shortened", List.of("{\"id\":1}", "{\"id\":2}", "{\"id\":3}"));
+    deleteRecords("shortened", 2);
+    String create = "CREATE TABLE shortened_%s (id BIGINT) WITH (kafka_topic = 'shortened')";
+    String expected = "cannot start at offset 0: 2 offsets";
+
+    try (Connection connection = cluster.connect();
+        Statement statement = connection.createStatement()) {
+      statement.execute(create.formatted("jdbc"));
+      assertThat(statement.getWarnings().getMessage()).contains(expected);
+    }
+    assertThat(
+            Programs.runLogLake("sql", "--url", cluster.getSqlUrl(), "-c", create.formatted("cli"))
+                .toString())
+        .contains(expected);
+    assertThat(
+            Programs.run(
+                    List.of(
+                        "curl",
+                        "-s",
+                        "-u",
+                        "admin:" + cluster.getAdminPassword(),
+                        "-H",
+                        "Content-Type: application/json",
+                        "-d",
+                        "@-",
+                        URI.create(cluster.getStatus().httpUrls().getFirst())
+                            .resolve("/v1/query")
+                            .toString()),
+                    "{\"sql\": \"" + create.formatted("http") + "\"}")
+                .requireSuccess())
+        .contains(expected);
+    cluster.waitForRowCount("shortened_jdbc", 1);
   }
 
   private static void assertRefused(String sql, String expectedMessage) {

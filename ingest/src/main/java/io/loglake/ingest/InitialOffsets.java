@@ -1,0 +1,16 @@
+package io.loglake.ingest;
+
+import io.loglake.catalog.Catalog;
+import io.loglake.core.table.TableDefinition;
+import java.util.Map;
+
+/**
+ * The earliest offsets of a user's topic at CREATE TABLE. The table starts there, so records that
+ * expire before a writer first reads the topic stop their partition.
+ */
+record InitialOffsets(String topicId, Map<Integer, Long> offsetsByPartition) {
+  static VersionedProperty<InitialOffsets> openProperty(Catalog catalog, TableDefinition table) {
+    return new VersionedProperty<>(
+        catalog, "ingest/initial_offsets/" + table.name(), InitialOffsets.class);
+  }
+}
