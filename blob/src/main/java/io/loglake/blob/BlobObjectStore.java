@@ -1,5 +1,6 @@
 package io.loglake.blob;
 
+import io.loglake.rpc.RpcMethod;
 import com.google.common.collect.Iterables;
 import io.loglake.blob.BlobProtocol.ReadRequest;
 import io.loglake.blob.BlobProtocol.ReplicaState;
@@ -77,6 +78,15 @@ public final class BlobObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<Void> writeObject(String path, byte[] content) {
+    return uploadObject(BlobProtocol.WRITE, path, content);
+  }
+
+  @Override
+  public CompletableFuture<Void> writeReplacement(String path, byte[] content) {
+    return uploadObject(BlobProtocol.WRITE_REPLACEMENT, path, content);
+  }
+
+  private CompletableFuture<Void> uploadObject(RpcMethod method, String path, byte[] content) {
     return runBlocking(
             () -> {
               BlobProtocol.validatePath(path);
@@ -88,7 +98,7 @@ public final class BlobObjectStore implements ObjectStore {
               }
               uploadPermits.acquire();
               try {
-                new ObjectUpload(placement, peers, path, content).writeReplicas();
+                new ObjectUpload(placement, peers, method, path, content).writeReplicas();
               } finally {
                 uploadPermits.release();
               }

@@ -164,7 +164,8 @@ public final class BlobService implements AutoCloseable {
   }
 
   private void registerHandlers() {
-    server.registerHandler(BlobProtocol.WRITE, this::handleWrite);
+    server.registerHandler(BlobProtocol.WRITE, bytes -> handleWrite(bytes, false));
+ server.registerHandler(BlobProtocol.WRITE_REPLACEMENT, bytes -> handleWrite(bytes, true));
     server.registerHandler(BlobProtocol.READ, this::handleRead);
     server.registerHandler(BlobProtocol.READ_SMALL, this::handleRead);
     server.registerHandler(
@@ -268,7 +269,7 @@ public final class BlobService implements AutoCloseable {
             disk.getState().nodeId()));
   }
 
-  private CompletableFuture<byte[]> handleWrite(byte[] bytes) {
+  private CompletableFuture<byte[]> handleWrite(byte[] bytes, boolean isReplacement) {
     if (queuedWriteBytes.get() > maxBufferedBytes) {
       throw new LogLakeException(
           ErrorCode.OVERLOADED,
@@ -281,7 +282,7 @@ public final class BlobService implements AutoCloseable {
             0,
             () -> {
               try {
-                store.writePart(WritePart.decode(bytes));
+                store.writePart(WritePart.decode(bytes), isReplacement);
                 DiskState state = disk.getState();
                 return Json.encode(new WriteResponse(state.nodeId(), state.getMemberIds().size()));
               } finally {

@@ -1,5 +1,6 @@
 package io.loglake.blob;
 
+import io.loglake.rpc.RpcMethod;
 import io.loglake.blob.BlobProtocol.WritePart;
 import io.loglake.blob.BlobProtocol.WriteResponse;
 import io.loglake.core.ErrorCode;
@@ -42,7 +43,8 @@ final class ObjectUpload {
 
   private final Placement placement;
   private final PeerTracker peers;
-  private final String path;
+  private final RpcMethod method;
+private final String path;
   private final byte[] content;
   private final Set<String> startedNodeIds = new HashSet<>();
   private final Set<String> stalledNodeIds = new HashSet<>();
@@ -54,11 +56,12 @@ final class ObjectUpload {
   private int writtenCount;
   private long slowestPartNanos;
 
-  ObjectUpload(Placement placement, PeerTracker peers, String path, byte[] content) {
+  ObjectUpload(Placement placement, PeerTracker peers, RpcMethod method, String path, byte[] content) {
     // With one view of the nodes, a disk that changes its node id meanwhile is not counted twice.
     this.placement = placement.createSnapshot();
     this.peers = peers;
-    this.path = path;
+    this.method = method;
+this.path = path;
     this.content = content;
     memberCount = this.placement.getNodes().size();
   }
@@ -224,7 +227,7 @@ final class ObjectUpload {
 
     private byte[] sendPart(byte[] request) throws InterruptedException {
       for (int retryCount = 0; ; retryCount++) {
-        var call = peers.getPeer(node).call(BlobProtocol.WRITE, request);
+        var call = peers.getPeer(node).call(method, request);
         try {
           return Futures.await(call);
         } catch (LogLakeException exception) {

@@ -141,8 +141,7 @@ final class RepairCoordinator implements AutoCloseable {
 
   private void scheduleTask(DiskTask task, long periodMillis) {
     var _ =
-        executor.scheduleWithFixedDelay(
-            () -> {
+        executor.scheduleWithFixedDelay(BackgroundThreads.reportFailures(() -> {
               try {
                 task.run();
               } catch (IOException | RuntimeException exception) {
@@ -150,8 +149,7 @@ final class RepairCoordinator implements AutoCloseable {
                   LOGGER.warn("Blob maintenance failed and will be retried", exception);
                 }
               }
-            },
-            periodMillis,
+            }), periodMillis,
             periodMillis,
             TimeUnit.MILLISECONDS);
   }

@@ -134,6 +134,11 @@ final class ReplicaStore {
 
   /** Appends a part to its upload. After the last part, the replica is durable and visible. */
   void writePart(WritePart part) throws IOException {
+    writePart(part, false);
+  }
+
+  /** A replacement of a larger object may exceed the limits by half of the minimum free space. */
+  void writePart(WritePart part, boolean isReplacement) throws IOException {
     Path target = resolvePath(part.path());
     Path uploadFile = getUploadFile(part.uploadId());
     long remainingBytes = part.sizeBytes() - part.offset() - part.data().remaining();
@@ -146,7 +151,7 @@ final class ReplicaStore {
                 .formatted(part.path(), part.offset()));
       }
       if (part.offset() == 0) {
-        startUpload(part, uploadFile);
+        startUpload(part, uploadFile, isReplacement ? minFreeBytes / 2 : 0);
       }
       if (uploads.replace(part.uploadId(), new Upload(remainingBytes, System.nanoTime())) == null
           || Files.size(uploadFile) != part.offset()) {
@@ -171,9 +176,9 @@ final class ReplicaStore {
     }
   }
 
-  private void startUpload(WritePart part, Path uploadFile) throws IOException {
+  private void startUpload(WritePart part, Path uploadFile, long extraBytes) throws IOException {
     synchronized (uploads) {
-      checkSpace(part.path(), part.sizeBytes());
+      checkSpace(part.path(), part.sizeBytes() - extraBytes);
       uploads.put(part.uploadId(), new Upload(part.sizeBytes(), System.nanoTime()));
     }
     Files.createFile(uploadFile);

@@ -299,6 +299,29 @@ class BlobRecoveryTest {
   }
 
   @Test
+  void acceptsWhatFreesSpaceOnFullNodes() throws Exception {
+    cluster.settings.putAll(Map.of("blob.max_size", "10000", "blob.min_free_space", "20000"));
+    startNodes(3);
+    writeObject("a");
+    assertThatThrownBy(() -> writeObject("b")).hasMessageContaining("disk is full");
+    Futures.await(cluster.store.writeReplacement("b", new byte[9000]));
+    assertThatThrownBy(() -> Futures.await(cluster.store.writeReplacement("c", new byte[9000])))
+        .hasMessageContaining("disk is full");
+    writeObject("catalog-backups/1");
+  }
+
+  @Test
+  void readsReachableObjectWhileOtherReadsWaitForASilentNode() throws Exception {
+    startNodes(4);
+    writeObject("a");
+    cluster.getServer(0).registerHandler(BlobProtocol.STAT, _ -> new CompletableFuture<>());
+    var searches =
+        IntStream.range(0, 40).mapToObj(index -> cluster.store.readObject("lost/" + index)).toList();
+    assertThat(cluster.store.readObject("a")).succeedsWithin(OPERATION_TIMEOUT);
+    searches.forEach(search -> search.cancel(false));
+  }
+
+  @Test
   void namesSettingsThatAreZero() {
     for (Setting<?> setting :
         List.of(

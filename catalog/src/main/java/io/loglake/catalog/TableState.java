@@ -223,6 +223,11 @@ final class TableState implements TableSnapshot {
         .toList();
   }
 
+  @Override
+  public List<String> listManifestPaths() {
+    return List.copyOf(manifests.keySet());
+  }
+
   /** Passes the path of every live file and manifest to {@code consumer}. Reads all manifests. */
   void visitObjectPaths(Consumer<String> consumer) {
     inlineFiles.listFiles().forEach(file -> consumer.accept(file.path()));

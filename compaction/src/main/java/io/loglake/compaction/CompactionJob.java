@@ -1,5 +1,7 @@
 package io.loglake.compaction;
 
+import io.loglake.core.storage.ByteRange;
+import java.util.Optional;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CommitResult;
 import io.loglake.core.ErrorCode;
@@ -58,7 +60,8 @@ final class CompactionJob {
         plan.inputs().stream()
             .filter(file -> !RetentionPolicy.isFullyExpired(file, plan.expiryMillis()))
             .toList();
-    List<MergeTask.Result> results =
+    checkReachable(readFiles);
+List<MergeTask.Result> results =
         runTasks(
             isMerge
                 ? createMergeTasks()
@@ -88,7 +91,32 @@ final class CompactionJob {
             key.tableId(), plan.operation(), plan.inputs(), outputs, plan.retention());
   }
 
-  private List<MergeTask> createMergeTasks() {
+    /**
+   * Fails with the paths of all unreachable {@code files}. A task would find only one of them for
+   * each attempt, so the other files might never merge.
+   */
+  private void checkReachable(List<DataFile> files) {
+    List<String> paths =
+        files.stream()
+            .map(
+                file ->
+                    store
+                        .readRanges(
+                            file.path(),
+                            List.of(new ByteRange(0, 1)),
+                            ObjectStore.ReadPriority.BACKGROUND)
+                        .handle((_, failure) -> Optional.ofNullable(failure).map(_ -> file.path())))
+            .toList()
+            .stream()
+            .flatMap(read -> Futures.await(read).stream())
+            .toList();
+    if (!paths.isEmpty()) {
+      throw new LogLakeException(
+          ErrorCode.UNAVAILABLE, "Input files are unreachable: paths=" + paths);
+    }
+  }
+
+private List<MergeTask> createMergeTasks() {
     // Splitting a small job by time would only make small files; level-1 files are already split.
     boolean separatesOutliers =
         plan.outputLevel() == 1
@@ -113,7 +141,7 @@ final class CompactionJob {
                     targetFileBytes,
                     Long.MIN_VALUE,
                     mainTimes,
-                    parts.size() > 1))
+                    parts.size() > 1, false))
         .filter(task -> !task.inputs().isEmpty())
         .toList();
   }
@@ -127,8 +155,7 @@ final class CompactionJob {
         file.level(),
         targetFileBytes,
         plan.expiryMillis(),
-        new TimeRange(plan.expiryMillis(), Long.MAX_VALUE),
-        false);
+        new TimeRange(plan.expiryMillis(), Long.MAX_VALUE), false, plan.inputs().size() == 1);
   }
 
   private List<MergeTask.Result> runTasks(List<MergeTask> tasks) {
@@ -161,8 +188,7 @@ final class CompactionJob {
             plan.outputLevel(),
             targetFileBytes,
             Long.MIN_VALUE,
-            TimeRange.ALL,
-            false);
+            TimeRange.ALL, false, false);
     return new MergeRunner(
             task,
             returnedStore,

@@ -1,5 +1,10 @@
 package io.loglake.compaction;
 
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import io.loglake.core.ErrorCode;
+import java.util.LongSummaryStatistics;
+import com.google.common.base.Ascii;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.CommitResult;
@@ -45,12 +50,17 @@ final class CompactionPlanner implements AutoCloseable {
   /** The delay of a file that an error names, so that it does not hold back the other inputs. */
   private static final Duration UNREADABLE_FILE_DELAY = Duration.ofMinutes(1);
 
+  private static final int MAX_SEPARATE_REWRITE_COUNT = 16;
+  private static final long MAX_REJECTED_RECORD_BYTES = 16 << 20;
+  private static final int MAX_LOGGED_CAUSE_LENGTH = 2000;
+
   private final NodeContext context;
   private final CompactionSettings settings;
   private final Catalog catalog;
   private final ObjectStore store;
   private final TaskDispatcher dispatcher;
-  private final CompactionPolicy policy;
+  private final CompactionPolicy dataPolicy;
+ private final CompactionPolicy rejectedPolicy;
 
   private final ExecutorService jobThreads =
       Executors.newThreadPerTaskExecutor(
@@ -67,6 +77,11 @@ final class CompactionPlanner implements AutoCloseable {
 
   private final LongSupplier retentionMillis;
   private volatile double maxDebt;
+
+  /** The times of the failures to reach the store or a writer since the last committed merge. */
+  private LongSummaryStatistics outageMillis = new LongSummaryStatistics();
+
+  private boolean hasMerged;
 
   private record RunningJob(
       FileSet.Key key, FileSet files, JobPlan plan, Future<CommitResult> result) {}
@@ -86,11 +101,27 @@ final class CompactionPlanner implements AutoCloseable {
     this.store = store;
     this.monotonicMillis = monotonicMillis;
     dispatcher = new TaskDispatcher(catalog, client);
-    policy = new CompactionPolicy(settings);
+    dataPolicy = new CompactionPolicy(settings);
+ rejectedPolicy = new CompactionPolicy(settings, MAX_REJECTED_RECORD_BYTES);
   }
 
   double getMaxDebt() {
     return maxDebt;
+  }
+
+  /** Returns for how long jobs have kept failing with {@code UNAVAILABLE} while none committed. */
+  Duration getOutageDuration() {
+    return Duration.ofMillis(outageMillis.getCount() == 0 ? 0 : outageMillis.getMax() - outageMillis.getMin());
+  }
+
+  boolean hasMerged() {
+    return hasMerged;
+  }
+
+  private void recordFailure(LogLakeException failure, long nowMillis) {
+    if (failure.getErrorCode() == ErrorCode.UNAVAILABLE) {
+      outageMillis.accept(nowMillis);
+    }
   }
 
   boolean hasRunningJobs() {
@@ -131,7 +162,8 @@ final class CompactionPlanner implements AutoCloseable {
                   slotCount));
           planFileSet(table, new FileSet.Key(tableId, true), slotCount, nowMillis);
         } catch (LogLakeException exception) {
-          LOGGER.warn(
+          recordFailure(exception, nowMillis);
+LOGGER.warn(
               "Cannot plan compaction: table={}, cause={}",
               table.getDefinition().name(),
               exception.getMessage());
@@ -143,12 +175,13 @@ final class CompactionPlanner implements AutoCloseable {
   }
 
   private FileSet planFileSet(TableSnapshot table, FileSet.Key key, int slotCount, long nowMillis) {
-    FileSet files = fileSets.computeIfAbsent(key, _ -> new FileSet(policy::isCandidate, nowMillis));
+    CompactionPolicy policy = key.isRejected() ? rejectedPolicy : dataPolicy;
+FileSet files = fileSets.computeIfAbsent(key, _ -> new FileSet(policy::isCandidate, nowMillis));
     if (files.getVersion() < 0 || (key.isRejected() && files.getVersion() != table.getVersion())) {
       files.reloadFiles(key.findFiles(table, TimeRange.ALL), table.getVersion(), nowMillis);
     }
     Consumer<JobPlan> starter = plan -> startJob(key, key.getSchema(table), files, plan);
-    planRetention(table, key, files, nowMillis).ifPresent(starter);
+    planRetention(table, key, files, nowMillis).forEach(starter);
     startJobs(
         key,
         true,
@@ -199,29 +232,52 @@ final class CompactionPlanner implements AutoCloseable {
     }
   }
 
-  private Optional<JobPlan> planRetention(
+  private List<JobPlan> planRetention(
       TableSnapshot table, FileSet.Key key, FileSet files, long nowMillis) {
     Duration retention = TableOptions.parse(table.getDefinition()).retention();
-    if (retention == null || nowMillis < nextRetentionCheckMillis.getOrDefault(key, nowMillis)) {
-      return Optional.empty();
+    if (retention == null) {
+      files.reserveForRetention(List.of());
+      return List.of();
+    }
+    if (nowMillis < nextRetentionCheckMillis.getOrDefault(key, nowMillis)) {
+      return List.of();
     }
     nextRetentionCheckMillis.put(key, nowMillis + RETENTION_INTERVAL.toMillis());
     long expiryMillis = RetentionPolicy.computeExpiryMillis(retention, retentionMillis.getAsLong());
-    List<DataFile> inputs =
+ List<DataFile> expiringFiles =
         RetentionPolicy.selectFiles(
                 key.findFiles(table, new TimeRange(Long.MIN_VALUE, expiryMillis - 1)),
                 expiryMillis,
-                settings.targetFileBytes())
-            .stream()
+                settings.targetFileBytes());
+    // Merges that fail again and again would otherwise hold these files at every check.
+    files.reserveForRetention(files.areJobsFailing() ? expiringFiles : List.of());
+    List<DataFile> inputs = expiringFiles.stream()
             .filter(
                 file ->
-                    !files.isSuspended(file, nowMillis)
+                    !files.isSuspended(file, nowMillis) && (RetentionPolicy.isFullyExpired(file, expiryMillis) || !files.isUnreadable(file, nowMillis))
                         && (file.level() > 0 || !files.isBusy(file)))
             .toList();
+    if (files.areJobsFailing()) {
+      return splitRetention(inputs.stream().filter(file -> !files.isBusy(file)).toList(), expiryMillis)
+          .map(group -> JobPlan.createRetention(group, retention, expiryMillis))
+          .toList();
+    }
     // Waiting for running merges lets one commit remove a whole partition.
     return inputs.isEmpty() || inputs.stream().anyMatch(files::isBusy)
-        ? Optional.empty()
-        : Optional.of(JobPlan.createRetention(inputs, retention, expiryMillis));
+        ? List.of()
+        : List.of(JobPlan.createRetention(inputs, retention, expiryMillis));
+  }
+
+  /**
+   * Returns the inputs of jobs that can succeed on a full store: all fully expired files, which need
+   * no space, and each partly expired file by itself.
+   */
+  private static Stream<List<DataFile>> splitRetention(List<DataFile> inputs, long expiryMillis) {
+    Predicate<DataFile> isDropped = file -> RetentionPolicy.isFullyExpired(file, expiryMillis);
+    return Stream.concat(
+            Stream.of(inputs.stream().filter(isDropped).toList()),
+            inputs.stream().filter(isDropped.negate()).limit(MAX_SEPARATE_REWRITE_COUNT).map(List::of))
+        .filter(group -> !group.isEmpty());
   }
 
   private void startJob(FileSet.Key key, TableSchema schema, FileSet files, JobPlan plan) {
@@ -251,16 +307,22 @@ final class CompactionPlanner implements AutoCloseable {
           Futures.await(job.result) instanceof CommitResult.Conflict(String reason) ? reason : "";
       if (!problem.isEmpty()) {
         job.files.invalidate();
+      } else if (job.plan.operation() == TableChange.Operation.COMPACT) {
+        job.files.setJobsFailing(false);
+        outageMillis = new LongSummaryStatistics();
+        hasMerged = true;
       }
     } catch (LogLakeException exception) {
       problem = String.valueOf(exception.getMessage());
+ job.files.setJobsFailing(true);
+ recordFailure(exception, nowMillis);
     }
     for (DataFile file : job.plan.inputs()) {
       // After a commit, the delay lets the local replica report the removal first.
-      job.files.releaseFile(
-          file,
-          nowMillis
-              + (problem.contains(file.path()) ? UNREADABLE_FILE_DELAY : RETRY_DELAY).toMillis());
+      job.files.releaseFile(file, nowMillis + RETRY_DELAY.toMillis());
+      if (problem.contains(file.path())) {
+        job.files.markUnreadable(file, nowMillis + UNREADABLE_FILE_DELAY.toMillis());
+      }
     }
     context
         .meterRegistry()
@@ -276,8 +338,7 @@ final class CompactionPlanner implements AutoCloseable {
           "Compaction job did not commit: tableId={}, operation={}, fileCount={}, cause={}",
           job.key.tableId(),
           job.plan.operation(),
-          job.plan.inputs().size(),
-          problem);
+          job.plan.inputs().size(), Ascii.truncate(problem, MAX_LOGGED_CAUSE_LENGTH, "..."));
     }
     return true;
   }

@@ -30,6 +30,7 @@ final class CompactionPolicy {
       Comparator.comparingLong((DataFile file) -> file.times().maxMillis())
           .thenComparing(DataFile::path);
   private final CompactionSettings settings;
+ private final long maxRowBytes;
 
   /** A file that no job is using, and the time since the planner first saw it. */
   record Candidate(DataFile file, long ageMillis) {}
@@ -49,7 +50,13 @@ final class CompactionPolicy {
   }
 
   CompactionPolicy(CompactionSettings settings) {
+    this(settings, 0);
+  }
+
+  /** {@code maxRowBytes} is the size of the largest row, or 0 if rows fit an ordinary page. */
+  CompactionPolicy(CompactionSettings settings, long maxRowBytes) {
     this.settings = settings;
+    this.maxRowBytes = maxRowBytes;
   }
 
   /** Returns whether {@code file} can ever be the input of a merge. */
@@ -166,15 +173,17 @@ final class CompactionPolicy {
     return candidates.stream().anyMatch(candidate -> candidate.ageMillis >= delay.toMillis());
   }
 
-  /** Returns the files with the oldest rows, within both limits but at least one. */
-  private static List<DataFile> selectOldest(
+  /** Returns the files with the oldest rows, within both limits but at least one. A task holds a decoded page of each, so files that may have very large rows are merged in smaller groups. */
+  private List<DataFile> selectOldest(
       List<Candidate> candidates, int maxCount, long maxBytes) {
     List<DataFile> selected = new ArrayList<>();
     long sizeBytes = 0;
+ long pageBytes = 0;
     for (DataFile file :
         candidates.stream().map(Candidate::file).sorted(TIME_ORDER).limit(maxCount).toList()) {
       sizeBytes += file.sizeBytes();
-      if (sizeBytes > maxBytes && !selected.isEmpty()) {
+      pageBytes += Math.min(maxRowBytes, (file.widestColumnBytes() + 1L) * file.rowCount());
+      if ((sizeBytes > maxBytes && !selected.isEmpty()) || (pageBytes > settings.targetFileBytes() && selected.size() > 1)) {
         break;
       }
       selected.add(file);

@@ -1,5 +1,6 @@
 package io.loglake.compaction;
 
+import io.loglake.core.BackgroundThreads;
 import io.loglake.catalog.Catalog;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeContext;
@@ -27,31 +28,32 @@ import org.slf4j.LoggerFactory;
 public final class CompactionService implements AutoCloseable {
   public static final List<Setting<?>> SETTINGS = CompactionSettings.SETTINGS;
   private static final Logger LOGGER = LoggerFactory.getLogger(CompactionService.class);
-  private static final String LEASE_NAME = "compaction";
-  private static final Duration LEASE_DURATION = Duration.ofSeconds(20);
-  private static final Duration LEASE_INTERVAL = Duration.ofSeconds(6);
+  
+  private static final Duration PEER_CLOCK_INTERVAL = Duration.ofSeconds(1);
   private static final Duration PLANNING_INTERVAL = Duration.ofMillis(500);
   private static final LongSupplier MONOTONIC_MILLIS =
       () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
 
   private final Catalog catalog;
+ private final PlannerLease lease;
   private final RetentionClock retentionClock;
   private final MergeWorker worker;
   private final Supplier<CompactionPlanner> plannerFactory;
 
-  /** Two threads, so that the lease is renewed while the planner loads manifests. */
+  /** One thread per step, so that the lease is renewed while the planner loads manifests. */
   private final ScheduledExecutorService scheduler =
       Executors.newScheduledThreadPool(
-          2, Thread.ofPlatform().daemon().name("compaction-planner-", 0).factory());
+          3, Thread.ofPlatform().daemon().name("compaction-planner-", 0).factory());
 
   private volatile @Nullable CompactionPlanner planner;
-  private volatile boolean holdsLease;
+  private volatile long peerMillis;
 
   private CompactionService(
       NodeContext context, Catalog catalog, ObjectStore store, RpcClient client) {
     CompactionSettings settings =
         CompactionSettings.parse(context.settings()).fitToHeap(context.heapBytes());
     this.catalog = catalog;
+ lease = new PlannerLease(catalog, context.nodeId(), MONOTONIC_MILLIS);
     worker = new MergeWorker(context, settings, catalog, store);
     retentionClock = new RetentionClock(context.clock()::millis, MONOTONIC_MILLIS);
     plannerFactory =
@@ -63,7 +65,7 @@ public final class CompactionService implements AutoCloseable {
                 store,
                 client,
                 MONOTONIC_MILLIS,
-                retentionClock::readMillis);
+                () -> Math.min(retentionClock.readMillis(), peerMillis));
   }
 
   public static CompactionService start(
@@ -82,27 +84,29 @@ public final class CompactionService implements AutoCloseable {
               () -> service.planner instanceof CompactionPlanner current ? current.getMaxDebt() : 0)
           .register(context.meterRegistry());
       service.scheduleStep(
-          () -> service.holdsLease = catalog.tryAcquireLease(LEASE_NAME, LEASE_DURATION),
-          LEASE_INTERVAL);
+          service.lease::renewLease, PlannerLease.RENEWAL_INTERVAL);
+      service.scheduleStep(
+          () ->
+              service.peerMillis =
+                  service.lease.isHeld()
+                      ? PeerClocks.readMedianMillis(client, server.getAddress(), catalog.getNodes())
+                      : 0,
+          PEER_CLOCK_INTERVAL);
       service.scheduleStep(service::planJobs, PLANNING_INTERVAL);
     } else {
-      service.scheduleStep(service::clearDebts, LEASE_DURATION);
+      service.scheduleStep(service::clearDebts, PlannerLease.DURATION);
     }
     return service;
   }
 
   private void scheduleStep(Runnable step, Duration interval) {
     var _ =
-        scheduler.scheduleWithFixedDelay(
-            () -> {
+        scheduler.scheduleWithFixedDelay(BackgroundThreads.reportFailures(() -> {
               try {
                 step.run();
               } catch (LogLakeException exception) {
                 LOGGER.warn("Compaction is delayed: cause={}", exception.getMessage());
-              } catch (RuntimeException | OutOfMemoryError failure) {
-                LOGGER.error("Compaction planning failed", failure);
-              }
-            },
+              }}),
             0,
             interval.toMillis(),
             TimeUnit.MILLISECONDS);
@@ -110,7 +114,7 @@ public final class CompactionService implements AutoCloseable {
 
   private void planJobs() {
     retentionClock.readMillis();
-    if (!holdsLease) {
+    if (!lease.isHeld()) {
       stopPlanner();
       return;
     }
@@ -120,14 +124,15 @@ public final class CompactionService implements AutoCloseable {
       planner = current;
     }
     current.planJobs();
+ lease.checkProgress(current.hasMerged(), current.getOutageDuration());
   }
 
   /** If no writer compacts, debts from an earlier run would slow ingest for ever. */
   private void clearDebts() {
     if (!catalog.getProperties(DebtPublisher.KEY_PREFIX).isEmpty()
-        && catalog.tryAcquireLease(LEASE_NAME, LEASE_DURATION)) {
+        && lease.renewLease()) {
       DebtPublisher.publishDebts(catalog, Map.of());
-      catalog.releaseLease(LEASE_NAME);
+      lease.releaseLease();
     }
   }
 
@@ -144,9 +149,9 @@ public final class CompactionService implements AutoCloseable {
     scheduler.close();
     stopPlanner();
     worker.close();
-    if (holdsLease) {
+    if (lease.isHeld()) {
       try {
-        catalog.releaseLease(LEASE_NAME);
+        lease.releaseLease();
       } catch (LogLakeException exception) {
         LOGGER.info("The compaction lease will expire by itself: cause={}", exception.getMessage());
       }

@@ -24,6 +24,10 @@ final class FileSet {
   private final Map<String, Entry> entries = new HashMap<>();
   private final Set<String> busyPaths = new HashSet<>();
   private final Map<String, Long> retryMillisByPath = new HashMap<>();
+  private final Set<String> unreadablePaths = new HashSet<>();
+  private long unreadableRetryMillis;
+  private Set<String> expiringPaths = Set.of();
+  private boolean areJobsFailing;
   private long version = -1;
   private long lastArrivalMillis;
 
@@ -96,11 +100,42 @@ final class FileSet {
     return retryMillisByPath.getOrDefault(file.path(), nowMillis) > nowMillis;
   }
 
+  boolean isUnreadable(DataFile file, long nowMillis) {
+    return nowMillis < unreadableRetryMillis && unreadablePaths.contains(file.path());
+  }
+
+  /**
+   * Keeps jobs from reading {@code file} and the other unreadable files until {@code retryMillis}.
+   * With a delay for each, there could always be one among the inputs.
+   */
+  void markUnreadable(DataFile file, long retryMillis) {
+    unreadablePaths.add(file.path());
+    unreadableRetryMillis = retryMillis;
+  }
+
+  /** Keeps merges from using {@code files}, until the next call. */
+  void reserveForRetention(List<DataFile> files) {
+    expiringPaths = files.stream().map(DataFile::path).collect(Collectors.toSet());
+  }
+
+  boolean areJobsFailing() {
+    return areJobsFailing;
+  }
+
+  void setJobsFailing(boolean areFailing) {
+    areJobsFailing = areFailing;
+  }
+
   /** Returns the candidates that a new job may use. */
   List<Candidate> listCandidates(long nowMillis) {
     retryMillisByPath.values().removeIf(retryMillis -> retryMillis <= nowMillis);
+    if (unreadableRetryMillis <= nowMillis) {
+      unreadablePaths.clear();
+    }
     return entries.values().stream()
         .filter(entry -> !isBusy(entry.file) && !isSuspended(entry.file, nowMillis))
+        .filter(entry -> !isUnreadable(entry.file, nowMillis))
+        .filter(entry -> !expiringPaths.contains(entry.file.path()))
         .map(entry -> new Candidate(entry.file, nowMillis - entry.firstSeenMillis))
         .toList();
   }

@@ -15,6 +15,7 @@ import java.util.List;
  * @param expiryMillis rows with an earlier time are dropped; a NULL time never expires
  * @param mainTimes rows with a time outside this range go to separate files
  * @param returnsOutliers whether a small file of such rows is returned instead of stored
+ * @param freesSpace whether the output alone replaces a larger file, and so may use reserved space
  */
 record MergeTask(
     long tableId,
@@ -25,7 +26,7 @@ record MergeTask(
     long targetFileBytes,
     long expiryMillis,
     TimeRange mainTimes,
-    boolean returnsOutliers) {
+    boolean returnsOutliers, boolean freesSpace) {
   /** The stored files, the returned ones, and the count and checksum of the expired rows. */
   record Result(
       List<DataFile> storedFiles,

@@ -1,5 +1,6 @@
 package io.loglake.compaction;
 
+import java.util.function.Consumer;
 import io.loglake.blob.BlobObjectStore;
 import io.loglake.blob.ReplicaReport;
 import io.loglake.catalog.Catalog;
@@ -105,6 +106,10 @@ public final class TableVerifier {
                   checks.add(
                       executor.submit(
                           () -> verifier.verifyFile(TableSchema.REJECTED_RECORDS, file))));
+      // Listing the files has already decoded each manifest.
+      for (String path : table.listManifestPaths()) {
+        checks.add(executor.submit(() -> verifier.verifyObject(path, _ -> {})));
+      }
       List<String> problems =
           new ArrayList<>(checks.stream().flatMap(check -> Futures.await(check).stream()).toList());
       long rowCount = files.stream().mapToLong(DataFile::rowCount).sum();
@@ -134,10 +139,14 @@ public final class TableVerifier {
 
   /** Returns the first failure of each kind of check. */
   private List<String> verifyFile(TableSchema schema, DataFile file) {
+    return verifyObject(file.path(), problems -> verifyRows(schema, file, problems));
+  }
+
+  private List<String> verifyObject(String path, Consumer<Map<String, String>> contentCheck) {
     Map<String, String> problems = new LinkedHashMap<>();
     try {
-      if (store instanceof BlobObjectStore blobs) {
-        ReplicaReport replicas = Futures.await(blobs.checkReplicas(file.path()));
+if (store instanceof BlobObjectStore blobs) {
+        ReplicaReport replicas = Futures.await(blobs.checkReplicas(path));
         if (!replicas.isFullyReplicated() || !replicas.corruptNodeIds().isEmpty()) {
           problems.put(
               "Replicas are missing or corrupted",
@@ -149,14 +158,12 @@ public final class TableVerifier {
                       replicas.unreachableNodeIds()));
         }
       }
-      verifyRows(schema, file, problems);
+      contentCheck.accept(problems);
     } catch (LogLakeException exception) {
       problems.put("File is unreadable", "cause=" + exception.getMessage());
     }
     return problems.entrySet().stream()
-        .map(
-            problem ->
-                "%s: path=%s, %s".formatted(problem.getKey(), file.path(), problem.getValue()))
+        .map(problem -> "%s: path=%s, %s".formatted(problem.getKey(), path, problem.getValue()))
         .toList();
   }
 

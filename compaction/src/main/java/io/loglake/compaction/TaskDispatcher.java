@@ -1,5 +1,6 @@
 package io.loglake.compaction;
 
+import java.util.stream.Stream;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
@@ -42,7 +43,7 @@ final class TaskDispatcher {
       MergeTask task,
       boolean isUrgent,
       long sequence,
-      int attempt,
+      List<String> failedNodeIds,
       CompletableFuture<byte[]> response) {}
 
   private record Assignment(Entry entry, NodeInfo node) {}
@@ -56,7 +57,7 @@ final class TaskDispatcher {
   CompletableFuture<byte[]> submitTask(MergeTask task, boolean isUrgent) {
     CompletableFuture<byte[]> response = new CompletableFuture<>();
     synchronized (this) {
-      queue.add(new Entry(task, isUrgent, nextSequence++, 1, response));
+      queue.add(new Entry(task, isUrgent, nextSequence++, List.of(), response));
     }
     dispatchTasks();
     return response;
@@ -107,8 +108,11 @@ final class TaskDispatcher {
     while (!queue.isEmpty()) {
       // Other tasks leave half of each node's cores to ingest and to urgent tasks.
       double maxLoad = queue.element().isUrgent ? 1 : 0.5;
+      // A writer that is cut off from the store is always idle, and must not get every attempt.
+      List<String> failedIds = queue.element().failedNodeIds;
+      boolean hasFailedEverywhere = !failedIds.isEmpty() && listWriters().stream().allMatch(writer -> failedIds.contains(writer.nodeId()));
       Optional<NodeInfo> node =
-          rotatedWriters.stream()
+          rotatedWriters.stream().filter(writer -> hasFailedEverywhere || !failedIds.contains(writer.nodeId()))
               .min(Comparator.comparingDouble(this::getLoad))
               .filter(writer -> getLoad(writer) < maxLoad);
       if (node.isEmpty()) {
@@ -130,7 +134,7 @@ final class TaskDispatcher {
     boolean isRetried =
         failure != null
             && !entry.response.isDone()
-            && entry.attempt < MAX_ATTEMPT_COUNT
+            && entry.failedNodeIds.size() + 1 < MAX_ATTEMPT_COUNT
             && LogLakeException.from(failure).getErrorCode() != ErrorCode.DATA_CORRUPTED;
     synchronized (this) {
       runningCounts.merge(assignment.node.nodeId(), -1, Integer::sum);
@@ -138,7 +142,7 @@ final class TaskDispatcher {
         failureNanosByNode.put(assignment.node.nodeId(), System.nanoTime());
         queue.add(
             new Entry(
-                entry.task, entry.isUrgent, entry.sequence, entry.attempt + 1, entry.response));
+                entry.task, entry.isUrgent, entry.sequence, Stream.concat(entry.failedNodeIds.stream(), Stream.of(assignment.node.nodeId())).toList(), entry.response));
       }
     }
     if (failure == null) {

@@ -1,5 +1,8 @@
 package io.loglake.compaction;
 
+import java.util.function.Consumer;
+import io.loglake.core.Json;
+import io.loglake.core.vector.Batch;
 import static io.loglake.core.Futures.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -66,7 +69,9 @@ final class CompactionHarness implements AutoCloseable {
   volatile BiFunction<String, Supplier<CompletableFuture<byte[]>>, CompletableFuture<byte[]>>
       network = (_, call) -> call.get();
 
-  private final NodeContext context =
+  volatile Consumer<MergeTask> requestListener = _ -> {};
+
+private final NodeContext context =
       new NodeContext(
           "writer",
           Path.of("unused"),
@@ -113,7 +118,8 @@ final class CompactionHarness implements AutoCloseable {
     RpcClient rpc =
         (address, _, request, _) -> {
           callCounts.computeIfAbsent(address, _ -> new AtomicInteger()).incrementAndGet();
-          return network.apply(address, () -> worker.handleRequest(request));
+          requestListener.accept(Json.decode(request, MergeTask.class));
+return network.apply(address, () -> worker.handleRequest(request));
         };
     CompactionPlanner planner =
         new CompactionPlanner(
@@ -122,7 +128,11 @@ final class CompactionHarness implements AutoCloseable {
     planners.add(planner);
   }
 
-  void stopPlanners() {
+  CompactionPlanner getPlanner() {
+ return planners.getFirst();
+}
+
+void stopPlanners() {
     planners.forEach(CompactionPlanner::close);
     planners.clear();
   }
@@ -153,7 +163,7 @@ final class CompactionHarness implements AutoCloseable {
     commitRows(TableSchema.REJECTED_RECORDS, 1, () -> List.of("malformed", new byte[] {'{'}));
   }
 
-  private DataFile commitRows(TableSchema schema, int rowCount, Supplier<List<Object>> values) {
+  DataFile commitRows(TableSchema schema, int rowCount, Supplier<List<Object>> values) {
     long startOffset = nextOffset;
     List<List<Object>> rows = new ArrayList<>();
     while (rows.size() < rowCount) {
@@ -205,7 +215,18 @@ final class CompactionHarness implements AutoCloseable {
     return schema.columns().stream().map(Column::type).toList();
   }
 
-  /** Returns all rows in the order of their source offsets. */
+  Batch readFile(DataFile file) {
+    DataFileReader reader = await(DataFileReader.open(store, file, ReadPriority.SCAN));
+    return await(
+            reader.fetchBuckets(
+                getTable().getDefinition().schema().columns(),
+                BucketRange.ALL,
+                TimeRange.ALL,
+                ReadPriority.SCAN))
+        .decodeBatch();
+}
+
+/** Returns all rows in the order of their source offsets. */
   List<List<Object>> readRows() {
     TableSchema schema = getTable().getDefinition().schema();
     return listFiles().stream()

@@ -1,5 +1,8 @@
 package io.loglake.compaction;
 
+import io.loglake.core.table.TableSchema;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.HashMap;
 import static io.loglake.compaction.CompactionHarness.DAY_MILLIS;
 import static io.loglake.compaction.CompactionHarness.NOW_MILLIS;
 import static io.loglake.compaction.CompactionHarness.TARGET_BYTES;
@@ -219,6 +222,71 @@ class CompactionTest {
     harness.runUntilIdle();
     assertThat(harness.listFiles()).allMatch(file -> file.level() > 0);
     assertThat(harness.readRows()).isEqualTo(expected);
+  }
+
+  @Test
+  void mergesOtherFilesWhileManyAreUnreachable() {
+    appendFiles(30, 20);
+    Map<String, byte[]> contentByPath = new HashMap<>();
+    for (DataFile file : harness.listFiles().subList(0, 25)) {
+      contentByPath.put(file.path(), await(harness.store.readObject(file.path())));
+      await(harness.store.deleteObject(file.path()));
+    }
+    harness.runJobs(MINUTE);
+    harness.runJobs(Duration.ofSeconds(5));
+    contentByPath.forEach((path, content) -> await(harness.store.writeObject(path, content)));
+
+    assertThat(harness.listFiles())
+        .filteredOn(file -> file.level() == 0)
+        .extracting(DataFile::path)
+        .containsExactlyInAnyOrderElementsOf(contentByPath.keySet());
+  }
+
+  @Test
+  void mergesOtherFilesWhileManyAreCorrupted() {
+    appendFiles(30, 100);
+    List<byte[]> contents =
+        harness.listFiles().stream().limit(25).map(file -> await(harness.store.readObject(file.path()))).toList();
+    contents.forEach(content -> content[100] ^= 1);
+    harness.runJobs(MINUTE);
+    for (int round = 0; round < 25; round++) {
+      harness.runJobs(Duration.ofSeconds(5));
+    }
+    contents.forEach(content -> content[100] ^= 1);
+    assertThat(harness.listFiles()).filteredOn(file -> file.level() == 0).hasSize(25);
+  }
+
+  @Test
+  void mergesLargeRejectedRecordsInSmallGroups() {
+    for (int index = 0; index < 6; index++) {
+      harness.commitRows(TableSchema.REJECTED_RECORDS, 1, () -> List.of("too large", new byte[2 << 20]));
+    }
+    AtomicInteger maxInputCount = new AtomicInteger();
+    harness.requestListener =
+        task -> maxInputCount.accumulateAndGet(task.inputs().size(), Math::max);
+    harness.runUntilIdle();
+    assertThat(maxInputCount).hasValue(2);
+    assertThat(harness.getTable().getRejectedFiles()).hasSize(1);
+  }
+
+  @Test
+  void passesTheLeaseOnWhileJobsCannotReachTheStore() {
+    PlannerLease lease = new PlannerLease(harness.catalog.createClient("writer-0"), "writer-0", () -> 0);
+    PlannerLease otherLease = new PlannerLease(harness.catalog.createClient("writer-1"), "writer-1", () -> 0);
+    assertThat(lease.renewLease()).isTrue();
+    String path = harness.appendRows(10, NOW_MILLIS).path();
+    byte[] content = await(harness.store.readObject(path));
+    await(harness.store.deleteObject(path));
+
+    harness.runJobs(MINUTE);
+    lease.checkProgress(false, harness.getPlanner().getOutageDuration());
+    assertThat(otherLease.renewLease()).isFalse();
+    harness.runJobs(MINUTE);
+    lease.checkProgress(false, harness.getPlanner().getOutageDuration());
+    await(harness.store.writeObject(path, content));
+
+    assertThat(lease.renewLease()).isFalse();
+    assertThat(otherLease.renewLease()).isTrue();
   }
 
   @Test

@@ -1,5 +1,18 @@
 package io.loglake.compaction;
 
+import io.loglake.core.LogLakeException;
+import io.loglake.core.ErrorCode;
+import java.util.Set;
+import java.util.HashSet;
+import io.loglake.core.vector.Vectors;
+import io.loglake.core.vector.MapVector;
+import io.loglake.core.vector.DictionaryVector;
+import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.BytesVector;
+import io.loglake.core.vector.Batch;
+import io.loglake.core.type.DataType;
+import io.loglake.core.table.TableSchema;
+import io.loglake.catalog.Catalog;
 import static io.loglake.compaction.CompactionHarness.DAY_MILLIS;
 import static io.loglake.compaction.CompactionHarness.NOW_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -51,6 +64,63 @@ class RetentionTest {
       assertThat(harness.getTable().getVersion()).isEqualTo(version);
       assertThat(harness.readRows()).isEqualTo(expected);
       assertThat(harness.verifyTable().problems()).isEmpty();
+    }
+  }
+
+  @Test
+  void leavesNoTextOfExpiredRowsInDictionaries() {
+    try (CompactionHarness harness = new CompactionHarness(Map.of())) {
+      harness.catalog.addColumn("events", new Catalog.ColumnDefinition("tags", DataType.MAP, true));
+      TableSchema schema = harness.getTable().getDefinition().schema();
+      Random random = new Random(3);
+      for (int index = 0; index < 20; index++) {
+        harness.commitRows(
+            schema,
+            2000,
+            () -> {
+              boolean isLate = random.nextInt(200) == 0;
+              String text = (isLate ? "late-" : "kept-") + random.nextInt(3);
+              return List.of(
+                  random.nextLong(),
+                  NOW_MILLIS - (isLate ? 10 * DAY_MILLIS : random.nextInt(1000)),
+                  text,
+                  Map.of(text, text));
+            });
+      }
+      harness.runUntilIdle();
+      harness.catalog.setTableOptions("events", Map.of("retention", "3d"));
+      harness.runJobs(Duration.ofMinutes(1));
+
+      Set<Object> entries = new HashSet<>();
+      for (DataFile file : harness.listFiles()) {
+        Batch batch = harness.readFile(file);
+        MapVector tags = (MapVector) batch.getColumn(3);
+        for (ColumnVector column : List.of(batch.getColumn(2), tags.keys(), tags.values())) {
+          BytesVector dictionary = ((DictionaryVector) column).dictionary();
+          Vectors.toRows(
+                  List.of(DataType.VARCHAR), new Batch(List.of(dictionary), dictionary.size()))
+              .forEach(entries::addAll);
+        }
+      }
+      assertThat(entries).containsExactlyInAnyOrder("kept-0", "kept-1", "kept-2");
+    }
+  }
+
+  @Test
+  void dropsExpiredFilesWhileRewritesFail() {
+    try (CompactionHarness harness = new CompactionHarness(Map.of())) {
+      harness.appendRows(100, NOW_MILLIS - 10 * DAY_MILLIS);
+      DataFile partlyExpired = harness.appendRows(100, EXPIRY_MILLIS - 500);
+      harness.network =
+          (_, _) -> CompletableFuture.failedFuture(new LogLakeException(ErrorCode.DISK_FULL, "full"));
+      harness.runJobs(Duration.ofMinutes(1));
+      harness.catalog.setTableOptions("events", Map.of("retention", "3d"));
+      harness.runJobs(Duration.ofMinutes(1));
+      assertThat(harness.listFiles()).containsExactly(partlyExpired);
+
+      harness.network = (_, call) -> call.get();
+      harness.runJobs(Duration.ofMinutes(1));
+      assertThat(harness.readRows()).isNotEmpty().allMatch(row -> (Long) row.get(1) >= EXPIRY_MILLIS);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.loglake.s3;
 
+import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Setting;
@@ -61,7 +62,8 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
   private static final int MAX_JOINED_BYTES = 16 << 20;
   private static final int REQUESTS_PER_PRIORITY = 32;
-  private final String bucket;
+  private static final int HTTP_INSUFFICIENT_STORAGE = 507;
+private final String bucket;
   private final S3Client client;
 
   /** One pool for each priority, so that lookups never wait behind scans or compaction. */
@@ -254,13 +256,19 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
             return request.get();
           } catch (SdkException exception) {
             throw new LogLakeException(
-                ErrorCode.UNAVAILABLE,
-                "S3 request failed: bucket=%s, path=%s, cause=%s"
+                isStorageFull(exception) ? ErrorCode.DISK_FULL : ErrorCode.UNAVAILABLE, "S3 request failed: bucket=%s, path=%s, cause=%s"
                     .formatted(bucket, path, exception.getMessage()),
                 exception);
           }
         },
         executor);
+  }
+
+  /** MinIO and Ceph report an exhausted quota with an error code instead of status 507. */
+  private static boolean isStorageFull(SdkException exception) {
+    return exception instanceof AwsServiceException failure
+        && (failure.statusCode() == HTTP_INSUFFICIENT_STORAGE
+            || String.valueOf(failure.awsErrorDetails().errorCode()).endsWith("QuotaExceeded"));
   }
 
   @Override

@@ -1,5 +1,10 @@
 package io.loglake.s3;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.Futures;
+import com.sun.net.httpserver.HttpHandler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.Headers;
@@ -19,9 +24,7 @@ class S3ObjectStoreTest {
     byte[] content = "abc".getBytes(StandardCharsets.UTF_8);
     var body = new CompletableFuture<byte[]>();
     var headers = new CompletableFuture<Headers>();
-    HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
-    server.createContext(
-        "/",
+    writeObject(content,
         exchange -> {
           try (exchange) {
             headers.complete(exchange.getRequestHeaders());
@@ -29,26 +32,39 @@ class S3ObjectStoreTest {
             exchange.sendResponseHeaders(200, -1);
           }
         });
-    server.start();
-    var settings =
-        new Settings(
-            Map.of(
-                "s3.bucket",
-                "logs",
-                "s3.endpoint",
-                "http://127.0.0.1:" + server.getAddress().getPort(),
-                "s3.access_key_id",
-                "test-user",
-                "s3.secret_access_key",
-                "test-password"));
-    try (var store = new S3ObjectStore(settings)) {
-      store.writeObject("object", content).join();
-    } finally {
-      server.stop(0);
-    }
+    
 
     assertThat(body.join()).asString(StandardCharsets.UTF_8).isEqualTo("abc");
     assertThat(headers.join().getFirst("Content-MD5")).isEqualTo("kAFQmDzST7DWlj99KOF/cg==");
     assertThat(headers.join().getFirst("x-amz-trailer")).isNull();
+  }
+
+@Test
+  void reportsAFullStore() {
+    assertThatThrownBy(
+            () ->
+                writeObject(
+                    new byte[1],
+                    exchange -> {
+                      try (exchange) {
+                        exchange.getRequestBody().readAllBytes();
+                        exchange.sendResponseHeaders(507, -1);
+                      }
+                    }))
+        .isInstanceOfSatisfying(
+            LogLakeException.class,
+            failure -> assertThat(failure.getErrorCode()).isEqualTo(ErrorCode.DISK_FULL));
+  }
+
+  private static void writeObject(byte[] content, HttpHandler handler) throws IOException {
+    HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server.createContext("/", handler);
+    server.start();
+    var settings = new Settings(Map.of("s3.bucket", "logs", "s3.endpoint", "http://127.0.0.1:" + server.getAddress().getPort(), "s3.access_key_id", "test-user", "s3.secret_access_key", "test-password"));
+    try (var store = new S3ObjectStore(settings)) {
+      Futures.await(store.writeObject("object", content));
+    } finally {
+      server.stop(0);
+    }
   }
 }

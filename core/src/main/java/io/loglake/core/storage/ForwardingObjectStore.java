@@ -41,4 +41,9 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   public CompletableFuture<List<ObjectInfo>> listObjectsFromQuorum(String prefix) {
     return delegate.listObjectsFromQuorum(prefix);
   }
+
+@Override
+  public CompletableFuture<Void> writeReplacement(String path, byte[] content) {
+    return delegate.writeReplacement(path, content);
+  }
 }

@@ -17,6 +17,14 @@ public interface ObjectStore {
   /** Completes once {@code content} is durable. Repeating a write of the same bytes is harmless. */
   CompletableFuture<Void> writeObject(String path, byte[] content);
 
+  /**
+   * As {@link #writeObject}, for an object whose commit frees a larger one. It may use space that a
+   * full store has reserved.
+   */
+  default CompletableFuture<Void> writeReplacement(String path, byte[] content) {
+    return writeObject(path, content);
+  }
+
   /** Reads several ranges of one object in one request. The results are in request order. */
   CompletableFuture<List<byte[]>> readRanges(
       String path, List<ByteRange> ranges, ReadPriority priority);

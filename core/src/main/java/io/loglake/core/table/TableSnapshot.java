@@ -18,6 +18,11 @@ public interface TableSnapshot {
   /** Returns the files of rejected records; see {@link TableSchema#REJECTED_RECORDS}. */
   List<DataFile> getRejectedFiles();
 
+  /** Returns the paths of the objects that list the table's older files. */
+  default List<String> listManifestPaths() {
+    return List.of();
+  }
+
   /** Returns the committed position of each source partition that has one. */
   Map<Integer, SourcePosition> getSourcePositions();
 }

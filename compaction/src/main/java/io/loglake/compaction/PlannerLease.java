@@ -1,0 +1,77 @@
+package io.loglake.compaction;
+
+import com.google.common.collect.Comparators;
+import io.loglake.catalog.Catalog;
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.cluster.Role;
+import java.time.Duration;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The right to plan compaction, which a writer keeps only while its jobs reach the store. */
+final class PlannerLease {
+  static final Duration DURATION = Duration.ofSeconds(20);
+  static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(6);
+  private static final Logger LOGGER = LoggerFactory.getLogger(PlannerLease.class);
+  private static final String NAME = "compaction";
+  private static final Duration MIN_OUTAGE_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration MAX_OUTAGE_TIMEOUT = Duration.ofMinutes(15);
+
+  private final Catalog catalog;
+  private final String nodeId;
+  private final LongSupplier monotonicMillis;
+  private volatile boolean isHeld;
+  private volatile long nextRenewalMillis;
+  private Duration outageTimeout = MIN_OUTAGE_TIMEOUT;
+
+  PlannerLease(Catalog catalog, String nodeId, LongSupplier monotonicMillis) {
+    this.catalog = catalog;
+    this.nodeId = nodeId;
+    this.monotonicMillis = monotonicMillis;
+    nextRenewalMillis = monotonicMillis.getAsLong();
+  }
+
+  boolean isHeld() {
+    return isHeld;
+  }
+
+  /** Acquires or extends the lease, and returns whether this node holds it. */
+  synchronized boolean renewLease() {
+    isHeld =
+        monotonicMillis.getAsLong() >= nextRenewalMillis && catalog.tryAcquireLease(NAME, DURATION);
+    return isHeld;
+  }
+
+  synchronized void releaseLease() {
+    isHeld = false;
+    catalog.releaseLease(NAME);
+  }
+
+  /**
+   * Leaves the lease to another writer after a long outage. A file may be unreachable for every
+   * writer, so the timeout doubles until this node merges again. One thread calls this.
+   */
+  void checkProgress(boolean hasMerged, Duration outageDuration) {
+    if (hasMerged) {
+      outageTimeout = MIN_OUTAGE_TIMEOUT;
+    }
+    if (outageDuration.compareTo(outageTimeout) >= 0 && hasOtherWriter()) {
+      LOGGER.warn(
+          "Compaction jobs keep failing, so another writer will plan them: outageSeconds={}",
+          outageDuration.toSeconds());
+      outageTimeout = Comparators.min(outageTimeout.multipliedBy(2), MAX_OUTAGE_TIMEOUT);
+      nextRenewalMillis = monotonicMillis.getAsLong() + DURATION.toMillis();
+      releaseLease();
+    }
+  }
+
+  private boolean hasOtherWriter() {
+    return catalog.getNodes().stream()
+        .anyMatch(
+            node ->
+                node.roles().contains(Role.WRITER)
+                    && node.state() == NodeInfo.State.UP
+                    && !node.nodeId().equals(nodeId));
+  }
+}
