@@ -242,7 +242,12 @@ abstract class AbstractCatalog implements Catalog {
 
   @Override
   public void setNodeDraining(String drainedNodeId, boolean isDraining) {
-    submitCommand(new Command.SetNodeDraining(drainedNodeId, isDraining));
+    submitCommand(new Command.SetNodeDraining(drainedNodeId, isDraining, false));
+  }
+
+  @Override
+  public void startDecommission(String drainedNodeId) {
+    submitCommand(new Command.SetNodeDraining(drainedNodeId, true, true));
   }
 
   @Override

@@ -128,6 +128,9 @@ public interface Catalog extends Membership {
   /** Sets or clears a node's DRAINING state, which persists across restarts. */
   void setNodeDraining(String nodeId, boolean isDraining);
 
+  /** Sets a node's DRAINING state if {@link NodeRules#checkRemovable} holds at that commit. */
+  void startDecommission(String nodeId);
+
   /** Deregisters a node that is DOWN. */
   void removeNode(String nodeId);
 

@@ -63,7 +63,8 @@ sealed interface Command {
   /** Registers nodes as UP or DOWN. A draining node that is UP becomes DRAINING. */
   record UpdateNodes(List<NodeInfo> nodes) implements Command {}
 
-  record SetNodeDraining(String nodeId, boolean isDraining) implements Command {}
+  /** With {@code keepsRequiredNodes}, it is refused unless enough other nodes are up. */
+record SetNodeDraining(String nodeId, boolean isDraining, boolean keepsRequiredNodes) implements Command {}
 
   record RemoveNode(String nodeId) implements Command {}
 

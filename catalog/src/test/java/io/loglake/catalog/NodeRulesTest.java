@@ -1,5 +1,6 @@
 package io.loglake.catalog;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.catalog.OpenSnapshots.Usage;
@@ -58,5 +59,17 @@ class NodeRulesTest {
     NodeInfo replaced = createBlobNode("c:1", "disk-3");
     sendHeartbeats(replaced);
     assertThat(state.getNodes()).containsExactly(replaced);
+  }
+
+@Test
+  void refusesToDrainTheLastWriter() {
+    LocalCatalog catalog = new LocalCatalog();
+    for (String nodeId : List.of("a", "b")) {
+      catalog.updateNode(new NodeInfo(nodeId, Set.of(Role.WRITER), "zone", nodeId, 1, NodeInfo.State.UP, Map.of()));
+    }
+    catalog.startDecommission("a");
+    catalog.startDecommission("a");
+    assertThatThrownBy(() -> catalog.startDecommission("b")).hasMessageContaining("add a node first");
+    assertThat(catalog.getNodes()).extracting(NodeInfo::state).containsExactly(NodeInfo.State.DRAINING, NodeInfo.State.UP);
   }
 }

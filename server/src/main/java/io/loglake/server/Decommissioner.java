@@ -96,7 +96,7 @@ public final class Decommissioner {
 
   private void drainNode(NodeInfo node, Consumer<String> progress) {
     String nodeId = node.nodeId();
-    catalog.setNodeDraining(nodeId, true);
+    catalog.startDecommission(nodeId);
     long reportedCount = 0;
     // Writes that chose the node before they saw its new state may still arrive.
     for (int emptyPollCount = 0; emptyPollCount < 3; ) {

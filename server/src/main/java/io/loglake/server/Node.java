@@ -1,5 +1,8 @@
 package io.loglake.server;
 
+import io.loglake.compaction.PeerClocks;
+import io.loglake.blob.BlobDisk;
+import java.util.HashMap;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.blob.BlobService;
 import io.loglake.catalog.CatalogClient;
@@ -87,7 +90,8 @@ public final class Node implements AutoCloseable {
 
   private volatile @Nullable CatalogClient catalog;
   private volatile @Nullable CatalogService catalogMember;
-  private volatile boolean isServing;
+  private volatile @Nullable BlobService blobService;
+private volatile boolean isServing;
 
   public Node(Set<Role> roles, Settings settings) {
     this.roles = Set.copyOf(roles);
@@ -155,21 +159,9 @@ public final class Node implements AutoCloseable {
                 settings.get(NodeSettings.BIND_HOST),
                 settings.get(RpcOptions.PORT),
                 NodeSettings.getAdvertisedHost(settings)));
-    ClusterConnection connection =
-        new ClusterConnection(
-            processContext,
-            new NodeInfo(
-                nodeId,
-                roles,
-                settings.get(NodeSettings.ZONE),
-                rpcServer.getAddress(),
-                resources.coreCount(),
-                NodeInfo.State.UP,
-                Map.of(
-                    ServerSettings.SQL_PORT.key(),
-                    settings.get(ServerSettings.SQL_PORT).toString(),
-                    ServerSettings.HTTP_PORT.key(),
-                    settings.get(ServerSettings.HTTP_PORT).toString())));
+    BlobDisk blobDisk = roles.contains(Role.BLOB) ? BlobDisk.open(createContext(Role.BLOB)) : null;
+    NodeInfo self = createNodeInfo(rpcServer.getAddress(), blobDisk);
+    ClusterConnection connection = new ClusterConnection(processContext, self);
     CatalogClient catalogClient = connection.getCatalog();
     catalog = catalogClient;
     catalogClient.startRelay(rpcServer);
@@ -182,15 +174,20 @@ public final class Node implements AutoCloseable {
               CatalogService.start(createContext(Role.CATALOG), rpcServer, rpcClient, objectStore));
     }
     BlobService blob =
-        roles.contains(Role.BLOB)
-            ? addService(
-                BlobService.start(createContext(Role.BLOB), catalogClient, rpcServer, rpcClient))
-            : null;
+        blobDisk == null
+            ? null
+            : addService(BlobService.start(createContext(Role.BLOB), blobDisk, catalogClient, rpcServer, rpcClient));
+    blobService = blob;
+    PeerClocks.registerHandler(rpcServer, processContext.clock());
     Decommissioner.registerHandlers(rpcServer, () -> blob == null ? 0 : blob.getObjectCount());
     // Closed before the two services above, so that the other nodes learn at once that this one is
     // down.
     addService(catalogClient::close);
-    waitForCatalog(catalogClient);
+    NodeRegistration registration = new NodeRegistration(connection, self);
+    registration.waitUntilRegistered();
+    if (blobDisk != null) {
+      blobDisk.findPreviousNodeId().ifPresent(registration::removePreviousId);
+    }
     if (roles.contains(Role.KAFKA)) {
       addService(
           KafkaService.start(createContext(Role.KAFKA), catalogClient, rpcServer, rpcClient));
@@ -294,18 +291,19 @@ public final class Node implements AutoCloseable {
     addService(new PostgresServer(context, authenticator, sql::openSession, memory));
   }
 
-  private static void waitForCatalog(CatalogClient client) {
-    while (true) {
-      try {
-        client.awaitReady(Duration.ofSeconds(10));
-        return;
-      } catch (LogLakeException failure) {
-        if (failure.getErrorCode() != ErrorCode.UNAVAILABLE || client.isClosed()) {
-          throw failure;
-        }
-        LOG.warn("Waiting for the catalog: {}", failure.getMessage());
-      }
+  private NodeInfo createNodeInfo(String rpcAddress, @Nullable BlobDisk blobDisk) {
+    Map<String, String> attributes = new HashMap<>();
+    for (var port : List.of(ServerSettings.SQL_PORT, ServerSettings.HTTP_PORT)) {
+      attributes.put(port.key(), settings.get(port).toString());
     }
+    if (blobDisk != null) {
+      attributes.put(NodeInfo.BLOB_DISK_ID, blobDisk.getDiskId());
+    }
+    return new NodeInfo(nodeId, roles, settings.get(NodeSettings.ZONE), rpcAddress, resources.coreCount(), NodeInfo.State.UP, Map.copyOf(attributes));
+  }
+
+  private boolean isCatchingUp() {
+    return blobService instanceof BlobService blob && blob.findWaitReason().isPresent();
   }
 
   private boolean needsCatalogRestore() {
@@ -317,7 +315,7 @@ public final class Node implements AutoCloseable {
     CatalogClient client = catalog;
     CatalogService member = catalogMember;
     // The other members can serve the client, but a rolling restart stops one of them next.
-    return isServing
+    return isServing && !isCatchingUp()
         && client != null
         && client.isReady()
         && (member == null || member.hasRecovered());

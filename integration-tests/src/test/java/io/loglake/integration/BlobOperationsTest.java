@@ -1,0 +1,132 @@
+package io.loglake.integration;
+
+import io.loglake.compaction.TableVerifier;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.cluster.Role;
+import io.loglake.server.ClusterConnection;
+import io.loglake.server.Decommissioner;
+import io.loglake.server.local.ClusterOptions;
+import io.loglake.server.local.LaunchCustomizer;
+import io.loglake.server.local.LocalCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Replacing, renaming and removing blob nodes. */
+class BlobOperationsTest {
+  private final Map<String, Map<String, String>> settingsByNodeId = new HashMap<>();
+  private TestCluster cluster;
+  private LocalCluster nodes;
+  private List<String> paths;
+
+  @BeforeEach
+  void startCluster() throws Exception {
+    cluster =
+        TestCluster.start(
+            TestCluster.SMALL.withNodeCount(Role.BLOB, 3).withSetting("compaction.enabled", "false").withSetting("catalog.inline_file_limit", "2"),
+            new LaunchCustomizer() {
+              @Override
+              public Map<String, String> getSettings(String nodeId) {
+                return settingsByNodeId.getOrDefault(nodeId, Map.of());
+              }
+            });
+    nodes = cluster.getLocalCluster();
+    cluster.execute("CREATE TABLE events (id VARCHAR) WITH (kafka_partitions = '1')");
+    for (int rowCount = 1000; rowCount <= 4000; rowCount += 1000) {
+      cluster.produce(
+          "events",
+          Stream.generate(UUID::randomUUID).limit(1000).map("{\"id\": \"%s\"}"::formatted).toList());
+      cluster.waitForRowCount("events", rowCount);
+    }
+    paths = cluster.queryRows("SELECT path FROM system.files");
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  private Path getBlobDirectory(String nodeId) {
+    return cluster.getDirectory().resolve("data", nodeId, "blob");
+  }
+
+  private static Stream<NodeInfo> findNode(ClusterConnection connection, String nodeId) {
+    return connection.getCatalog().getNodes().stream().filter(node -> node.nodeId().equals(nodeId));
+  }
+
+  @Test
+  void replacesEveryDiskRenamesANodeAndVerifiesManifests() throws Exception {
+    for (String nodeId : List.of("blob-1", "blob-2", "blob-3")) {
+      nodes.stopNodes(List.of(nodeId));
+      MoreFiles.deleteRecursively(getBlobDirectory(nodeId), RecursiveDeleteOption.ALLOW_INSECURE);
+      settingsByNodeId.put(nodeId, Map.of("blob.repair_rate", "32KiB"));
+      nodes.startNodes(List.of(nodeId));
+      assertThat(paths)
+          .allSatisfy(path -> assertThat(getBlobDirectory(nodeId).resolve("objects", path)).exists());
+    }
+
+    nodes.stopNodes(List.of("blob-1"));
+    settingsByNodeId.put("blob-1", Map.of("node.id", "renamed"));
+    nodes.startNodes(List.of("blob-1"));
+    try (ClusterConnection connection = cluster.connectAsTool()) {
+      assertThat(findNode(connection, "renamed")).hasSize(1);
+      assertThat(findNode(connection, "blob-1")).isEmpty();
+
+      stopNode(connection, "blob-2");
+      await("a report of the missing replica of a manifest")
+          .atMost(TestCluster.TIMEOUT)
+          .until(
+              () -> TableVerifier.verifyTable(connection.getCatalog(), connection.getObjectStore(), "events", 1).problems(),
+              problems -> problems.stream().anyMatch(problem -> problem.matches("Replicas are missing.*\\.manifest,.*")));
+    }
+  }
+
+  @Test
+  void refusesToRemoveAStoppedNodeWithTheLastCopyOfAFile() throws Exception {
+    nodes.start(ClusterOptions.DEFAULTS.withNodeCount(Role.BLOB, 5));
+    try (ClusterConnection connection = cluster.connectAsTool()) {
+      Decommissioner decommissioner = new Decommissioner(connection);
+      stopNode(connection, "blob-5");
+      decommissioner.decommissionNode("blob-5", false, _ -> {});
+
+      stopNode(connection, "blob-1");
+      // Repair must not copy the file while its replicas are deleted.
+      List<String> otherIds = List.of("blob-2", "blob-3", "blob-4");
+      nodes.stopNodes(otherIds);
+      for (String nodeId : otherIds) {
+        Files.deleteIfExists(getBlobDirectory(nodeId).resolve("objects", paths.getFirst()));
+      }
+      nodes.startNodes(otherIds);
+    }
+    try (ClusterConnection connection = cluster.connectAsTool()) {
+      Decommissioner decommissioner = new Decommissioner(connection);
+      assertThatThrownBy(() -> decommissioner.decommissionNode("blob-1", false, _ -> {}))
+          .hasMessageContainingAll("last copy", paths.getFirst());
+      assertThat(findNode(connection, "blob-1")).hasSize(1);
+
+      decommissioner.decommissionNode("blob-1", true, _ -> {});
+      assertThat(findNode(connection, "blob-1")).isEmpty();
+    }
+  }
+
+  private void stopNode(ClusterConnection connection, String nodeId) {
+    nodes.stopNodes(List.of(nodeId));
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(
+            () -> findNode(connection, nodeId).allMatch(node -> node.state() == NodeInfo.State.DOWN));
+  }
+}
