@@ -349,6 +349,7 @@ final class RepairCoordinator implements AutoCloseable {
         fullNodeIdsByPath.remove(path);
       } else {
         fullNodeIdsByPath.put(path, check.fullNodeIds);
+ isSettled &= check.targets.size() == Placement.REPLICA_COUNT;
       }
       if (!check.reserveNodes.isEmpty() && !check.hasOtherLiveTarget()) {
         urgentPathsToFetch
