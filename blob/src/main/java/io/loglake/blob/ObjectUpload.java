@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class ObjectUpload {
   private static final int MIN_REPLICA_COUNT = 2;
 
-  /** Beyond this many nodes, only those without a recent failure are tried. */
+  /** The most nodes to try. Full nodes count only against trying recently failed ones again. */
   private static final int MAX_NODE_COUNT = 24;
 
   private static final int MAX_OVERLOAD_RETRIES = 8;
@@ -149,6 +149,11 @@ this.path = path;
   private void startTransfers() {
     // A durable object waits for a bounded number of stalls, however many nodes are cut off.
     if (writtenCount >= getRequiredCount() && stalledNodeIds.size() >= Placement.REPLICA_COUNT) {
+      return;
+    }
+    long fullNodeCount =
+        failuresByNodeId.values().stream().filter(failure -> failure.getErrorCode() == ErrorCode.DISK_FULL).count();
+    if (startedNodeIds.size() - fullNodeCount >= MAX_NODE_COUNT) {
       return;
     }
     Predicate<NodeInfo> isHealthy =

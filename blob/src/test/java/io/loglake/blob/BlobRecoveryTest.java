@@ -1,5 +1,6 @@
 package io.loglake.blob;
 
+import io.loglake.testing.ExpectedFailure;
 import static io.loglake.blob.BlobCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -322,6 +323,16 @@ class BlobRecoveryTest {
   }
 
   @Test
+  @ExpectedFailure("B6")
+  void readsEveryObjectWhileAMinorityIsDown() throws Exception {
+    cluster.settings.put("blob.repair_delay", "1h");
+    startNodes(7);
+    writeObject("a");
+    stopNodes(cluster.listHolders("a").stream().mapToInt(node -> node).toArray());
+    assertThat(cluster.store.readObject("a")).succeedsWithin(OPERATION_TIMEOUT);
+  }
+
+  @Test
   void namesSettingsThatAreZero() {
     for (Setting<?> setting :
         List.of(
@@ -329,7 +340,8 @@ class BlobRecoveryTest {
             BlobService.REPAIR_INTERVAL,
             BlobService.SCRUB_RATE,
             BlobService.SCRUB_INTERVAL)) {
-      assertThatThrownBy(() -> new Settings(Map.of(setting.key(), "0")).get(setting))
+      String zero = setting.key().endsWith("interval") ? "0s" : "0";
+ assertThatThrownBy(() -> new Settings(Map.of(setting.key(), zero)).get(setting))
           .hasMessageContaining(setting.key());
     }
   }

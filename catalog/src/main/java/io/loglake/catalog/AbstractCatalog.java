@@ -1,5 +1,6 @@
 package io.loglake.catalog;
 
+import java.util.Optional;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
@@ -238,6 +239,11 @@ abstract class AbstractCatalog implements Catalog {
   public String getIncarnationId() {
     Incarnation incarnation = state.getIncarnation();
     return incarnation.storageId() + "/" + incarnation.number();
+  }
+
+  @Override
+  public Optional<String> findBackupPath() {
+    return Optional.ofNullable(state.getHeader().backupPath());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.loglake.catalog;
 
+import java.util.Optional;
 import io.loglake.core.cluster.Membership;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.SourcePosition;
@@ -121,6 +122,9 @@ public interface Catalog extends Membership {
    * restore reads the source again from its offsets, so a source must not be trimmed past them.
    */
   long getBackupSnapshotId();
+
+  /** Returns the path of the newest backup that the local replica knows. */
+  Optional<String> findBackupPath();
 
   /** Returns a value that changes when the catalog is emptied or restored. Never blocks. */
   String getIncarnationId();

@@ -1,0 +1,13 @@
+# A9: text of expired rows stays in dictionaries
+
+**Found by.** A model reviewer, by reading the code.
+
+**How it showed.** A test found the text of late rows in other files after those rows had expired.
+
+**Cause.** A merge added all rows of a chunk to the dictionary, also those that it wrote to another file.
+
+**Fix.** `DictionaryBuilder` skips the rows that are not written.
+
+**Test.** `RetentionTest.leavesNoTextOfExpiredRowsInDictionaries`.
+
+**Cost.** None. Existing files keep such text until they are merged or expire.

@@ -1,0 +1,15 @@
+# C6: decommissioning stopped blob nodes loses files
+
+**Found by.** Independent model tester, operator tools.
+
+**How it showed.** Three stopped nodes were removed with exit status 0, and 3 to 6 of 100 tables became unreadable.
+
+**Cause.** A node that was down was deregistered without a check.
+
+**Fix.** The command first checks that live nodes hold the newest backup and every file of the latest snapshot and, if several
+nodes are down, of every retained one. `--accept-data-loss` removes a node whose disk is gone.
+
+**Test.** `BlobOperationsTest.refusesToRemoveAStoppedNodeWithTheLastCopyOfAFile`.
+
+**Cost.** The check asks every blob node about every file. It also refuses if the file is on another stopped node. It does not
+read the copies, so corruption that no scrub has found yet counts as a copy.

@@ -1,0 +1,16 @@
+# F8: verify prints OK with one replica of a manifest
+
+**Found by.** Independent model tester, operator tools.
+
+**How it showed.** Two of three replicas of each manifest were deleted, and `verify` exited with 0.
+
+**Cause.** It checked the replicas of data files only.
+
+**Fix.** It checks those of manifests too.
+
+**Test.** `BlobOperationsTest`.
+
+**Cost.** None.
+
+**Limit.** `verify` compares a table with the catalog. It cannot see a stale restore (C2) or records that were lost before their
+commit (C7, C9); those are prevented where they arise.
