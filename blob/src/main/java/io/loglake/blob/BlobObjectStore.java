@@ -1,6 +1,5 @@
 package io.loglake.blob;
 
-import io.loglake.rpc.RpcMethod;
 import com.google.common.collect.Iterables;
 import io.loglake.blob.BlobProtocol.ReadRequest;
 import io.loglake.blob.BlobProtocol.ReplicaState;
@@ -14,6 +13,7 @@ import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.storage.ByteRange;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.rpc.RpcClient;
+import io.loglake.rpc.RpcMethod;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.ByteBuffer;
 import java.time.Duration;

@@ -42,7 +42,7 @@ final class BlobProtocol {
 
   static final RpcMethod WRITE = new RpcMethod("blob.write", true);
   static final RpcMethod WRITE_REPLACEMENT = new RpcMethod("blob.write_replacement", true);
-static final RpcMethod READ = new RpcMethod("blob.read", true);
+  static final RpcMethod READ = new RpcMethod("blob.read", true);
   static final RpcMethod READ_SMALL = new RpcMethod("blob.read_small", false);
   static final RpcMethod STAT = new RpcMethod("blob.stat", false);
   static final RpcMethod LIST = new RpcMethod("blob.list", true);

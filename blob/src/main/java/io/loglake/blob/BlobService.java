@@ -165,7 +165,7 @@ public final class BlobService implements AutoCloseable {
 
   private void registerHandlers() {
     server.registerHandler(BlobProtocol.WRITE, bytes -> handleWrite(bytes, false));
- server.registerHandler(BlobProtocol.WRITE_REPLACEMENT, bytes -> handleWrite(bytes, true));
+    server.registerHandler(BlobProtocol.WRITE_REPLACEMENT, bytes -> handleWrite(bytes, true));
     server.registerHandler(BlobProtocol.READ, this::handleRead);
     server.registerHandler(BlobProtocol.READ_SMALL, this::handleRead);
     server.registerHandler(

@@ -1,12 +1,12 @@
 package io.loglake.blob;
 
-import io.loglake.rpc.RpcMethod;
 import io.loglake.blob.BlobProtocol.WritePart;
 import io.loglake.blob.BlobProtocol.WriteResponse;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
+import io.loglake.rpc.RpcMethod;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.Map;
@@ -44,7 +44,7 @@ final class ObjectUpload {
   private final Placement placement;
   private final PeerTracker peers;
   private final RpcMethod method;
-private final String path;
+  private final String path;
   private final byte[] content;
   private final Set<String> startedNodeIds = new HashSet<>();
   private final Set<String> stalledNodeIds = new HashSet<>();
@@ -56,12 +56,13 @@ private final String path;
   private int writtenCount;
   private long slowestPartNanos;
 
-  ObjectUpload(Placement placement, PeerTracker peers, RpcMethod method, String path, byte[] content) {
+  ObjectUpload(
+      Placement placement, PeerTracker peers, RpcMethod method, String path, byte[] content) {
     // With one view of the nodes, a disk that changes its node id meanwhile is not counted twice.
     this.placement = placement.createSnapshot();
     this.peers = peers;
     this.method = method;
-this.path = path;
+    this.path = path;
     this.content = content;
     memberCount = this.placement.getNodes().size();
   }
@@ -152,7 +153,9 @@ this.path = path;
       return;
     }
     long fullNodeCount =
-        failuresByNodeId.values().stream().filter(failure -> failure.getErrorCode() == ErrorCode.DISK_FULL).count();
+        failuresByNodeId.values().stream()
+            .filter(failure -> failure.getErrorCode() == ErrorCode.DISK_FULL)
+            .count();
     if (startedNodeIds.size() - fullNodeCount >= MAX_NODE_COUNT) {
       return;
     }

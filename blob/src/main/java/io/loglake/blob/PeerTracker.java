@@ -113,7 +113,8 @@ final class PeerTracker {
                 if (failure == null) {
                   lastResponseNanos = System.nanoTime();
                   suspectUntilNanos = lastResponseNanos;
-                  if (method.equals(BlobProtocol.WRITE) || method.equals(BlobProtocol.WRITE_REPLACEMENT)) {
+                  if (method.equals(BlobProtocol.WRITE)
+                      || method.equals(BlobProtocol.WRITE_REPLACEMENT)) {
                     writtenBytes.increment(request.length);
                   } else {
                     readBytes.increment(response.length);

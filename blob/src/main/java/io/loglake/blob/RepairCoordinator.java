@@ -141,15 +141,18 @@ final class RepairCoordinator implements AutoCloseable {
 
   private void scheduleTask(DiskTask task, long periodMillis) {
     var _ =
-        executor.scheduleWithFixedDelay(BackgroundThreads.reportFailures(() -> {
-              try {
-                task.run();
-              } catch (IOException | RuntimeException exception) {
-                if (!executor.isShutdown()) {
-                  LOGGER.warn("Blob maintenance failed and will be retried", exception);
-                }
-              }
-            }), periodMillis,
+        executor.scheduleWithFixedDelay(
+            BackgroundThreads.reportFailures(
+                () -> {
+                  try {
+                    task.run();
+                  } catch (IOException | RuntimeException exception) {
+                    if (!executor.isShutdown()) {
+                      LOGGER.warn("Blob maintenance failed and will be retried", exception);
+                    }
+                  }
+                }),
+            periodMillis,
             periodMillis,
             TimeUnit.MILLISECONDS);
   }
@@ -349,7 +352,7 @@ final class RepairCoordinator implements AutoCloseable {
         fullNodeIdsByPath.remove(path);
       } else {
         fullNodeIdsByPath.put(path, check.fullNodeIds);
- isSettled &= check.targets.size() == Placement.REPLICA_COUNT;
+        isSettled &= check.targets.size() == Placement.REPLICA_COUNT;
       }
       if (!check.reserveNodes.isEmpty() && !check.hasOtherLiveTarget()) {
         urgentPathsToFetch

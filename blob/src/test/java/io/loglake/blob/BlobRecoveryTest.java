@@ -1,6 +1,5 @@
 package io.loglake.blob;
 
-import io.loglake.testing.ExpectedFailure;
 import static io.loglake.blob.BlobCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +10,7 @@ import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.config.Setting;
 import io.loglake.core.config.Settings;
 import io.loglake.core.storage.ObjectStore.ObjectInfo;
+import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -317,7 +317,9 @@ class BlobRecoveryTest {
     writeObject("a");
     cluster.getServer(0).registerHandler(BlobProtocol.STAT, _ -> new CompletableFuture<>());
     var searches =
-        IntStream.range(0, 40).mapToObj(index -> cluster.store.readObject("lost/" + index)).toList();
+        IntStream.range(0, 40)
+            .mapToObj(index -> cluster.store.readObject("lost/" + index))
+            .toList();
     assertThat(cluster.store.readObject("a")).succeedsWithin(OPERATION_TIMEOUT);
     searches.forEach(search -> search.cancel(false));
   }
@@ -341,7 +343,7 @@ class BlobRecoveryTest {
             BlobService.SCRUB_RATE,
             BlobService.SCRUB_INTERVAL)) {
       String zero = setting.key().endsWith("interval") ? "0s" : "0";
- assertThatThrownBy(() -> new Settings(Map.of(setting.key(), zero)).get(setting))
+      assertThatThrownBy(() -> new Settings(Map.of(setting.key(), zero)).get(setting))
           .hasMessageContaining(setting.key());
     }
   }

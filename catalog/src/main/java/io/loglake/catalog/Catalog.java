@@ -1,6 +1,5 @@
 package io.loglake.catalog;
 
-import java.util.Optional;
 import io.loglake.core.cluster.Membership;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.SourcePosition;
@@ -10,6 +9,7 @@ import io.loglake.core.type.DataType;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -460,9 +460,9 @@ final class CatalogStateMachine {
   private CommandResult setNodeDraining(Command.SetNodeDraining set) {
     NodeInfo node = getNode(set.nodeId());
     if (set.keepsRequiredNodes()) {
- NodeRules.checkRemovable(node, state.getNodes());
-}
-if (set.isDraining()) {
+      NodeRules.checkRemovable(node, state.getNodes());
+    }
+    if (set.isDraining()) {
       drainingNodeIds.add(set.nodeId());
     } else {
       drainingNodeIds.remove(set.nodeId());

@@ -64,7 +64,8 @@ sealed interface Command {
   record UpdateNodes(List<NodeInfo> nodes) implements Command {}
 
   /** With {@code keepsRequiredNodes}, it is refused unless enough other nodes are up. */
-record SetNodeDraining(String nodeId, boolean isDraining, boolean keepsRequiredNodes) implements Command {}
+  record SetNodeDraining(String nodeId, boolean isDraining, boolean keepsRequiredNodes)
+      implements Command {}
 
   record RemoveNode(String nodeId) implements Command {}
 

@@ -1,7 +1,7 @@
 package io.loglake.catalog;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.loglake.catalog.OpenSnapshots.Usage;
 import io.loglake.core.cluster.NodeInfo;
@@ -61,15 +61,20 @@ class NodeRulesTest {
     assertThat(state.getNodes()).containsExactly(replaced);
   }
 
-@Test
+  @Test
   void refusesToDrainTheLastWriter() {
     LocalCatalog catalog = new LocalCatalog();
     for (String nodeId : List.of("a", "b")) {
-      catalog.updateNode(new NodeInfo(nodeId, Set.of(Role.WRITER), "zone", nodeId, 1, NodeInfo.State.UP, Map.of()));
+      catalog.updateNode(
+          new NodeInfo(
+              nodeId, Set.of(Role.WRITER), "zone", nodeId, 1, NodeInfo.State.UP, Map.of()));
     }
     catalog.startDecommission("a");
     catalog.startDecommission("a");
-    assertThatThrownBy(() -> catalog.startDecommission("b")).hasMessageContaining("add a node first");
-    assertThat(catalog.getNodes()).extracting(NodeInfo::state).containsExactly(NodeInfo.State.DRAINING, NodeInfo.State.UP);
+    assertThatThrownBy(() -> catalog.startDecommission("b"))
+        .hasMessageContaining("add a node first");
+    assertThat(catalog.getNodes())
+        .extracting(NodeInfo::state)
+        .containsExactly(NodeInfo.State.DRAINING, NodeInfo.State.UP);
   }
 }

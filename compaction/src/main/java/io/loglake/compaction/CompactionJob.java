@@ -1,13 +1,12 @@
 package io.loglake.compaction;
 
-import io.loglake.core.storage.ByteRange;
-import java.util.Optional;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CommitResult;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.storage.ByteRange;
 import io.loglake.core.storage.MemoryObjectStore;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.BucketRange;
@@ -18,6 +17,7 @@ import io.loglake.core.table.TimeRange;
 import io.loglake.format.EncodedFile;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 
@@ -61,7 +61,7 @@ final class CompactionJob {
             .filter(file -> !RetentionPolicy.isFullyExpired(file, plan.expiryMillis()))
             .toList();
     checkReachable(readFiles);
-List<MergeTask.Result> results =
+    List<MergeTask.Result> results =
         runTasks(
             isMerge
                 ? createMergeTasks()
@@ -91,7 +91,7 @@ List<MergeTask.Result> results =
             key.tableId(), plan.operation(), plan.inputs(), outputs, plan.retention());
   }
 
-    /**
+  /**
    * Fails with the paths of all unreachable {@code files}. A task would find only one of them for
    * each attempt, so the other files might never merge.
    */
@@ -116,7 +116,7 @@ List<MergeTask.Result> results =
     }
   }
 
-private List<MergeTask> createMergeTasks() {
+  private List<MergeTask> createMergeTasks() {
     // Splitting a small job by time would only make small files; level-1 files are already split.
     boolean separatesOutliers =
         plan.outputLevel() == 1
@@ -141,7 +141,8 @@ private List<MergeTask> createMergeTasks() {
                     targetFileBytes,
                     Long.MIN_VALUE,
                     mainTimes,
-                    parts.size() > 1, false))
+                    parts.size() > 1,
+                    false))
         .filter(task -> !task.inputs().isEmpty())
         .toList();
   }
@@ -155,7 +156,9 @@ private List<MergeTask> createMergeTasks() {
         file.level(),
         targetFileBytes,
         plan.expiryMillis(),
-        new TimeRange(plan.expiryMillis(), Long.MAX_VALUE), false, plan.inputs().size() == 1);
+        new TimeRange(plan.expiryMillis(), Long.MAX_VALUE),
+        false,
+        plan.inputs().size() == 1);
   }
 
   private List<MergeTask.Result> runTasks(List<MergeTask> tasks) {
@@ -188,7 +191,9 @@ private List<MergeTask> createMergeTasks() {
             plan.outputLevel(),
             targetFileBytes,
             Long.MIN_VALUE,
-            TimeRange.ALL, false, false);
+            TimeRange.ALL,
+            false,
+            false);
     return new MergeRunner(
             task,
             returnedStore,

@@ -1,14 +1,11 @@
 package io.loglake.compaction;
 
-import java.util.function.Predicate;
-import java.util.stream.Stream;
-import io.loglake.core.ErrorCode;
-import java.util.LongSummaryStatistics;
 import com.google.common.base.Ascii;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.CommitResult;
 import io.loglake.catalog.TableOptions;
+import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeContext;
@@ -24,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
@@ -33,7 +31,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,7 +60,7 @@ final class CompactionPlanner implements AutoCloseable {
   private final ObjectStore store;
   private final TaskDispatcher dispatcher;
   private final CompactionPolicy dataPolicy;
- private final CompactionPolicy rejectedPolicy;
+  private final CompactionPolicy rejectedPolicy;
 
   private final ExecutorService jobThreads =
       Executors.newThreadPerTaskExecutor(
@@ -102,7 +102,7 @@ final class CompactionPlanner implements AutoCloseable {
     this.monotonicMillis = monotonicMillis;
     dispatcher = new TaskDispatcher(catalog, client);
     dataPolicy = new CompactionPolicy(settings);
- rejectedPolicy = new CompactionPolicy(settings, MAX_REJECTED_RECORD_BYTES);
+    rejectedPolicy = new CompactionPolicy(settings, MAX_REJECTED_RECORD_BYTES);
   }
 
   double getMaxDebt() {
@@ -111,7 +111,8 @@ final class CompactionPlanner implements AutoCloseable {
 
   /** Returns for how long jobs have kept failing with {@code UNAVAILABLE} while none committed. */
   Duration getOutageDuration() {
-    return Duration.ofMillis(outageMillis.getCount() == 0 ? 0 : outageMillis.getMax() - outageMillis.getMin());
+    return Duration.ofMillis(
+        outageMillis.getCount() == 0 ? 0 : outageMillis.getMax() - outageMillis.getMin());
   }
 
   boolean hasMerged() {
@@ -163,7 +164,7 @@ final class CompactionPlanner implements AutoCloseable {
           planFileSet(table, new FileSet.Key(tableId, true), slotCount, nowMillis);
         } catch (LogLakeException exception) {
           recordFailure(exception, nowMillis);
-LOGGER.warn(
+          LOGGER.warn(
               "Cannot plan compaction: table={}, cause={}",
               table.getDefinition().name(),
               exception.getMessage());
@@ -176,7 +177,7 @@ LOGGER.warn(
 
   private FileSet planFileSet(TableSnapshot table, FileSet.Key key, int slotCount, long nowMillis) {
     CompactionPolicy policy = key.isRejected() ? rejectedPolicy : dataPolicy;
-FileSet files = fileSets.computeIfAbsent(key, _ -> new FileSet(policy::isCandidate, nowMillis));
+    FileSet files = fileSets.computeIfAbsent(key, _ -> new FileSet(policy::isCandidate, nowMillis));
     if (files.getVersion() < 0 || (key.isRejected() && files.getVersion() != table.getVersion())) {
       files.reloadFiles(key.findFiles(table, TimeRange.ALL), table.getVersion(), nowMillis);
     }
@@ -244,21 +245,25 @@ FileSet files = fileSets.computeIfAbsent(key, _ -> new FileSet(policy::isCandida
     }
     nextRetentionCheckMillis.put(key, nowMillis + RETENTION_INTERVAL.toMillis());
     long expiryMillis = RetentionPolicy.computeExpiryMillis(retention, retentionMillis.getAsLong());
- List<DataFile> expiringFiles =
+    List<DataFile> expiringFiles =
         RetentionPolicy.selectFiles(
-                key.findFiles(table, new TimeRange(Long.MIN_VALUE, expiryMillis - 1)),
-                expiryMillis,
-                settings.targetFileBytes());
+            key.findFiles(table, new TimeRange(Long.MIN_VALUE, expiryMillis - 1)),
+            expiryMillis,
+            settings.targetFileBytes());
     // Merges that fail again and again would otherwise hold these files at every check.
     files.reserveForRetention(files.areJobsFailing() ? expiringFiles : List.of());
-    List<DataFile> inputs = expiringFiles.stream()
+    List<DataFile> inputs =
+        expiringFiles.stream()
             .filter(
                 file ->
-                    !files.isSuspended(file, nowMillis) && (RetentionPolicy.isFullyExpired(file, expiryMillis) || !files.isUnreadable(file, nowMillis))
+                    !files.isSuspended(file, nowMillis)
+                        && (RetentionPolicy.isFullyExpired(file, expiryMillis)
+                            || !files.isUnreadable(file, nowMillis))
                         && (file.level() > 0 || !files.isBusy(file)))
             .toList();
     if (files.areJobsFailing()) {
-      return splitRetention(inputs.stream().filter(file -> !files.isBusy(file)).toList(), expiryMillis)
+      return splitRetention(
+              inputs.stream().filter(file -> !files.isBusy(file)).toList(), expiryMillis)
           .map(group -> JobPlan.createRetention(group, retention, expiryMillis))
           .toList();
     }
@@ -269,14 +274,17 @@ FileSet files = fileSets.computeIfAbsent(key, _ -> new FileSet(policy::isCandida
   }
 
   /**
-   * Returns the inputs of jobs that can succeed on a full store: all fully expired files, which need
-   * no space, and each partly expired file by itself.
+   * Returns the inputs of jobs that can succeed on a full store: all fully expired files, which
+   * need no space, and each partly expired file by itself.
    */
   private static Stream<List<DataFile>> splitRetention(List<DataFile> inputs, long expiryMillis) {
     Predicate<DataFile> isDropped = file -> RetentionPolicy.isFullyExpired(file, expiryMillis);
     return Stream.concat(
             Stream.of(inputs.stream().filter(isDropped).toList()),
-            inputs.stream().filter(isDropped.negate()).limit(MAX_SEPARATE_REWRITE_COUNT).map(List::of))
+            inputs.stream()
+                .filter(isDropped.negate())
+                .limit(MAX_SEPARATE_REWRITE_COUNT)
+                .map(List::of))
         .filter(group -> !group.isEmpty());
   }
 
@@ -314,8 +322,8 @@ FileSet files = fileSets.computeIfAbsent(key, _ -> new FileSet(policy::isCandida
       }
     } catch (LogLakeException exception) {
       problem = String.valueOf(exception.getMessage());
- job.files.setJobsFailing(true);
- recordFailure(exception, nowMillis);
+      job.files.setJobsFailing(true);
+      recordFailure(exception, nowMillis);
     }
     for (DataFile file : job.plan.inputs()) {
       // After a commit, the delay lets the local replica report the removal first.
@@ -338,7 +346,8 @@ FileSet files = fileSets.computeIfAbsent(key, _ -> new FileSet(policy::isCandida
           "Compaction job did not commit: tableId={}, operation={}, fileCount={}, cause={}",
           job.key.tableId(),
           job.plan.operation(),
-          job.plan.inputs().size(), Ascii.truncate(problem, MAX_LOGGED_CAUSE_LENGTH, "..."));
+          job.plan.inputs().size(),
+          Ascii.truncate(problem, MAX_LOGGED_CAUSE_LENGTH, "..."));
     }
     return true;
   }

@@ -30,7 +30,7 @@ final class CompactionPolicy {
       Comparator.comparingLong((DataFile file) -> file.times().maxMillis())
           .thenComparing(DataFile::path);
   private final CompactionSettings settings;
- private final long maxRowBytes;
+  private final long maxRowBytes;
 
   /** A file that no job is using, and the time since the planner first saw it. */
   record Candidate(DataFile file, long ageMillis) {}
@@ -173,17 +173,20 @@ final class CompactionPolicy {
     return candidates.stream().anyMatch(candidate -> candidate.ageMillis >= delay.toMillis());
   }
 
-  /** Returns the files with the oldest rows, within both limits but at least one. A task holds a decoded page of each, so files that may have very large rows are merged in smaller groups. */
-  private List<DataFile> selectOldest(
-      List<Candidate> candidates, int maxCount, long maxBytes) {
+  /**
+   * Returns the files with the oldest rows, within both limits but at least one. A task holds a
+   * decoded page of each, so files that may have very large rows are merged in smaller groups.
+   */
+  private List<DataFile> selectOldest(List<Candidate> candidates, int maxCount, long maxBytes) {
     List<DataFile> selected = new ArrayList<>();
     long sizeBytes = 0;
- long pageBytes = 0;
+    long pageBytes = 0;
     for (DataFile file :
         candidates.stream().map(Candidate::file).sorted(TIME_ORDER).limit(maxCount).toList()) {
       sizeBytes += file.sizeBytes();
       pageBytes += Math.min(maxRowBytes, (file.widestColumnBytes() + 1L) * file.rowCount());
-      if ((sizeBytes > maxBytes && !selected.isEmpty()) || (pageBytes > settings.targetFileBytes() && selected.size() > 1)) {
+      if ((sizeBytes > maxBytes && !selected.isEmpty())
+          || (pageBytes > settings.targetFileBytes() && selected.size() > 1)) {
         break;
       }
       selected.add(file);

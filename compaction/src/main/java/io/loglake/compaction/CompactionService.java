@@ -1,7 +1,7 @@
 package io.loglake.compaction;
 
-import io.loglake.core.BackgroundThreads;
 import io.loglake.catalog.Catalog;
+import io.loglake.core.BackgroundThreads;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.config.Setting;
@@ -28,14 +28,14 @@ import org.slf4j.LoggerFactory;
 public final class CompactionService implements AutoCloseable {
   public static final List<Setting<?>> SETTINGS = CompactionSettings.SETTINGS;
   private static final Logger LOGGER = LoggerFactory.getLogger(CompactionService.class);
-  
+
   private static final Duration PEER_CLOCK_INTERVAL = Duration.ofSeconds(1);
   private static final Duration PLANNING_INTERVAL = Duration.ofMillis(500);
   private static final LongSupplier MONOTONIC_MILLIS =
       () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
 
   private final Catalog catalog;
- private final PlannerLease lease;
+  private final PlannerLease lease;
   private final RetentionClock retentionClock;
   private final MergeWorker worker;
   private final Supplier<CompactionPlanner> plannerFactory;
@@ -53,7 +53,7 @@ public final class CompactionService implements AutoCloseable {
     CompactionSettings settings =
         CompactionSettings.parse(context.settings()).fitToHeap(context.heapBytes());
     this.catalog = catalog;
- lease = new PlannerLease(catalog, context.nodeId(), MONOTONIC_MILLIS);
+    lease = new PlannerLease(catalog, context.nodeId(), MONOTONIC_MILLIS);
     worker = new MergeWorker(context, settings, catalog, store);
     retentionClock = new RetentionClock(context.clock()::millis, MONOTONIC_MILLIS);
     plannerFactory =
@@ -83,8 +83,7 @@ public final class CompactionService implements AutoCloseable {
               "loglake.compaction.debt",
               () -> service.planner instanceof CompactionPlanner current ? current.getMaxDebt() : 0)
           .register(context.meterRegistry());
-      service.scheduleStep(
-          service.lease::renewLease, PlannerLease.RENEWAL_INTERVAL);
+      service.scheduleStep(service.lease::renewLease, PlannerLease.RENEWAL_INTERVAL);
       service.scheduleStep(
           () ->
               service.peerMillis =
@@ -101,12 +100,15 @@ public final class CompactionService implements AutoCloseable {
 
   private void scheduleStep(Runnable step, Duration interval) {
     var _ =
-        scheduler.scheduleWithFixedDelay(BackgroundThreads.reportFailures(() -> {
-              try {
-                step.run();
-              } catch (LogLakeException exception) {
-                LOGGER.warn("Compaction is delayed: cause={}", exception.getMessage());
-              }}),
+        scheduler.scheduleWithFixedDelay(
+            BackgroundThreads.reportFailures(
+                () -> {
+                  try {
+                    step.run();
+                  } catch (LogLakeException exception) {
+                    LOGGER.warn("Compaction is delayed: cause={}", exception.getMessage());
+                  }
+                }),
             0,
             interval.toMillis(),
             TimeUnit.MILLISECONDS);
@@ -124,13 +126,12 @@ public final class CompactionService implements AutoCloseable {
       planner = current;
     }
     current.planJobs();
- lease.checkProgress(current.hasMerged(), current.getOutageDuration());
+    lease.checkProgress(current.hasMerged(), current.getOutageDuration());
   }
 
   /** If no writer compacts, debts from an earlier run would slow ingest for ever. */
   private void clearDebts() {
-    if (!catalog.getProperties(DebtPublisher.KEY_PREFIX).isEmpty()
-        && lease.renewLease()) {
+    if (!catalog.getProperties(DebtPublisher.KEY_PREFIX).isEmpty() && lease.renewLease()) {
       DebtPublisher.publishDebts(catalog, Map.of());
       lease.releaseLease();
     }

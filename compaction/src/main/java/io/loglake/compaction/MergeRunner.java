@@ -185,7 +185,10 @@ final class MergeRunner {
   private void storeFile(DataFileWriter writer) {
     Futures.await(upload);
     EncodedFile encoded = writer.finishFile(pathAllocator.get());
-    upload = task.freesSpace() ? outputStore.writeReplacement(encoded.file().path(), encoded.content()) : outputStore.writeObject(encoded.file().path(), encoded.content());
+    upload =
+        task.freesSpace()
+            ? outputStore.writeReplacement(encoded.file().path(), encoded.content())
+            : outputStore.writeObject(encoded.file().path(), encoded.content());
     storedFiles.add(encoded.file());
   }
 }

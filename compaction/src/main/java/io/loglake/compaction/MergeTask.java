@@ -26,7 +26,8 @@ record MergeTask(
     long targetFileBytes,
     long expiryMillis,
     TimeRange mainTimes,
-    boolean returnsOutliers, boolean freesSpace) {
+    boolean returnsOutliers,
+    boolean freesSpace) {
   /** The stored files, the returned ones, and the count and checksum of the expired rows. */
   record Result(
       List<DataFile> storedFiles,

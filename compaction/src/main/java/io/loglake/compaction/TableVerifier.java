@@ -1,6 +1,5 @@
 package io.loglake.compaction;
 
-import java.util.function.Consumer;
 import io.loglake.blob.BlobObjectStore;
 import io.loglake.blob.ReplicaReport;
 import io.loglake.catalog.Catalog;
@@ -30,6 +29,7 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -145,7 +145,7 @@ public final class TableVerifier {
   private List<String> verifyObject(String path, Consumer<Map<String, String>> contentCheck) {
     Map<String, String> problems = new LinkedHashMap<>();
     try {
-if (store instanceof BlobObjectStore blobs) {
+      if (store instanceof BlobObjectStore blobs) {
         ReplicaReport replicas = Futures.await(blobs.checkReplicas(path));
         if (!replicas.isFullyReplicated() || !replicas.corruptNodeIds().isEmpty()) {
           problems.put(

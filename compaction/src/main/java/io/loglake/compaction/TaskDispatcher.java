@@ -1,6 +1,5 @@
 package io.loglake.compaction;
 
-import java.util.stream.Stream;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
@@ -19,6 +18,7 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,9 +110,12 @@ final class TaskDispatcher {
       double maxLoad = queue.element().isUrgent ? 1 : 0.5;
       // A writer that is cut off from the store is always idle, and must not get every attempt.
       List<String> failedIds = queue.element().failedNodeIds;
-      boolean hasFailedEverywhere = !failedIds.isEmpty() && listWriters().stream().allMatch(writer -> failedIds.contains(writer.nodeId()));
+      boolean hasFailedEverywhere =
+          !failedIds.isEmpty()
+              && listWriters().stream().allMatch(writer -> failedIds.contains(writer.nodeId()));
       Optional<NodeInfo> node =
-          rotatedWriters.stream().filter(writer -> hasFailedEverywhere || !failedIds.contains(writer.nodeId()))
+          rotatedWriters.stream()
+              .filter(writer -> hasFailedEverywhere || !failedIds.contains(writer.nodeId()))
               .min(Comparator.comparingDouble(this::getLoad))
               .filter(writer -> getLoad(writer) < maxLoad);
       if (node.isEmpty()) {
@@ -142,7 +145,12 @@ final class TaskDispatcher {
         failureNanosByNode.put(assignment.node.nodeId(), System.nanoTime());
         queue.add(
             new Entry(
-                entry.task, entry.isUrgent, entry.sequence, Stream.concat(entry.failedNodeIds.stream(), Stream.of(assignment.node.nodeId())).toList(), entry.response));
+                entry.task,
+                entry.isUrgent,
+                entry.sequence,
+                Stream.concat(entry.failedNodeIds.stream(), Stream.of(assignment.node.nodeId()))
+                    .toList(),
+                entry.response));
       }
     }
     if (failure == null) {

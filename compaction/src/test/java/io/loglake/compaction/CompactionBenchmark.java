@@ -109,7 +109,8 @@ final class CompactionBenchmark {
                         TARGET_BYTES,
                         Long.MIN_VALUE,
                         mainTimes,
-                        false, false))
+                        false,
+                        false))
             .flatMap(
                 task ->
                     new MergeRunner(task, store, store, () -> "file-" + fileCount++, () -> false)

@@ -1,8 +1,5 @@
 package io.loglake.compaction;
 
-import java.util.function.Consumer;
-import io.loglake.core.Json;
-import io.loglake.core.vector.Batch;
 import static io.loglake.core.Futures.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +8,7 @@ import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.Checkpoint;
 import io.loglake.catalog.CommitResult;
 import io.loglake.catalog.LocalCatalog;
+import io.loglake.core.Json;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
@@ -25,6 +23,7 @@ import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TimeRange;
 import io.loglake.core.type.DataType;
+import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.Vectors;
 import io.loglake.format.DataFileReader;
 import io.loglake.format.DataFileWriter;
@@ -50,6 +49,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** One table, three in-process writers and planners that a test steps through simulated time. */
@@ -71,7 +71,7 @@ final class CompactionHarness implements AutoCloseable {
 
   volatile Consumer<MergeTask> requestListener = _ -> {};
 
-private final NodeContext context =
+  private final NodeContext context =
       new NodeContext(
           "writer",
           Path.of("unused"),
@@ -119,7 +119,7 @@ private final NodeContext context =
         (address, _, request, _) -> {
           callCounts.computeIfAbsent(address, _ -> new AtomicInteger()).incrementAndGet();
           requestListener.accept(Json.decode(request, MergeTask.class));
-return network.apply(address, () -> worker.handleRequest(request));
+          return network.apply(address, () -> worker.handleRequest(request));
         };
     CompactionPlanner planner =
         new CompactionPlanner(
@@ -129,10 +129,10 @@ return network.apply(address, () -> worker.handleRequest(request));
   }
 
   CompactionPlanner getPlanner() {
- return planners.getFirst();
-}
+    return planners.getFirst();
+  }
 
-void stopPlanners() {
+  void stopPlanners() {
     planners.forEach(CompactionPlanner::close);
     planners.clear();
   }
@@ -224,9 +224,9 @@ void stopPlanners() {
                 TimeRange.ALL,
                 ReadPriority.SCAN))
         .decodeBatch();
-}
+  }
 
-/** Returns all rows in the order of their source offsets. */
+  /** Returns all rows in the order of their source offsets. */
   List<List<Object>> readRows() {
     TableSchema schema = getTable().getDefinition().schema();
     return listFiles().stream()

@@ -1,8 +1,5 @@
 package io.loglake.compaction;
 
-import io.loglake.core.table.TableSchema;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.HashMap;
 import static io.loglake.compaction.CompactionHarness.DAY_MILLIS;
 import static io.loglake.compaction.CompactionHarness.NOW_MILLIS;
 import static io.loglake.compaction.CompactionHarness.TARGET_BYTES;
@@ -16,13 +13,16 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Buckets;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableChange;
+import io.loglake.core.table.TableSchema;
 import io.loglake.core.type.DataType;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -246,7 +246,10 @@ class CompactionTest {
   void mergesOtherFilesWhileManyAreCorrupted() {
     appendFiles(30, 100);
     List<byte[]> contents =
-        harness.listFiles().stream().limit(25).map(file -> await(harness.store.readObject(file.path()))).toList();
+        harness.listFiles().stream()
+            .limit(25)
+            .map(file -> await(harness.store.readObject(file.path())))
+            .toList();
     contents.forEach(content -> content[100] ^= 1);
     harness.runJobs(MINUTE);
     for (int round = 0; round < 25; round++) {
@@ -259,7 +262,8 @@ class CompactionTest {
   @Test
   void mergesLargeRejectedRecordsInSmallGroups() {
     for (int index = 0; index < 6; index++) {
-      harness.commitRows(TableSchema.REJECTED_RECORDS, 1, () -> List.of("too large", new byte[2 << 20]));
+      harness.commitRows(
+          TableSchema.REJECTED_RECORDS, 1, () -> List.of("too large", new byte[2 << 20]));
     }
     AtomicInteger maxInputCount = new AtomicInteger();
     harness.requestListener =
@@ -271,8 +275,10 @@ class CompactionTest {
 
   @Test
   void passesTheLeaseOnWhileJobsCannotReachTheStore() {
-    PlannerLease lease = new PlannerLease(harness.catalog.createClient("writer-0"), "writer-0", () -> 0);
-    PlannerLease otherLease = new PlannerLease(harness.catalog.createClient("writer-1"), "writer-1", () -> 0);
+    PlannerLease lease =
+        new PlannerLease(harness.catalog.createClient("writer-0"), "writer-0", () -> 0);
+    PlannerLease otherLease =
+        new PlannerLease(harness.catalog.createClient("writer-1"), "writer-1", () -> 0);
     assertThat(lease.renewLease()).isTrue();
     String path = harness.appendRows(10, NOW_MILLIS).path();
     byte[] content = await(harness.store.readObject(path));

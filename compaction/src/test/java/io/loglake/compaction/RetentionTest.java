@@ -1,31 +1,30 @@
 package io.loglake.compaction;
 
-import io.loglake.core.LogLakeException;
-import io.loglake.core.ErrorCode;
-import java.util.Set;
-import java.util.HashSet;
-import io.loglake.core.vector.Vectors;
-import io.loglake.core.vector.MapVector;
-import io.loglake.core.vector.DictionaryVector;
-import io.loglake.core.vector.ColumnVector;
-import io.loglake.core.vector.BytesVector;
-import io.loglake.core.vector.Batch;
-import io.loglake.core.type.DataType;
-import io.loglake.core.table.TableSchema;
-import io.loglake.catalog.Catalog;
 import static io.loglake.compaction.CompactionHarness.DAY_MILLIS;
 import static io.loglake.compaction.CompactionHarness.NOW_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import io.loglake.catalog.Catalog;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableChange;
+import io.loglake.core.table.TableSchema;
+import io.loglake.core.type.DataType;
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.BytesVector;
+import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.DictionaryVector;
+import io.loglake.core.vector.MapVector;
+import io.loglake.core.vector.Vectors;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -112,7 +111,8 @@ class RetentionTest {
       harness.appendRows(100, NOW_MILLIS - 10 * DAY_MILLIS);
       DataFile partlyExpired = harness.appendRows(100, EXPIRY_MILLIS - 500);
       harness.network =
-          (_, _) -> CompletableFuture.failedFuture(new LogLakeException(ErrorCode.DISK_FULL, "full"));
+          (_, _) ->
+              CompletableFuture.failedFuture(new LogLakeException(ErrorCode.DISK_FULL, "full"));
       harness.runJobs(Duration.ofMinutes(1));
       harness.catalog.setTableOptions("events", Map.of("retention", "3d"));
       harness.runJobs(Duration.ofMinutes(1));
@@ -120,7 +120,9 @@ class RetentionTest {
 
       harness.network = (_, call) -> call.get();
       harness.runJobs(Duration.ofMinutes(1));
-      assertThat(harness.readRows()).isNotEmpty().allMatch(row -> (Long) row.get(1) >= EXPIRY_MILLIS);
+      assertThat(harness.readRows())
+          .isNotEmpty()
+          .allMatch(row -> (Long) row.get(1) >= EXPIRY_MILLIS);
     }
   }
 

@@ -1,12 +1,12 @@
 package io.loglake.integration;
 
-import io.loglake.compaction.TableVerifier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.loglake.compaction.TableVerifier;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
 import io.loglake.server.ClusterConnection;
@@ -36,7 +36,10 @@ class BlobOperationsTest {
   void startCluster() throws Exception {
     cluster =
         TestCluster.start(
-            TestCluster.SMALL.withNodeCount(Role.BLOB, 3).withSetting("compaction.enabled", "false").withSetting("catalog.inline_file_limit", "2"),
+            TestCluster.SMALL
+                .withNodeCount(Role.BLOB, 3)
+                .withSetting("compaction.enabled", "false")
+                .withSetting("catalog.inline_file_limit", "2"),
             new LaunchCustomizer() {
               @Override
               public Map<String, String> getSettings(String nodeId) {
@@ -48,7 +51,10 @@ class BlobOperationsTest {
     for (int rowCount = 1000; rowCount <= 4000; rowCount += 1000) {
       cluster.produce(
           "events",
-          Stream.generate(UUID::randomUUID).limit(1000).map("{\"id\": \"%s\"}"::formatted).toList());
+          Stream.generate(UUID::randomUUID)
+              .limit(1000)
+              .map("{\"id\": \"%s\"}"::formatted)
+              .toList());
       cluster.waitForRowCount("events", rowCount);
     }
     paths = cluster.queryRows("SELECT path FROM system.files");
@@ -75,7 +81,8 @@ class BlobOperationsTest {
       settingsByNodeId.put(nodeId, Map.of("blob.repair_rate", "32KiB"));
       nodes.startNodes(List.of(nodeId));
       assertThat(paths)
-          .allSatisfy(path -> assertThat(getBlobDirectory(nodeId).resolve("objects", path)).exists());
+          .allSatisfy(
+              path -> assertThat(getBlobDirectory(nodeId).resolve("objects", path)).exists());
     }
 
     nodes.stopNodes(List.of("blob-1"));
@@ -89,8 +96,14 @@ class BlobOperationsTest {
       await("a report of the missing replica of a manifest")
           .atMost(TestCluster.TIMEOUT)
           .until(
-              () -> TableVerifier.verifyTable(connection.getCatalog(), connection.getObjectStore(), "events", 1).problems(),
-              problems -> problems.stream().anyMatch(problem -> problem.matches("Replicas are missing.*\\.manifest,.*")));
+              () ->
+                  TableVerifier.verifyTable(
+                          connection.getCatalog(), connection.getObjectStore(), "events", 1)
+                      .problems(),
+              problems ->
+                  problems.stream()
+                      .anyMatch(
+                          problem -> problem.matches("Replicas are missing.*\\.manifest,.*")));
     }
   }
 
@@ -127,6 +140,7 @@ class BlobOperationsTest {
     await()
         .atMost(TestCluster.TIMEOUT)
         .until(
-            () -> findNode(connection, nodeId).allMatch(node -> node.state() == NodeInfo.State.DOWN));
+            () ->
+                findNode(connection, nodeId).allMatch(node -> node.state() == NodeInfo.State.DOWN));
   }
 }

@@ -1,6 +1,5 @@
 package io.loglake.s3;
 
-import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Setting;
@@ -25,6 +24,7 @@ import java.util.stream.Collectors;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -63,7 +63,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   private static final int MAX_JOINED_BYTES = 16 << 20;
   private static final int REQUESTS_PER_PRIORITY = 32;
   private static final int HTTP_INSUFFICIENT_STORAGE = 507;
-private final String bucket;
+  private final String bucket;
   private final S3Client client;
 
   /** One pool for each priority, so that lookups never wait behind scans or compaction. */
@@ -256,7 +256,8 @@ private final String bucket;
             return request.get();
           } catch (SdkException exception) {
             throw new LogLakeException(
-                isStorageFull(exception) ? ErrorCode.DISK_FULL : ErrorCode.UNAVAILABLE, "S3 request failed: bucket=%s, path=%s, cause=%s"
+                isStorageFull(exception) ? ErrorCode.DISK_FULL : ErrorCode.UNAVAILABLE,
+                "S3 request failed: bucket=%s, path=%s, cause=%s"
                     .formatted(bucket, path, exception.getMessage()),
                 exception);
           }

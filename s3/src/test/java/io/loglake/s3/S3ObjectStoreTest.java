@@ -1,14 +1,14 @@
 package io.loglake.s3;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.loglake.core.LogLakeException;
-import io.loglake.core.ErrorCode;
-import io.loglake.core.Futures;
-import com.sun.net.httpserver.HttpHandler;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.Futures;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Settings;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -24,7 +24,8 @@ class S3ObjectStoreTest {
     byte[] content = "abc".getBytes(StandardCharsets.UTF_8);
     var body = new CompletableFuture<byte[]>();
     var headers = new CompletableFuture<Headers>();
-    writeObject(content,
+    writeObject(
+        content,
         exchange -> {
           try (exchange) {
             headers.complete(exchange.getRequestHeaders());
@@ -32,14 +33,13 @@ class S3ObjectStoreTest {
             exchange.sendResponseHeaders(200, -1);
           }
         });
-    
 
     assertThat(body.join()).asString(StandardCharsets.UTF_8).isEqualTo("abc");
     assertThat(headers.join().getFirst("Content-MD5")).isEqualTo("kAFQmDzST7DWlj99KOF/cg==");
     assertThat(headers.join().getFirst("x-amz-trailer")).isNull();
   }
 
-@Test
+  @Test
   void reportsAFullStore() {
     assertThatThrownBy(
             () ->
@@ -60,7 +60,17 @@ class S3ObjectStoreTest {
     HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
     server.createContext("/", handler);
     server.start();
-    var settings = new Settings(Map.of("s3.bucket", "logs", "s3.endpoint", "http://127.0.0.1:" + server.getAddress().getPort(), "s3.access_key_id", "test-user", "s3.secret_access_key", "test-password"));
+    var settings =
+        new Settings(
+            Map.of(
+                "s3.bucket",
+                "logs",
+                "s3.endpoint",
+                "http://127.0.0.1:" + server.getAddress().getPort(),
+                "s3.access_key_id",
+                "test-user",
+                "s3.secret_access_key",
+                "test-password"));
     try (var store = new S3ObjectStore(settings)) {
       Futures.await(store.writeObject("object", content));
     } finally {

@@ -123,7 +123,7 @@ public final class Decommissioner {
   private void checkOtherCopies(BlobObjectStore store, String nodeId) {
     try (CatalogSnapshot latest = catalog.openLatestSnapshot()) {
       Set<String> paths = new HashSet<>(latest.listObjectPaths());
- catalog.findBackupPath().ifPresent(paths::add);
+      catalog.findBackupPath().ifPresent(paths::add);
       checkAvailable(store, paths);
       if (!Futures.await(store.hasQuorum())) {
         checkAvailable(store, Sets.difference(listRetainedPaths(), paths));

@@ -1,13 +1,12 @@
 package io.loglake.server;
 
-import io.loglake.compaction.PeerClocks;
-import io.loglake.blob.BlobDisk;
-import java.util.HashMap;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.loglake.blob.BlobDisk;
 import io.loglake.blob.BlobService;
 import io.loglake.catalog.CatalogClient;
 import io.loglake.catalog.CatalogService;
 import io.loglake.compaction.CompactionService;
+import io.loglake.compaction.PeerClocks;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeContext;
@@ -58,6 +57,7 @@ import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -91,7 +91,7 @@ public final class Node implements AutoCloseable {
   private volatile @Nullable CatalogClient catalog;
   private volatile @Nullable CatalogService catalogMember;
   private volatile @Nullable BlobService blobService;
-private volatile boolean isServing;
+  private volatile boolean isServing;
 
   public Node(Set<Role> roles, Settings settings) {
     this.roles = Set.copyOf(roles);
@@ -176,7 +176,9 @@ private volatile boolean isServing;
     BlobService blob =
         blobDisk == null
             ? null
-            : addService(BlobService.start(createContext(Role.BLOB), blobDisk, catalogClient, rpcServer, rpcClient));
+            : addService(
+                BlobService.start(
+                    createContext(Role.BLOB), blobDisk, catalogClient, rpcServer, rpcClient));
     blobService = blob;
     PeerClocks.registerHandler(rpcServer, processContext.clock());
     Decommissioner.registerHandlers(rpcServer, () -> blob == null ? 0 : blob.getObjectCount());
@@ -299,7 +301,14 @@ private volatile boolean isServing;
     if (blobDisk != null) {
       attributes.put(NodeInfo.BLOB_DISK_ID, blobDisk.getDiskId());
     }
-    return new NodeInfo(nodeId, roles, settings.get(NodeSettings.ZONE), rpcAddress, resources.coreCount(), NodeInfo.State.UP, Map.copyOf(attributes));
+    return new NodeInfo(
+        nodeId,
+        roles,
+        settings.get(NodeSettings.ZONE),
+        rpcAddress,
+        resources.coreCount(),
+        NodeInfo.State.UP,
+        Map.copyOf(attributes));
   }
 
   private boolean isCatchingUp() {
@@ -315,7 +324,8 @@ private volatile boolean isServing;
     CatalogClient client = catalog;
     CatalogService member = catalogMember;
     // The other members can serve the client, but a rolling restart stops one of them next.
-    return isServing && !isCatchingUp()
+    return isServing
+        && !isCatchingUp()
         && client != null
         && client.isReady()
         && (member == null || member.hasRecovered());

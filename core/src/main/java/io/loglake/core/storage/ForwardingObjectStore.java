@@ -42,7 +42,7 @@ public abstract class ForwardingObjectStore implements ObjectStore {
     return delegate.listObjectsFromQuorum(prefix);
   }
 
-@Override
+  @Override
   public CompletableFuture<Void> writeReplacement(String path, byte[] content) {
     return delegate.writeReplacement(path, content);
   }
