@@ -64,7 +64,7 @@ class QueryControlTest {
   }
 
   @Test
-  void enforcesLimitsThatTheUserCannotLift() throws SQLException {
+  void enforcesLimitsThatTheUserCannotLiftAndCountsTheCpuTimeOfATimeout() throws SQLException {
     try (Connection limited = connect("limited", 1)) {
       assertThat(runStatement(limited, "ALTER USER limited PASSWORD 'secret' TIME LIMIT 0"))
           .isEqualTo("42501");
@@ -73,6 +73,17 @@ class QueryControlTest {
       assertThat(runStatement(limited, "SET statement_timeout = 0")).isEmpty();
 
       assertThat(runStatement(limited, RUNAWAY_SQL)).isEqualTo("57014");
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(
+              () ->
+                  CLUSTER.queryRows(
+                      "SELECT cpu_ms > 200 FROM system.queries WHERE user_name = 'limited' AND error_code = '57014'"),
+              List.of("t")::equals);
+
+      String largeSql = "SELECT length(string_agg(repeat(md5(id::text), 125), '')) FROM control";
+      assertThat(runStatement(limited, largeSql)).isEqualTo("53200");
+      assertThat(CLUSTER.queryRows(largeSql)).containsExactly("20000000");
     }
   }
 

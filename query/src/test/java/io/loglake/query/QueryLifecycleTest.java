@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.DoubleAccumulator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -134,6 +135,28 @@ class QueryLifecycleTest {
               + " GROUP BY user_id");
 
       assertThat(cutAddress).doesNotHaveNullValue();
+    }
+  }
+
+  @Test
+  void reservesEveryCopyOfABroadcast() throws InterruptedException {
+    try (TestCluster cluster = createCluster(directory, 2, Map.of())) {
+      DoubleAccumulator maxReservedBytes = new DoubleAccumulator(Math::max, 0);
+      cluster.callObserver =
+          (_, method) -> {
+            if (method.equals(Protocol.RUN_TASK)) {
+              maxReservedBytes.accumulate(
+                  cluster.registries.getFirst().get("loglake.query.memory.bytes").gauge().value());
+            }
+          };
+
+      assertMatchesReference(
+          cluster,
+          "SELECT max(length(padding || page)) FROM events JOIN (SELECT min(event_id) AS id, rpad(min(page), 4000000, 'x') AS padding FROM recent) AS wide ON event_id = id");
+
+      // The rows, their frame and the message that is being sent.
+      assertThat(maxReservedBytes.get()).isGreaterThan(3 * 4_000_000);
+      cluster.waitUntilMemoryIsFree();
     }
   }
 }

@@ -77,7 +77,7 @@ final class AggregateKernel {
     task.table.recordUse(columns, task.context);
     List<Accumulator> accumulators =
         passes.values().stream().flatMap(pass -> pass.accumulators.values().stream()).toList();
-    try (MemoryAccount memory = new MemoryAccount(task.context)) {
+    try (MemoryAccount memory = MemoryAccount.createForKernel(task.context)) {
       for (Shard shard : task.shards) {
         ScanFilter filter = task.createFilter(shard);
         try (ShardReader reader = task.openShard(shard, columns)) {

@@ -142,7 +142,7 @@ final class CoveringKernel {
     }
     CoveringScan.Query query = new CoveringScan.Query(task.getTimes(), groups, valueColumns);
     CoveringScan scan = task.resources.takeCoveringScan();
-    try (MemoryAccount memory = new MemoryAccount(task.context)) {
+    try (MemoryAccount memory = MemoryAccount.createForKernel(task.context)) {
       for (ShardReader shard : shards) {
         try (shard) {
           addShard(scan, query, shard, memory);

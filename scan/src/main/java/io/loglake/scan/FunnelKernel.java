@@ -236,7 +236,7 @@ final class FunnelKernel {
             .toList();
     task.table.recordUse(columns, task.context);
     FunnelScan scan = task.resources.takeFunnelScan();
-    try (MemoryAccount memory = new MemoryAccount(task.context)) {
+    try (MemoryAccount memory = MemoryAccount.createForKernel(task.context)) {
       Runnable progressListener =
           () -> {
             task.context.checkCanceled();

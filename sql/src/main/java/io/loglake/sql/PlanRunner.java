@@ -11,6 +11,7 @@ import io.loglake.engine.Engine;
 import io.loglake.engine.PlanExecutor;
 import io.loglake.engine.QueryContext;
 import io.loglake.engine.QueryContext.Counter;
+import io.loglake.engine.TimeSlice;
 import io.loglake.engine.memory.MemoryPool;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.engine.plan.PlanNode;
@@ -40,6 +41,7 @@ final class PlanRunner implements QueryContext, AutoCloseable {
   private final MemoryPool.Owner memory;
   private final List<PlanExecutor.Execution> executions = new CopyOnWriteArrayList<>();
   private final AtomicLong reservedBytes = new AtomicLong();
+  private final TimeSlice timeSlice = new TimeSlice();
   private volatile @Nullable LogLakeException cancellationCause;
 
   PlanRunner(SqlService service, StatementEnvironment environment, String queryId) {
@@ -194,6 +196,7 @@ final class PlanRunner implements QueryContext, AutoCloseable {
       throw new LogLakeException(
           ErrorCode.QUERY_CANCELED, "canceling statement due to statement timeout");
     }
+    timeSlice.yieldIfExpired();
   }
 
   @Override

@@ -20,13 +20,12 @@ public final class MemoryPool {
   private final AtomicLong reservedBytes = new AtomicLong();
   private final AtomicLong spilledBytes = new AtomicLong();
   private final Map<String, AtomicLong> bytesByQuery = new MapMaker().weakValues().makeMap();
-  private volatile long capacityBytes;
+  private final long capacityBytes;
 
   /** How far an owner may fill the pool while it is small, and afterward. */
   public enum Priority {
     LOOKUP(16 << 20, 1, 0.8),
-    /** A scan of a session whose scans have been of ordinary cost. */
-    ORDINARY_SCAN(64 << 20, 0.94, 0.8),
+
     SCAN(2 << 20, 0.86, 0.8),
     /** Statements and parameters, which must leave room for their own execution. */
     REQUEST(512 << 10, 0.96, 0.5);
@@ -39,6 +38,10 @@ public final class MemoryPool {
       this.maxSmallBytes = maxSmallBytes;
       this.smallShare = smallShare;
       this.largeShare = largeShare;
+    }
+
+    public static Priority ofQuery(boolean isLookup) {
+      return isLookup ? LOOKUP : SCAN;
     }
   }
 
@@ -57,11 +60,6 @@ public final class MemoryPool {
 
   public long getCapacityBytes() {
     return capacityBytes;
-  }
-
-  /** Existing reservations stay valid. */
-  public void setCapacityBytes(long bytes) {
-    capacityBytes = bytes;
   }
 
   public long getReservedBytes() {

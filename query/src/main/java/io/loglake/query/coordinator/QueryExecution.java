@@ -7,6 +7,7 @@ import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.PlanExecutor;
 import io.loglake.engine.QueryContext;
+import io.loglake.engine.memory.MemoryPool;
 import io.loglake.query.layout.ShardLayout;
 import io.loglake.query.plan.Fragmenter;
 import io.loglake.query.plan.Stage;
@@ -51,6 +52,7 @@ final class QueryExecution implements PlanExecutor.Execution {
   private final PlanExecutor.Request request;
   private final Coordinator.Services services;
   private final Executor stageThreads;
+  private final boolean isLookup;
   private final Runnable onClose;
   private final Duration timeout;
   private final long startNanos = System.nanoTime();
@@ -77,6 +79,7 @@ final class QueryExecution implements PlanExecutor.Execution {
     this.request = request;
     this.services = services;
     this.onClose = onClose;
+    this.isLookup = isLookup;
     timeout =
         request.timeout().isZero() || request.timeout().compareTo(MAX_TIMEOUT) > 0
             ? MAX_TIMEOUT
@@ -161,8 +164,9 @@ final class QueryExecution implements PlanExecutor.Execution {
   }
 
   private static BatchStream withholdRows(BatchStream stream, QueryAccount account) {
+    long maxWithheldBytes = Math.min(WITHHELD_BYTES, account.getMemoryOwner().getLimitBytes() / 4);
     List<Batch> withheldBatches = new ArrayList<>();
-    for (long sizeBytes = 0; sizeBytes < WITHHELD_BYTES; ) {
+    for (long sizeBytes = 0; sizeBytes < maxWithheldBytes; ) {
       Batch batch = stream.readBatch();
       if (batch == null) {
         stream.close();
@@ -185,6 +189,17 @@ final class QueryExecution implements PlanExecutor.Execution {
 
   long getSnapshotId() {
     return request.snapshotId();
+  }
+
+  long getMaxMemoryBytes() {
+    return request.maxMemoryBytes();
+  }
+
+  MemoryPool.Owner createMemoryOwner(String attemptId) {
+    return services
+        .memory()
+        .createQueryOwner(
+            attemptId, MemoryPool.Priority.ofQuery(isLookup), request.maxMemoryBytes());
   }
 
   long getAgeMillis() {

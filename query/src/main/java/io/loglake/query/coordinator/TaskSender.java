@@ -31,6 +31,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BinaryOperator;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -149,7 +150,8 @@ final class TaskSender {
   }
 
   /** Runs one task for each of {@code partitions}, on {@code workers} in turn. Blocks. */
-  List<TaskResult> runOnPartitions(List<Template> partitions, List<NodeInfo> workers) {
+  List<TaskResult> runOnPartitions(
+      List<Template> partitions, List<NodeInfo> workers, int stageTaskCount) {
     int firstWorkerIndex = ThreadLocalRandom.current().nextInt(workers.size());
     return runUnits(
         IntStream.range(0, partitions.size()).boxed().toList(),
@@ -177,7 +179,7 @@ final class TaskSender {
                 node,
                 partitions.get(units.getFirst()),
                 List.of(),
-                INLINE_BYTES_PER_STAGE / taskCount);
+                INLINE_BYTES_PER_STAGE / stageTaskCount);
           }
         });
   }
@@ -185,10 +187,14 @@ final class TaskSender {
   /** Tells all nodes that may hold outputs of {@code queryId}, now or later, to drop them. */
   void releaseOutputs(String queryId) {
     releasedQueryId = queryId;
-    holdersByAddress.forEach(
-        (address, holders) ->
-            HeldOutputs.sendRelease(
-                services.rpc(), address, new Protocol.ReleaseRequest(queryId, holders)));
+    holdersByAddress.forEach((address, holders) -> sendRelease(address, queryId, holders));
+  }
+
+  private void sendRelease(String address, String queryId, Collection<String> holders) {
+    var _ =
+        HeldOutputs.sendRelease(
+                services.rpc(), address, new Protocol.ReleaseRequest(queryId, Set.copyOf(holders)))
+            .thenAccept(cpuNanos -> account.addCount(QueryContext.Counter.CPU_NANOS, cpuNanos));
   }
 
   private <U> List<TaskResult> runUnits(List<U> units, TaskGroup.Transport<U> transport) {
@@ -206,12 +212,15 @@ final class TaskSender {
         List.of(),
         request,
         startNanos,
-        services
-            .router()
-            .sendTask(
-                worker,
-                Protocol.encodeMessage(request, template.frames),
-                Duration.ofMillis(request.timeoutMillis())));
+        sendReserved(
+            template,
+            () ->
+                services
+                    .router()
+                    .sendTask(
+                        worker,
+                        Protocol.encodeMessage(request, template.frames),
+                        Duration.ofMillis(request.timeoutMillis()))));
   }
 
   private CompletableFuture<TaskResult> sendGroupTask(
@@ -227,13 +236,30 @@ final class TaskSender {
         group.members(),
         request,
         startNanos,
-        services
-            .rpc()
-            .call(
-                combiner.rpcAddress(),
-                Protocol.RUN_GROUP_TASK,
-                Protocol.joinFrames(header, template.frames),
-                Duration.ofMillis(request.timeoutMillis())));
+        sendReserved(
+            template,
+            () ->
+                services
+                    .rpc()
+                    .call(
+                        combiner.rpcAddress(),
+                        Protocol.RUN_GROUP_TASK,
+                        Protocol.joinFrames(header, template.frames),
+                        Duration.ofMillis(request.timeoutMillis()))));
+  }
+
+  /** Each message has its own copy of the frames, which is reserved until its call ends. */
+  private CompletableFuture<byte[]> sendReserved(
+      Template template, Supplier<CompletableFuture<byte[]>> send) {
+    long sizeBytes = template.frames.stream().mapToLong(frame -> frame.length).sum();
+    try {
+      account.reserveMemory(sizeBytes);
+    } catch (LogLakeException failure) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    CompletableFuture<byte[]> call = send.get();
+    var _ = call.whenComplete((_, _) -> account.releaseMemory(sizeBytes));
+    return call;
   }
 
   /** {@code members} are the workers that {@code node} passes the task on to. */
@@ -302,8 +328,7 @@ final class TaskSender {
     holdersByAddress.computeIfAbsent(address, _ -> ConcurrentHashMap.newKeySet()).addAll(holders);
     String queryId = releasedQueryId;
     if (queryId != null) {
-      HeldOutputs.sendRelease(
-          services.rpc(), address, new Protocol.ReleaseRequest(queryId, Set.copyOf(holders)));
+      sendRelease(address, queryId, holders);
     }
   }
 }

@@ -39,7 +39,7 @@ public record GroupBounds(Batch groups, double threshold) {
     try (MemoryAccount memory = new MemoryAccount(context)) {
       GroupTable table = new GroupTable(ranking.keyTypes(), memory);
       if (hasFlatMeasure(rows, ranking, memory)) {
-        return listLargest(table, new double[0], Double.POSITIVE_INFINITY, 0);
+        return createUnbounded(ranking);
       }
       double[] sums = new double[0];
       boolean[] hasValues = new boolean[0];
@@ -68,6 +68,15 @@ public record GroupBounds(Batch groups, double threshold) {
       }
       return listLargest(table, sums, 0, ranking.getBoundCount());
     }
+  }
+
+  /** Returns bounds that exclude no group. */
+  static GroupBounds createUnbounded(Ranking ranking) {
+    return listLargest(
+        new GroupTable(ranking.keyTypes(), MemoryAccount.createUnlimited()),
+        new double[0],
+        Double.POSITIVE_INFINITY,
+        0);
   }
 
   /** Adds up the bounds of disjoint rows, and lists at most {@code maxGroupCount} groups. */

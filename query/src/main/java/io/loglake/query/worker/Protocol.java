@@ -26,10 +26,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Protocol {
   /** Frames: the {@code Fragment}, then the rows of each of {@link TaskRequest#inputs}. */
-  public static final RpcMethod RUN_TASK = new RpcMethod("query.run_task.v2", false);
+  public static final RpcMethod RUN_TASK = new RpcMethod("query.run_task.v3", false);
 
   /** A {@link GroupTaskRequest} for a combiner. Frames and reply are those of {@link #RUN_TASK}. */
-  public static final RpcMethod RUN_GROUP_TASK = new RpcMethod("query.run_group_task", false);
+  public static final RpcMethod RUN_GROUP_TASK = new RpcMethod("query.run_group_task.v2", false);
 
   /** A {@link SelectRequest} and a frame of group keys. The reply is a frame of rows. */
   public static final RpcMethod SELECT_GROUPS = new RpcMethod("query.select_groups", false);
@@ -37,6 +37,7 @@ public final class Protocol {
   /** The reply is a JSON boolean, true for the last page, and a frame of rows. */
   public static final RpcMethod FETCH_OUTPUT = new RpcMethod("query.fetch_output", true);
 
+  /** The reply is the JSON CPU time, in nanoseconds, of the query's tasks that sent no reply. */
   public static final RpcMethod RELEASE_QUERY = new RpcMethod("query.release.v2", false);
 
   /** {@link QueryIds} for a coordinator. The reply has those that it still runs. */
@@ -52,6 +53,8 @@ public final class Protocol {
    */
   public static final RpcMethod PING = new RpcMethod("query.ping", false);
 
+  private static final long PLAN_BYTES_PER_JSON_BYTE = 8;
+
   private Protocol() {}
 
   /**
@@ -59,6 +62,7 @@ public final class Protocol {
    *
    * @param tableId the table whose layout {@code shards} belong to
    * @param ageMillis how long ago the query started, which orders tasks without comparing clocks
+   * @param maxMemoryBytes the user's limit for the query on one node
    * @param maxInlineBytes the largest encoded output that the reply may carry
    * @param isStreamed whether the consumer reads the output once, while the task produces it
    * @param ranking if present, an output with many groups is held and its bounds are returned
@@ -72,6 +76,7 @@ public final class Protocol {
       List<TaskInput> inputs,
       long ageMillis,
       long timeoutMillis,
+      long maxMemoryBytes,
       int maxInlineBytes,
       boolean isLookup,
       boolean isStreamed,
@@ -88,6 +93,7 @@ public final class Protocol {
           inputs,
           ageMillis + elapsedMillis,
           Math.max(1, timeoutMillis - elapsedMillis),
+          maxMemoryBytes,
           inlineBytes,
           isLookup,
           isStreamed,
@@ -151,7 +157,7 @@ public final class Protocol {
   /** An error of the task itself; a failed call instead means that the worker is unreachable. */
   public record Failure(ErrorCode errorCode, String message) {}
 
-  /** Requests a whole partition, or without one the page {@code pageIndex}. */
+  /** Requests the page {@code pageIndex} of {@code partition}, or of all rows. */
   public record FetchRequest(String outputId, @Nullable Partition partition, int pageIndex) {}
 
   /** The time that the shards of each table held cores of a worker since the previous report. */
@@ -198,8 +204,10 @@ public final class Protocol {
     return Json.decode(readFrame(message), type);
   }
 
-  public static Fragment readFragment(ByteBuffer message) {
-    return Fragment.decode(readFrame(message));
+  public static Fragment readFragment(ByteBuffer message, QueryAccount account) {
+    byte[] json = readFrame(message);
+    account.reserveMemory(PLAN_BYTES_PER_JSON_BYTE * json.length);
+    return Fragment.decode(json);
   }
 
   public static List<Batch> readRows(ByteBuffer message) {

@@ -6,6 +6,7 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeContext;
+import io.loglake.engine.memory.MemoryPool;
 import io.loglake.query.worker.Protocol.TaskRequest;
 import io.loglake.query.worker.Protocol.TaskResponse;
 import io.loglake.rpc.RpcClient;
@@ -117,6 +118,7 @@ public final class Worker implements AutoCloseable {
               task.close();
               return new byte[0];
             });
+    outputs.trackTask(task, response);
     var _ = response.whenComplete((_, _) -> pendingTasks.remove(task));
     try {
       getRequestThreads(task.getRequest()).execute(() -> startTask(task, frames));
