@@ -12,3 +12,7 @@ bounded memory.
 **Test.** `GrowingDictionaryTest.countsKeysInTheEngineWhenTheirOrdinalsExceedTheHeapLimit`.
 
 **Cost.** A second hash probe for each new key. Scans whose keys exceed the limit run at the speed of the engine.
+
+With the ordinals bounded, the nodes still died: sorting a segment of 2 million distinct text keys takes about 500 MB, where 48 were reserved.
+Loads now reserve for the case that every row has another key, and segments are no larger than that reservation allows. Small nodes therefore
+load fewer segments at a time, and have smaller segments for tables with text keys.

@@ -41,7 +41,9 @@ final class LoadMemory {
     }
   }
 
-  long getReservedBytes() {
+  long getMaxBuildBytes() { return (long) large.permitCount * PERMIT_BYTES; }
+
+long getReservedBytes() {
     return reservedBytes.get();
   }
 }

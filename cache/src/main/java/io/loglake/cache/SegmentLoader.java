@@ -41,7 +41,7 @@ final class SegmentLoader implements AutoCloseable {
   private static final Duration ROW_MAPPING_TIMEOUT = Duration.ofSeconds(5);
   private static final int HEAP_BYTES_PER_LOADED_ROW = 170;
 
-  /** The sort arrays of a build, without its compressed pages. */
+  /** The arrays of a build that needs no sort, without its compressed pages. */
   private static final int BUILD_BYTES_PER_ROW = 24;
 
   /** With the request that follows, a block still counts as requested once. */
@@ -202,14 +202,12 @@ final class SegmentLoader implements AutoCloseable {
         : columns;
   }
 
-  private static long estimateBuildBytes(Segment segment) {
-    long pageBytesPerRow =
-        segment.files.stream()
-            .mapToLong(file -> file.sizeBytes() / Math.max(1, file.rowCount()))
-            .max()
-            .orElse(0);
-    return segment.estimatedRowCount * (BUILD_BYTES_PER_ROW + pageBytesPerRow);
-  }
+  /** Returns the heap that all large builds together may use. */
+long getMaxBuildBytes() { return memory.getMaxBuildBytes(); }
+
+private static long estimateBuildBytes(Segment segment) {
+boolean isSorted = Stream.of(Segment.Structure.values()).allMatch(segment.blocks::contains);
+return segment.estimatedRowCount * segment.files.stream().mapToLong(file -> file.sizeBytes() / Math.max(1, file.rowCount()) + (isSorted ? BUILD_BYTES_PER_ROW : FileSet.computeSortBytesPerRow(segment.table, file))).max().orElse(0); }
 
   private static boolean isSmall(Segment segment) {
     return segment.files.stream()

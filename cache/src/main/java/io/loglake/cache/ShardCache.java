@@ -268,7 +268,7 @@ final class ShardCache {
                     .thenComparingLong(file -> file.times().maxMillis())
                     .thenComparing(DataFile::path))
             .toList()) {
-      long fileWeight = FileSet.estimateWeight(file, shard);
+      long fileWeight = FileSet.estimateWeight(table, file, shard);
       if (!pack.isEmpty()
           && (weight + fileWeight > table.segmentRows
               || (file.level() == 0) != (pack.getFirst().level() == 0))) {
