@@ -266,7 +266,7 @@ public final class Node implements AutoCloseable {
             settings);
 
     sql.attachIngest(new SqlIngestControl(connection.getCatalog(), topics));
-    MemoryPool memory = new MemoryPool(Runtime.getRuntime().maxMemory() / 8, Long.MAX_VALUE);
+    MemoryPool memory = executor.getMemoryPool();
     sql.attachNode(nodeId, memory, rpcServer, connection.getRpcClient());
 
     sql.warmUp();
