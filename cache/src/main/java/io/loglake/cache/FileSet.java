@@ -1,8 +1,8 @@
 package io.loglake.cache;
 
-import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.Shard;
+import io.loglake.core.table.TableSchema;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -21,10 +21,10 @@ final class FileSet {
 
   private static final long SORT_BYTES_PER_RUN = 100;
 
-/** The buffer of the keys doubles as it grows, and is then gathered by run. */
-private static final long TEXT_KEY_COPY_COUNT = 4;
+  /** The buffer of the keys doubles as it grows, and is then gathered by run. */
+  private static final long TEXT_KEY_COPY_COUNT = 4;
 
-final List<DataFile> files;
+  final List<DataFile> files;
   final List<Segment> segments;
   final long estimatedRowCount;
   final long maxTimeMillis;
@@ -45,7 +45,8 @@ final List<DataFile> files;
                 Math.max(
                     1,
                     Math.round(
-                        (double) estimateWeight(table, files.getFirst(), shard) / table.segmentRows));
+                        (double) estimateWeight(table, files.getFirst(), shard)
+                            / table.segmentRows));
     segments =
         IntStream.range(0, partCount)
             .mapToObj(
@@ -65,15 +66,23 @@ final List<DataFile> files;
    * Returns the estimated row count, scaled up for wide rows so that segments stay small in bytes.
    */
   static long estimateWeight(TableCache table, DataFile file, Shard shard) {
-long rowCount = estimateRowCount(file, shard);
-double sortShare = (double) rowCount * computeSortBytesPerRow(table, file) / table.loader.getMaxBuildBytes();
-return Math.max((long) (sortShare * table.segmentRows), rowCount * Math.max(computeRowWeight(file), file.sizeBytes() / Math.max(1, file.rowCount()) / 48)); }
+    long rowCount = estimateRowCount(file, shard);
+    double sortShare =
+        (double) rowCount * computeSortBytesPerRow(table, file) / table.loader.getMaxBuildBytes();
+    return Math.max(
+        (long) (sortShare * table.segmentRows),
+        rowCount
+            * Math.max(
+                computeRowWeight(file), file.sizeBytes() / Math.max(1, file.rowCount()) / 48));
+  }
 
-/** Returns the heap that sorting takes if every row of {@code file} has another bucket key. */
-static long computeSortBytesPerRow(TableCache table, DataFile file) {
-TableSchema schema = table.getSchema();
-boolean hasNumericKey = schema.getColumn(schema.bucketFieldId()).type().isLongBacked();
-return SORT_BYTES_PER_RUN + (hasNumericKey ? 0 : TEXT_KEY_COPY_COUNT * file.widestColumnBytes()); }
+  /** Returns the heap that sorting takes if every row of {@code file} has another bucket key. */
+  static long computeSortBytesPerRow(TableCache table, DataFile file) {
+    TableSchema schema = table.getSchema();
+    boolean hasNumericKey = schema.getColumn(schema.bucketFieldId()).type().isLongBacked();
+    return SORT_BYTES_PER_RUN
+        + (hasNumericKey ? 0 : TEXT_KEY_COPY_COUNT * file.widestColumnBytes());
+  }
 
   /** Returns how many ordinary rows take as much heap to decode as one row of {@code file}. */
   static int computeRowWeight(DataFile file) {

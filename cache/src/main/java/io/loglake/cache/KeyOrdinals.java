@@ -27,7 +27,7 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class KeyOrdinals {
   public static final int NULL_ORDINAL = 0;
   private static final int BATCH_RUN_COUNT = 4096;
-private static final int LONG_KEY_BYTES = 32;
+  private static final int LONG_KEY_BYTES = 32;
 
   /** Without the text itself. */
   private static final int TEXT_KEY_BYTES = 104;
@@ -119,12 +119,15 @@ private static final int LONG_KEY_BYTES = 32;
 
   private Block buildBlock(SegmentReader reader) {
     int[] ordinals = new int[reader.getRuns().getRunCount()];
-for (int start = 0; start < ordinals.length; start += BATCH_RUN_COUNT) {
-RowRanges firstRows = new RowRanges();
-for (int run = start; run < Math.min(ordinals.length, start + BATCH_RUN_COUNT); run++) { firstRows.addRange(run, 0, 1); }
-int[] batch = assignOrdinals(KeyOrder.flattenKeys(reader.getKeys().readValues(firstRows)));
-System.arraycopy(batch, 0, ordinals, start, batch.length); }
-return Block.create(new long[0], MemorySegment.ofArray(ordinals));
+    for (int start = 0; start < ordinals.length; start += BATCH_RUN_COUNT) {
+      RowRanges firstRows = new RowRanges();
+      for (int run = start; run < Math.min(ordinals.length, start + BATCH_RUN_COUNT); run++) {
+        firstRows.addRange(run, 0, 1);
+      }
+      int[] batch = assignOrdinals(KeyOrder.flattenKeys(reader.getKeys().readValues(firstRows)));
+      System.arraycopy(batch, 0, ordinals, start, batch.length);
+    }
+    return Block.create(new long[0], MemorySegment.ofArray(ordinals));
   }
 
   private synchronized int[] assignOrdinals(ColumnVector keys) {

@@ -41,9 +41,11 @@ final class LoadMemory {
     }
   }
 
-  long getMaxBuildBytes() { return (long) large.permitCount * PERMIT_BYTES; }
+  long getMaxBuildBytes() {
+    return (long) large.permitCount * PERMIT_BYTES;
+  }
 
-long getReservedBytes() {
+  long getReservedBytes() {
     return reservedBytes.get();
   }
 }

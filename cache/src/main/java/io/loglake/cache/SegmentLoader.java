@@ -203,11 +203,23 @@ final class SegmentLoader implements AutoCloseable {
   }
 
   /** Returns the heap that all large builds together may use. */
-long getMaxBuildBytes() { return memory.getMaxBuildBytes(); }
+  long getMaxBuildBytes() {
+    return memory.getMaxBuildBytes();
+  }
 
-private static long estimateBuildBytes(Segment segment) {
-boolean isSorted = Stream.of(Segment.Structure.values()).allMatch(segment.blocks::contains);
-return segment.estimatedRowCount * segment.files.stream().mapToLong(file -> file.sizeBytes() / Math.max(1, file.rowCount()) + (isSorted ? BUILD_BYTES_PER_ROW : FileSet.computeSortBytesPerRow(segment.table, file))).max().orElse(0); }
+  private static long estimateBuildBytes(Segment segment) {
+    boolean isSorted = Stream.of(Segment.Structure.values()).allMatch(segment.blocks::contains);
+    return segment.estimatedRowCount
+        * segment.files.stream()
+            .mapToLong(
+                file ->
+                    file.sizeBytes() / Math.max(1, file.rowCount())
+                        + (isSorted
+                            ? BUILD_BYTES_PER_ROW
+                            : FileSet.computeSortBytesPerRow(segment.table, file)))
+            .max()
+            .orElse(0);
+  }
 
   private static boolean isSmall(Segment segment) {
     return segment.files.stream()

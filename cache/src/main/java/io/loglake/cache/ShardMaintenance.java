@@ -219,7 +219,9 @@ final class ShardMaintenance implements ReadContext {
           continue;
         }
         long weight =
-            set.files.stream().mapToLong(file -> FileSet.estimateWeight(table, file, shard.shard)).sum();
+            set.files.stream()
+                .mapToLong(file -> FileSet.estimateWeight(table, file, shard.shard))
+                .sum();
         if (weight > Math.max(MIN_SEGMENT_ROWS, MERGE_RATIO * inputWeight)
             || inputWeight + weight > table.segmentRows) {
           merges.add(inputs);

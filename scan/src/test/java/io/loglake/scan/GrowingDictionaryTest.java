@@ -150,6 +150,22 @@ class GrowingDictionaryTest {
   }
 
   @Test
+  void dividesAFileWhoseSortWouldExceedTheHeapLimit() {
+    table.heapBytes = 20 << 20;
+    table.restartService();
+    appendRows(100_000, row -> "device-" + row, _ -> "a");
+
+    assertThat(
+            table
+                .service
+                .getCache()
+                .getTable(table.getSnapshot())
+                .getView(table.getSnapshot(), SHARD)
+                .openReaders(List.of(), TimeRange.ALL, runAtFirstMiss(() -> {})))
+        .hasSizeGreaterThan(2);
+  }
+
+  @Test
   void startsAFullDictionaryEmptyAfterARestart() {
     PlanNode plan = countRows("kind-7");
     for (int rowCount : new int[] {10, 70_000}) {
