@@ -7,7 +7,7 @@ after the creation left a topic without an owner.
 
 **Cause.** Only live brokers were counted. The owner was recorded after the creation, and by its creator alone.
 
-**Fix.** Fenced brokers count too; before Kafka 4.0, the replicas of other topics show them. A creation is announced in
+**Fix.** Brokers that are down count too; see N21. A creation is announced in
 the catalog first, and the trimmer completes it if the topic has LogLake's options.
 
 **Test.** `TopicReplicationTest`; `SourceTopicsTest.ownsATopicWhoseCreatorFailedBeforeItRecordedThat` and

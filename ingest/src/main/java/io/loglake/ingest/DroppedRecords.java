@@ -14,7 +14,20 @@ record DroppedRecords(long tableId, String topicId, Map<Integer, Long> endOffset
   static VersionedProperty<DroppedRecords> openProperty(Catalog catalog, TableDefinition table) {
     return new VersionedProperty<>(
         catalog,
-        "ingest/dropped/%s/%s".formatted(SourceTopics.getTopicName(table), table.name()),
+        getKeyPrefix(SourceTopics.getTopicName(table)) + table.name(),
         DroppedRecords.class);
+  }
+
+  static boolean hasDroppedTable(Catalog catalog, SourceTopics.Topic topic) {
+    return catalog.getProperties(getKeyPrefix(topic.name())).values().stream()
+        .anyMatch(
+            property ->
+                VersionedProperty.decode(property.value(), DroppedRecords.class)
+                    .topicId()
+                    .equals(topic.topicId()));
+  }
+
+  private static String getKeyPrefix(String topicName) {
+    return "ingest/dropped/" + topicName + "/";
   }
 }

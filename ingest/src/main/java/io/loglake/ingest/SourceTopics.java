@@ -16,13 +16,14 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.CreateTopicsResult;
-import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
@@ -36,11 +37,11 @@ import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
-import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,19 +67,29 @@ public final class SourceTopics implements AutoCloseable {
   private static final int MAX_REPLICA_COUNT = 3;
   private static final int MAX_VISIBILITY_ATTEMPTS = 100;
   private static final Duration VISIBILITY_DELAY = Duration.ofMillis(20);
+  private static final Duration AUTHENTICATION_RETRY_DELAY = Duration.ofSeconds(5);
   private static final int CALL_TIMEOUT_MILLIS = 15_000;
 
   private final Settings settings;
   private final Catalog catalog;
   private final VersionedProperty<KafkaRegistry> registry;
   private final TopicOwnership ownership;
+  private final Function<Map<String, Object>, Admin> adminFactory;
   private @Nullable Admin admin;
   private String adminBootstrapServers = "";
+  private long adminCreationNanos;
+  private volatile boolean hasAuthenticationFailed;
 
   /** An existing topic. A re-created topic has another {@code topicId}. */
   public record Topic(String name, String topicId, int partitionCount) {}
 
   public SourceTopics(Settings settings, Catalog catalog) {
+    this(settings, catalog, Admin::create);
+  }
+
+  SourceTopics(
+      Settings settings, Catalog catalog, Function<Map<String, Object>, Admin> adminFactory) {
+    this.adminFactory = adminFactory;
     this.settings = settings;
     this.catalog = catalog;
     registry = KafkaRegistry.openProperty(catalog);
@@ -136,7 +147,7 @@ public final class SourceTopics implements AutoCloseable {
       completeCreation(existing.get());
       return;
     }
-    int replicaCount = Math.min(MAX_REPLICA_COUNT, countBrokers());
+    int replicaCount = Math.min(MAX_REPLICA_COUNT, countBrokers(name));
     int partitionCount = TableOptions.parse(table).kafkaPartitions();
     Map<String, String> options = new HashMap<>(TOPIC_OPTIONS);
     options.put("min.insync.replicas", Integer.toString(Math.min(2, replicaCount)));
@@ -144,8 +155,15 @@ public final class SourceTopics implements AutoCloseable {
     ownership.beginCreation(name);
     CreateTopicsResult result = getAdmin().createTopics(List.of(topic));
     try {
-      ownership.recordOwnedTopic(name, awaitResult(result.topicId(name)).toString());
-      ownership.endCreation(name);
+      awaitResult(result.all());
+      // The result holds the topic id only with the DescribeConfigs permission.
+      waitForPartitions(name, 1);
+      findTopic(name)
+          .ifPresent(
+              created -> {
+                ownership.recordOwnedTopic(name, created.topicId());
+                ownership.endCreation(name);
+              });
     } catch (LogLakeException exception) {
       if (!(exception.getCause() instanceof TopicExistsException)) {
         if (exception.getErrorCode() == ErrorCode.INVALID_CONFIGURATION) {
@@ -321,26 +339,39 @@ public final class SourceTopics implements AutoCloseable {
   }
 
   /** Counts registered brokers too, so that an outage does not lower a new topic's replication. */
-  private int countBrokers() {
+  private int countBrokers(String topicName) {
     KafkaRegistry bundled = registry.read().value();
     if (bundled != null && settings.get(IngestSettings.BOOTSTRAP_SERVERS).isEmpty()) {
       return Math.max(bundled.controllerCount(), bundled.brokers().size());
     }
+    int knownCount = countBrokersByReplicas();
+    for (int count = MAX_REPLICA_COUNT; count > knownCount; count--) {
+      if (acceptsReplicaCount(topicName, count)) {
+        return count;
+      }
+    }
+    return knownCount;
+  }
+
+  /** A cluster without ZooKeeper accepts a replica for each registered broker, up or down. */
+  private boolean acceptsReplicaCount(String topicName, int replicaCount) {
     try {
-      return awaitResult(
-              getAdmin()
-                  .describeCluster(new DescribeClusterOptions().includeFencedBrokers(true))
-                  .nodes())
-          .size();
+      awaitResult(
+          getAdmin()
+              .createTopics(
+                  List.of(new NewTopic(topicName, 1, (short) replicaCount)),
+                  new CreateTopicsOptions().validateOnly(true))
+              .all());
+      return true;
     } catch (LogLakeException exception) {
-      if (exception.getCause() instanceof UnsupportedVersionException) {
-        return countBrokersByReplicas();
+      if (exception.getErrorCode() == ErrorCode.INVALID_CONFIGURATION) {
+        return false;
       }
       throw exception;
     }
   }
 
-  /** Before version 4.0, Kafka shows a broker that is down only as a replica of its topics. */
+  /** A broker that is down is listed only as a replica of its topics. */
   private int countBrokersByReplicas() {
     Collection<Node> liveBrokers = awaitResult(getAdmin().describeCluster().nodes());
     if (liveBrokers.size() >= MAX_REPLICA_COUNT) {
@@ -355,9 +386,9 @@ public final class SourceTopics implements AutoCloseable {
     return (int) Stream.concat(liveBrokers.stream(), replicas).map(Node::id).distinct().count();
   }
 
-  /** Returns the shared admin client, which {@link #close} or a change of addresses closes. */
+  /** Returns the shared admin client. Do not close or keep it: it may be replaced. */
   public synchronized Admin getAdmin() {
-    if (admin instanceof Admin outdated && haveAddressesChanged(adminBootstrapServers)) {
+    if (admin instanceof Admin outdated && isAdminOutdated()) {
       admin = null;
       Thread.ofVirtual()
           .start(
@@ -369,16 +400,25 @@ public final class SourceTopics implements AutoCloseable {
     }
     if (admin == null) {
       adminBootstrapServers = getBootstrapServers();
+      adminCreationNanos = System.nanoTime();
+      hasAuthenticationFailed = false;
       Map<String, Object> properties = createClientProperties();
       properties.put("default.api.timeout.ms", CALL_TIMEOUT_MILLIS);
       properties.put("request.timeout.ms", CALL_TIMEOUT_MILLIS / 3);
       properties.put("socket.connection.setup.timeout.ms", CALL_TIMEOUT_MILLIS / 5);
-      admin = Admin.create(properties);
+      admin = adminFactory.apply(properties);
     }
     return admin;
   }
 
-  private static <T> T awaitResult(KafkaFuture<T> future) {
+  /** An admin client repeats an authentication failure until its metadata expires, for minutes. */
+  private boolean isAdminOutdated() {
+    return haveAddressesChanged(adminBootstrapServers)
+        || (hasAuthenticationFailed
+            && System.nanoTime() - adminCreationNanos > AUTHENTICATION_RETRY_DELAY.toNanos());
+  }
+
+  private <T> T awaitResult(KafkaFuture<T> future) {
     try {
       return future.get();
     } catch (InterruptedException exception) {
@@ -386,6 +426,9 @@ public final class SourceTopics implements AutoCloseable {
       throw LogLakeException.from(exception);
     } catch (ExecutionException exception) {
       Throwable cause = Objects.requireNonNullElse(exception.getCause(), exception);
+      if (cause instanceof AuthenticationException) {
+        hasAuthenticationFailed = true;
+      }
       throw new LogLakeException(
           cause instanceof RetriableException
               ? ErrorCode.UNAVAILABLE

@@ -1,6 +1,7 @@
 package io.loglake.ingest;
 
 import io.loglake.catalog.Catalog;
+import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.TableOptions;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
@@ -46,12 +47,31 @@ public final class TopicLifecycle {
               .formatted(topic.name()));
     }
     topics.completeCreation(topic);
+    if (!options.startsAtEarliest() && hasRecordsOfUnknownTable(topic)) {
+      throw new LogLakeException(
+          ErrorCode.INVALID_PARAMETER_VALUE,
+          "Topic %s holds records that may belong to a dropped table. To read them, add the table option kafka_start = 'earliest'; otherwise choose another kafka_topic or delete the topic"
+              .formatted(topic.name()));
+    }
     checkDeletedOffsets(table, topic, noticeConsumer);
     if (table.options().containsKey(TableOptions.KAFKA_PARTITIONS)
         && options.kafkaPartitions() != topic.partitionCount()) {
       noticeConsumer.accept(
           "kafka_partitions = '%d' is ignored: topic %s exists with %d partitions"
               .formatted(options.kafkaPartitions(), topic.name(), topic.partitionCount()));
+    }
+  }
+
+  /** Detects a DROP TABLE that stored no {@link DroppedRecords}, as in earlier versions. */
+  private boolean hasRecordsOfUnknownTable(SourceTopics.Topic topic) {
+    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
+      return topics.isOwnedTopic(topic)
+          && !DroppedRecords.hasDroppedTable(catalog, topic)
+          && snapshot.getTables().stream()
+              .noneMatch(
+                  table -> SourceTopics.getTopicName(table.getDefinition()).equals(topic.name()))
+          && topics.listOffsets(topic, OffsetSpec.latest(), OFFSET_TIMEOUT).values().stream()
+              .anyMatch(offset -> offset > 0);
     }
   }
 

@@ -21,8 +21,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.CreateTopicsResult;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -119,6 +122,74 @@ class SourceTopicsTest {
               clone.topics.listOffsets(
                   waitForTopic("cloned"), OffsetSpec.earliest(), Duration.ofSeconds(30)))
           .containsEntry(0, 0L);
+    }
+  }
+
+  @Test
+  void refusesTheRecordsOfATableThatWasDroppedWithoutItsOffsets() {
+    cluster.createTable("forgotten", 1);
+    cluster.produceIds("forgotten", 1, 0, 10);
+    TableDefinition table = cluster.getTable("forgotten").getDefinition();
+    cluster.catalog.dropTable("forgotten");
+
+    assertThatThrownBy(
+            () -> new TopicLifecycle(cluster.catalog, cluster.topics).prepareCreate(table, _ -> {}))
+        .hasMessageContainingAll("dropped table", "kafka_start");
+  }
+
+  @Test
+  void signsInAgainOnceKafkaAcceptsThePassword(@TempDir Path directory) {
+    try (TestCluster outside = new TestCluster(directory, Map.of("kafka.password", "old-secret"));
+        TestCluster client =
+            new TestCluster(
+                Map.of(
+                    "kafka.bootstrap_servers",
+                    outside.topics.getBootstrapServers(),
+                    "kafka.password",
+                    "old-secret",
+                    "kafka.sasl_mechanism",
+                    "PLAIN"))) {
+      client.createTable("secured", 1);
+      outside.restartKafkaWithSetting("kafka.password", "new-secret");
+      waitUntil(
+          "a refusal",
+          () ->
+              String.valueOf(client.admin.listPartitions().getFirst().error())
+                  .contains("Authentication failed"));
+
+      outside.restartKafkaWithSetting("kafka.password", "old-secret");
+
+      waitUntil(
+          "an end offset", () -> client.admin.listPartitions().getFirst().endOffset() != null);
+    }
+  }
+
+  @Test
+  void createsAndOwnsATopicWithoutThePermissionToDescribeOptions() {
+    WriterTest.Interceptor hideMetadata =
+        (call, _) ->
+            new CreateTopicsResult(
+                Map.of(
+                    "restricted",
+                    ((CreateTopicsResult) call.call())
+                        .all()
+                        .thenApply(
+                            _ ->
+                                new CreateTopicsResult.TopicMetadataAndConfig(
+                                    new TopicAuthorizationException("No DescribeConfigs"))))) {};
+    try (SourceTopics topics =
+        new SourceTopics(
+            Settings.DEFAULTS,
+            cluster.catalog,
+            properties ->
+                WriterTest.intercept(
+                    Admin.class, Admin.create(properties), "createTopics", hideMetadata))) {
+      topics.createTopicIfMissing(createTableWithoutTopic(cluster.catalog, "restricted"));
+
+      assertThat(
+              topics.isOwnedTopic(
+                  topics.getOrCreateTopic(cluster.getTable("restricted").getDefinition())))
+          .isTrue();
     }
   }
 

@@ -103,9 +103,7 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public void restartKafkaOnAnotherPort() {
-    stopKafka();
-    settings.put("kafka.port", findFreePort());
-    startKafka();
+    restartKafkaWithSetting("kafka.port", findFreePort());
   }
 
   /** Creates a topic as a user would, and waits until the broker knows it. */
@@ -117,6 +115,12 @@ public final class TestCluster implements AutoCloseable {
             .all());
     waitUntil("topic " + name, () -> topics.findTopic(name).isPresent());
     return topics.findTopic(name).orElseThrow();
+  }
+
+  public void restartKafkaWithSetting(String key, String value) {
+    stopKafka();
+    settings.put(key, value);
+    startKafka();
   }
 
   public void stopKafka() {

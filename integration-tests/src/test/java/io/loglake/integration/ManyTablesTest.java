@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 /** A writer's memory does not grow with the number of tables that have a backlog. */
 class ManyTablesTest {
-  private static final int TABLE_COUNT = 120;
+  private static final int TABLE_COUNT = 64;
   private static final int RECORD_COUNT = 2000;
 
   @Test

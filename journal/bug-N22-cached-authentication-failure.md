@@ -1,0 +1,13 @@
+# N22: ingest stays stopped after Kafka accepts the password again
+
+**Found by.** An independent model tester, clients and connectors.
+
+**How it showed.** After 30 s of refusals, nothing was saved for another 266 s.
+
+**Cause.** The shared admin client repeats a fatal error until its metadata expires.
+
+**Fix.** It is replaced after an authentication failure, at most every 5 s.
+
+**Test.** `SourceTopicsTest.signsInAgainOnceKafkaAcceptsThePassword`.
+
+**Cost.** A wrong password is tried every 5 s.
