@@ -153,7 +153,10 @@ public final class BlobService implements AutoCloseable {
     return service;
   }
 
-  /** Returns why this node may still lack replicas after its start, or empty if it is ready. */
+  /**
+   * Returns why this node may still lack replicas after its start, or empty if it is ready. Node
+   * ids and paths follow a colon.
+   */
   public Optional<String> findWaitReason() {
     return catchUp.findWaitReason();
   }

@@ -151,7 +151,12 @@ public final class Node implements AutoCloseable {
     HttpAuthenticator httpAuthenticator = new HttpAuthenticator(authenticator);
     HttpListener http = addService(new HttpListener(settings, ServerSettings.HTTP_PORT));
     MonitoringEndpoints.register(
-        http, httpAuthenticator, this::isReady, this::needsCatalogRestore, meterRegistry);
+        http,
+        httpAuthenticator,
+        this::isReady,
+        this::needsCatalogRestore,
+        this::findWaitReason,
+        meterRegistry);
     NettyRpcServer rpcServer =
         addService(
             new NettyRpcServer(
@@ -311,8 +316,11 @@ public final class Node implements AutoCloseable {
         Map.copyOf(attributes));
   }
 
-  private boolean isCatchingUp() {
-    return blobService instanceof BlobService blob && blob.findWaitReason().isPresent();
+  /** The text is public, so it names no node or path. */
+  private Optional<String> findWaitReason() {
+    return Optional.ofNullable(blobService)
+        .flatMap(BlobService::findWaitReason)
+        .map(reason -> reason.split(": ", 2)[0]);
   }
 
   private boolean needsCatalogRestore() {
@@ -325,7 +333,7 @@ public final class Node implements AutoCloseable {
     CatalogService member = catalogMember;
     // The other members can serve the client, but a rolling restart stops one of them next.
     return isServing
-        && !isCatchingUp()
+        && findWaitReason().isEmpty()
         && client != null
         && client.isReady()
         && (member == null || member.hasRecovered());

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpHandler;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** {@code /health}, {@code /ready} and {@code /metrics}, which every node serves. */
 public final class MonitoringEndpoints {
@@ -30,6 +32,7 @@ public final class MonitoringEndpoints {
       HttpAuthenticator authenticator,
       BooleanSupplier isReady,
       BooleanSupplier needsRestore,
+      Supplier<Optional<String>> waitReason,
       PrometheusMeterRegistry registry) {
     listener.addHandler("/health", exchange -> HttpResponses.sendText(exchange, 200, "ok"));
     listener.addHandler(
@@ -45,7 +48,12 @@ public final class MonitoringEndpoints {
           if (needsRestore.getAsBoolean()) {
             exchange.getResponseHeaders().set(NEEDS_RESTORE_HEADER, "true");
           }
-          HttpResponses.sendText(exchange, ready ? 200 : 503, ready ? "ready" : "not ready");
+          HttpResponses.sendText(
+              exchange,
+              ready ? 200 : 503,
+              ready
+                  ? "ready"
+                  : "not ready" + waitReason.get().map(reason -> ": " + reason).orElse(""));
         });
     HttpHandler metrics =
         exchange ->

@@ -33,6 +33,7 @@ class MonitoringEndpointsTest {
           new HttpAuthenticator(new Authenticator("password", _ -> Optional.empty())),
           isReady::get,
           () -> false,
+          Optional::empty,
           new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
 
       assertThat(fetchStatus(listener, "/metrics", "")).isEqualTo(expectedAnonymousStatus);
