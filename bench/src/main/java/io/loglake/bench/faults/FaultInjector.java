@@ -3,6 +3,8 @@ package io.loglake.bench.faults;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.Role;
 import io.loglake.server.local.LocalCluster;
 import java.io.IOException;
@@ -32,6 +34,10 @@ final class FaultInjector {
 
   /** A fault whose random choices are made. */
   record Plan(FaultKind kind, List<String> nodeIds, Duration duration, boolean isReversed) {
+    Plan withDuration(Duration newDuration) {
+      return new Plan(kind, nodeIds, newDuration, isReversed);
+    }
+
     @Override
     public String toString() {
       return "%s %s for %d s%s"
@@ -167,6 +173,12 @@ final class FaultInjector {
           clearDirectory(cluster.getWitnessDirectory(target));
         }
       }
+    }
+    List<String> exitedIds = cluster.findExitedNodeIds();
+    if (plan.kind().keepsTargetsRunning() && !Collections.disjoint(exitedIds, targets)) {
+      throw new LogLakeException(
+          ErrorCode.INTERNAL_ERROR,
+          "Nodes %s exited by themselves during %s".formatted(exitedIds, plan));
     }
     // Kafka stops itself when its disk is full; a service manager would restart it.
     if (plan.kind() != FaultKind.PAUSE && plan.kind() != FaultKind.JUMP_CLOCK) {

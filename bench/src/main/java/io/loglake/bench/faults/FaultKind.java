@@ -45,6 +45,17 @@ enum FaultKind {
   /** A second catalog on the same object store tries to restore the running cluster's backup. */
   SECOND_OWNER;
 
+  /** Returns whether a majority of every role stays up, so that statements must keep succeeding. */
+  boolean keepsMajority() {
+    return !Set.of(KILL_MAJORITY, OVERLAP, RESTART_ALL, ROLL_BACK_CATALOG).contains(this);
+  }
+
+  /** Returns whether a target's process must outlive the fault. */
+  boolean keepsTargetsRunning() {
+    return Set.of(PAUSE, ISOLATE, CUT_LINK, ONE_WAY_CUT, CUT_MINORITY, JUMP_CLOCK, SECOND_OWNER)
+        .contains(this);
+  }
+
   boolean needsNamespaces() {
     return Set.of(ISOLATE, CUT_LINK, ONE_WAY_CUT, CUT_MINORITY, FILL_DISK, OVERLAP).contains(this);
   }

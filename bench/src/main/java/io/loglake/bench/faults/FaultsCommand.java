@@ -63,6 +63,12 @@ public final class FaultsCommand implements Callable<Integer> {
       description = "Inject these instead, such as kill:blob,restart_all.")
   private List<String> faultNames = List.of();
 
+  @Option(
+      names = "--fault-duration",
+      description =
+          "How long each fault lasts; over 5m tests freshness during it. Default: 4s to 65s.")
+  private @Nullable Duration faultDuration;
+
   @Option(names = "--rate", description = "Records a second. Default: 2000.")
   private int recordsPerSecond = 2000;
 
@@ -196,6 +202,10 @@ public final class FaultsCommand implements Callable<Integer> {
                 .formatted(name, List.of(FaultKind.values()), List.of(Role.values())),
             exception);
       }
+    }
+    Duration fixedDuration = faultDuration;
+    if (fixedDuration != null) {
+      plans.replaceAll(plan -> plan.withDuration(fixedDuration));
     }
     return plans;
   }

@@ -36,8 +36,10 @@ final class HistoryChecker {
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(20);
 
   private static final Set<String> FAULT_STATES =
-      Set.of("58030", "57P01", "57P03", "57014", "53100", "72000");
-  private static final String OVERLOAD_STATE = "53000";
+      Set.of("58030", "57P01", "57P03", "57014", "53000", "53100", "72000");
+
+  /** How long all query nodes together may answer nothing during the fault of a minority. */
+  private static final Duration MAX_OUTAGE = Duration.ofSeconds(60);
 
   private final History history;
   private final boolean knowsAllFaults;
@@ -99,6 +101,9 @@ final class HistoryChecker {
                     && read.query().kind() != Query.Kind.OFFSETS)
         .forEach(checker::checkAnswer);
     Map<String, Long> errorCounts = checker.checkErrors();
+    history.faults().stream()
+        .filter(fault -> fault.kind().keepsMajority())
+        .forEach(fault -> checker.checkOutage(fault, successes));
     double[] freshness = checker.measureFreshness(coverages);
     if (coverages.isEmpty() || freshness.length == 0) {
       checker.addViolation(Kind.NO_RECOVERY, "No acknowledged record was ever read");
@@ -262,12 +267,28 @@ final class HistoryChecker {
                               && read.startMicros()
                                   <= fault.endMicros()
                                       + TimeUnit.MICROSECONDS.convert(RECOVERY_TIMEOUT));
-      if (!sqlState.equals(OVERLOAD_STATE)
-          && !(isDuringFault && (sqlState.startsWith("08") || FAULT_STATES.contains(sqlState)))) {
+      if (!(isDuringFault && (sqlState.startsWith("08") || FAULT_STATES.contains(sqlState)))) {
         addViolation(Kind.UNEXPECTED_ERROR, read.toString());
       }
     }
     return errorCounts;
+  }
+
+  private void checkOutage(History.Fault fault, List<Read> successes) {
+    long[] times =
+        LongStream.concat(
+                LongStream.of(fault.startMicros(), fault.endMicros()),
+                successes.stream()
+                    .mapToLong(Read::endMicros)
+                    .filter(micros -> micros > fault.startMicros() && micros < fault.endMicros()))
+            .sorted()
+            .toArray();
+    for (int index = 1; index < times.length; index++) {
+      long seconds = TimeUnit.MICROSECONDS.toSeconds(times[index] - times[index - 1]);
+      if (seconds > MAX_OUTAGE.toSeconds()) {
+        addViolation(Kind.QUERY_OUTAGE, "seconds=%d, %s".formatted(seconds, fault));
+      }
+    }
   }
 
   /** Returns the sorted freshness, in seconds, of the acknowledged rows that a query covered. */

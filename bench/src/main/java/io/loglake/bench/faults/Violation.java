@@ -12,6 +12,7 @@ record Violation(Kind kind, String detail) {
     WRONG_ANSWER,
     LATE_RECORD,
     UNEXPECTED_ERROR,
+    QUERY_OUTAGE,
     NO_RECOVERY
   }
 }

@@ -162,7 +162,13 @@ class HistoryCheckerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"58030,50,true", "58030,200,false", "XX000,50,false", "53000,200,true"})
+  @CsvSource({
+    "58030,50,true",
+    "58030,200,false",
+    "XX000,50,false",
+    "53000,50,true",
+    "53000,200,false"
+  })
   void acceptsOnlyDocumentedErrors(String sqlState, long startSeconds, boolean isAccepted) {
     faults.add(new History.Fault(FaultKind.KILL, "", 40 * SECOND, 60 * SECOND));
     reads.add(
@@ -178,6 +184,16 @@ class HistoryCheckerTest {
     assertThat(checkHistory().violations())
         .extracting(Violation::kind)
         .isEqualTo(isAccepted ? List.of() : List.of(Kind.UNEXPECTED_ERROR));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"KILL,70,true", "KILL,50,false", "KILL_MAJORITY,70,false"})
+  void findsOutageDuringFaultOfAMinority(FaultKind kind, long durationSeconds, boolean isOutage) {
+    faults.add(new History.Fault(kind, "", 40 * SECOND, (40 + durationSeconds) * SECOND));
+
+    assertThat(checkHistory().violations())
+        .extracting(Violation::kind)
+        .isEqualTo(isOutage ? List.of(Kind.QUERY_OUTAGE) : List.of());
   }
 
   private void assertFinds(Kind expectedKind) {
