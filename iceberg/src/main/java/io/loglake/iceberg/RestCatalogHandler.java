@@ -40,14 +40,14 @@ public final class RestCatalogHandler implements HttpHandler {
           "HEAD " + NAMESPACE_ENDPOINT + "/tables/{table}");
   private final Catalog catalog;
   private final S3Credentials credentials;
-  private final Function<HttpExchange, String> authenticator;
+  private final Function<HttpExchange, S3Credentials.KeyOwner> authenticator;
   private final Clock clock;
 
-  /** {@code authenticator} returns the name of a request's user, or throws. */
+  /** {@code authenticator} returns a request's user, or throws. */
   public RestCatalogHandler(
       Catalog catalog,
       S3Credentials credentials,
-      Function<HttpExchange, String> authenticator,
+      Function<HttpExchange, S3Credentials.KeyOwner> authenticator,
       Clock clock) {
     this.catalog = catalog;
     this.credentials = credentials;
@@ -92,7 +92,7 @@ public final class RestCatalogHandler implements HttpHandler {
             .getBytes(StandardCharsets.UTF_8));
   }
 
-  private byte[] routeRequest(HttpExchange exchange, String userName) {
+  private byte[] routeRequest(HttpExchange exchange, S3Credentials.KeyOwner user) {
     if (!Responses.isRead(exchange)) {
       throw new HttpFailure(403, "ForbiddenException", "The Iceberg catalog is read-only");
     }
@@ -130,7 +130,7 @@ public final class RestCatalogHandler implements HttpHandler {
                       : List.of(List.of(NAMESPACE))));
       case 3 -> Json.encode(Map.of("namespace", List.of(NAMESPACE), "properties", Map.of()));
       case 4 -> listTables();
-      default -> loadTable(exchange, path.get(4), userName);
+      default -> loadTable(exchange, path.get(4), user);
     };
   }
 
@@ -147,7 +147,7 @@ public final class RestCatalogHandler implements HttpHandler {
     }
   }
 
-  private byte[] loadTable(HttpExchange exchange, String tableName, String userName) {
+  private byte[] loadTable(HttpExchange exchange, String tableName, S3Credentials.KeyOwner user) {
     try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
       TableSnapshot table =
           snapshot
@@ -158,7 +158,7 @@ public final class RestCatalogHandler implements HttpHandler {
                           404,
                           "NoSuchTableException",
                           "Table \"%s\" does not exist".formatted(tableName)));
-      S3Credentials.AccessKey key = credentials.issueKey(table.getDefinition().tableId(), userName);
+      S3Credentials.AccessKey key = credentials.issueKey(table.getDefinition().tableId(), user);
       String endpoint =
           (exchange instanceof HttpsExchange ? "https://" : "http://")
               + exchange.getRequestHeaders().getFirst("Host");

@@ -41,6 +41,15 @@ public final class S3Credentials {
   private final Function<String, Optional<String>> passwordFingerprints;
   private final Clock clock;
 
+  /** A user, with the fingerprint of the password that authenticated its request. */
+  public record KeyOwner(String userName, String passwordFingerprint) {
+    /** Omits the fingerprint. */
+    @Override
+    public String toString() {
+      return "KeyOwner[" + userName + "]";
+    }
+  }
+
   /** A key pair. */
   record AccessKey(String id, String secret) {}
 
@@ -55,14 +64,14 @@ public final class S3Credentials {
     this.clock = clock;
   }
 
-  AccessKey issueKey(long tableId, String userName) {
+  AccessKey issueKey(long tableId, KeyOwner owner) {
     String keyId =
         tableId
             + "-"
             + clock.instant().plus(LIFETIME).getEpochSecond()
             + "-"
-            + NAME_ENCODING.encode(userName.getBytes(UTF_8));
-    return new AccessKey(keyId, deriveSecret(keyId, userName));
+            + NAME_ENCODING.encode(owner.userName().getBytes(UTF_8));
+    return new AccessKey(keyId, deriveSecret(keyId, owner.passwordFingerprint()));
   }
 
   /**
@@ -97,12 +106,13 @@ public final class S3Credentials {
                 .collect(Collectors.joining()),
             authorization.group("headers"),
             getHeader(exchange, "x-amz-content-sha256"));
+    // An unknown user gets the same error as a wrong secret.
+    String fingerprint =
+        passwordFingerprints
+            .apply(new String(NAME_ENCODING.decode(authorization.group("user")), UTF_8))
+            .orElseThrow(S3Credentials::createSignatureFailure);
     byte[] signature =
-        ("AWS4"
-                + deriveSecret(
-                    authorization.group("keyId"),
-                    new String(NAME_ENCODING.decode(authorization.group("user")), UTF_8)))
-            .getBytes(UTF_8);
+        ("AWS4" + deriveSecret(authorization.group("keyId"), fingerprint)).getBytes(UTF_8);
     for (String part : authorization.group("scope").split("/", -1)) {
       signature = computeHmac(signature, part);
     }
@@ -132,10 +142,7 @@ public final class S3Credentials {
     return Long.parseLong(authorization.group("tableId"));
   }
 
-  private String deriveSecret(String keyId, String userName) {
-    // An unknown user gets the same error as a wrong secret.
-    String fingerprint =
-        passwordFingerprints.apply(userName).orElseThrow(S3Credentials::createSignatureFailure);
+  private String deriveSecret(String keyId, String fingerprint) {
     return HexFormat.of()
         .formatHex(
             computeHmac(

@@ -39,6 +39,9 @@ import org.junit.jupiter.api.Test;
 
 /** Calls both endpoints with the Java clients of Iceberg and of AWS. */
 class EndpointTest {
+  private static final S3Credentials.KeyOwner READER =
+      new S3Credentials.KeyOwner("reader", "password");
+
   private final LocalCatalog catalog = new LocalCatalog();
   private final MemoryObjectStore store = new MemoryObjectStore();
   private final byte[] content = new byte[(2 << 20) + 17];
@@ -81,7 +84,7 @@ class EndpointTest {
         .createContext(
             RestCatalogHandler.PATH_PREFIX,
             new RestCatalogHandler(
-                catalog, createCredentials(clockOffset), _ -> "reader", Clock.systemUTC()))
+                catalog, createCredentials(clockOffset), _ -> READER, Clock.systemUTC()))
         .getFilters()
         .add(closer);
     server
@@ -100,7 +103,7 @@ class EndpointTest {
   }
 
   private S3ObjectStore createClient(String url, Duration issueOffset) {
-    S3Credentials.AccessKey key = createCredentials(issueOffset).issueKey(tableId, "reader");
+    S3Credentials.AccessKey key = createCredentials(issueOffset).issueKey(tableId, READER);
     return new S3ObjectStore(
         new Settings(
             Map.of(

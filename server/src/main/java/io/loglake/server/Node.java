@@ -29,6 +29,7 @@ import io.loglake.rpc.RpcClient;
 import io.loglake.rpc.RpcOptions;
 import io.loglake.rpc.RpcServer;
 import io.loglake.server.auth.Authenticator;
+import io.loglake.server.auth.Credential;
 import io.loglake.server.config.ResourcePlan;
 import io.loglake.server.config.ServerSettings;
 import io.loglake.server.http.ConsoleAssets;
@@ -41,6 +42,7 @@ import io.loglake.server.local.PrivateFiles;
 import io.loglake.server.postgres.PostgresServer;
 import io.loglake.sql.SqlService;
 import io.loglake.sql.UserAccount;
+import io.loglake.sql.UserIdentity;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
@@ -147,7 +149,7 @@ public final class Node implements AutoCloseable {
             Clock.systemUTC(),
             meterRegistry);
     Authenticator authenticator =
-        new Authenticator(settings.get(ServerSettings.ADMIN_PASSWORD), this::findStoredVerifier);
+        new Authenticator(settings.get(ServerSettings.ADMIN_PASSWORD), this::findStoredCredential);
     HttpAuthenticator httpAuthenticator = new HttpAuthenticator(authenticator);
     HttpListener http = addService(new HttpListener(settings, ServerSettings.HTTP_PORT));
     MonitoringEndpoints.register(
@@ -280,14 +282,18 @@ public final class Node implements AutoCloseable {
     S3Credentials s3Credentials =
         new S3Credentials(
             settings.get(NodeSettings.CLUSTER_SECRET),
-            this::findPasswordFingerprint,
+            name -> Optional.of(computeFingerprint(authenticator.getCredential(name))),
             context.clock());
     http.addHandler(
         RestCatalogHandler.PATH_PREFIX,
         new RestCatalogHandler(
             connection.getCatalog(),
             s3Credentials,
-            httpAuthenticator::authenticateUser,
+            exchange -> {
+              Credential credential = httpAuthenticator.authenticateUser(exchange);
+              return new S3Credentials.KeyOwner(
+                  credential.user().name(), computeFingerprint(credential));
+            },
             context.clock()));
     http.addHandler(
         S3ReadHandler.PATH_PREFIX,
@@ -339,17 +345,24 @@ public final class Node implements AutoCloseable {
         && (member == null || member.hasRecovered());
   }
 
-  private Optional<String> findPasswordFingerprint(String userName) {
-    return userName.equals(Authenticator.ADMIN_USER)
-        ? Optional.of(settings.get(ServerSettings.ADMIN_PASSWORD))
-        : findStoredVerifier(userName).map(ScramVerifier::format);
+  private String computeFingerprint(Credential credential) {
+    long userId = credential.user().userId();
+    return credential.user().equals(UserIdentity.ADMIN)
+        ? settings.get(ServerSettings.ADMIN_PASSWORD)
+        : credential.verifier().format() + (userId == 0 ? "" : userId);
   }
 
-  private Optional<ScramVerifier> findStoredVerifier(String userName) {
-    return Optional.ofNullable(catalog)
-        .filter(CatalogClient::isReady)
-        .flatMap(client -> UserAccount.findUser(client, userName))
-        .flatMap(user -> ScramVerifier.parse(user.scramVerifier()));
+  private Optional<Credential> findStoredCredential(String userName) {
+    CatalogClient client = catalog;
+    if (client == null) {
+      throw new LogLakeException(
+          ErrorCode.UNAVAILABLE, "The node has not connected to the catalog yet");
+    }
+    return UserAccount.findLatestUser(client, userName)
+        .flatMap(
+            account ->
+                ScramVerifier.parse(account.scramVerifier())
+                    .map(verifier -> new Credential(account.getIdentity(), verifier)));
   }
 
   private NodeContext createContext(Role role) {

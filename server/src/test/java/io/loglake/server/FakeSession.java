@@ -141,6 +141,9 @@ public final class FakeSession implements SqlSession {
   }
 
   @Override
+  public void beginRequest() {}
+
+  @Override
   public void finishRequest() {}
 
   @Override

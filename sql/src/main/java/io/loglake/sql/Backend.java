@@ -3,13 +3,13 @@ package io.loglake.sql;
 /** A session as {@code pg_cancel_backend} and {@code pg_terminate_backend} see it. Thread-safe. */
 final class Backend {
   private final int processId;
-  private final String userName;
+  private final UserIdentity user;
   private final Runnable cancelHandler;
   private volatile Runnable terminationHandler;
 
-  Backend(int processId, String userName, Runnable cancelHandler) {
+  Backend(int processId, UserIdentity user, Runnable cancelHandler) {
     this.processId = processId;
-    this.userName = userName;
+    this.user = user;
     this.cancelHandler = cancelHandler;
     terminationHandler = cancelHandler;
   }
@@ -18,8 +18,8 @@ final class Backend {
     return processId;
   }
 
-  String getUserName() {
-    return userName;
+  UserIdentity getUser() {
+    return user;
   }
 
   void setTerminationHandler(Runnable handler) {

@@ -39,12 +39,14 @@ final class ClientSession implements SqlSession {
       WHERE schema_name = '%s' AND table_name = '%s' AND NOT is_hidden ORDER BY ordinal_position""";
 
   private final SqlService service;
-  private final String userName;
+  private final UserIdentity user;
   private final SessionParameters parameters;
   private final Backend backend;
   private final Transaction transaction;
   private final List<RunningQuery> openQueries = new ArrayList<>();
   private volatile @Nullable RunningQuery activeQuery;
+  private boolean isCancelPending;
+  private long commandDeadlineNanos;
   private @Nullable Description pendingDescription;
 
   /** What {@link #prepareStatement} bound, kept for an execution in the same request. */
@@ -53,12 +55,12 @@ final class ClientSession implements SqlSession {
       StatementEnvironment environment,
       @Nullable BoundQuery executableQuery) {}
 
-  ClientSession(SqlService service, String userName, SessionParameters parameters) {
+  ClientSession(SqlService service, UserIdentity user, SessionParameters parameters) {
     this.service = service;
-    this.userName = userName;
+    this.user = user;
     this.parameters = parameters;
-    backend = service.getQueries().addBackend(userName, this::cancelStatement);
-    transaction = new Transaction(service, userName, parameters);
+    backend = service.getQueries().addBackend(user, this::cancelStatement);
+    transaction = new Transaction(service, user, parameters, this::checkCommandCanceled);
   }
 
   /** The limits on nesting make a stack overflow unlikely, but a thread may have a small stack. */
@@ -90,6 +92,7 @@ final class ClientSession implements SqlSession {
 
   @Override
   public void commitBatch() {
+    startCommitTimeout();
     transaction.commitBatch();
   }
 
@@ -101,6 +104,7 @@ final class ClientSession implements SqlSession {
   @Override
   public Statement prepareStatement(String sql, List<@Nullable DataType> parameterTypes) {
     finishRequest();
+    activateQuery(null);
     return runPositioned(
         sql,
         () -> {
@@ -123,9 +127,7 @@ final class ClientSession implements SqlSession {
                     List.of(
                         new ResultColumn(
                             SessionParameters.getDisplayName(show.name()), DataType.VARCHAR)),
-                    () ->
-                        new Result(
-                            "SHOW", createTextRows(List.of(parameters.getValue(show.name())))));
+                    () -> showParameter(show.name()));
             default ->
                 new UtilityStatement(
                     declaredTypes,
@@ -133,6 +135,11 @@ final class ClientSession implements SqlSession {
                     () -> new Result(executeCommand(command), BatchStream.of(List.of())));
           };
         });
+  }
+
+  @Override
+  public synchronized void beginRequest() {
+    isCancelPending = false;
   }
 
   @Override
@@ -155,7 +162,11 @@ final class ClientSession implements SqlSession {
 
   @Override
   public void cancelStatement() {
-    RunningQuery query = activeQuery;
+    RunningQuery query;
+    synchronized (this) {
+      query = activeQuery;
+      isCancelPending = query == null || query.isClosed();
+    }
     if (query != null) {
       query.cancelQuery();
     }
@@ -201,10 +212,56 @@ final class ClientSession implements SqlSession {
         parameterTypes);
   }
 
+  private Result showParameter(String name) {
+    beginCommand();
+    return new Result("SHOW", createTextRows(List.of(parameters.getValue(name))));
+  }
+
+  /** Authorizes a statement that needs no plan, and starts its timeout. */
+  private UserAccount beginCommand() {
+    long startNanos = System.nanoTime();
+    activateQuery(null);
+    UserAccount account = service.getUsers().getLatestAccount(user);
+    commandDeadlineNanos =
+        startNanos + account.limitTimeout(parameters.getStatementTimeout()).toNanos();
+    transaction.prepareChange();
+    return account;
+  }
+
+  private void startCommitTimeout() {
+    commandDeadlineNanos = System.nanoTime() + parameters.getStatementTimeout().toNanos();
+  }
+
+  private void checkCommandCanceled() {
+    checkPendingCancel();
+    if (System.nanoTime() - commandDeadlineNanos > 0) {
+      throw PlanRunner.createTimeoutError();
+    }
+  }
+
+  /** Directs cancel requests to {@code query}; null defers them to the next check. */
+  private synchronized void activateQuery(@Nullable RunningQuery query) {
+    activeQuery = query;
+    checkPendingCancel();
+  }
+
+  private synchronized void checkPendingCancel() {
+    if (isCancelPending) {
+      isCancelPending = false;
+      throw PlanRunner.createCancelError();
+    }
+  }
+
   /** Executes a statement that returns no rows, and returns its tag. */
   private String executeCommand(Command command) {
     finishRequest();
-    transaction.prepareChange();
+    if (command instanceof Command.EndTransaction end) {
+      // Needs no quorum unless it commits changes, which the commit authorizes.
+      activeQuery = null;
+      startCommitTimeout();
+      return transaction.endTransaction(end.tag().equals("ROLLBACK"));
+    }
+    UserAccount account = beginCommand();
     return switch (command) {
       case Command.AlterColumnType alter
           when !alter.convertsInUtc() && !getTimeZone().equals(ZoneOffset.UTC) ->
@@ -214,7 +271,7 @@ final class ClientSession implements SqlSession {
               0,
               "Add: USING %s AT TIME ZONE 'UTC'."
                   .formatted(StatementParser.quoteIdentifier(alter.columnName())));
-      case Command.Definition definition -> transaction.executeDefinition(definition);
+      case Command.Definition definition -> transaction.executeDefinition(definition, account);
       case Command.SetParameter set -> {
         setParameter(set);
         yield set.tag();
@@ -231,7 +288,7 @@ final class ClientSession implements SqlSession {
                         set.setsDefaults() ? "default_" + name : name, value, false));
         yield "SET";
       }
-      case Command.EndTransaction end -> transaction.endTransaction(end.tag().equals("ROLLBACK"));
+
       case Command.Savepoint savepoint -> {
         transaction.createSavepoint(savepoint.name());
         yield "SAVEPOINT";
@@ -273,8 +330,7 @@ final class ClientSession implements SqlSession {
   }
 
   private StatementEnvironment createEnvironment() {
-    return new StatementEnvironment(
-        service, getProcessId(), parameters, service.getUsers().getAccount(userName), transaction);
+    return new StatementEnvironment(service, getProcessId(), parameters, user, transaction);
   }
 
   private static BatchStream createTextRows(List<String> lines) {
@@ -355,6 +411,7 @@ final class ClientSession implements SqlSession {
                 : new Binder(environment, new ArrayList<>(parameterTypes), null)
                     .bindStatement(query.tree());
         columns = listColumns(bound);
+        checkPendingCancel();
         pendingDescription =
             new Description(this, environment, binder.isExecutable() && !isExplain ? bound : null);
       } finally {
@@ -376,6 +433,7 @@ final class ClientSession implements SqlSession {
 
     @Override
     public Result execute(List<@Nullable Object> parameterValues) {
+      activateQuery(null);
       Description description =
           pendingDescription != null && pendingDescription.statement() == this
               ? pendingDescription

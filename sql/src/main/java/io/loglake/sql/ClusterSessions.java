@@ -37,7 +37,7 @@ final class ClusterSessions {
   private volatile @Nullable RpcClient rpc;
 
   private record Signal(
-      int processId, boolean terminates, String senderName, boolean isFromAdmin) {}
+      int processId, boolean terminates, String senderName, long senderId, boolean isFromAdmin) {}
 
   private enum Outcome {
     NOT_FOUND,
@@ -93,7 +93,8 @@ final class ClusterSessions {
 
   /** Returns whether the session exists; throws if a node that may have it does not answer. */
   boolean signalBackend(int processId, boolean terminates, UserAccount sender) {
-    Signal signal = new Signal(processId, terminates, sender.name(), sender.isAdmin());
+    Signal signal =
+        new Signal(processId, terminates, sender.name(), sender.userId(), sender.isAdmin());
     Outcome outcome = deliverSignal(signal);
     if (outcome == Outcome.NOT_FOUND) {
       CompletableFuture<Outcome> ownerOutcome = new CompletableFuture<>();
@@ -123,7 +124,8 @@ final class ClusterSessions {
     if (backend == null) {
       return Outcome.NOT_FOUND;
     }
-    if (!signal.isFromAdmin && !backend.getUserName().equals(signal.senderName)) {
+    if (!signal.isFromAdmin
+        && !backend.getUser().equals(new UserIdentity(signal.senderName, signal.senderId))) {
       return Outcome.DENIED;
     }
     backend.deliverSignal(signal.terminates);

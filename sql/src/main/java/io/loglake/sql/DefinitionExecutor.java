@@ -34,6 +34,9 @@ final class DefinitionExecutor {
    */
   record PendingDefinition(Command.Definition command, Optional<String> targetId) {}
 
+  /** The session that commits. {@code cancellationCheck} throws to prevent the commit. */
+  record Caller(UserIdentity user, Consumer<String> noticeConsumer, Runnable cancellationCheck) {}
+
   DefinitionExecutor(
       Catalog catalog,
       Supplier<Optional<IngestControl>> optionalIngest,
@@ -78,19 +81,16 @@ final class DefinitionExecutor {
             targetId));
   }
 
-  void executeDefinition(
-      Command.Definition command, UserAccount user, Consumer<String> noticeConsumer) {
-    commitDefinitions(List.of(command), _ -> {}, user, noticeConsumer);
+  void executeDefinition(Command.Definition command, Caller caller) {
+    commitDefinitions(List.of(command), _ -> {}, caller);
   }
 
   /** Applies all {@code definitions} or none. */
-  void executeTransaction(
-      List<PendingDefinition> definitions, UserAccount user, Consumer<String> noticeConsumer) {
+  void executeTransaction(List<PendingDefinition> definitions, Caller caller) {
     commitDefinitions(
         definitions.stream().map(PendingDefinition::command).toList(),
         batch -> definitions.forEach(definition -> checkSameTarget(batch, definition)),
-        user,
-        noticeConsumer);
+        caller);
   }
 
   static String getCommandTag(Command.Definition command) {
@@ -105,21 +105,20 @@ final class DefinitionExecutor {
 
   /** Topics change after validation and before the commit, so a failure leaves no table. */
   private void commitDefinitions(
-      List<Command.Definition> commands,
-      Consumer<DefinitionBatch> precondition,
-      UserAccount user,
-      Consumer<String> noticeConsumer) {
-    commands.forEach(command -> checkPrivilege(command, user));
+      List<Command.Definition> commands, Consumer<DefinitionBatch> precondition, Caller caller) {
     List<String> notices = new ArrayList<>();
     catalog.changeDefinitions(
         batch -> {
           notices.clear();
+          UserAccount user = UserDirectory.getAccount(batch, caller.user());
+          commands.forEach(command -> checkPrivilege(command, user));
           precondition.accept(batch);
           List<Consumer<IngestControl>> topicActions = new ArrayList<>();
           commands.forEach(command -> addToBatch(batch, command, topicActions::add, notices::add));
           topicActions.forEach(optionalIngest.get()::ifPresent);
+          caller.cancellationCheck().run();
         });
-    notices.forEach(noticeConsumer);
+    notices.forEach(caller.noticeConsumer());
     Set<String> resumedNames = new LinkedHashSet<>();
     for (Command.Definition command : commands) {
       if (command instanceof Command.ResumeIngest resume) {
@@ -194,19 +193,21 @@ final class DefinitionExecutor {
     }
   }
 
-  /** A user has no id, but its verifier has a random salt. */
+  /** The verifier's random salt distinguishes users whose {@code userId} is 0. */
   private static Optional<String> findTargetId(DefinitionBatch batch, Command.Definition command) {
     Function<String, Optional<String>> findTableId =
         name -> batch.findTable(name).map(table -> Long.toString(table.tableId()));
-    Function<String, Optional<String>> findVerifier =
-        name -> UserDirectory.findStoredAccount(batch, name).map(UserAccount::scramVerifier);
+    Function<String, Optional<String>> findUserId =
+        name ->
+            UserDirectory.findStoredAccount(batch, name)
+                .map(user -> user.userId() + user.scramVerifier());
     return switch (command) {
       case Command.CreateTable _ -> Optional.empty();
       case Command.AlterTable alter -> findTableId.apply(alter.tableName());
       case Command.DropTable drop -> findTableId.apply(drop.name());
       case Command.DefineUser define ->
-          define.isNew() ? Optional.empty() : findVerifier.apply(define.name());
-      case Command.DropUser drop -> findVerifier.apply(drop.name());
+          define.isNew() ? Optional.empty() : findUserId.apply(define.name());
+      case Command.DropUser drop -> findUserId.apply(drop.name());
     };
   }
 

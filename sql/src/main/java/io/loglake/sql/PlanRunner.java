@@ -58,6 +58,16 @@ final class PlanRunner implements QueryContext, AutoCloseable {
             .createQueryOwner(queryId, MemoryPool.Priority.LOOKUP, user.getMaxMemoryBytes());
   }
 
+  static LogLakeException createCancelError() {
+    return new LogLakeException(
+        ErrorCode.QUERY_CANCELED, "canceling statement due to user request");
+  }
+
+  static LogLakeException createTimeoutError() {
+    return new LogLakeException(
+        ErrorCode.QUERY_CANCELED, "canceling statement due to statement timeout");
+  }
+
   BatchStream openPlan(QueryPlan plan) {
     return openNode(plan.root(), plan, new HashMap<>());
   }
@@ -193,8 +203,7 @@ final class PlanRunner implements QueryContext, AutoCloseable {
       throw cause;
     }
     if (System.nanoTime() - deadlineNanos > 0) {
-      throw new LogLakeException(
-          ErrorCode.QUERY_CANCELED, "canceling statement due to statement timeout");
+      throw createTimeoutError();
     }
     timeSlice.yieldIfExpired();
   }

@@ -51,6 +51,7 @@ final class QueryRegistry {
       String nodeId,
       int processId,
       String userName,
+      long userId,
       String sqlText,
       String state,
       @Nullable Long snapshotId,
@@ -59,6 +60,10 @@ final class QueryRegistry {
       List<Long> counts,
       @Nullable String errorCode,
       @Nullable String errorMessage) {
+    UserIdentity getUser() {
+      return new UserIdentity(userName, userId);
+    }
+
     long getCount(QueryContext.Counter counter) {
       return counts.get(counter.ordinal());
     }
@@ -113,11 +118,11 @@ final class QueryRegistry {
   }
 
   /** The id is one of 2^31 at random, so nodes need no coordination to open a session. */
-  Backend addBackend(String userName, Runnable cancelHandler) {
+  Backend addBackend(UserIdentity user, Runnable cancelHandler) {
     while (true) {
       Backend backend =
           new Backend(
-              ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE), userName, cancelHandler);
+              ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE), user, cancelHandler);
       if (backends.putIfAbsent(backend.getProcessId(), backend) == null) {
         return backend;
       }

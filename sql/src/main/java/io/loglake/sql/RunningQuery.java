@@ -67,9 +67,7 @@ final class RunningQuery implements BatchStream {
 
   void cancelQuery() {
     if (!isClosed) {
-      runner.cancel(
-          new LogLakeException(
-              ErrorCode.QUERY_CANCELED, "canceling statement due to user request"));
+      runner.cancel(PlanRunner.createCancelError());
     }
   }
 
@@ -84,6 +82,7 @@ final class RunningQuery implements BatchStream {
         service.getSessions().getNodeId(),
         environment.getProcessId(),
         environment.getUser().name(),
+        environment.getUser().userId(),
         sqlText,
         state,
         environment.findSnapshotId(),
@@ -127,8 +126,8 @@ final class RunningQuery implements BatchStream {
   }
 
   private @Nullable Batch runStep(Supplier<@Nullable Batch> step) {
-    activationListener.accept(this);
     try {
+      activationListener.accept(this);
       return ScopedValue.where(
               BackendSignals.SENDER,
               (processId, terminates) ->

@@ -81,14 +81,19 @@ public final class SqlService {
     new PlannerWarmUp().startWarmUp();
   }
 
-  /** Opens a session for an authenticated user, with the parameters of the start-up message. */
+  /** Opens a session without a login, for the user that is now called {@code userName}. */
   public SqlSession openSession(String userName, Map<String, String> startupParameters) {
+    return openSession(users.getLatestIdentity(userName), startupParameters);
+  }
+
+  /** Opens a session for an authenticated user, with the parameters of the start-up message. */
+  public SqlSession openSession(UserIdentity user, Map<String, String> startupParameters) {
     return new ClientSession(
         this,
-        userName,
+        user,
         new SessionParameters(
-            userName,
-            users.findAccount(userName).filter(UserAccount::isAdmin).isPresent(),
+            user.name(),
+            users.getLocalAccount(user).isAdmin(),
             statementTimeout,
             startupParameters));
   }

@@ -29,12 +29,16 @@ public interface SqlSession extends AutoCloseable {
   /** Parses and validates one statement. A null or missing parameter type is inferred. */
   Statement prepareStatement(String sql, List<@Nullable DataType> parameterTypes);
 
+  /** Begins a request, and discards a cancel that arrived while the session was idle. */
+  void beginRequest();
+
   /**
    * Ends a request, before the server waits for the client. A statement that one request prepares
    * and executes reads the snapshot of its preparation; a later execution opens a new one.
    */
   void finishRequest();
 
+  /** Fails the running statement, or else the request's next one. */
   void cancelStatement();
 
   /** Returns and clears the notices of the statements that have taken effect. */

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
 
   private final long startTimeMillis = System.currentTimeMillis();
   private volatile @Nullable CatalogSnapshot snapshot;
+  private volatile @Nullable CatalogSnapshot latestSnapshot;
   private @Nullable QueryContext context;
   private @Nullable Function<QueryPlan, Literal> scalarEvaluator;
 
@@ -36,13 +38,21 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
       SqlService service,
       int processId,
       SessionParameters parameters,
-      UserAccount user,
+      UserIdentity identity,
       Transaction transaction) {
     this.transaction = transaction;
     this.service = service;
     this.processId = processId;
     this.parameters = parameters;
-    this.user = user;
+    // One quorum read serves both the authorization and the statement's snapshot.
+    latestSnapshot =
+        identity.equals(UserIdentity.ADMIN) ? null : service.getCatalog().openLatestSnapshot();
+    try {
+      user = service.getUsers().getLocalAccount(identity);
+    } catch (RuntimeException failure) {
+      close();
+      throw failure;
+    }
   }
 
   @Override
@@ -91,7 +101,7 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
       current =
           pinnedId.isPresent()
               ? service.getCatalog().openSnapshot(pinnedId.getAsLong())
-              : service.getCatalog().openLatestSnapshot();
+              : getLatestSnapshot();
       snapshot = current;
       parameters.recordSnapshotRead(current.getSnapshotId());
     }
@@ -134,9 +144,15 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
 
   @Override
   public void close() {
-    CatalogSnapshot current = snapshot;
-    if (current != null) {
-      current.close();
+    Stream.of(snapshot, latestSnapshot).filter(Objects::nonNull).forEach(CatalogSnapshot::close);
+  }
+
+  private CatalogSnapshot getLatestSnapshot() {
+    CatalogSnapshot latest = latestSnapshot;
+    if (latest == null) {
+      latest = service.getCatalog().openLatestSnapshot();
+      latestSnapshot = latest;
     }
+    return latest;
   }
 }

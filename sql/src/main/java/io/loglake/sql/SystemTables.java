@@ -389,7 +389,7 @@ final class SystemTables {
   /** A read-only user sees the text and the error message of its own queries only. */
   private static List<@Nullable Object> describeQuery(
       QueryRegistry.QuerySummary query, UserAccount viewer) {
-    boolean showsText = viewer.isAdmin() || viewer.name().equals(query.userName());
+    boolean showsText = viewer.isAdmin() || viewer.getIdentity().equals(query.getUser());
     return createRow(
         query.queryId(),
         query.userName(),

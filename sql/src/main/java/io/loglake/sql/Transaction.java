@@ -16,7 +16,7 @@ final class Transaction {
   private static final int MAX_ENTRY_COUNT = 1_000;
 
   private final SqlService service;
-  private final String userName;
+  private final DefinitionExecutor.Caller caller;
   private final SessionParameters parameters;
   private final List<PendingDefinition> pendingDefinitions = new ArrayList<>();
   private final List<Savepoint> savepoints = new ArrayList<>();
@@ -27,9 +27,13 @@ final class Transaction {
 
   private record Savepoint(String name, int entryCount, Runnable parameterRestorer) {}
 
-  Transaction(SqlService service, String userName, SessionParameters parameters) {
+  Transaction(
+      SqlService service,
+      UserIdentity user,
+      SessionParameters parameters,
+      Runnable cancellationCheck) {
     this.service = service;
-    this.userName = userName;
+    caller = new DefinitionExecutor.Caller(user, notices::add, cancellationCheck);
     this.parameters = parameters;
   }
 
@@ -102,7 +106,7 @@ final class Transaction {
   }
 
   /** Returns the command tag. */
-  String executeDefinition(Command.Definition definition) {
+  String executeDefinition(Command.Definition definition, UserAccount account) {
     String tag = DefinitionExecutor.getCommandTag(definition);
     if (parameters.isReadOnly()) {
       throw new LogLakeException(
@@ -111,7 +115,7 @@ final class Transaction {
     checkNotFailed();
     if (parameters.isInTransaction()) {
       checkEntryCount(pendingDefinitions, "DDL statements");
-      DefinitionExecutor.checkPrivilege(definition, service.getUsers().getAccount(userName));
+      DefinitionExecutor.checkPrivilege(definition, account);
       service
           .getDefinitions()
           .validateDefinition(pendingDefinitions, definition)
@@ -184,17 +188,12 @@ final class Transaction {
 
   private void applyChanges() {
     if (!pendingDefinitions.isEmpty()) {
-      service
-          .getDefinitions()
-          .executeTransaction(
-              pendingDefinitions, service.getUsers().getAccount(userName), notices::add);
+      service.getDefinitions().executeTransaction(pendingDefinitions, caller);
     }
   }
 
   private void applyDefinition(Command.Definition definition) {
-    service
-        .getDefinitions()
-        .executeDefinition(definition, service.getUsers().getAccount(userName), notices::add);
+    service.getDefinitions().executeDefinition(definition, caller);
   }
 
   private void checkInBlock() {

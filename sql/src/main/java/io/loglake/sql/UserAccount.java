@@ -15,6 +15,7 @@ import java.util.Optional;
  * @param maxConcurrentQueries the limit on each query node, or 0 for none
  * @param timeLimitMillis the ceiling of {@code statement_timeout}, or 0 for none
  * @param memoryLimitBytes the heap of one query on one node, or 0 for {@code query.max_memory}
+ * @param userId random and fixed at CREATE USER, or 0 if the stored record has none
  */
 public record UserAccount(
     int formatVersion,
@@ -23,15 +24,22 @@ public record UserAccount(
     boolean isAdmin,
     int maxConcurrentQueries,
     long timeLimitMillis,
-    long memoryLimitBytes) {
+    long memoryLimitBytes,
+    long userId) {
   public static final int FORMAT_VERSION = 1;
 
   public static final String KEY_PREFIX = "user/";
 
   /** Returns the user from the catalog's local replica. */
-  public static Optional<UserAccount> findUser(Catalog catalog, String name) {
+  static Optional<UserAccount> findUser(Catalog catalog, String name) {
     return Optional.ofNullable(catalog.getProperties(KEY_PREFIX + name).get(KEY_PREFIX + name))
         .map(property -> decode(property.value()));
+  }
+
+  /** Reflects every acknowledged change. Blocks; throws {@code UNAVAILABLE} without a quorum. */
+  public static Optional<UserAccount> findLatestUser(Catalog catalog, String name) {
+    catalog.openLatestSnapshot().close();
+    return findUser(catalog, name);
   }
 
   /** Parses a property value and rejects an unknown format version. */
@@ -43,6 +51,10 @@ public record UserAccount(
           "Unsupported user record: formatVersion=" + account.formatVersion);
     }
     return account;
+  }
+
+  public UserIdentity getIdentity() {
+    return new UserIdentity(name, userId);
   }
 
   Duration limitTimeout(Duration timeout) {

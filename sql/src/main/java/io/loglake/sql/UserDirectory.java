@@ -6,6 +6,7 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.security.ScramVerifier;
 import io.loglake.sql.parser.Command;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class UserDirectory {
   static final String ADMIN_NAME = "admin";
   private static final UserAccount ADMIN =
-      new UserAccount(UserAccount.FORMAT_VERSION, ADMIN_NAME, "", true, 0, 0, 0);
+      new UserAccount(UserAccount.FORMAT_VERSION, ADMIN_NAME, "", true, 0, 0, 0, 0);
   private static final int MAX_NAME_LENGTH = 63;
   private static final int MAX_PASSWORD_LENGTH = 1024;
 
@@ -27,20 +28,40 @@ final class UserDirectory {
     this.catalog = catalog;
   }
 
-  Optional<UserAccount> findAccount(String name) {
-    return name.equals(ADMIN_NAME) ? Optional.of(ADMIN) : UserAccount.findUser(catalog, name);
+  UserIdentity getLatestIdentity(String name) {
+    return name.equals(ADMIN_NAME)
+        ? UserIdentity.ADMIN
+        : UserAccount.findLatestUser(catalog, name)
+            .orElseThrow(() -> createUndefinedUserError(name))
+            .getIdentity();
   }
 
-  /**
-   * Each statement calls this, so that a dropped or demoted user loses access on open connections
-   * too.
-   */
-  UserAccount getAccount(String name) {
-    return findAccount(name)
-        .orElseThrow(
-            () ->
-                new LogLakeException(
-                    ErrorCode.INVALID_AUTHORIZATION, "user \"" + name + "\" does not exist"));
+  /** Reads the local replica, which the caller must have synchronized. */
+  UserAccount getLocalAccount(UserIdentity user) {
+    return resolveAccount(user, name -> UserAccount.findUser(catalog, name));
+  }
+
+  UserAccount getLatestAccount(UserIdentity user) {
+    return resolveAccount(user, name -> UserAccount.findLatestUser(catalog, name));
+  }
+
+  /** {@code batch} commits only if the returned account is still unchanged. */
+  static UserAccount getAccount(DefinitionBatch batch, UserIdentity user) {
+    return resolveAccount(user, name -> findStoredAccount(batch, name));
+  }
+
+  private static UserAccount resolveAccount(
+      UserIdentity user, Function<String, Optional<UserAccount>> storedAccounts) {
+    return user.equals(UserIdentity.ADMIN)
+        ? ADMIN
+        : storedAccounts
+            .apply(user.name())
+            .filter(account -> account.userId() == user.userId())
+            .orElseThrow(
+                () ->
+                    new LogLakeException(
+                        ErrorCode.INVALID_AUTHORIZATION,
+                        "the session's user \"" + user.name() + "\" does not exist any more"));
   }
 
   List<UserAccount> listAccounts() {
@@ -94,7 +115,15 @@ final class UserDirectory {
           String verifier = command.password() == null ? null : createVerifier(command.password());
           UserAccount base =
               current == null
-                  ? new UserAccount(UserAccount.FORMAT_VERSION, command.name(), "", false, 0, 0, 0)
+                  ? new UserAccount(
+                      UserAccount.FORMAT_VERSION,
+                      command.name(),
+                      "",
+                      false,
+                      0,
+                      0,
+                      0,
+                      new SecureRandom().nextLong(1, Long.MAX_VALUE))
                   : current;
           return new UserAccount(
               UserAccount.FORMAT_VERSION,
@@ -104,7 +133,8 @@ final class UserDirectory {
               Objects.requireNonNullElse(
                   command.maxConcurrentQueries(), base.maxConcurrentQueries()),
               Objects.requireNonNullElse(command.timeLimitMillis(), base.timeLimitMillis()),
-              Objects.requireNonNullElse(command.memoryLimitBytes(), base.memoryLimitBytes()));
+              Objects.requireNonNullElse(command.memoryLimitBytes(), base.memoryLimitBytes()),
+              base.userId());
         });
   }
 

@@ -204,7 +204,8 @@ final class SessionTest {
   void readsVersionOneOfAUserRecordAndRefusesAnUnknownOne() {
     String json =
         "{\"formatVersion\":1,\"name\":\"ann\",\"scramVerifier\":\"v\",\"isAdmin\":true,\"maxConcurrentQueries\":3}";
-    assertThat(UserAccount.decode(json)).isEqualTo(new UserAccount(1, "ann", "v", true, 3, 0, 0));
+    assertThat(UserAccount.decode(json))
+        .isEqualTo(new UserAccount(1, "ann", "v", true, 3, 0, 0, 0));
     assertThatThrownBy(() -> UserAccount.decode(json.replace(":1,", ":3,")))
         .hasMessageContaining("formatVersion=3");
   }

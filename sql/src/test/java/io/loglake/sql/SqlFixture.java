@@ -1,7 +1,10 @@
 package io.loglake.sql;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.LocalCatalog;
+import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Settings;
 import io.loglake.core.storage.MemoryObjectStore;
@@ -60,6 +63,11 @@ final class SqlFixture implements PlanExecutor {
     return executeStatement(session.prepareStatement(sql, List.of()), List.of()).stream()
         .map(row -> String.join("|", row))
         .toList();
+  }
+
+  static void assertErrorCode(SqlSession session, String sql, ErrorCode expectedCode) {
+    assertThatThrownBy(() -> queryRows(session, sql), "%s", sql)
+        .hasFieldOrPropertyWithValue("errorCode", expectedCode);
   }
 
   static List<List<String>> executeStatement(

@@ -1,5 +1,6 @@
 package io.loglake.server.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.Headers;
@@ -8,8 +9,10 @@ import com.sun.net.httpserver.HttpHandler;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.server.auth.Authenticator;
+import io.loglake.server.auth.Credential;
 import java.util.Base64;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -17,7 +20,7 @@ import java.util.regex.Pattern;
 public final class HttpAuthenticator {
   private static final Pattern AUTHORIZATION =
       Pattern.compile(
-          "(?i)Basic +((?:[a-z0-9+/]{4}){0,1024}+(?:[a-z0-9+/]{2}==|[a-z0-9+/]{3}=)?)|Bearer +(.+)");
+          "(?is)Basic +((?:[a-z0-9+/]{4}){0,1024}+(?:[a-z0-9+/]{2}==|[a-z0-9+/]{3}=)?)|Bearer +(.+)");
 
   private final Authenticator authenticator;
 
@@ -33,8 +36,8 @@ public final class HttpAuthenticator {
     };
   }
 
-  /** Returns the name of the request's user, or throws. */
-  public String authenticateUser(HttpExchange exchange) {
+  /** Returns the credential of the request's user, or throws. */
+  public Credential authenticateUser(HttpExchange exchange) {
     Headers headers = exchange.getRequestHeaders();
     // Browsers send this header. They get no challenge, so they never cache and resend a password.
     String fetchSite = headers.getFirst("Sec-Fetch-Site");
@@ -46,14 +49,19 @@ public final class HttpAuthenticator {
         AUTHORIZATION.matcher(Objects.requireNonNullElse(headers.getFirst("Authorization"), ""));
     String credentials = "";
     if (matcher.matches()) {
+      // The HTTP server maps each byte of a header to one character.
       credentials =
-          matcher.group(1) == null
-              ? matcher.group(2)
-              : new String(Base64.getDecoder().decode(matcher.group(1)), UTF_8);
+          new String(
+              matcher.group(1) == null
+                  ? matcher.group(2).getBytes(ISO_8859_1)
+                  : Base64.getDecoder().decode(matcher.group(1)),
+              UTF_8);
     }
     String[] parts = credentials.split(":", 2);
-    if (parts.length == 2 && authenticator.isPasswordValid(parts[0], parts[1])) {
-      return parts[0];
+    Optional<Credential> credential =
+        parts.length == 2 ? authenticator.verifyPassword(parts[0], parts[1]) : Optional.empty();
+    if (credential.isPresent()) {
+      return credential.get();
     }
     if (fetchSite == null && !headers.containsKey("X-Requested-With")) {
       exchange

@@ -24,6 +24,7 @@ import io.loglake.server.auth.SessionFactory;
 import io.loglake.server.config.ServerSettings;
 import io.loglake.sql.RequestMemory;
 import io.loglake.sql.SqlSession;
+import io.loglake.sql.UserIdentity;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -62,13 +63,14 @@ public final class QueryEndpoint {
   private final long maxResultBytes;
   private final long maxBufferedBytes;
   private final AtomicLong bufferedBytes = new AtomicLong();
-  private final Map<List<String>, SqlSession> sessionsByUserAndRequestId =
-      new ConcurrentHashMap<>();
+  private final Map<RequestKey, SqlSession> sessionsByUserAndRequestId = new ConcurrentHashMap<>();
 
   /** Platform threads, as for the wire protocol. */
   private final ExecutorService executor =
       Executors.newCachedThreadPool(
           Thread.ofPlatform().name("http-session-", 0).daemon().factory());
+
+  private record RequestKey(UserIdentity user, String requestId) {}
 
   /** The body of a request; docs/clients.md describes the fields. */
   record Request(
@@ -98,12 +100,13 @@ public final class QueryEndpoint {
   }
 
   private void handleCancel(HttpExchange exchange) throws IOException {
-    String userName = authenticator.authenticateUser(exchange);
+    UserIdentity user = authenticator.authenticateUser(exchange).user();
     SqlSession session;
     try (RequestMemory requestMemory = new RequestMemory(memory.createRequestOwner())) {
       session =
           sessionsByUserAndRequestId.get(
-              List.of(userName, String.valueOf(readRequest(exchange, requestMemory).requestId())));
+              new RequestKey(
+                  user, String.valueOf(readRequest(exchange, requestMemory).requestId())));
     }
     if (session != null) {
       session.cancelStatement();
@@ -113,7 +116,7 @@ public final class QueryEndpoint {
   }
 
   private void handleQuery(HttpExchange exchange) throws IOException {
-    String userName = authenticator.authenticateUser(exchange);
+    UserIdentity user = authenticator.authenticateUser(exchange).user();
     try (RequestMemory requestMemory = new RequestMemory(memory.createRequestOwner());
         ResponseBuffer response = new ResponseBuffer()) {
       Request request = readRequest(exchange, requestMemory);
@@ -121,7 +124,7 @@ public final class QueryEndpoint {
           exchange,
           200,
           HttpResponses.JSON_TYPE,
-          Futures.await(executor.submit(() -> runQuery(userName, request, response))));
+          Futures.await(executor.submit(() -> runQuery(user, request, response))));
     }
   }
 
@@ -168,15 +171,14 @@ public final class QueryEndpoint {
     return Bytes.concat(prefix, input.readAllBytes());
   }
 
-  private byte[] runQuery(String userName, Request request, ResponseBuffer response)
+  private byte[] runQuery(UserIdentity user, Request request, ResponseBuffer response)
       throws IOException {
     long startNanos = System.nanoTime();
-    List<String> key =
-        List.of(
-            userName,
+    RequestKey key =
+        new RequestKey(
+            user,
             Objects.requireNonNullElseGet(request.requestId(), () -> UUID.randomUUID().toString()));
-    try (SqlSession session =
-            sessionFactory.openSession(userName, Map.of("application_name", "http"));
+    try (SqlSession session = sessionFactory.openSession(user, Map.of("application_name", "http"));
         JsonGenerator json =
             Json.MAPPER
                 .createGenerator(response)

@@ -8,6 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -123,11 +124,18 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     } else {
       current.handleMessage((FrontendMessage) event);
     }
+    if (!hasQueuedTasks()) {
+      current.finishRequest();
+    }
+  }
+
+  private synchronized boolean hasQueuedTasks() {
+    return !tasks.isEmpty();
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    cancelStatement(secretKey);
+    Optional.ofNullable(protocol).ifPresent(QueryProtocol::abandonRequests);
     submitTask(
         0,
         () -> {

@@ -3,6 +3,7 @@ package io.loglake.server.postgres;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.server.auth.Authenticator;
+import io.loglake.server.auth.Credential;
 import io.loglake.server.auth.ScramExchange;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
@@ -13,7 +14,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,7 +40,10 @@ final class HandshakeHandler extends SimpleChannelInboundHandler<FrontendMessage
   private final Future<?> loginTimeout;
   private final Map<String, String> parameters = new LinkedHashMap<>();
   private String userName = "";
-  private @Nullable ScramExchange exchange;
+
+  /** Null while no SASL response is expected. */
+  private @Nullable Consumer<FrontendMessage> responseHandler;
+
   private boolean isEncrypted;
   private boolean hasFailed;
 
@@ -63,34 +69,80 @@ final class HandshakeHandler extends SimpleChannelInboundHandler<FrontendMessage
     }
     if (userName.isEmpty()) {
       handleStartupPacket(context, message);
-    } else if (message.getType() != 'p') {
-      throw new LogLakeException(ErrorCode.PROTOCOL_VIOLATION, "Expected a SASL response");
-    } else if (exchange == null) {
-      if (!message.readString().equals(ScramExchange.MECHANISM)) {
-        throw new LogLakeException(
-            ErrorCode.PROTOCOL_VIOLATION, "Expected the SASL mechanism SCRAM-SHA-256");
-      }
-      message.readInt();
-      exchange =
-          new ScramExchange(authenticator.getVerifier(userName), message.readRemainingText());
-      writeAuthentication(AUTHENTICATION_SASL_CONTINUE, exchange.getServerFirstMessage());
-      writer.flush();
+    } else if (message.getType() != 'p' || responseHandler == null) {
+      throw new LogLakeException(
+          ErrorCode.PROTOCOL_VIOLATION, "Expected one SASL response to each challenge");
     } else {
-      writeAuthentication(
-          AUTHENTICATION_SASL_FINAL,
-          exchange
-              .verifyClientProof(message.readRemainingText())
-              .orElseThrow(() -> Authenticator.createLoginFailure(userName)));
-      writeAuthentication(AUTHENTICATION_OK, "");
-      loginTimeout.cancel(false);
-      decoder.finishAuthentication(server.getMaxMessageBytes());
-      context
-          .pipeline()
-          .replace(
-              this,
-              "connection",
-              server.openConnection(context.channel(), writer, userName, parameters));
+      Consumer<FrontendMessage> handler = responseHandler;
+      responseHandler = null;
+      handler.accept(message);
     }
+  }
+
+  private void sendChallenge(ChannelHandlerContext context, FrontendMessage message) {
+    if (!message.readString().equals(ScramExchange.MECHANISM)) {
+      throw new LogLakeException(
+          ErrorCode.PROTOCOL_VIOLATION, "Expected the SASL mechanism SCRAM-SHA-256");
+    }
+    message.readInt();
+    String clientFirstMessage = message.readRemainingText();
+    fetchCredential(
+        context,
+        credential -> {
+          ScramExchange exchange = new ScramExchange(credential.verifier(), clientFirstMessage);
+          responseHandler = response -> verifyProof(context, credential, exchange, response);
+          writeAuthentication(AUTHENTICATION_SASL_CONTINUE, exchange.getServerFirstMessage());
+          writer.flush();
+        });
+  }
+
+  private void verifyProof(
+      ChannelHandlerContext context,
+      Credential credential,
+      ScramExchange exchange,
+      FrontendMessage message) {
+    String serverFinalMessage =
+        exchange
+            .verifyClientProof(message.readRemainingText())
+            .orElseThrow(() -> Authenticator.createLoginFailure(userName));
+    // The account may have changed while the client delayed its proof.
+    fetchCredential(
+        context,
+        latest -> {
+          if (!latest.equals(credential)) {
+            throw Authenticator.createLoginFailure(userName);
+          }
+          writeAuthentication(AUTHENTICATION_SASL_FINAL, serverFinalMessage);
+          writeAuthentication(AUTHENTICATION_OK, "");
+          loginTimeout.cancel(false);
+          decoder.finishAuthentication(server.getMaxMessageBytes());
+          context
+              .pipeline()
+              .replace(
+                  this,
+                  "connection",
+                  server.openConnection(context.channel(), writer, credential.user(), parameters));
+        });
+  }
+
+  /** Reads the catalog on another thread, then runs {@code consumer} on the event loop. */
+  private void fetchCredential(ChannelHandlerContext context, Consumer<Credential> consumer) {
+    var _ =
+        CompletableFuture.supplyAsync(
+                () -> authenticator.getCredential(userName), Thread::startVirtualThread)
+            .thenAcceptAsync(
+                credential -> {
+                  if (!hasFailed && context.channel().isActive()) {
+                    consumer.accept(credential);
+                  }
+                },
+                context.executor())
+            .exceptionallyAsync(
+                failure -> {
+                  exceptionCaught(context, LogLakeException.from(failure));
+                  return null;
+                },
+                context.executor());
   }
 
   private void handleStartupPacket(ChannelHandlerContext context, FrontendMessage message) {
@@ -111,7 +163,10 @@ final class HandshakeHandler extends SimpleChannelInboundHandler<FrontendMessage
           context.pipeline().addFirst(sslContext.newHandler(context.alloc()));
         }
       }
-      default -> startAuthentication(code, message);
+      default -> {
+        startAuthentication(code, message);
+        responseHandler = response -> sendChallenge(context, response);
+      }
     }
   }
 

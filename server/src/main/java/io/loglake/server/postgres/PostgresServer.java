@@ -12,6 +12,7 @@ import io.loglake.server.auth.Authenticator;
 import io.loglake.server.auth.SessionFactory;
 import io.loglake.server.config.ServerSettings;
 import io.loglake.sql.RequestMemory;
+import io.loglake.sql.UserIdentity;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
@@ -158,14 +159,14 @@ public final class PostgresServer implements AutoCloseable {
   }
 
   synchronized ClientConnection openConnection(
-      Channel channel, BackendWriter writer, String userName, Map<String, String> parameters) {
+      Channel channel, BackendWriter writer, UserIdentity user, Map<String, String> parameters) {
     checkCapacity();
 
     ClientConnection connection = new ClientConnection(channel, writer, executor, random.nextInt());
     connections.add(connection);
     channel.closeFuture().addListener(_ -> connections.remove(connection));
     connection.startSession(
-        () -> sessionFactory.openSession(userName, parameters),
+        () -> sessionFactory.openSession(user, parameters),
         new RequestMemory(memory.createRequestOwner()),
         processId -> {
           connectionByProcessId.put(processId, connection);

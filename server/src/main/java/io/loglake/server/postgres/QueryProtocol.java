@@ -37,6 +37,7 @@ final class QueryProtocol implements AutoCloseable {
   private final Map<String, Portal> portals = new HashMap<>();
   private final Map<String, String> sentParameters = new HashMap<>();
   private boolean isSkippingUntilSync;
+  private boolean isInRequest;
   private boolean isIdle;
   private volatile boolean isAbandoned;
   private int positionOffset;
@@ -62,6 +63,14 @@ final class QueryProtocol implements AutoCloseable {
     cancelStatement();
   }
 
+  /** Precedes every wait for the client, so that no authorization or snapshot outlasts one. */
+  void finishRequest() {
+    if (isInRequest) {
+      isInRequest = false;
+      session.finishRequest();
+    }
+  }
+
   void handleMessage(FrontendMessage message) {
     runRequest(
         message.getType(),
@@ -79,8 +88,8 @@ final class QueryProtocol implements AutoCloseable {
             }
             case 'C' -> closeObject(message);
             case 'H' -> {
-              session.finishRequest();
               writer.flushWithBackpressure();
+              finishRequest();
             }
             case 'S' -> session.commitBatch();
             default ->
@@ -100,6 +109,10 @@ final class QueryProtocol implements AutoCloseable {
   }
 
   private void runRequest(char type, Runnable request) {
+    if (!isInRequest) {
+      isInRequest = true;
+      session.beginRequest();
+    }
     if (isAbandoned || (isSkippingUntilSync && type != 'S')) {
       return;
     }
@@ -141,7 +154,6 @@ final class QueryProtocol implements AutoCloseable {
   }
 
   void sendReadyForQuery() {
-    session.finishRequest();
     boolean isInTransaction = session.isInTransaction();
     if (!isInTransaction) {
       closePortals();
@@ -163,6 +175,7 @@ final class QueryProtocol implements AutoCloseable {
     writer.writeMessage('Z', output -> output.writeByte(isInTransaction ? 'T' : 'I'));
     isIdle = true;
     writer.flushWithBackpressure();
+    finishRequest();
   }
 
   private void executeSimpleQuery(String sql, long planningBytes) {

@@ -11,7 +11,9 @@ import io.loglake.core.security.ScramVerifier;
 import io.loglake.engine.memory.MemoryPool;
 import io.loglake.server.FakeSession;
 import io.loglake.server.auth.Authenticator;
+import io.loglake.server.auth.Credential;
 import io.loglake.server.config.ServerSettings;
+import io.loglake.sql.UserIdentity;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.URI;
@@ -57,7 +59,9 @@ class QueryEndpointTest {
             new Authenticator(
                 "pass:word",
                 name ->
-                    Optional.of(ScramVerifier.create("secret"))
+                    Optional.of(
+                            new Credential(
+                                new UserIdentity(name, 1), ScramVerifier.create("secret")))
                         .filter(_ -> name.equals("analyst"))));
     new QueryEndpoint(
             new NodeContext(

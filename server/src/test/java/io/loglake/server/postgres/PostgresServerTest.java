@@ -4,14 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.config.Settings;
 import io.loglake.core.security.ScramVerifier;
 import io.loglake.engine.memory.MemoryPool;
 import io.loglake.server.FakeSession;
 import io.loglake.server.auth.Authenticator;
+import io.loglake.server.auth.Credential;
 import io.loglake.server.local.SqlConnections;
+import io.loglake.sql.UserIdentity;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -31,6 +35,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,6 +43,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -48,6 +54,10 @@ import org.postgresql.core.BaseConnection;
 import org.postgresql.util.PSQLException;
 
 class PostgresServerTest {
+  private static final Credential ANALYST =
+      new Credential(new UserIdentity("analyst", 1), ScramVerifier.create("pässword ☃"));
+
+  private volatile Supplier<Credential> analystLookup = () -> ANALYST;
   private final FakeSession.Probe probe = new FakeSession.Probe();
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private PostgresServer server = startServer(Map.of());
@@ -55,7 +65,7 @@ class PostgresServerTest {
   private PostgresServer startServer(Map<String, String> overrides) {
     Map<String, String> values = new HashMap<>(overrides);
     values.put("sql.port", "0");
-    ScramVerifier analyst = ScramVerifier.create("pässword ☃");
+
     return new PostgresServer(
         new NodeContext(
             "test",
@@ -67,7 +77,8 @@ class PostgresServerTest {
             Clock.systemUTC(),
             new SimpleMeterRegistry()),
         new Authenticator(
-            "admin-password", name -> Optional.of(analyst).filter(_ -> name.equals("analyst"))),
+            "admin-password",
+            name -> Optional.of(analystLookup.get()).filter(_ -> name.equals("analyst"))),
         (_, _) -> new FakeSession(probe),
         new MemoryPool(512 << 20, 512 << 20));
   }
@@ -309,5 +320,32 @@ class PostgresServerTest {
           .startsWith("E")
           .contains("C08P01");
     }
+  }
+
+  @Test
+  void refusesLoginIfPasswordChangesBeforeProof() {
+    Iterator<Credential> versions =
+        List.of(ANALYST, new Credential(ANALYST.user(), ScramVerifier.create("new"))).iterator();
+    analystLookup = versions::next;
+
+    assertSqlState("28P01", () -> connect("analyst:pässword%20☃", ""));
+  }
+
+  @Test
+  void acceptsOnlyBuiltInUserWhileCatalogIsUnavailable() throws SQLException {
+    analystLookup =
+        () -> {
+          probe.sleeperCount().incrementAndGet();
+          probe.release().join();
+          throw new LogLakeException(ErrorCode.UNAVAILABLE, "No quorum");
+        };
+    Future<?> login =
+        executor.submit(() -> assertSqlState("58030", () -> connect("analyst:pässword%20☃", "")));
+    await().atMost(Duration.ofMinutes(1)).until(() -> probe.sleeperCount().get() == 1);
+
+    connect("").close();
+
+    probe.release().complete(null);
+    Futures.await(login);
   }
 }
