@@ -51,7 +51,7 @@ Variances of exact types sum squares in 128 bits. For doubles, running means gav
 
 ## Differences that were kept
 
-- `CASE` and its relatives keep one `DECIMAL` scale. A scale for each value changes only trailing zeros, and took
+- `CASE` and its relatives first kept one `DECIMAL` scale, which changed their text. A [scale for each value](bug-C22-documented-differences.md) took
   `sum(CASE WHEN ... THEN price ELSE 0 END)` from 12 to between 25 and 36.
 - `width_bucket` of `NUMERIC` is exact. PostgreSQL 15 rounds the quotient, and puts 542 outside the range from 6e65 to 1.
 - Transcendental functions of doubles may differ in the last digit, as they do between C libraries. `Math` replaced

@@ -1,9 +1,12 @@
 package io.loglake.engine;
 
+import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.operator.JoinTable;
 import io.loglake.engine.operator.OperatorFactory;
 import io.loglake.engine.plan.PlanNode;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Executes plans on the calling thread, one batch at a time. */
 public final class Engine {
@@ -14,16 +17,35 @@ public final class Engine {
    * releases all memory that its operators reserved.
    */
   public static BatchStream execute(PlanNode plan, PlanSource source, QueryContext context) {
-    return new OperatorFactory(
-            source,
-            context,
-            (join, rightInput, memory) -> new JoinTable(rightInput.get(), join, memory))
-        .open(plan);
+    return bindContext(
+        new OperatorFactory(
+                source,
+                context,
+                (join, rightInput, memory) -> new JoinTable(rightInput.get(), join, memory))
+            .open(plan),
+        context);
   }
 
   /** Takes the hash tables of broadcast joins from {@code joinTables}. */
   public static BatchStream execute(
       PlanNode plan, PlanSource source, QueryContext context, SharedJoinTables joinTables) {
-    return new OperatorFactory(source, context, joinTables::getTable).open(plan);
+    return bindContext(
+        new OperatorFactory(source, context, joinTables::getTable).open(plan), context);
+  }
+
+  private static BatchStream bindContext(BatchStream rows, QueryContext context) {
+    return new BatchStream() {
+      @Override
+      public @Nullable Batch readBatch() {
+        return ScopedValue.where(Cancellation.CONTEXT, context)
+            .call(() -> Optional.ofNullable(rows.readBatch()))
+            .orElse(null);
+      }
+
+      @Override
+      public void close() {
+        rows.close();
+      }
+    };
   }
 }

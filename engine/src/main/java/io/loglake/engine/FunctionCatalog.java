@@ -95,7 +95,7 @@ public final class FunctionCatalog {
 
   /** Returns the type of a UNION column, VALUES column or join key with values of {@code types}. */
   public static DataType findCommonType(List<? extends @Nullable DataType> types) {
-    DataType common = TypeRules.findCommonType(types);
+    DataType common = TypeRules.findResultType(types);
     if (common == null) {
       throw new LogLakeException(
           ErrorCode.DATATYPE_MISMATCH,

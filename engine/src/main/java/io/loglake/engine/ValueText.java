@@ -3,8 +3,6 @@ package io.loglake.engine;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JsonNode;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
@@ -15,6 +13,7 @@ import io.loglake.engine.value.ArrayText;
 import io.loglake.engine.value.BinaryText;
 import io.loglake.engine.value.Interval;
 import io.loglake.engine.value.IntervalText;
+import io.loglake.engine.value.JsonObjects;
 import io.loglake.engine.value.Numbers;
 import io.loglake.engine.value.TemporalText;
 import io.loglake.engine.value.Timestamps;
@@ -24,10 +23,8 @@ import java.math.MathContext;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.HexFormat;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -96,7 +93,7 @@ public final class ValueText {
                   : TemporalText.parseTimestamp(text),
               Timestamps.getUnitMicros(type));
       case INTERVAL -> IntervalText.parse(text);
-      case MAP -> parseMap(text);
+      case MAP -> JsonObjects.parseObject(text, false, false);
       case ARRAY -> ArrayText.parse(text, requireNonNull(type.elementType()), zone);
     };
   }
@@ -176,26 +173,6 @@ public final class ValueText {
       case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
       default -> throw createSyntaxError(text, DataType.DOUBLE);
     };
-  }
-
-  private static Map<String, @Nullable String> parseMap(String text) {
-    JsonNode object;
-    try {
-      object = Json.MAPPER.reader(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).readTree(text);
-    } catch (JsonProcessingException _) {
-      throw createSyntaxError(text, DataType.MAP);
-    }
-    if (!object.isObject()) {
-      throw createSyntaxError(text, DataType.MAP);
-    }
-    Map<String, @Nullable String> entries = new LinkedHashMap<>();
-    for (Map.Entry<String, JsonNode> field : object.properties()) {
-      JsonNode value = field.getValue();
-      entries.put(
-          field.getKey(),
-          value.isNull() || value.isTextual() ? value.textValue() : value.toString());
-    }
-    return entries;
   }
 
   private static LogLakeException createSyntaxError(String text, DataType type) {

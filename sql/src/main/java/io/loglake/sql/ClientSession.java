@@ -462,7 +462,7 @@ final class ClientSession implements SqlSession {
         List<@Nullable Object> parameterValues) {
       long startNanos = System.nanoTime();
       if (runsPlan) {
-        environment.setScalarEvaluator(runner::evaluateScalar);
+        environment.enableSubplans();
       }
       BoundQuery bound =
           described != null

@@ -4,6 +4,7 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
+import io.loglake.engine.Cancellation;
 import io.loglake.engine.QueryContext.Counter;
 import io.loglake.engine.function.BackendSignals;
 import java.util.List;
@@ -50,7 +51,7 @@ final class RunningQuery implements BatchStream {
     sqlText = truncateText(sql);
     queryId = service.getQueries().createQueryId();
     runner = new PlanRunner(service, environment, queryId);
-    environment.setContext(runner);
+    environment.setRunner(runner);
   }
 
   /**
@@ -132,6 +133,7 @@ final class RunningQuery implements BatchStream {
               BackendSignals.SENDER,
               (processId, terminates) ->
                   service.getSessions().signalBackend(processId, terminates, environment.getUser()))
+          .where(Cancellation.CONTEXT, runner)
           .call(() -> Optional.ofNullable(step.get()))
           .orElse(null);
     } catch (RuntimeException | StackOverflowError exception) {

@@ -1,18 +1,20 @@
 package io.loglake.sql;
 
 import io.loglake.catalog.CatalogSnapshot;
-import io.loglake.engine.QueryContext;
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.sql.binder.BindEnvironment;
 import io.loglake.sql.binder.BoundQuery;
 import io.loglake.sql.plan.ColumnAllocator;
 import io.loglake.sql.plan.QueryPlan;
 import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +33,8 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   private final long startTimeMillis = System.currentTimeMillis();
   private volatile @Nullable CatalogSnapshot snapshot;
   private volatile @Nullable CatalogSnapshot latestSnapshot;
-  private @Nullable QueryContext context;
-  private @Nullable Function<QueryPlan, Literal> scalarEvaluator;
+  private @Nullable PlanRunner runner;
+  private boolean runsSubplans;
 
   StatementEnvironment(
       SqlService service,
@@ -60,13 +62,13 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
     return processId;
   }
 
-  void setContext(QueryContext newContext) {
-    context = newContext;
+  void setRunner(PlanRunner newRunner) {
+    runner = newRunner;
   }
 
   /** Reserves heap until the running statement ends. */
   void reserveMemory(long bytes) {
-    Objects.requireNonNull(context).reserveMemory(bytes);
+    Objects.requireNonNull(runner).reserveMemory(bytes);
   }
 
   UserAccount getUser() {
@@ -78,8 +80,8 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   }
 
   /** Lets the binder run uncorrelated scalar subqueries. */
-  void setScalarEvaluator(Function<QueryPlan, Literal> evaluator) {
-    scalarEvaluator = evaluator;
+  void enableSubplans() {
+    runsSubplans = true;
   }
 
   /** Returns null if the statement has not read the catalog. */
@@ -136,10 +138,21 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
 
   @Override
   public Optional<Literal> evaluateScalar(Supplier<QueryPlan> plan) {
+    return runsSubplans
+        ? Optional.of(Objects.requireNonNull(runner).evaluateScalar(plan.get()))
+        : Optional.empty();
+  }
 
-    return scalarEvaluator == null
-        ? Optional.empty()
-        : Optional.of(scalarEvaluator.apply(plan.get()));
+  @Override
+  public List<Batch> evaluateRows(QueryPlan plan) {
+    List<Batch> batches = new ArrayList<>();
+    try (BatchStream rows = Objects.requireNonNull(runner).openPlan(plan)) {
+      for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
+        reserveMemory(batch.getSizeBytes());
+        batches.add(batch);
+      }
+    }
+    return batches;
   }
 
   @Override

@@ -57,6 +57,42 @@ final class QueryFormTest {
         .containsPattern("Filter.input=TableScan.*Filter.input=TableScan");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT DISTINCT ON (user_id) user_id, campaign_id AS a FROM events",
+        "SELECT user_id, any_value(campaign_id) AS a FROM events GROUP BY 1",
+        "SELECT user_id, campaign_id AS a FROM events LIMIT 4",
+        "SELECT user_id, a FROM (SELECT user_id, campaign_id AS a, row_number() OVER (PARTITION BY user_id) AS n FROM events) r WHERE n = 1"
+      })
+  void breaksTiesAlikeForAllGroupingSets(String query) {
+    fixture.reversesAlternateScans = true;
+    assertThat(
+            fixture.queryRows(
+                "SELECT sum(s * (1 - 2 * g)) FROM (SELECT grouping(user_id) AS g, sum(a) AS s FROM (%s) t GROUP BY ROLLUP (user_id)) u"
+                    .formatted(query)))
+        .containsExactly("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ARRAY[n / 300, n % 300]",
+        "format('{\"a\": \"%s\", \"b\": \"%s\"}', n / 300, n % 300)::jsonb",
+        "make_interval(days => n / 300, secs => n % 300 / 1e6)"
+      })
+  void estimatesDistinctCompositeValues(String value) {
+    assertThat(
+            Long.parseLong(
+                fixture
+                    .queryRows(
+                        "SELECT approx_count_distinct("
+                            + value
+                            + ") FROM generate_series(1, 60000) n")
+                    .getFirst()))
+        .isBetween(57_000L, 63_000L);
+  }
+
   @Test
   void negatesGroupingSetKeyAfterGrouping() {
     assertThat(

@@ -40,6 +40,11 @@ final class SqlFixture implements PlanExecutor {
   final List<PlanNode> executedPlans = new ArrayList<>();
   private final Map<Long, List<Batch>> batchesByTableId = new HashMap<>();
 
+  /** Imitates shards that answer in a varying order. */
+  boolean reversesAlternateScans;
+
+  private int scanCount;
+
   SqlFixture() {
     queryRows(
         """
@@ -108,6 +113,11 @@ final class SqlFixture implements PlanExecutor {
                   case PlanNode.TableScan scan ->
                       BatchStream.of(
                           batchesByTableId.getOrDefault(scan.tableId(), List.of()).stream()
+                              .map(
+                                  batch ->
+                                      scanCount++ % 2 == 1 && reversesAlternateScans
+                                          ? reverseRows(batch)
+                                          : batch)
                               .map(batch -> selectColumns(batch, scan.columns()))
                               .toList());
                   default -> null;
@@ -144,6 +154,11 @@ final class SqlFixture implements PlanExecutor {
   @Override
   public List<String> explainQuery(Request request) {
     return List.of(request.plan().toString());
+  }
+
+  private static Batch reverseRows(Batch batch) {
+    int count = batch.rowCount();
+    return batch.gather(IntStream.range(0, count).map(row -> count - 1 - row).toArray(), count);
   }
 
   private static Batch selectColumns(Batch batch, List<Column> columns) {

@@ -5,6 +5,7 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.ColumnVector;
+import io.loglake.engine.Cancellation;
 import io.loglake.engine.function.BatchTooLargeException;
 import io.loglake.engine.function.Kernel;
 import io.loglake.engine.function.ScalarRegistry;
@@ -122,6 +123,7 @@ public final class NodeFactory {
           for (int index = 0; index < arguments.length; index++) {
             arguments[index] = operands.get(index).evaluateRows(rows);
           }
+          Cancellation.checkQuery();
           try {
             return kernel.apply(Arrays.asList(arguments), rows.count());
           } catch (ArithmeticException _) {

@@ -1,5 +1,6 @@
 package io.loglake.engine.function;
 
+import io.loglake.engine.Cancellation;
 import java.util.Arrays;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.VectorOperators;
@@ -48,6 +49,7 @@ final class ByteSearch {
   }
 
   static boolean matchesAt(byte[] bytes, int offset, byte[] needle) {
+    Cancellation.checkStep(needle.length);
     return Arrays.equals(bytes, offset, offset + needle.length, needle, 0, needle.length);
   }
 

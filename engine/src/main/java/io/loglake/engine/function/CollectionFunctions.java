@@ -11,11 +11,13 @@ import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.MapVector;
+import io.loglake.engine.Cancellation;
 import io.loglake.engine.ValueText;
 import io.loglake.engine.function.ScalarRegistry.TypeRule;
 import io.loglake.engine.function.ScalarRegistry.Typing;
 import io.loglake.engine.memory.Batches;
 import io.loglake.engine.plan.Expression.Call;
+import io.loglake.engine.value.JsonObjects;
 import io.loglake.engine.value.ValueOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -70,6 +72,9 @@ final class CollectionFunctions {
                   maps.nulls(),
                   count);
             });
+    registry.addRows(
+        "cast_to_json(text, boolean, boolean) map",
+        row -> JsonObjects.parseObject(row.getText(0), row.getLong(1) != 0, row.getLong(2) != 0));
     registry.addRows("map_keys(map) text[]", row -> new ArrayList<>(row.getMap(0).keySet()));
     registry.addRows("map_values(map) text[]", row -> new ArrayList<>(row.getMap(0).values()));
   }
@@ -297,10 +302,13 @@ final class CollectionFunctions {
   }
 
   private static int findIndex(List<?> elements, @Nullable Object value) {
-    return IntStream.range(0, elements.size())
-        .filter(index -> ValueOrder.compareBoxed(elements.get(index), value) == 0)
-        .findFirst()
-        .orElse(-1);
+    for (int index = 0; index < elements.size(); index++) {
+      Cancellation.checkIteration(index);
+      if (ValueOrder.compareBoxed(elements.get(index), value) == 0) {
+        return index;
+      }
+    }
+    return -1;
   }
 
   private static boolean containsAll(List<?> elements, List<?> required) {

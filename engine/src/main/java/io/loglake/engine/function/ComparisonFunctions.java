@@ -21,6 +21,7 @@ import io.loglake.engine.memory.Batches;
 import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.Literal;
+import io.loglake.engine.value.ValueKeys;
 import io.loglake.engine.value.ValueOrder;
 import java.util.Arrays;
 import java.util.Collections;
@@ -61,10 +62,10 @@ final class ComparisonFunctions {
                 ? new Typing(Collections.nCopies(types.size(), BOOLEAN), BOOLEAN)
                 : null);
     registry.addSpecialForm("case", ComparisonFunctions::resolveCase);
-    registry.addSpecialForm("coalesce", requireCommonType(1, UNLIMITED, type -> type));
+    registry.addSpecialForm("coalesce", ComparisonFunctions::resolveChoice);
     registry.addGeneric(
         "nullif",
-        requireCommonType(2, 2, type -> type),
+        types -> types.size() == 2 ? resolveChoice(types) : null,
         _ ->
             (arguments, count) -> {
               ColumnVector distinct = testDistinct(arguments, count);
@@ -83,13 +84,14 @@ final class ComparisonFunctions {
                 : null,
         _ -> ComparisonFunctions::checkSingleRow);
     registry.addGeneric(
-        "greatest",
-        requireCommonType(1, UNLIMITED, type -> type),
-        call -> createExtremum(call.type(), 1));
+        "greatest", ComparisonFunctions::resolveChoice, call -> createExtremum(call.type(), 1));
     registry.addGeneric(
-        "least",
-        requireCommonType(1, UNLIMITED, type -> type),
-        call -> createExtremum(call.type(), -1));
+        "least", ComparisonFunctions::resolveChoice, call -> createExtremum(call.type(), -1));
+    // The key of a row value, for count(DISTINCT (a, b)).
+    registry.addGeneric(
+        "encode_row",
+        acceptAnyTypes(0, UNLIMITED, DataType.BINARY),
+        call -> Kernels.mapRows(call, true, row -> ValueKeys.encodeValue(row.toList())));
     registry.addGeneric(
         "num_nulls",
         acceptAnyTypes(1, UNLIMITED, INTEGER),
@@ -104,10 +106,16 @@ final class ComparisonFunctions {
                 call, true, row -> row.toList().stream().filter(Objects::nonNull).count()));
   }
 
+  /** Types a function that returns one of its arguments. */
+  private static @Nullable Typing resolveChoice(List<? extends @Nullable DataType> types) {
+    DataType type = types.isEmpty() ? null : TypeRules.findResultType(types);
+    return type == null ? null : new Typing(Collections.nCopies(types.size(), type), type);
+  }
+
   private static @Nullable Typing resolveCase(List<? extends @Nullable DataType> types) {
     IntPredicate isResult = index -> index % 2 == 1 || index == types.size() - 1;
     DataType common =
-        TypeRules.findCommonType(
+        TypeRules.findResultType(
             IntStream.range(0, types.size())
                 .filter(isResult)
                 .<@Nullable DataType>mapToObj(types::get)

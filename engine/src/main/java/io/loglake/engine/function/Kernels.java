@@ -11,6 +11,7 @@ import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.ObjectVector;
 import io.loglake.core.vector.VectorBuilder;
 import io.loglake.core.vector.Vectors;
+import io.loglake.engine.Cancellation;
 import io.loglake.engine.memory.Batches;
 import io.loglake.engine.memory.VectorConcatenation;
 import io.loglake.engine.plan.Expression;
@@ -140,6 +141,7 @@ final class Kernels {
       VectorBuilder results = new VectorBuilder(call.type());
       long resultBytes = 0;
       for (int position = 0; position < count; position++) {
+        Cancellation.checkIteration(position);
         if (nulls != null && nulls[position]) {
           results.appendNull();
           continue;
@@ -176,6 +178,7 @@ final class Kernels {
       @Nullable Object[] right = ((ObjectVector) arguments.get(1)).values();
       @Nullable Object[] results = new Object[count];
       for (int row = 0; row < count; row++) {
+        Cancellation.checkIteration(row);
         if (left[row] instanceof BigDecimal first && right[row] instanceof BigDecimal second) {
           results[row] = Numbers.checkNumeric(function.apply(first, second));
         }

@@ -2,6 +2,7 @@ package io.loglake.engine.function;
 
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.LongVector;
+import io.loglake.engine.Cancellation;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -155,6 +156,7 @@ final class LikePattern {
           ? start + segment.length
           : -1;
     }
+    Cancellation.checkStep(segment.length);
     int offset = start;
     for (byte expected : segment) {
       if (offset == end || (expected != ANY_CHARACTER && expected != bytes[offset])) {

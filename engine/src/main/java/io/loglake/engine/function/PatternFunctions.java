@@ -1,5 +1,6 @@
 package io.loglake.engine.function;
 
+import io.loglake.engine.Cancellation;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.regex.RegexMatcher;
 import java.nio.charset.StandardCharsets;
@@ -202,6 +203,7 @@ final class PatternFunctions {
     for (boolean isFound = matcher.findMatch(0);
         isFound;
         isFound = isGlobal && matcher.findNextMatch()) {
+      Cancellation.checkStep(replacement.length());
       result.append(text, copiedEnd, matcher.getStart(0));
       copiedEnd = matcher.getEnd(0);
       for (int index = 0; index < replacement.length(); index++) {

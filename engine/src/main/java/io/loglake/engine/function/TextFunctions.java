@@ -2,13 +2,13 @@ package io.loglake.engine.function;
 
 import static io.loglake.core.type.DataType.VARCHAR;
 
-import com.google.common.base.Splitter;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.VectorBuilder;
+import io.loglake.engine.Cancellation;
 import io.loglake.engine.ValueText;
 import io.loglake.engine.function.ScalarRegistry.Typing;
 import io.loglake.engine.memory.Batches;
@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** String functions. Positions and lengths count code points, from 1. */
 final class TextFunctions {
+  private static final int SEARCH_PREFIX_LENGTH = 32;
+
   private TextFunctions() {}
 
   static void register(ScalarRegistry registry) {
@@ -77,7 +79,7 @@ final class TextFunctions {
     registry.addRows(
         "strpos(text, text) integer",
         row -> {
-          int offset = row.getText(0).indexOf(row.getText(1));
+          int offset = findText(row.getText(0), row.getText(1), 0);
           return offset < 0 ? 0 : row.getText(0).codePointCount(0, offset) + 1;
         });
     registry.addRows(
@@ -271,11 +273,37 @@ final class TextFunctions {
 
   private static List<String> splitText(String text, String delimiter) {
     List<String> parts = new ArrayList<>();
-    for (String part : delimiter.isEmpty() ? List.of(text) : Splitter.on(delimiter).split(text)) {
+    int start = 0;
+    for (int end = delimiter.isEmpty() ? -1 : findText(text, delimiter, 0);
+        end >= 0;
+        end = findText(text, delimiter, start)) {
       BatchTooLargeException.checkElementCount(parts.size());
-      parts.add(part);
+      parts.add(text.substring(start, end));
+      start = end + delimiter.length();
     }
+    parts.add(text.substring(start));
     return parts;
+  }
+
+  /**
+   * A cancelable {@link String#indexOf(String, int)}, whose time is the product of both lengths.
+   */
+  private static int findText(String text, String needle, int start) {
+    if (needle.length() <= SEARCH_PREFIX_LENGTH) {
+      return text.indexOf(needle, start);
+    }
+    String prefix = needle.substring(0, SEARCH_PREFIX_LENGTH);
+    int offset = text.indexOf(prefix, start);
+    while (offset >= 0 && !text.startsWith(needle, offset)) {
+      Cancellation.checkQuery();
+      offset = text.indexOf(prefix, offset + 1);
+    }
+    return offset;
+  }
+
+  private static int findCodePoint(String characters, int codePoint) {
+    Cancellation.checkStep(characters.length());
+    return characters.indexOf(codePoint);
   }
 
   /** A NULL delimiter separates all characters. Parts that equal the third argument become NULL. */
@@ -309,13 +337,13 @@ final class TextFunctions {
       return index >= 0 && index < parts.size() ? parts.get(index) : "";
     }
     int start = 0;
-    int end = text.indexOf(delimiter);
+    int end = findText(text, delimiter, 0);
     for (int field = 1; field < fieldNumber; field++) {
       if (end < 0) {
         return "";
       }
       start = end + delimiter.length();
-      end = text.indexOf(delimiter, start);
+      end = findText(text, delimiter, start);
     }
     return text.substring(start, end < 0 ? text.length() : end);
   }
@@ -341,7 +369,7 @@ final class TextFunctions {
 
   private static String trimStart(String text, String characters) {
     int start = 0;
-    while (start < text.length() && characters.indexOf(text.codePointAt(start)) >= 0) {
+    while (start < text.length() && findCodePoint(characters, text.codePointAt(start)) >= 0) {
       start = text.offsetByCodePoints(start, 1);
     }
     return text.substring(start);
@@ -349,7 +377,7 @@ final class TextFunctions {
 
   private static String trimEnd(String text, String characters) {
     int end = text.length();
-    while (end > 0 && characters.indexOf(text.codePointBefore(end)) >= 0) {
+    while (end > 0 && findCodePoint(characters, text.codePointBefore(end)) >= 0) {
       end = text.offsetByCodePoints(end, -1);
     }
     return text.substring(0, end);
@@ -374,7 +402,7 @@ final class TextFunctions {
     return mapCodePoints(
         text,
         codePoint -> {
-          int offset = sources.indexOf(codePoint);
+          int offset = findCodePoint(sources, codePoint);
           int index = offset < 0 ? -1 : sources.codePointCount(0, offset);
           return index < 0
               ? codePoint

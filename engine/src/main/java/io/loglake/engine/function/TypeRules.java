@@ -76,6 +76,27 @@ public final class TypeRules {
     return common.kind() == TypeKind.DECIMAL ? NUMERIC : common.widenToMicros();
   }
 
+  /**
+   * Like {@link #findCommonType}, for a result that is one of the values. A DECIMAL has one scale,
+   * so values of several scales are NUMERIC, in which each keeps its own.
+   */
+  public static @Nullable DataType findResultType(List<? extends @Nullable DataType> types) {
+    DataType common = findCommonType(types);
+    if (common == null
+        || getScalarType(common).kind() != TypeKind.DECIMAL
+        || types.stream()
+            .allMatch(
+                type ->
+                    type == null || getScalarType(type).scale() == getScalarType(common).scale())) {
+      return common;
+    }
+    return common.elementType() == null ? NUMERIC : DataType.createArray(NUMERIC);
+  }
+
+  private static DataType getScalarType(DataType type) {
+    return Objects.requireNonNullElse(type.elementType(), type);
+  }
+
   private static @Nullable DataType widenTypes(DataType left, DataType right) {
     if (left.equals(right)) {
       return left;

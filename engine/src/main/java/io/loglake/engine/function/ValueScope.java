@@ -3,14 +3,16 @@ package io.loglake.engine.function;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.engine.Cancellation;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
 /**
  * Bounds the intermediate values of the expression that a thread is evaluating, whose size is
- * unknown in advance. Only a few threads of the process hold large values at a time. They wait for
- * nothing meanwhile, so the others cannot deadlock.
+ * unknown in advance. Only a few threads of the process hold large values at a time. The others
+ * wait without a core, so a holder that has yielded its core gets one again.
  */
 public final class ValueScope {
   /** The values of all operands that one evaluation holds at a time. */
@@ -69,12 +71,30 @@ public final class ValueScope {
       throw new BatchTooLargeException(liveBytes, maxBytes);
     }
     if (liveBytes >= MIN_LARGE_BYTES && !hasPermit) {
-      hasPermit = Uninterruptibles.tryAcquireUninterruptibly(PERMITS, PERMIT_TIMEOUT);
+      hasPermit = acquirePermit();
       if (!hasPermit) {
         throw new LogLakeException(
             ErrorCode.OVERLOADED,
             "Other statements hold the memory for large values; retry later: bytes=" + liveBytes);
       }
+    }
+  }
+
+  private static boolean acquirePermit() {
+    if (Uninterruptibles.tryAcquireUninterruptibly(PERMITS, Duration.ZERO)) {
+      return true;
+    }
+    CompletableFuture<Boolean> attempt =
+        CompletableFuture.supplyAsync(
+            () -> Uninterruptibles.tryAcquireUninterruptibly(PERMITS, PERMIT_TIMEOUT),
+            Thread::startVirtualThread);
+    try {
+      return Cancellation.CONTEXT.isBound()
+          ? Cancellation.CONTEXT.get().await(attempt.copy())
+          : attempt.join();
+    } catch (RuntimeException cancellation) {
+      var _ = attempt.thenAccept(isAcquired -> PERMITS.release(isAcquired ? 1 : 0));
+      throw cancellation;
     }
   }
 }

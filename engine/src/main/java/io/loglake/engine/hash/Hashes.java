@@ -10,13 +10,13 @@ import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.MapVector;
 import io.loglake.core.vector.ObjectVector;
 import io.loglake.core.vector.Vectors;
+import io.loglake.engine.value.ValueKeys;
 import io.loglake.engine.value.ValueOrder;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 
 /** Fixed 64-bit hash functions, equal on every node. */
 public final class Hashes {
@@ -61,10 +61,10 @@ public final class Hashes {
       case BytesVector bytes ->
           hashBytes(bytes.bytes(), bytes.offsets()[position], bytes.offsets()[position + 1]);
       case DictionaryVector encoded -> hashValue(encoded.dictionary(), encoded.codes()[position]);
-      case ObjectVector _, MapVector _ ->
-          mix(
-              Objects.hashCode(
-                  ValueOrder.normalize(Vectors.getValue(vector, DataType.MAP, position))));
+      case ObjectVector _, MapVector _ -> {
+        byte[] key = ValueKeys.encodeValue(Vectors.getValue(vector, DataType.MAP, position));
+        yield hashBytes(key, 0, key.length);
+      }
     };
   }
 

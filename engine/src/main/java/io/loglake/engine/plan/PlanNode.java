@@ -101,6 +101,9 @@ public sealed interface PlanNode {
       @Nullable Long startOffset,
       @Nullable Long endOffset,
       @Nullable FrameIntervals intervals) {
+    /** The unit of a RANGE offset over a NUMERIC column, which has no stored unit. */
+    public static final int NUMERIC_OFFSET_SCALE = 6;
+
     public Frame(boolean isRows, @Nullable Long startOffset, @Nullable Long endOffset) {
       this(isRows, startOffset, endOffset, null);
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.graph.Traverser;
+import io.loglake.engine.Cancellation;
 import io.loglake.engine.regex.Automaton.CodePointSet;
 import io.loglake.engine.regex.Automaton.Fragment;
 import io.loglake.engine.regex.Automaton.State;
@@ -34,6 +35,7 @@ final class Simulation {
   private int[] previousOrigins;
 
   private long step;
+  private int consumedCount;
   private String text = "";
   private State target;
   private boolean isForward;
@@ -158,6 +160,7 @@ final class Simulation {
 
   /** Advances every path over the next code point and returns the new offset. */
   private int consumeCodePoint(int offset) {
+    Cancellation.checkIteration(consumedCount++);
     int codePoint = isForward ? text.codePointAt(offset) : text.codePointBefore(offset);
     int nextOffset = offset + (isForward ? 1 : -1) * Character.charCount(codePoint);
     State[] waitingStates = states;

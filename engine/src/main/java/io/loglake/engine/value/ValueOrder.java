@@ -105,7 +105,7 @@ public final class ValueOrder {
     };
   }
 
-  private static List<List<?>> listEntries(Map<?, ?> entries) {
+  static List<List<?>> listEntries(Map<?, ?> entries) {
     return entries.entrySet().stream()
         .<List<?>>map(entry -> Arrays.asList(entry.getKey(), entry.getValue()))
         .sorted(ValueOrder::compareBoxed)

@@ -237,7 +237,9 @@ public final class WindowRows {
               ValueOrder.compareBoxed(values[position], values[currentPosition] + (double) shift);
           case ObjectVector(Object[] values, _)
               when values[currentPosition] instanceof BigDecimal current ->
-              ValueOrder.compareBoxed(values[position], current.add(BigDecimal.valueOf(shift)));
+              ValueOrder.compareBoxed(
+                  values[position],
+                  current.add(BigDecimal.valueOf(shift, PlanNode.Frame.NUMERIC_OFFSET_SCALE)));
 
           default ->
               throw new LogLakeException(

@@ -1,10 +1,12 @@
 package io.loglake.sql.binder;
 
 import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.core.vector.Batch;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.sql.plan.ColumnAllocator;
 import io.loglake.sql.plan.QueryPlan;
 import java.time.ZoneId;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -36,4 +38,7 @@ public interface BindEnvironment {
    * explained.
    */
   Optional<Literal> evaluateScalar(Supplier<QueryPlan> plan);
+
+  /** Runs {@code plan}. Only the plan supplier of {@link #evaluateScalar} may call this. */
+  List<Batch> evaluateRows(QueryPlan plan);
 }

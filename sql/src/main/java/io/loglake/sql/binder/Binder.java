@@ -22,6 +22,7 @@ public final class Binder {
   private final ColumnAllocator allocator = new ColumnAllocator();
   private final TypeCoercion coercion;
 
+  private final CommonTables commonTables;
   private int depth;
 
   /**
@@ -33,11 +34,14 @@ public final class Binder {
       List<@Nullable DataType> parameterTypes,
       @Nullable List<@Nullable Object> parameterValues) {
     this.environment = environment;
+    commonTables = new CommonTables(environment);
     coercion = new TypeCoercion(parameterTypes, parameterValues, environment);
   }
 
   public BoundQuery bindStatement(SqlNode query) {
-    return new QueryBinder(this).bindQuery(query, Scope.ROOT);
+    BoundQuery bound = new QueryBinder(this).bindQuery(query, Scope.ROOT);
+    return new BoundQuery(
+        commonTables.replaceStoredTables(bound.relation()), bound.names(), bound.columns());
   }
 
   /** Returns the declared and inferred parameter types, after {@link #bindStatement}. */
@@ -52,6 +56,10 @@ public final class Binder {
 
   BindEnvironment getEnvironment() {
     return environment;
+  }
+
+  CommonTables getCommonTables() {
+    return commonTables;
   }
 
   ColumnAllocator getAllocator() {
@@ -84,8 +92,7 @@ public final class Binder {
 
   /** Refuses a plan that repeated references to subqueries have grown past the limit. */
   static Relation checkSize(Relation relation) {
-    int[] operatorCount = {0};
-    if (relation.containsOperator(_ -> ++operatorCount[0] > MAX_OPERATOR_COUNT)) {
+    if (relation.hasMoreOperatorsThan(MAX_OPERATOR_COUNT)) {
       throw new LogLakeException(
           ErrorCode.PROGRAM_LIMIT_EXCEEDED,
           "query has more than " + MAX_OPERATOR_COUNT + " relational operators after expansion");

@@ -96,7 +96,7 @@ final class BuiltinDefinitions {
                                       new Field(
                                           null,
                                           function.parameterNames().get(index),
-                                          arguments.get(index),
+                                          PredicateBinder.requireStable(arguments.get(index)),
                                           Field.Visibility.VISIBLE))
                               .toList();
                       return ScalarExpressions.checkSize(

@@ -7,8 +7,11 @@ import io.loglake.core.type.TypeKind;
 import io.loglake.engine.plan.Expression;
 import io.loglake.sql.parser.PostgresOperators;
 import io.loglake.sql.parser.TypeNames;
+import io.loglake.sql.plan.Predicates;
 import java.util.List;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlDynamicParam;
+import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 
 /** Binds casts and typed literals. */
@@ -22,8 +25,33 @@ final class CastBinder {
     coercion = expressions.getCoercion();
   }
 
+  /**
+   * Binds the operand of a construct that reads only the keys of a JSON object and the text of its
+   * values.
+   */
+  Expression bindEntrySource(SqlNode node) {
+    return getTypeName(node).matches("jsonb?")
+        ? bindJsonCast((SqlCall) node, false)
+        : expressions.bindExpression(node);
+  }
+
+  private Expression bindJsonCast(SqlCall call, boolean requiresStrings) {
+    Expression value = expressions.bindExpression(call.operand(0));
+    return !value.type().equals(DataType.VARCHAR)
+            || (call.operand(0) instanceof SqlDynamicParam && coercion.isUntyped(value))
+        ? coercion.castExpression(value, DataType.MAP)
+        : coercion.createCall(
+            "cast_to_json",
+            value,
+            getTypeName(call).equals("jsonb") ? Predicates.TRUE : Predicates.FALSE,
+            requiresStrings ? Predicates.TRUE : Predicates.FALSE);
+  }
+
   Expression bindCast(SqlCall call) {
     String typeName = getTypeName(call);
+    if (typeName.matches("jsonb?")) {
+      return bindJsonCast(call, true);
+    }
     DataType type = TypeNames.resolveType(typeName);
     if (type.equals(DataType.VARCHAR) && getTypeName(call.operand(0)).startsWith("reg")) {
       return bindObjectName(
@@ -57,9 +85,9 @@ final class CastBinder {
   }
 
   /** Returns the target of a cast, or an empty string for any other node. */
-  private static String getTypeName(SqlNode node) {
+  static String getTypeName(SqlNode node) {
     return node instanceof SqlCall call && call.getOperator().equals(PostgresOperators.CAST)
-        ? PostgresOperators.getCastTypeName(call)
+        ? call.<SqlIdentifier>operand(1).getSimple()
         : "";
   }
 }

@@ -1,5 +1,6 @@
 package io.loglake.sql.binder;
 
+import com.google.common.collect.Iterables;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
@@ -102,14 +103,20 @@ final class DeferredColumns {
     return matches;
   }
 
-  /** Returns the placeholder of the same window call or subquery over transformed operands. */
-  ColumnReference transformOperands(ColumnReference column, UnaryOperator<Expression> transform) {
+  /**
+   * Returns the placeholder of the same window call or subquery over transformed operands. {@code
+   * termTransform} applies to PARTITION BY and ORDER BY.
+   */
+  ColumnReference transformOperands(
+      ColumnReference column,
+      UnaryOperator<Expression> transform,
+      UnaryOperator<Expression> termTransform) {
     return switch (definitions.get(column)) {
       case WindowCall window ->
           defineColumn(
               new WindowCall(
                   window.call().transformExpressions(transform),
-                  window.window().transformExpressions(transform)),
+                  window.window().transformExpressions(termTransform)),
               column.type());
       case Exists exists ->
           defineColumn(new Exists(exists.subquery().transformArguments(transform)), column.type());
@@ -230,7 +237,14 @@ final class DeferredColumns {
             operator -> operator.getExpressions().stream().anyMatch(EvaluationErrors::canFail))) {
       List<ColumnReference> outputs = input.listOutputs();
       guards =
-          EvaluationErrors.findGuards(readers, placeholders).stream()
+          EvaluationErrors.findGuards(
+                  Iterables.concat(
+                      readers,
+                      definitions.keySet().stream()
+                          .flatMap(column -> listOperands(column).stream())
+                          .toList()),
+                  placeholders)
+              .stream()
               .takeWhile(
                   guard ->
                       !ScalarExpressions.isVolatile(guard)

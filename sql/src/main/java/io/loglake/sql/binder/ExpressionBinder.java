@@ -2,6 +2,7 @@ package io.loglake.sql.binder;
 
 import io.loglake.core.ErrorCode;
 import io.loglake.core.type.DataType;
+import io.loglake.engine.function.TypeRules;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.sql.parser.PostgresOperators;
@@ -190,13 +191,7 @@ record ExpressionBinder(
       case PLUS, MINUS, TIMES, DIVIDE, MOD -> bindOperator(operator.getName(), call);
       case MINUS_PREFIX -> bindOperator("negate", call);
       case PLUS_PREFIX -> bindExpression(call.operand(0));
-      case ITEM ->
-          call.operand(1) instanceof SqlCall range && range.getOperator().getName().equals(":")
-              ? getCoercion()
-                  .createCall(
-                      "array_slice",
-                      bindExpressions(List.of(call.operand(0), range.operand(0), range.operand(1))))
-              : bindOperator("element_at", call);
+      case ITEM -> bindSubscript(call);
       case ARRAY_VALUE_CONSTRUCTOR ->
           call.operandCount() == 0
               ? getCoercion().createUntypedLiteral("{}")
@@ -213,12 +208,35 @@ record ExpressionBinder(
     };
   }
 
+  private Expression bindSubscript(SqlCall call) {
+    List<SqlNode> indexes =
+        call.operand(1) instanceof SqlCall range && range.getOperator().getName().equals(":")
+            ? range.getOperandList()
+            : List.of(call.<SqlNode>operand(1));
+    List<Expression> arguments = new ArrayList<>(List.of(bindExpression(call.operand(0))));
+    for (Expression index : bindExpressions(indexes)) {
+      arguments.add(
+          TypeRules.isNumber(index.type())
+              ? getCoercion().castExpression(index, DataType.INTEGER)
+              : index);
+    }
+    return getCoercion().createCall(indexes.size() == 1 ? "element_at" : "array_slice", arguments);
+  }
+
   private Expression bindNamedOperator(SqlCall call) {
     return switch (call.getOperator().getName()) {
       case "~", "~*", "!~", "!~*", "~~", "~~*", "!~~", "!~~*" ->
           new PredicateBinder(this).bindPatternMatch(call);
       case "=>" -> throw BindErrors.createUnsupportedError(call, "a named argument");
-      case "->>" -> bindOperator("element_at", call);
+      case "->>", "?" ->
+          getCoercion()
+              .createCall(
+                  call.getOperator().getName().replace("->>", "element_at"),
+                  new CastBinder(this).bindEntrySource(call.operand(0)),
+                  bindExpression(call.operand(1)));
+      case String name
+          when name.equals("<<") && CastBinder.getTypeName(call.operand(0)).equals("int2") ->
+          throw BindErrors.createUnsupportedError(call, "a left shift of a smallint");
       case "->", "#>", "#>>" ->
           throw BindErrors.createError(
               ErrorCode.FEATURE_NOT_SUPPORTED,

@@ -15,8 +15,10 @@ import io.loglake.sql.plan.Predicates;
 import io.loglake.sql.plan.Relation;
 import io.loglake.sql.plan.ScalarExpressions;
 import io.loglake.sql.plan.Subquery;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,8 +44,16 @@ final class FromBinder {
   private final ColumnAllocator allocator;
   private final Scope scope;
 
+  /** Adds the earlier tables of the clause, which LATERAL subqueries and functions see. */
+  private final Scope lateralScope;
+
   /** {@code scope} encloses the query that the clause belongs to. */
   FromBinder(Binder binder, Scope scope) {
+    this(binder, scope, scope);
+  }
+
+  private FromBinder(Binder binder, Scope scope, Scope lateralScope) {
+    this.lateralScope = lateralScope;
     this.binder = binder;
     this.scope = scope;
     allocator = binder.getAllocator();
@@ -85,11 +95,12 @@ final class FromBinder {
                   case IDENTIFIER -> bindTableName((SqlIdentifier) node);
                   case AS -> bindAlias((SqlCall) node);
                   case JOIN -> bindJoin((SqlJoin) node);
-                  case LATERAL -> bindFrom(((SqlCall) node).operand(0));
+                  case LATERAL ->
+                      new FromBinder(binder, lateralScope).bindFrom(((SqlCall) node).operand(0));
                   case COLLECTION_TABLE -> {
                     SqlCall call = ((SqlCall) node).operand(0);
                     yield BoundTable.create(
-                        new TableFunctions(binder).bindTableFunction(call, scope),
+                        new TableFunctions(binder).bindTableFunction(call, lateralScope),
                         FunctionBinder.getFunctionName(TableFunctions.removeOrdinality(call)));
                   }
                   default ->
@@ -191,14 +202,41 @@ final class FromBinder {
         fields);
   }
 
+  /** A comma binds less tightly than JOIN, but Calcite nests both to the left. */
   private BoundTable bindJoin(SqlJoin join) {
-    // A comma binds less tightly than JOIN, but Calcite nests both to the left. That matters for
-    // outer joins and USING.
-    if (!isComma(join)
-        && findCommaJoin(join.getLeft()) instanceof SqlJoin comma
-        && !isLateral(join.getRight())) {
-      return bindJoin(replaceOperands(comma, comma.getLeft(), removeCommaJoin(join)));
+    Deque<SqlJoin> joins = new ArrayDeque<>();
+    SqlNode first = join;
+    while (first instanceof SqlJoin step && !isComma(step)) {
+      joins.addFirst(step);
+      first = step.getLeft();
     }
+    BoundTable table;
+    int earlierFieldCount = 0;
+    if (first instanceof SqlJoin comma) {
+      table = bindFrom(comma.getLeft());
+      // Nested to the left, inner and left joins give the same rows, and a lateral input reads its
+      // outer rows directly.
+      if (Stream.concat(Stream.of(comma), joins.stream())
+              .noneMatch(step -> isLateral(step.getRight()))
+          || joins.stream().anyMatch(step -> step.getJoinType().generatesNullsOnLeft())) {
+        return joinTable(table, 0, replaceOperands(comma, comma.getLeft(), removeCommaJoin(join)));
+      }
+      earlierFieldCount = table.fields().size();
+      table = joinTable(table, 0, comma);
+    } else {
+      table = bindFrom(first);
+    }
+    for (SqlJoin step : joins) {
+      table = joinTable(table, earlierFieldCount, step);
+    }
+    return table;
+  }
+
+  /**
+   * The first {@code earlierFieldCount} fields of {@code left} precede a comma, so the join's
+   * condition does not see them.
+   */
+  private BoundTable joinTable(BoundTable left, int earlierFieldCount, SqlJoin join) {
     JoinType type =
         switch (join.getJoinType()) {
           case LEFT -> JoinType.LEFT;
@@ -206,13 +244,10 @@ final class FromBinder {
           case FULL -> JoinType.FULL;
           default -> JoinType.INNER;
         };
-    BoundTable left = bindFrom(join.getLeft());
     Scope.Correlation correlation = new Scope.Correlation(allocator);
     BoundTable right =
-        (isLateral(join.getRight())
-                ? new FromBinder(
-                    binder, scope.withFields(left.fields()).withCorrelation(correlation))
-                : this)
+        new FromBinder(
+                binder, scope, lateralScope.withFields(left.fields()).withCorrelation(correlation))
             .bindFrom(join.getRight());
     checkDistinctAliases(left, right, join);
     Subquery lateral = correlation.createSubquery(right.relation());
@@ -224,7 +259,17 @@ final class FromBinder {
       throw BindErrors.createUnsupportedError(join, "LATERAL with RIGHT JOIN, FULL JOIN or USING");
     }
     if (join.isNatural() || join.getConditionType() == JoinConditionType.USING) {
-      return bindUsing(join, type, left, right);
+      BoundTable merged =
+          bindUsing(
+              join,
+              type,
+              new BoundTable(
+                  left.relation(), left.fields().subList(earlierFieldCount, left.fields().size())),
+              right);
+      return new BoundTable(
+          merged.relation(),
+          Stream.concat(left.fields().stream().limit(earlierFieldCount), merged.fields().stream())
+              .toList());
     }
     if ((join.getCondition() == null)
         != (isComma(join) || join.getJoinType() == org.apache.calcite.sql.JoinType.CROSS)) {
@@ -241,7 +286,11 @@ final class FromBinder {
         join.getCondition() == null
             ? Predicates.TRUE
             : new ExpressionBinder(
-                    binder, scope.withFields(fields), deferred, Clause.JOIN, Map.of())
+                    binder,
+                    scope.withFields(fields.subList(earlierFieldCount, fields.size())),
+                    deferred,
+                    Clause.JOIN,
+                    Map.of())
                 .bindCondition(join.getCondition(), "JOIN/ON");
     if (type == JoinType.INNER) {
       Relation product =
@@ -249,7 +298,11 @@ final class FromBinder {
               ? new Relation.Join(type, left.relation(), right.relation(), Predicates.TRUE)
               : new Decorrelator(allocator, left.relation(), lateral)
                   .joinRows(type, Predicates.TRUE);
-      return new BoundTable(Binder.checkSize(deferred.attachFilter(product, condition)), fields);
+      return new BoundTable(
+          Binder.checkSize(
+              deferred.attachFilter(
+                  binder.getCommonTables().restrictLateralDomains(product, condition), condition)),
+          fields);
     }
     return new BoundTable(
         Binder.checkSize(bindOuterJoin(type, left.relation(), lateral, condition, deferred)),
@@ -366,12 +419,6 @@ final class FromBinder {
 
   private static boolean isComma(SqlJoin join) {
     return join.getJoinType() == org.apache.calcite.sql.JoinType.COMMA;
-  }
-
-  private static @Nullable SqlJoin findCommaJoin(SqlNode node) {
-    return node instanceof SqlJoin join && !isLateral(join.getRight())
-        ? isComma(join) ? join : findCommaJoin(join.getLeft())
-        : null;
   }
 
   /** Returns the joins to the right of the last comma. */

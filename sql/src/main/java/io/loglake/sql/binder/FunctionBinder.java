@@ -4,17 +4,17 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
-import io.loglake.core.type.TypeKind;
 import io.loglake.engine.FunctionCatalog;
 import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Literal;
+import io.loglake.engine.plan.Expressions;
 import io.loglake.sql.SqlException;
 import io.loglake.sql.parser.TypeNames;
 import io.loglake.sql.plan.AggregateFunction;
 import io.loglake.sql.plan.Ordering;
+import io.loglake.sql.plan.Predicates;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -104,13 +104,14 @@ final class FunctionBinder {
       return new TemporalBinder(expressions).bindIntervalConstructor(call);
     }
     if (name.equals("grouping")) {
-      checkClause(expressions.clause().allowsAggregates, "grouping operations", call);
+      List<Expression> keys =
+          expressions.withClause(Clause.GROUP_BY).bindExpressions(call.getOperandList()).stream()
+              .map(GroupKeyMarkers::removeMarkers)
+              .toList();
+      checkAggregateLevel(keys, "grouping operations", call);
       return expressions
           .deferred()
-          .defineColumn(
-              new DeferredColumns.GroupingMask(
-                  expressions.withClause(Clause.AGGREGATE).bindExpressions(call.getOperandList())),
-              DataType.INTEGER);
+          .defineColumn(new DeferredColumns.GroupingMask(keys), DataType.INTEGER);
     }
     return bindScalarFunction(name, expressions.bindExpressions(call.getOperandList()), call);
   }
@@ -179,17 +180,22 @@ final class FunctionBinder {
   }
 
   private Expression bindGroupAggregate(SqlCall call, Map<SqlKind, SqlNode> clauses) {
-    checkClause(expressions.clause().allowsAggregates, "aggregate functions", call);
     AggregateFunction function =
         bindAggregateFunction(call, clauses, expressions.withClause(Clause.AGGREGATE));
-    BitSet ids = expressions.deferred().findColumnsTransitively(function.getExpressions());
-    if (expressions.scope().hasOnlyOuterColumns(ids)) {
-      throw BindErrors.createUnsupportedError(
-          call, "an aggregate over the columns of an outer query");
-    }
+    checkAggregateLevel(function.getExpressions(), "aggregate functions", call);
     return expressions
         .deferred()
         .defineColumn(new DeferredColumns.GroupAggregate(function), function.type());
+  }
+
+  private void checkAggregateLevel(List<Expression> operands, String construct, SqlCall call) {
+    if (expressions
+        .scope()
+        .hasOnlyOuterColumns(expressions.deferred().findColumnsTransitively(operands))) {
+      throw BindErrors.createUnsupportedError(
+          call, "an aggregate over the columns of an outer query");
+    }
+    checkClause(expressions.clause().allowsAggregates, construct, call);
   }
 
   private Expression bindWindowCall(SqlCall call, Map<SqlKind, SqlNode> clauses, SqlNode over) {
@@ -211,33 +217,18 @@ final class FunctionBinder {
       SqlCall call, Map<SqlKind, SqlNode> clauses, ExpressionBinder operands) {
     String name = getFunctionName(call);
     List<SqlNode> nodes = new ArrayList<>(call.getOperandList());
-    if (name.equals("count")
-        && nodes.size() == 1
-        && nodes.getFirst() instanceof SqlIdentifier star
-        && star.isStar()) {
-      // A stored table's source offset is NULL only where an outer join found no row.
-      SqlIdentifier offset = star.setName(star.names.size() - 1, Column.SOURCE_OFFSET.name());
-      if (star.names.size() > 1
-          && operands.scope().fields().stream()
-              .noneMatch(
-                  field ->
-                      field.matchesName(
-                          star.names.get(star.names.size() - 2), Column.SOURCE_OFFSET.name()))) {
-        throw BindErrors.createUnsupportedError(
-            star, "counting the rows of a subquery with name.*");
-      }
-      nodes = new ArrayList<>(star.names.size() == 1 ? List.of() : List.of(offset));
-    }
+    boolean distinct =
+        call.getFunctionQuantifier() != null
+            && call.getFunctionQuantifier().getValue()
+                == org.apache.calcite.sql.SqlSelectKeyword.DISTINCT;
     List<SqlNode> orderNodes =
         !nodes.isEmpty() && nodes.getLast() instanceof SqlNodeList
             ? (SqlNodeList) nodes.removeLast()
             : List.of();
     List<Expression> values =
         new ArrayList<>(
-            name.equals("count") && nodes.size() == 1 && nodes.getFirst().getKind() == SqlKind.ROW
-                ? List.of(
-                    encodeRow(
-                        operands.bindExpressions(((SqlCall) nodes.getFirst()).getOperandList())))
+            name.equals("count") && nodes.size() == 1
+                ? bindCountedValue(nodes.getFirst(), distinct, operands)
                 : operands.bindExpressions(nodes));
     if (ORDERED_SET_AGGREGATES.contains(name) != clauses.containsKey(SqlKind.WITHIN_GROUP)) {
       throw BindErrors.createError(
@@ -280,10 +271,6 @@ final class FunctionBinder {
     if (ORDERED_SET_AGGREGATES.contains(name)) {
       ordering = Ordering.transformAll(ordering, _ -> arguments.getLast());
     }
-    boolean distinct =
-        call.getFunctionQuantifier() != null
-            && call.getFunctionQuantifier().getValue()
-                == org.apache.calcite.sql.SqlSelectKeyword.DISTINCT;
     if (name.equals("count")
         && !distinct
         && arguments.size() == 1
@@ -302,19 +289,42 @@ final class FunctionBinder {
         signature.resultType());
   }
 
-  /** Returns text that is equal for equal rows, for {@code count(DISTINCT (a, b))}. */
-  private Expression encodeRow(List<Expression> fields) {
-    if (fields.stream().anyMatch(field -> field.type().kind() == TypeKind.NUMERIC)) {
-      throw new LogLakeException(
-          ErrorCode.FEATURE_NOT_SUPPORTED, "a NUMERIC field in a row value is not supported");
+  /** Returns the arguments of {@code count}, whose operand may be {@code *} or a row value. */
+  private List<Expression> bindCountedValue(
+      SqlNode node, boolean distinct, ExpressionBinder operands) {
+    if (node.getKind() == SqlKind.ROW) {
+      return List.of(
+          coercion.createCall(
+              "encode_row", operands.bindExpressions(((SqlCall) node).getOperandList())));
     }
-    return coercion.castExpression(
-        coercion.createCall(
-            "array",
-            fields.stream()
-                .map(field -> coercion.castExpression(field, DataType.VARCHAR))
-                .toList()),
-        DataType.VARCHAR);
+    if (!(node instanceof SqlIdentifier star) || !star.isStar()) {
+      return List.of(operands.bindExpression(node));
+    }
+    if (star.names.size() == 1) {
+      if (distinct) {
+        throw BindErrors.createError(ErrorCode.SYNTAX_ERROR, star, "syntax error at or near \"*\"");
+      }
+      return List.of();
+    }
+    if (operands.scope().fields().stream()
+        .noneMatch(
+            field ->
+                field.visibility() == Field.Visibility.HIDDEN
+                    && field.matchesName(
+                        star.names.get(star.names.size() - 2), Column.SOURCE_OFFSET.name()))) {
+      throw BindErrors.createUnsupportedError(star, "counting the rows of a subquery with name.*");
+    }
+    // A stored table's source offset is NULL only where an outer join found no row.
+    Expression offset =
+        operands.bindExpression(star.setName(star.names.size() - 1, Column.SOURCE_OFFSET.name()));
+    return List.of(
+        distinct
+            ? Expressions.createGuardedValue(
+                Predicates.createNot(Predicates.createIsNull(offset)),
+                coercion.createCall(
+                    "encode_row",
+                    operands.scope().expandStar(star).stream().map(Field::value).toList()))
+            : offset);
   }
 
   private void checkClause(boolean isAllowed, String construct, SqlNode node) {

@@ -3,16 +3,18 @@ package io.loglake.sql.binder;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.sql.plan.ScalarExpressions;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlNumericLiteral;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a group key recognizable inside a larger expression. Binding normalizes {@code NOT (y > 0)}
@@ -30,6 +32,8 @@ final class GroupKeyMarkers {
           SqlKind.ROW);
 
   private final Set<Expression> keys = new HashSet<>();
+  private final Map<SqlNode, Map<List<?>, Expression>> subqueries = new LinkedHashMap<>();
+  private boolean isBindingKey;
 
   /** Adds the computed keys among the GROUP BY {@code elements}. */
   void addKeys(List<SqlNode> elements, List<SqlNode> selectItems, ExpressionBinder expressions) {
@@ -37,11 +41,47 @@ final class GroupKeyMarkers {
       if (element.isA(KEY_LISTS)) {
         addKeys(((SqlCall) element).getOperandList(), selectItems, expressions);
       } else if (resolveOutputReference(element, selectItems, expressions.scope())
-              instanceof SqlCall key
-          && !containsQuery(key)) {
-        keys.add(expressions.bindExpression(key));
+          instanceof SqlCall key) {
+        keys.add(bindKey(key, expressions));
       }
     }
+  }
+
+  private Expression bindKey(SqlCall key, ExpressionBinder expressions) {
+    if (!SyntaxTrees.containsQuery(key)) {
+      return new ExpressionBinder(
+              expressions.binder(),
+              expressions.scope(),
+              new DeferredColumns(expressions.binder().getAllocator()),
+              expressions.clause(),
+              expressions.windows())
+          .bindExpression(key);
+    }
+    isBindingKey = true;
+    Expression bound = removeMarkers(expressions.bindExpression(key));
+    isBindingKey = false;
+    return bound;
+  }
+
+  /**
+   * Gives a subquery of a key the same placeholders wherever the statement repeats it. {@code
+   * usage} holds the construct around {@code query} and its other operands.
+   */
+  Expression bindSubquery(
+      SqlNode query, List<?> usage, Clause clause, Supplier<Expression> binding) {
+    if (clause == Clause.AGGREGATE) {
+      return binding.get();
+    }
+    Map<List<?>, Expression> byUsage = SyntaxTrees.findEqualKey(subqueries, query);
+    Expression bound = byUsage == null ? null : byUsage.get(usage);
+    if (bound == null) {
+      bound = binding.get();
+      if (isBindingKey) {
+        (byUsage == null ? subqueries.computeIfAbsent(query, _ -> new HashMap<>()) : byUsage)
+            .put(usage, bound);
+      }
+    }
+    return markKey(bound, clause);
   }
 
   Expression markKey(Expression expression, Clause clause) {
@@ -80,14 +120,5 @@ final class GroupKeyMarkers {
       }
     }
     return key;
-  }
-
-  /** Binding a subquery may run it. */
-  private static boolean containsQuery(@Nullable SqlNode node) {
-    return node instanceof SqlCall call
-        ? call.isA(SqlKind.QUERY)
-            || call.getOperandList().stream().anyMatch(GroupKeyMarkers::containsQuery)
-        : node instanceof SqlNodeList list
-            && list.stream().anyMatch(GroupKeyMarkers::containsQuery);
   }
 }

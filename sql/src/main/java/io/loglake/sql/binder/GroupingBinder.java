@@ -1,5 +1,6 @@
 package io.loglake.sql.binder;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.type.DataType;
@@ -17,7 +18,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -60,7 +60,7 @@ final class GroupingBinder {
    * aggregation each.
    */
   Relation createAggregate(Relation input) {
-    Map<ColumnReference, Expression> keyDefinitions = new LinkedHashMap<>();
+    Map<ColumnReference, Expression> definitions = new LinkedHashMap<>();
     BitSet inputIds = input.findOutputIds();
     groupingSets.forEach(
         keys ->
@@ -71,17 +71,17 @@ final class GroupingBinder {
                         _ ->
                             key instanceof ColumnReference column && inputIds.get(column.index())
                                 ? column
-                                : allocator.defineColumn(keyDefinitions, key, key.type()))));
+                                : allocator.defineColumn(definitions, key, key.type()))));
     Map<ColumnReference, AggregateFunction> calls = new LinkedHashMap<>();
-    List<Expression> operands = new ArrayList<>(keyDefinitions.values());
+    List<Expression> operands = new ArrayList<>(definitions.values());
     deferred
         .listDefinitions(DeferredColumns.GroupAggregate.class)
         .forEach(
             (column, aggregate) -> {
-              calls.put(column, aggregate.call());
+              calls.put(column, defineVolatileOperands(aggregate.call(), definitions));
               operands.addAll(aggregate.call().getExpressions());
             });
-    Relation rows = deferred.attachOperators(input, operands).applyDefinitions(keyDefinitions);
+    Relation rows = deferred.attachOperators(input, operands).applyDefinitions(definitions);
     List<Relation> aggregates =
         groupingSets.stream()
             .<Relation>map(
@@ -114,18 +114,40 @@ final class GroupingBinder {
             projections));
   }
 
+  /**
+   * Moves volatile operands to {@code definitions}, so that all grouping sets read the same values.
+   */
+  private AggregateFunction defineVolatileOperands(
+      AggregateFunction call, Map<ColumnReference, Expression> definitions) {
+    Map<Expression, Expression> columns =
+        call.ordering().isEmpty() ? Maps.newIdentityHashMap() : new HashMap<>();
+    return call.guardOperands(ScalarExpressions::isVolatile)
+        .transformExpressions(
+            operand ->
+                ScalarExpressions.isVolatile(operand)
+                    ? columns.computeIfAbsent(
+                        operand, _ -> allocator.defineColumn(definitions, operand, operand.type()))
+                    : operand);
+  }
+
   boolean hasSeveralSets() {
     return groupingSets.size() > 1;
   }
 
+  /**
+   * Rewrites a whole select item or sort term. Only that can name a constant key; any other
+   * constant equals the key by coincidence.
+   */
+  Expression rewriteTerm(Expression term) {
+    return term instanceof Literal
+            && hasSeveralSets()
+            && columnByKey.get(term) instanceof ColumnReference key
+        ? key
+        : rewriteExpression(term);
+  }
+
   /** Returns {@code expression} in terms of the group keys and aggregates. */
   Expression rewriteExpression(Expression expression) {
-    // A constant equals a constant key by coincidence; only a whole select item can name that key.
-    if (expression instanceof Literal) {
-      return groupingSets.size() > 1 && columnByKey.containsKey(expression)
-          ? Objects.requireNonNull(columnByKey.get(expression))
-          : expression;
-    }
     return ScalarExpressions.replaceSubexpressions(
         GroupKeyMarkers.removeMarkers(expression),
         node -> {
@@ -140,7 +162,7 @@ final class GroupingBinder {
     if (deferred.findDefinition(column) != null) {
       if (!rewrittenPlaceholders.containsKey(column)) {
         rewrittenPlaceholders.put(
-            column, deferred.transformOperands(column, this::rewriteExpression));
+            column, deferred.transformOperands(column, this::rewriteExpression, this::rewriteTerm));
       }
       return rewrittenPlaceholders.getOrDefault(column, column);
     }

@@ -115,7 +115,9 @@ final class PredicateBinder {
       return coercion.createCall("array_contains", array, value);
     }
     return operator.equals("=")
-        ? createIn(value, elements)
+        ? createIn(
+            elements.stream().allMatch(Literal.class::isInstance) ? value : requireStable(value),
+            elements)
         : ScalarExpressions.checkSize(
             Predicates.createOr(
                 elements.stream()

@@ -40,18 +40,17 @@ final class QueryBinder {
   }
 
   BoundQuery bindQuery(SqlNode node, Scope scope) {
-    BoundQuery query =
-        node instanceof SqlOrderBy orderBy
-            ? bindQuery(orderBy.query, orderBy, scope)
-            : bindQuery(node, null, scope);
-
-    return query;
+    return bindQuery(node, null, scope);
   }
 
   private BoundQuery bindQuery(SqlNode node, @Nullable SqlOrderBy orderBy, Scope scope) {
     return binder.bindNested(
         node,
         () -> {
+          if (node instanceof SqlOrderBy inner) {
+            return bindQuery(
+                inner.query, orderBy == null ? inner : mergeClauses(inner, orderBy), scope);
+          }
           if (node instanceof SqlWith with) {
             return bindQuery(with.body, orderBy, bindCommonTables(with, scope));
           }
@@ -60,7 +59,6 @@ final class QueryBinder {
           }
           BoundQuery query =
               switch (node.getKind()) {
-                case ORDER_BY -> bindQuery(node, scope);
                 case UNION, INTERSECT, EXCEPT -> bindSetOperation((SqlCall) node, scope);
                 case VALUES -> bindValues((SqlCall) node, scope);
                 case EXPLICIT_TABLE ->
@@ -75,6 +73,25 @@ final class QueryBinder {
         });
   }
 
+  /** Parentheses do not nest these clauses: {@code (query LIMIT 3) ORDER BY x} sorts first. */
+  private static SqlOrderBy mergeClauses(SqlOrderBy inner, SqlOrderBy outer) {
+    if ((!inner.orderList.isEmpty() && !outer.orderList.isEmpty())
+        || (inner.offset != null && outer.offset != null)
+        || (inner.fetch != null && outer.fetch != null)) {
+      throw BindErrors.createError(
+          ErrorCode.SYNTAX_ERROR,
+          outer,
+          "multiple ORDER BY, OFFSET or LIMIT clauses not allowed",
+          "Put the inner query in FROM.");
+    }
+    return new SqlOrderBy(
+        outer.getParserPosition(),
+        inner.query,
+        inner.orderList.isEmpty() ? outer.orderList : inner.orderList,
+        inner.offset == null ? outer.offset : inner.offset,
+        inner.fetch == null ? outer.fetch : inner.fetch);
+  }
+
   private Scope bindCommonTables(SqlWith with, Scope outerScope) {
     Scope scope = outerScope;
     Set<String> names = new HashSet<>();
@@ -87,6 +104,7 @@ final class QueryBinder {
             "WITH query name \"" + item.name.getSimple() + "\" specified more than once");
       }
       BoundQuery query = bindQuery(item.query, scope);
+      binder.getCommonTables().addTable(with, item.name.getSimple(), query.relation());
       List<String> columnNames =
           ColumnNames.applyAliases(
               query.names(), item.columnList == null ? List.of() : item.columnList);

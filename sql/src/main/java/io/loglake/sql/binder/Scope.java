@@ -74,16 +74,13 @@ record Scope(
         : parent.findCommonTable(name);
   }
 
-  /** Returns whether {@code relation} reads a visible common table whose evaluations may differ. */
-  @SuppressWarnings("ReferenceEquality") // The readers of a common table share its instance.
-  boolean readsUnrepeatableTable(Relation relation) {
-    return commonTables.values().stream()
-            .map(BoundQuery::relation)
-            .anyMatch(
-                table ->
-                    relation.containsOperator(operator -> operator == table)
-                        && !table.isRepeatable())
-        || (parent != null && parent.readsUnrepeatableTable(relation));
+  /**
+   * Returns the common tables of this and the enclosing levels, in the order of their definitions.
+   */
+  Stream<BoundQuery> streamCommonTables() {
+    return Stream.concat(
+        parent == null ? Stream.empty() : parent.streamCommonTables(),
+        commonTables.values().stream());
   }
 
   /** Returns whether {@code ids} has columns of enclosing queries and none of this query. */

@@ -7,7 +7,6 @@ import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.sql.plan.ColumnAllocator;
-import io.loglake.sql.plan.LateralDomains;
 import io.loglake.sql.plan.Ordering;
 import io.loglake.sql.plan.Predicates;
 import io.loglake.sql.plan.Relation;
@@ -47,6 +46,9 @@ final class SelectBinder {
   private final List<String> names = new ArrayList<>();
   private final List<Expression> items = new ArrayList<>();
 
+  /** Each binding of a subquery has new placeholders, so these terms are matched by syntax. */
+  private final Map<SqlNode, Expression> termsWithSubqueries = new LinkedHashMap<>();
+
   /** The indexes of the select items that GROUP BY refers to. */
   private final BitSet groupedItemIndexes = new BitSet();
 
@@ -75,16 +77,11 @@ final class SelectBinder {
       Expression condition =
           expressions.withClause(Clause.WHERE).bindCondition(select.getWhere(), "WHERE");
       relation =
-          deferred.attachFilter(LateralDomains.restrictDomains(relation, condition), condition);
+          deferred.attachFilter(
+              binder.getCommonTables().restrictLateralDomains(relation, condition), condition);
     }
     if (select.getGroup() != null) {
-      deferred
-          .getKeyMarkers()
-          .addKeys(
-              select.getGroup(),
-              select.getSelectList(),
-              new ExpressionBinder(
-                  binder, scope, new DeferredColumns(allocator), Clause.SELECT_LIST, windows));
+      deferred.getKeyMarkers().addKeys(select.getGroup(), select.getSelectList(), expressions);
     }
     select.getSelectList().forEach(item -> bindItem(item, expressions, scope));
     Expression having =
@@ -108,9 +105,9 @@ final class SelectBinder {
               binder, deferred, scope, select, key -> bindGroupKey(key, expressions, scope));
       checkRepeatedKeys(select, grouping.hasSeveralSets());
       relation = grouping.createAggregate(relation);
-      items.replaceAll(grouping::rewriteExpression);
-      distinctKeys.replaceAll(grouping::rewriteExpression);
-      ordering = Ordering.transformAll(ordering, grouping::rewriteExpression);
+      items.replaceAll(grouping::rewriteTerm);
+      distinctKeys.replaceAll(grouping::rewriteTerm);
+      ordering = Ordering.transformAll(ordering, grouping::rewriteTerm);
       relation = deferred.attachFilter(relation, grouping.rewriteExpression(having));
     }
     return bindResult(relation, ordering, !keywords.isEmpty(), distinctKeys, outerScope);
@@ -199,11 +196,12 @@ final class SelectBinder {
         items.add(field.value());
       }
     } else {
+      SqlNode value = item.getKind() == SqlKind.AS ? ((SqlCall) item).operand(0) : item;
       names.add(ColumnNames.deriveName(item));
-      items.add(
-          GroupKeyMarkers.removeMarkers(
-              expressions.bindExpression(
-                  item.getKind() == SqlKind.AS ? ((SqlCall) item).operand(0) : item)));
+      items.add(GroupKeyMarkers.removeMarkers(expressions.bindExpression(value)));
+      if (SyntaxTrees.containsQuery(value)) {
+        termsWithSubqueries.put(value, items.getLast());
+      }
     }
     if (items.size() > MAX_COLUMN_COUNT) {
       throw BindErrors.createError(
@@ -301,7 +299,14 @@ final class SelectBinder {
         return matches.getFirst();
       }
     }
-    return GroupKeyMarkers.removeMarkers(expressions.bindExpression(node));
+    if (SyntaxTrees.findEqualKey(termsWithSubqueries, node) instanceof Expression repeated) {
+      return repeated;
+    }
+    Expression term = GroupKeyMarkers.removeMarkers(expressions.bindExpression(node));
+    if (SyntaxTrees.containsQuery(node)) {
+      termsWithSubqueries.put(node, term);
+    }
+    return term;
   }
 
   private void checkDistinctOrdering(

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.apache.calcite.sql.SqlNode;
 
 /** Binds one subquery of an expression to placeholders of {@link DeferredColumns}. */
@@ -34,17 +35,41 @@ final class SubqueryBinder {
   }
 
   Expression bindExists(SqlNode node) {
-    return createExists(bindQuery(node).relation());
+    return bindOnce(node, List.of("exists"), () -> createExists(bindQuery(node).relation()));
   }
 
   Expression bindScalar(SqlNode node) {
+    return bindOnce(node, List.of("scalar"), () -> createScalar(node));
+  }
+
+  /** Binds {@code ARRAY(query)}, which keeps the order of the query. */
+  Expression bindArray(SqlNode node) {
+    return bindOnce(node, List.of("array"), () -> createArray(node));
+  }
+
+  /** Binds {@code row operator ANY (query)}. */
+  Expression bindAny(String operator, List<Expression> row, SqlNode node) {
+    return bindOnce(
+        node,
+        List.of(operator, row.stream().map(GroupKeyMarkers::removeMarkers).toList()),
+        () -> createAny(operator, row, node));
+  }
+
+  private Expression bindOnce(SqlNode node, List<?> usage, Supplier<Expression> binding) {
+    return deferred.getKeyMarkers().bindSubquery(node, usage, expressions.clause(), binding);
+  }
+
+  private Expression createScalar(SqlNode node) {
     BoundQuery query = bindSingleColumn(node);
     Expression value = query.columns().getFirst();
     Relation relation = query.relation();
     // A constant can prune partitions and buckets, which a joined value cannot.
     if (relation.findFreeIds().isEmpty()
         && !relation.isAlwaysEmpty()
-        && !expressions.scope().readsUnrepeatableTable(relation)
+        && expressions
+            .binder()
+            .getCommonTables()
+            .canEvaluateSeparately(relation, expressions.scope())
         && ScalarExpressions.readsOnly(value, relation.findOutputIds())
         && !expressions.getCoercion().trySkipUnknownValue()) {
       ColumnReference result = expressions.binder().getAllocator().createColumn(value.type());
@@ -61,7 +86,7 @@ final class SubqueryBinder {
     // An aggregate without GROUP BY has exactly one row, so the expression over it moves to the
     // outer query.
     Map<ColumnReference, Expression> definitions = new HashMap<>();
-    if (relation instanceof Relation.Extend extend) {
+    if (relation instanceof Relation.Extend extend && !extend.callsVolatileFunction()) {
       definitions.putAll(extend.definitions());
       relation = extend.input();
     }
@@ -89,10 +114,14 @@ final class SubqueryBinder {
   /** An error in the data becomes an expression that fails only if a row reaches it. */
   private Optional<? extends Expression> evaluateScalar(Relation relation, ColumnReference result) {
     try {
-      return expressions
-          .binder()
+      Binder binder = expressions.binder();
+      return binder
           .getEnvironment()
-          .evaluateScalar(() -> PlanBuilder.buildPlan(relation, List.of(result)));
+          .evaluateScalar(
+              () ->
+                  PlanBuilder.buildPlan(
+                      binder.getCommonTables().storeTables(relation, expressions.scope()),
+                      List.of(result)));
     } catch (LogLakeException exception) {
       if (!PlannerChecks.isDataError(exception.getErrorCode())) {
         throw exception;
@@ -101,8 +130,7 @@ final class SubqueryBinder {
     }
   }
 
-  /** Binds {@code ARRAY(query)}, which keeps the order of the query. */
-  Expression bindArray(SqlNode node) {
+  private Expression createArray(SqlNode node) {
     BoundQuery query = bindSingleColumn(node);
 
     AggregateFunction call = AggregateFunction.create("array_agg", query.columns().getFirst());
@@ -127,11 +155,10 @@ final class SubqueryBinder {
   }
 
   /**
-   * Binds {@code row operator ANY (query)}: true if a comparison is true, else unknown if one is
-   * unknown. A filter simplifies this to a semi join, and its negation to an anti join and a test
-   * for NULL.
+   * ANY is true if a comparison is true, else unknown if one is unknown. A filter simplifies this
+   * to a semi join, and its negation to an anti join and a test for NULL.
    */
-  Expression bindAny(String operator, List<Expression> row, SqlNode node) {
+  private Expression createAny(String operator, List<Expression> row, SqlNode node) {
     BoundQuery query = bindQuery(node);
     Subquery rows = correlation.createSubquery(query.relation());
     List<Expression> parameters =
@@ -157,13 +184,35 @@ final class SubqueryBinder {
                           Predicates.createIsNull(row.getFirst()),
                           ScalarExpressions.createCall(">", counts.getFirst(), ZERO)))));
     } else {
-      hasUnknownComparison =
-          createExists(query.relation().applyFilter(List.of(Predicates.createIsNull(comparison))));
+      hasUnknownComparison = findUnknownComparison(query, parameters, comparison);
     }
     return Predicates.createOr(
         List.of(
             createExists(query.relation().applyFilter(List.of(comparison))),
             Predicates.createAnd(List.of(Predicates.UNKNOWN, hasUnknownComparison))));
+  }
+
+  /**
+   * Tests whether a {@code comparison} of rows is unknown. That takes a NULL field, so only the
+   * rows that have one are compared with all rows of the other side.
+   */
+  private Expression findUnknownComparison(
+      BoundQuery query, List<Expression> parameters, Expression comparison) {
+    Expression isUnknown = Predicates.createIsNull(comparison);
+    Expression hasInnerNull = createHasNull(query.columns());
+    Expression isInnerComplete = Predicates.createNot(hasInnerNull);
+    // An equality is a join key, so an outer row without NULL probes no inner row.
+    Expression hasOuterNull =
+        ScalarExpressions.createCall("=", createHasNull(parameters), isInnerComplete);
+    return Predicates.createOr(
+        List.of(
+            createExists(query.relation().applyFilter(List.of(hasInnerNull, isUnknown))),
+            createExists(
+                query.relation().applyFilter(List.of(isInnerComplete, hasOuterNull, isUnknown)))));
+  }
+
+  private static Expression createHasNull(List<? extends Expression> fields) {
+    return Predicates.createOr(fields.stream().map(Predicates::createIsNull).toList());
   }
 
   /**

@@ -18,6 +18,7 @@ import io.loglake.sql.parser.PostgresOperators;
 import io.loglake.sql.plan.ColumnAllocator;
 import io.loglake.sql.plan.Relation;
 import io.loglake.sql.plan.ScalarExpressions;
+import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Arrays;
@@ -77,7 +78,7 @@ final class TableFunctions {
         new ExpressionBinder(binder, scope, deferred, Clause.FROM, Map.of());
     if (NAMES.contains(name)) {
       List<Expression> arguments =
-          call.getOperandList().stream().map(expressions::bindExpression).toList();
+          call.getOperandList().stream().map(new CastBinder(expressions)::bindEntrySource).toList();
       if (!deferred.listDefinitions(DeferredColumns.Definition.class).isEmpty()
           && !coercion.trySkipUnknownValue()) {
         throw BindErrors.createUnsupportedError(call, "this subquery in the arguments of " + name);
@@ -115,7 +116,7 @@ final class TableFunctions {
         bindRows(
             call,
             call.getOperandList().stream()
-                .map(expressions::bindExpression)
+                .map(new CastBinder(expressions)::bindEntrySource)
                 .map(
                     argument ->
                         isConstant(List.of(argument))
@@ -264,11 +265,13 @@ final class TableFunctions {
     DataType type =
         FunctionCatalog.findCommonType(
             coercion.listTypes(List.of(arguments.get(0), arguments.get(1), step)));
-    if (!type.isLongBacked() || type.kind() == TypeKind.BOOLEAN) {
+    if (type.kind() == TypeKind.DECIMAL || type.kind() == TypeKind.NUMERIC) {
+      return bindNumericSeries(arguments.get(0), arguments.get(1), step);
+    }
+    if (!TypeRules.isInteger(type)) {
       throw BindErrors.createUnsupportedError(call, "generate_series over type " + type);
     }
     if (!isConstant(arguments)
-        && type.kind() != TypeKind.DECIMAL
         && step instanceof Literal
         && evaluateArgument(step, type) instanceof Long fixedStep
         && fixedStep != 0) {
@@ -285,7 +288,7 @@ final class TableFunctions {
       return createRows("generate_series", type, Stream::empty);
     }
     if (units == 0) {
-      throw new LogLakeException(ErrorCode.INVALID_PARAMETER_VALUE, "step size cannot equal zero");
+      throw createZeroStepError();
     }
     return createRows(
         "generate_series",
@@ -295,6 +298,27 @@ final class TableFunctions {
                 first,
                 value -> value != null && Long.compare(value, last) != Long.signum(units),
                 value -> advanceSeries(value, units)));
+  }
+
+  private BoundQuery bindNumericSeries(Expression start, Expression stop, Expression step) {
+    if (!(evaluateArgument(start, DataType.NUMERIC) instanceof BigDecimal first
+        && evaluateArgument(stop, DataType.NUMERIC) instanceof BigDecimal last
+        && evaluateArgument(step, DataType.NUMERIC) instanceof BigDecimal increment)) {
+      return createRows("generate_series", DataType.NUMERIC, Stream::empty);
+    }
+    if (increment.signum() == 0) {
+      throw createZeroStepError();
+    }
+    return createRows(
+        "generate_series",
+        DataType.NUMERIC,
+        () ->
+            Stream.iterate(
+                first, value -> value.compareTo(last) != increment.signum(), increment::add));
+  }
+
+  private static LogLakeException createZeroStepError() {
+    return new LogLakeException(ErrorCode.INVALID_PARAMETER_VALUE, "step size cannot equal zero");
   }
 
   private BoundQuery bindTimestampSeries(SqlCall call, List<Expression> arguments) {

@@ -147,12 +147,16 @@ final class WindowBinder {
     TypeCoercion coercion = expressions.getCoercion();
     DataType type = ordering.getFirst().expression().type();
     DataType unitType =
-        type.kind() == TypeKind.DECIMAL
-            ? DataType.createDecimal(DataType.MAX_DECIMAL_PRECISION, type.scale())
-            : DataType.BIGINT;
-    if (!type.isLongBacked() || type.kind() == TypeKind.BOOLEAN) {
-      throw BindErrors.createUnsupportedError(window, "RANGE with an offset over type " + type);
-    }
+        switch (type.kind()) {
+          case INTEGER, BIGINT -> DataType.BIGINT;
+          case DECIMAL -> DataType.createDecimal(DataType.MAX_DECIMAL_PRECISION, type.scale());
+          case NUMERIC ->
+              DataType.createDecimal(
+                  DataType.MAX_DECIMAL_PRECISION, PlanNode.Frame.NUMERIC_OFFSET_SCALE);
+          default ->
+              throw BindErrors.createUnsupportedError(
+                  window, "RANGE with an offset over type " + type);
+        };
     Expression typedOffset = coercion.assignType(offset, unitType);
     long distance = (Long) evaluateOffset(typedOffset, unitType, 0L);
     if (coercion

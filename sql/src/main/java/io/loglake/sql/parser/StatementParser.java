@@ -157,7 +157,8 @@ public final class StatementParser {
   }
 
   static Command.Query parseQuery(LexemeCursor cursor) {
-    PostgresParser parser = new PostgresParser(new TokenSource(cursor));
+    TokenSource tokens = new TokenSource(cursor);
+    PostgresParser parser = new PostgresParser(tokens);
     parser.setConformance(CONFORMANCE);
     parser.setQuotedCasing(Casing.UNCHANGED);
     parser.setUnquotedCasing(Casing.UNCHANGED);
@@ -166,6 +167,15 @@ public final class StatementParser {
       return new Command.Query(parser.SqlQueryEof());
     } catch (ParseException _) {
       Token token = parser.getToken(1);
+      if (tokens.isUnsupportedJoinClause(token)) {
+        throw new SqlException(
+            ErrorCode.FEATURE_NOT_SUPPORTED,
+            token.kind == PostgresParser.ON
+                ? "nesting joins without parentheses is not supported"
+                : "an alias for USING is not supported",
+            token.beginColumn,
+            null);
+      }
       if (token.kind == PostgresParser.USING
           || token.kind == PostgresParser.NAMED_OPERATOR
               && Set.of("~", "@", "|/", "||/", ":").contains(token.image)) {
@@ -196,7 +206,7 @@ public final class StatementParser {
     } catch (LogLakeException exception) {
       throw exception;
     } catch (RuntimeException | AssertionError exception) {
-      // Calcite's operator precedence parser reports a malformed expression this way.
+      // Calcite reports a malformed expression this way.
       throw cursor.createSyntaxError(parser.token.beginColumn - 1, parser.token.endColumn);
     }
   }

@@ -76,6 +76,7 @@ final class TokenSource implements TokenManager, PostgresParserConstants {
   private enum Context {
     CAST,
     POSITION,
+    USING,
     WINDOW,
     OTHER
   }
@@ -85,6 +86,9 @@ final class TokenSource implements TokenManager, PostgresParserConstants {
   private final Deque<Token> pendingTokens = new ArrayDeque<>();
   private int previousKind = EOF;
   private int tokenStart;
+  private int openJoinCount;
+  private Context closedContext = Context.OTHER;
+  private final Set<Token> joinClauses = new HashSet<>();
 
   TokenSource(LexemeCursor cursor) {
     this.cursor = cursor;
@@ -96,6 +100,13 @@ final class TokenSource implements TokenManager, PostgresParserConstants {
       convertLexeme();
     }
     return pendingTokens.remove();
+  }
+
+  /**
+   * Returns whether PostgreSQL reads {@code token}, at which the grammar failed, as part of a join.
+   */
+  boolean isUnsupportedJoinClause(Token token) {
+    return joinClauses.contains(token);
   }
 
   private void convertLexeme() {
@@ -290,6 +301,7 @@ final class TokenSource implements TokenManager, PostgresParserConstants {
               switch (previousKind) {
                 case CAST -> Context.CAST;
                 case POSITION -> Context.POSITION;
+                case USING -> Context.USING;
                 case OVER -> Context.WINDOW;
                 case AS ->
                     cursor.peekLexeme(0).matchesAny(QUERY_STARTS) ? Context.OTHER : Context.WINDOW;
@@ -297,7 +309,7 @@ final class TokenSource implements TokenManager, PostgresParserConstants {
               });
       case ")" -> {
         if (contexts.size() > 1) {
-          contexts.pop();
+          closedContext = contexts.pop();
         }
       }
       case "[", "]", ",", ".", ":" -> {}
@@ -323,6 +335,16 @@ final class TokenSource implements TokenManager, PostgresParserConstants {
     token.beginColumn = tokenStart + 1;
     token.endColumn = Math.max(tokenStart + 1, cursor.peekLexeme(-1).end());
     pendingTokens.add(token);
+    if ((kind == ON && openJoinCount > 0)
+        || (kind == AS && previousKind == RPAREN && closedContext == Context.USING)) {
+      joinClauses.add(token);
+    }
+    openJoinCount +=
+        switch (kind) {
+          case JOIN -> 1;
+          case ON, USING, CROSS, NATURAL -> previousKind == DISTINCT ? 0 : -1;
+          default -> 0;
+        };
     previousKind = kind;
   }
 

@@ -69,7 +69,7 @@ public record AggregateFunction(
   }
 
   /** Evaluates the operands that satisfy {@code canFail} only for the rows that FILTER accepts. */
-  AggregateFunction guardOperands(Predicate<Expression> canFail) {
+  public AggregateFunction guardOperands(Predicate<Expression> canFail) {
     Expression condition = filter;
     if (condition == null || ScalarExpressions.isVolatile(condition)) {
       return this;

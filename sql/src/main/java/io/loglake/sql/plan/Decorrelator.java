@@ -31,12 +31,15 @@ import org.jspecify.annotations.Nullable;
  * the outer relation twice, and {@link SharedRelations} makes both reads agree.
  */
 public final class Decorrelator {
+  private static final int MAX_DOMAIN_OPERATOR_COUNT = 40;
+
   private final ColumnAllocator allocator;
   private final Relation outer;
   private final Subquery subquery;
   private final List<ColumnReference> parameters;
   private final BitSet parameterIds;
   private final List<Expression> guards;
+  private boolean hasRestrictedAggregate;
 
   /** Keeps a relation with several readers one instance. */
   private final IdentityHashMap<Relation, Relation> rewrittenRelations = new IdentityHashMap<>();
@@ -116,7 +119,7 @@ public final class Decorrelator {
   private boolean canRunUncorrelated(Relation operator) {
     return !readsParameters(operator)
         && !operator.callsVolatileFunction()
-        && operator.getExpressions().stream().noneMatch(EvaluationErrors::hasRestrictedDomain);
+        && !hasRestrictedDomain(operator);
   }
 
   private Relation createJoin(JoinType type, Expression condition) {
@@ -146,6 +149,7 @@ public final class Decorrelator {
   }
 
   private Relation joinCorrelatedAggregate(Aggregate aggregate) {
+    hasRestrictedAggregate = hasRestrictedDomain(aggregate);
     List<Expression> predicates = new ArrayList<>();
     Relation input =
         canRunUncorrelated(aggregate) ? pullPredicates(aggregate.input(), predicates) : null;
@@ -368,26 +372,54 @@ public final class Decorrelator {
 
   private Relation createDomain() {
     List<Expression> arguments = parameters.stream().map(this::bindArguments).toList();
-    BitSet ids =
-        ScalarExpressions.findColumns(Stream.concat(arguments.stream(), guards.stream()).toList());
-    ids.and(outer.findOutputIds());
+    Relation source =
+        findDomainSource(
+                outer,
+                findOuterIds(Stream.concat(arguments.stream(), guards.stream()).toList()),
+                false)
+            .applyFilter(guards);
+    // Each of a series of subqueries would double the plan. A superset of the domain gives the same
+    // result.
+    if (isLarge(source)
+        && !hasRestrictedAggregate
+        && !subquery.relation().containsOperator(Decorrelator::hasRestrictedDomain)) {
+      source = findDomainSource(outer, findOuterIds(arguments), true);
+    }
     return new Aggregate(
-        Relation.createProjection(
-            findDomainSource(outer, ids).applyFilter(guards), parameters, arguments),
-        parameters,
-        Map.of());
+        Relation.createProjection(source, parameters, arguments), parameters, Map.of());
+  }
+
+  private BitSet findOuterIds(List<Expression> expressions) {
+    BitSet ids = ScalarExpressions.findColumns(expressions);
+    ids.and(outer.findOutputIds());
+    return ids;
+  }
+
+  private static boolean isLarge(Relation relation) {
+    return relation.hasMoreOperatorsThan(MAX_DOMAIN_OPERATOR_COUNT);
+  }
+
+  private static boolean hasRestrictedDomain(Relation operator) {
+    return operator.getExpressions().stream().anyMatch(EvaluationErrors::hasRestrictedDomain);
   }
 
   /**
    * Skips the operators that only add columns outside {@code ids}, such as the joins of earlier
-   * subqueries.
+   * subqueries. With {@code allowsSuperset}, also skips those that remove rows until the plan is
+   * small.
    */
-  private static Relation findDomainSource(Relation relation, BitSet ids) {
+  private static Relation findDomainSource(Relation relation, BitSet ids, boolean allowsSuperset) {
     if (relation instanceof Extend
-        || (relation instanceof Join join && join.type() == JoinType.LEFT)) {
+        || (relation instanceof Join join && join.type() == JoinType.LEFT)
+        || (allowsSuperset
+            && (relation instanceof Filter
+                || (relation instanceof Join other
+                    && other.type() != JoinType.RIGHT
+                    && other.type() != JoinType.FULL))
+            && isLarge(relation))) {
       Relation input = relation.getInputs().getFirst();
       if (ids.stream().allMatch(input.findOutputIds()::get)) {
-        return findDomainSource(input, ids);
+        return findDomainSource(input, ids, allowsSuperset);
       }
     }
     return relation;

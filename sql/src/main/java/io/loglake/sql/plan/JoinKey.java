@@ -8,6 +8,7 @@ import io.loglake.engine.value.Interval;
 import java.math.BigDecimal;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** An equality between an expression over a join's left input and one over its right input. */
@@ -17,9 +18,7 @@ record JoinKey(Expression left, Expression right, boolean isNullSafe) {
     boolean isEquality = ScalarExpressions.isCall(conjunct, "=");
     List<Expression> operands =
         isEquality ? ((Call) conjunct).arguments() : Predicates.findNullSafeOperands(conjunct);
-    if (operands.isEmpty()
-        || ScalarExpressions.isVolatile(conjunct)
-        || !isEquality && findPlaceholder(operands.getFirst().type()) == null) {
+    if (operands.isEmpty() || ScalarExpressions.isVolatile(conjunct)) {
       return null;
     }
     for (int side = 0; side < 2; side++) {
@@ -50,14 +49,16 @@ record JoinKey(Expression left, Expression right, boolean isNullSafe) {
         : List.of(operand);
   }
 
-  private static @Nullable Object findPlaceholder(DataType type) {
+  private static Object findPlaceholder(DataType type) {
     return switch (type.kind()) {
       case DOUBLE -> 0.0;
       case NUMERIC -> BigDecimal.ZERO;
       case INTERVAL -> Interval.ZERO;
       case VARCHAR -> "";
       case ARRAY -> List.of();
-      default -> type.isLongBacked() ? 0L : null;
+      case MAP -> Map.of();
+      case BINARY -> new byte[0];
+      default -> 0L;
     };
   }
 }

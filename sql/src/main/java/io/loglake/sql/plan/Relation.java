@@ -10,6 +10,7 @@ import io.loglake.engine.plan.PlanNode.JoinType;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -165,6 +166,23 @@ public sealed interface Relation {
     };
   }
 
+  /**
+   * Replaces the instances that are keys of {@code replacements}, to which it adds each visited
+   * relation, so that a relation with several readers stays one instance.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  default Relation replaceInstances(IdentityHashMap<Relation, Relation> replacements) {
+    Relation result = replacements.get(this);
+    if (result == null) {
+      result =
+          getInputs().stream().allMatch(input -> input.replaceInstances(replacements) == input)
+              ? this
+              : transformInputs(input -> input.replaceInstances(replacements));
+      replacements.put(this, result);
+    }
+    return result;
+  }
+
   /** Returns the expressions that this operator itself evaluates. */
   default List<Expression> getExpressions() {
     List<Expression> expressions = new ArrayList<>();
@@ -224,6 +242,12 @@ public sealed interface Relation {
   default boolean containsOperator(Predicate<Relation> condition) {
     return condition.test(this)
         || getInputs().stream().anyMatch(input -> input.containsOperator(condition));
+  }
+
+  /** Counts a relation once for each of its readers. */
+  default boolean hasMoreOperatorsThan(int maxCount) {
+    int[] operatorCount = {0};
+    return containsOperator(_ -> ++operatorCount[0] > maxCount);
   }
 
   /** Returns whether this operator itself calls a volatile function. */

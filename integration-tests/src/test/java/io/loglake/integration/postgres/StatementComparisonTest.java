@@ -1,0 +1,73 @@
+package io.loglake.integration.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.Resources;
+import io.loglake.integration.TestCluster;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Runs each line of {@code statements.sql} on LogLake and on PostgreSQL. */
+final class StatementComparisonTest {
+  private static final String REFUSAL_MARKER = "-- refused";
+
+  private static PostgresComparison comparison;
+
+  @BeforeAll
+  static void loadTable() throws SQLException {
+    comparison = PostgresComparison.open();
+    comparison.assertSameResults(
+        "CREATE TABLE day_sales (day INTEGER, amount DECIMAL(8, 2), note VARCHAR)");
+    List<String> records =
+        StatementResult.executeStatement(
+                comparison.postgres(),
+"""
+INSERT INTO day_sales VALUES (1, 10, 'a'), (1, 10, 'a'), (2, 20.5, 'b'), (9, 40, NULL), (9, NULL, 'b'), (NULL, NULL, NULL)
+RETURNING row_to_json(day_sales)""")
+            .rows()
+            .stream()
+            .map(List::getFirst)
+            .toList();
+    assertThat(records).hasSize(6);
+    TestCluster.getShared().produce("day_sales", records);
+    TestCluster.getShared().waitForRowCount("day_sales", records.size());
+  }
+
+  @AfterAll
+  static void closeSessions() throws SQLException {
+    comparison.close();
+  }
+
+  static Stream<String> listStatements() throws IOException {
+    return Resources.readLines(
+            Resources.getResource(StatementComparisonTest.class, "statements.sql"),
+            StandardCharsets.UTF_8)
+        .stream()
+        .filter(line -> !line.isEmpty() && !line.startsWith("--"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listStatements")
+  void returnsTheResultOfPostgresOrRefuses(String sql) {
+    if (sql.endsWith(REFUSAL_MARKER)) {
+      assertThat(StatementResult.executeStatement(comparison.postgres(), sql).sqlState())
+          .as(sql)
+          .isEmpty();
+      assertThat(StatementResult.executeStatement(comparison.logLake(), sql).sqlState())
+          .as(sql)
+          .isEqualTo("0A000");
+    } else {
+      assertThat(StatementResult.executeStatement(comparison.postgres(), sql).isError())
+          .as(sql)
+          .isEqualTo(sql.endsWith("-- error"));
+      comparison.assertSameResults(sql);
+    }
+  }
+}

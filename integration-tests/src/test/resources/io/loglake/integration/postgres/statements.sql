@@ -1,0 +1,116 @@
+-- Row values
+SELECT count(*), count(s.*), count(DISTINCT s.*) FROM day_sales s
+SELECT n, count(s.*), count(DISTINCT s.*) FROM generate_series(1, 3) n LEFT JOIN day_sales s ON day = n GROUP BY 1 ORDER BY 1
+SELECT count(DISTINCT a.*), count(DISTINCT b.*) FILTER (WHERE day > 1) FROM day_sales a FULL JOIN day_sales b USING (day)
+SELECT count(DISTINCT *) FROM day_sales -- error
+SELECT count(s.*) FROM (SELECT NULL::int AS _source_offset) s -- refused
+SELECT count(DISTINCT (x, 1)), count(DISTINCT (ARRAY[x], 1)) FROM (VALUES (0::float8), ('-0'), ('NaN'), ('NaN'), (NULL)) t (x)
+SELECT count(DISTINCT (x, y)) FROM (VALUES (1.0, INTERVAL '1 day'), (1.00, '24 hours'), (10, '1 day'), (0, '0'), (0.0, '0')) t (x, y)
+SELECT count(DISTINCT (x, y)) FROM (VALUES ('a', ''), ('', 'a'), (NULL, 'a'), ('a', NULL), ('NULL', 'a')) t (x, y)
+
+-- One evaluation for all readers
+SELECT sum(s) FILTER (WHERE g = 0) = sum(s) FILTER (WHERE g = 1) FROM (SELECT grouping(day) g, sum((random() * 1e9)::int) s FROM day_sales GROUP BY ROLLUP (day)) t
+SELECT count(DISTINCT c) FROM (SELECT count(*) FILTER (WHERE random() < 0.5) c FROM generate_series(1, 100000) n GROUP BY CUBE (n > 0, n > -1)) t
+SELECT corr(random(), random()) < 0.9 FROM generate_series(1, 1000) n
+SELECT sum((random() * 0)::int / (day - 1)) FILTER (WHERE day <> 1) FROM day_sales GROUP BY ROLLUP (note) ORDER BY 1
+SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY random()) < 1, cardinality(array_agg(DISTINCT random() ORDER BY random())) FROM day_sales
+WITH r AS (SELECT random() x FROM day_sales LIMIT 3) SELECT count(*) FROM r WHERE x IN ((SELECT max(x) FROM r), (SELECT min(x) FROM r))
+WITH r AS (SELECT random() x FROM day_sales), q AS (SELECT x FROM r ORDER BY x LIMIT 2) SELECT count(*) FROM r WHERE x IN ((SELECT max(x) FROM q), (SELECT min(x) FROM q))
+WITH r AS (SELECT random() x FROM day_sales LIMIT 4), q AS (SELECT x FROM r ORDER BY x LIMIT 2) SELECT count(*) FROM r JOIN q USING (x) WHERE x <= (SELECT max(x) FROM q)
+WITH r AS (SELECT 1 x FROM day_sales LIMIT 3) SELECT count(*), (SELECT count(*) FROM r) FROM r
+WITH r AS (SELECT day FROM day_sales WHERE day = 5 LIMIT 3) SELECT count(*), (SELECT day FROM r) FROM r
+WITH r AS (SELECT random() x FROM day_sales) SELECT count(DISTINCT y) FROM (SELECT (SELECT random() * count(*) FROM r) y FROM r) t
+SELECT (random() * 2)::int = ANY (ARRAY[day, day + 1]) FROM day_sales -- refused
+
+-- A comma binds less tightly than JOIN
+SELECT r, sum(amount) FROM (VALUES ('e'), ('w')) a (r), generate_series(1, 3) d RIGHT JOIN day_sales ON day = d GROUP BY 1 ORDER BY 1
+SELECT r, count(*) FROM (VALUES ('e'), ('w')) a (r), generate_series(1, 3) d FULL JOIN day_sales ON day = d GROUP BY 1 ORDER BY 1
+SELECT r, count(*) FROM (VALUES ('e'), ('w')) a (r), day_sales RIGHT JOIN generate_series(1, 3) d ON day = d GROUP BY 1 ORDER BY 1
+SELECT * FROM (VALUES (1), (2)) a (day), generate_series(1, 3) d (day) NATURAL JOIN day_sales ORDER BY 1, 2
+SELECT * FROM (VALUES (1), (2)) a (n), generate_series(n, 3) d (day) LEFT JOIN day_sales USING (day) ORDER BY 1, 2
+SELECT * FROM (VALUES (1), (2)) a (day), generate_series(a.day, 3) d JOIN day_sales ON day = d ORDER BY 1, 2
+SELECT * FROM (VALUES (1), (2)) a (n), generate_series(n, 3) d RIGHT JOIN day_sales ON day = d ORDER BY 1, 2, 3, 4
+SELECT * FROM (VALUES (1), (2)) a (n), day_sales RIGHT JOIN (VALUES (2), (3)) b (m) ON day = m JOIN LATERAL (SELECT n + m) l (x) ON true ORDER BY 1, m
+SELECT * FROM (VALUES (1), (2)) a (n) LEFT JOIN (day_sales JOIN LATERAL (SELECT n + day) l (x) ON x > 3) ON day = n ORDER BY 1, 2
+SELECT count(*) FROM day_sales a LEFT JOIN day_sales b JOIN day_sales c ON b.day = c.day ON a.day = b.day -- refused
+SELECT j.day FROM day_sales a JOIN day_sales b USING (day) AS j -- refused
+SELECT 1 FROM day_sales a, day_sales b ON true -- error
+
+-- Clauses after a query in parentheses
+(SELECT n FROM generate_series(1, 20) n ORDER BY n LIMIT 10) OFFSET 3
+(SELECT n FROM generate_series(1, 20) n LIMIT 3) ORDER BY n DESC
+((SELECT n FROM generate_series(1, 20) n OFFSET 2) LIMIT 3) ORDER BY -n
+(SELECT n FROM generate_series(1, 20) n ORDER BY n DESC) LIMIT 3
+(WITH g AS (SELECT generate_series(1, 20) n) SELECT n FROM g ORDER BY n LIMIT 4) OFFSET 3
+WITH g AS (SELECT generate_series(1, 20) n) (SELECT n FROM g ORDER BY n LIMIT 4) OFFSET 3
+SELECT sum(n) FROM ((SELECT n FROM generate_series(1, 20) n ORDER BY n LIMIT 4) OFFSET 3) t
+(SELECT 1 UNION SELECT 2 UNION SELECT 3 ORDER BY 1 LIMIT 2) OFFSET 1
+(SELECT n FROM generate_series(1, 5) n ORDER BY n LIMIT 2) UNION ALL (SELECT n FROM generate_series(1, 5) n ORDER BY n DESC LIMIT 2) ORDER BY 1 LIMIT 3
+(SELECT 1 LIMIT 3) LIMIT 2 -- error
+
+-- Precedence
+SELECT NULL::boolean IS DISTINCT FROM true = false, 1 IS NULL = false, 2 BETWEEN 1 AND 3 = true, -2 ^ 2, 2 ^ -1 ^ 2, -2147483648, - - 2
+SELECT 1 BETWEEN 2 -- error
+SELECT 1 BETWEEN 2 OR 3 -- error
+
+-- Constant group keys
+SELECT * FROM (SELECT true AS paid, day, sum(amount) FROM day_sales GROUP BY ROLLUP (1, 2)) t ORDER BY 1, 2, 3
+SELECT true, count(*) FROM day_sales GROUP BY ROLLUP (1) HAVING 1 = 1 ORDER BY 1
+SELECT 1, note, lag(count(*), 1, 1) OVER w, ntile(1) OVER w, sum(1) OVER w FROM day_sales GROUP BY GROUPING SETS (1, 2) WINDOW w AS (ORDER BY grouping(note), note) ORDER BY 5
+SELECT 'a' AS k, 'a' || count(*), count(*) FILTER (WHERE note = 'a') FROM day_sales GROUP BY ROLLUP (k) ORDER BY k
+SELECT * FROM (SELECT 2 AS k, generate_series(1, 2) FROM day_sales GROUP BY ROLLUP (k)) t ORDER BY 1, 2
+
+-- A repeated subquery
+SELECT day IN (SELECT 1 UNION SELECT 2), sum(amount) FROM day_sales GROUP BY day IN (SELECT 1 UNION SELECT 2) ORDER BY 1
+SELECT s.day IN (SELECT 1), day, grouping(day IN (SELECT 1)), count(*) FROM day_sales s GROUP BY CUBE (day IN (SELECT 1), day) ORDER BY 1, 2, 3, 4
+SELECT EXISTS (SELECT 1 FROM day_sales b WHERE b.day > a.day), count(*) FROM day_sales a GROUP BY EXISTS (SELECT 1 FROM day_sales b WHERE b.day > a.day) ORDER BY 1
+SELECT EXISTS (SELECT 1 FROM day_sales), count(*) FROM day_sales a GROUP BY ROLLUP (EXISTS (SELECT 1 FROM day_sales)) ORDER BY 1
+SELECT (SELECT max(day) FROM day_sales), count(*) FROM day_sales GROUP BY ROLLUP ((SELECT max(day) FROM day_sales)) ORDER BY 1
+SELECT (SELECT max(note) FROM day_sales b WHERE b.day = a.day) || '!', count(*) FROM day_sales a GROUP BY (SELECT max(note) FROM day_sales b WHERE b.day = a.day) ORDER BY (SELECT max(note) FROM day_sales b WHERE b.day = a.day)
+SELECT CASE WHEN day <> 1 THEN (SELECT 8 / (day - 1)) END, count(*) FROM day_sales GROUP BY CASE WHEN day <> 1 THEN (SELECT 8 / (day - 1)) END ORDER BY 1
+SELECT day NOT IN (SELECT 1), count(*) FILTER (WHERE day IN (SELECT 1)) FROM day_sales GROUP BY 1 HAVING day NOT IN (SELECT 1)
+SELECT day > (SELECT avg(day) FROM day_sales), count(*) FROM day_sales GROUP BY day > (SELECT avg(day) FROM day_sales) ORDER BY 1
+SELECT DISTINCT (SELECT day % 2) FROM day_sales ORDER BY (SELECT day % 2)
+SELECT DISTINCT ON ((SELECT day % 2)) day FROM day_sales ORDER BY (SELECT day % 2), day
+SELECT (SELECT count(DISTINCT b.note) FROM day_sales b WHERE b.day = a.day), day FROM day_sales a ORDER BY (SELECT count(b.note) FROM day_sales b WHERE b.day = a.day), day
+SELECT day IN (SELECT 2), count(*) FROM day_sales GROUP BY day IN (SELECT 1) -- error
+SELECT (SELECT grouping(s.day)) FROM day_sales s GROUP BY ROLLUP (s.day) -- refused
+SELECT day FROM day_sales a GROUP BY day HAVING EXISTS (SELECT 1 FROM day_sales b WHERE b.amount < sum(a.amount)) -- refused
+
+-- Each number keeps its scale
+SELECT 's' || 2.5 ^ 0, 's' || sqrt(2.0), 's' || variance(day) FROM day_sales
+SELECT 's' || CASE WHEN day = 1 THEN amount ELSE 0 END, 's' || coalesce(amount, 0), 's' || greatest(amount, 15.125), 's' || least(day, 1.5), 's' || nullif(day, 2.0) FROM day_sales ORDER BY day, amount
+SELECT x::text FROM (SELECT amount FROM day_sales UNION ALL SELECT 1 UNION ALL SELECT 0.125) t (x) ORDER BY t.x
+SELECT length(x::text), x / 3 FROM (VALUES (1), (2.5), (0.00000000000000001)) t (x)
+SELECT lag(amount, 1, 0) OVER (ORDER BY amount)::text FROM day_sales ORDER BY 1
+SELECT sum(CASE WHEN day = 5 THEN amount ELSE 0 END), coalesce(sum(amount) FILTER (WHERE false), 0) FROM day_sales
+SELECT x::text FROM generate_series(1, 2.125, 0.5) x
+SELECT x::text FROM generate_series(3.0, 1, -1) x
+SELECT generate_series(1.0, 2, 0) -- error
+SELECT sum(x) OVER (ORDER BY x RANGE 1 PRECEDING) FROM (VALUES (1), (1.5), (2.25)) t (x)
+SELECT count(*) OVER (ORDER BY coalesce(amount, 0) DESC RANGE BETWEEN 10.5 PRECEDING AND 10 FOLLOWING) FROM day_sales ORDER BY 1
+
+-- Narrow types
+SELECT 'abcdef'::varchar(3), 12345::varchar(2), 1.5::smallint, '1.6 s'::interval(0), INTERVAL(0) '1.6 s', INTERVAL '1.55' SECOND(1)
+SELECT 40000::smallint -- error
+SELECT 1::smallint << 15 -- refused
+SELECT 0.1::real -- refused
+
+-- JSON text
+SELECT j::json ->> k, j::jsonb ->> k, j::jsonb ? k FROM (VALUES ('{"a": 1.10, "b": 12345678901234567890.5, "c": {"zz":1e2, "y" : [true,"\n", null]}, "d": "x", "e": null, "f": [ ]}')) t (j), unnest('{a,b,c,d,e,f,g}'::text[]) k
+SELECT * FROM jsonb_each_text('{"bb": 1, "c": "x", "bb": 2.0}'::jsonb)
+SELECT json_object_keys('{"bb": 1, "c": "x"}'::json)
+SELECT '{"a": 1}'::jsonb -- refused
+SELECT '[1]'::json -- refused
+SELECT '{"a": 1} x'::json ->> 'a' -- error
+SELECT '{"a": [1'::jsonb ->> 'a' -- error
+
+-- Rows that WHERE excludes from a LATERAL join
+SELECT sum(x) FROM day_sales LEFT JOIN LATERAL (SELECT 8 / (day - 1)) l (x) ON true WHERE day <> 1
+SELECT sum(x), sum(y) FROM day_sales LEFT JOIN LATERAL (SELECT 8 / (day - 1)) l (x) ON true LEFT JOIN LATERAL (SELECT 16 / (day - 1)) m (y) ON true WHERE day <> 1
+WITH v AS (SELECT day, x FROM day_sales LEFT JOIN LATERAL (SELECT 8 / (day - 1)) l (x) ON true) SELECT sum(x) FROM v WHERE day <> 1
+
+-- NOT IN with NULL fields
+SELECT day, note, (day, note) NOT IN (SELECT day, note FROM day_sales WHERE day = 9), (day, note) IN (VALUES (1, 'b'), (2, 'b')), (day, note) NOT IN (SELECT 9, 'c') FROM day_sales ORDER BY 1, 2
+SELECT day, note FROM day_sales WHERE (day, note) NOT IN (SELECT day + 7, note FROM day_sales WHERE day < 3) ORDER BY 1, 2
+SELECT day, note, (day, note) < ANY (SELECT day, note FROM day_sales WHERE day = 9), (1, NULL) IN (SELECT day, note FROM day_sales b WHERE b.day = a.day) FROM day_sales a ORDER BY 1, 2

@@ -1,0 +1,9 @@
+# C17: constant and subquery group keys were mismatched
+
+- **Found by:** independent model tester, SQL and query execution.
+- **How it showed:** `SELECT true ... ROLLUP (1, 2)` had no grand total, `lag(x, 1)` beside the key `1` was NULL, and a subquery repeated in GROUP BY failed.
+- **Cause:** Any constant equal to a key became that key, even the absent HAVING clause. Each mention of a subquery had its own placeholders.
+- **Fix:** Only a whole select item or sort term names a constant key. Subqueries of keys, and of sort terms, are matched by syntax.
+- **Test:** `StatementComparisonTest`.
+- **Cost:** None.
+- **Failures and limits:** PostgreSQL 15 does not sort by a constant key that a grouping set made NULL. LogLake does, so the tests sort in an outer query.

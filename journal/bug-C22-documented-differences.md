@@ -1,0 +1,9 @@
+# C22: documented differences changed values
+
+- **Found by:** independent model tester, from the caveats in the documents.
+- **How it showed:** `'s' || 2.5 ^ 0` was `s1`, and `coalesce(amount, 0)::text` was `0.00`.
+- **Cause:** Exact functions used doubles, and a choice among decimals had one scale.
+- **Fix:** Both are `NUMERIC`, as is `generate_series` of decimals. Casts check `smallint` and apply `varchar(n)`; `real` is refused. The review also found that `::json ->>` rounded numbers through a double and that `::json` turned numbers into strings; `JsonObjects` keeps the text or refuses.
+- **Test:** `StatementComparisonTest`, `FunctionComparisonTest`.
+- **Cost:** `sum(CASE WHEN ... THEN price ELSE 0 END)` takes [two to three times as long](function-semantics.md); `FILTER` and `ELSE 0.00` do not.
+- **Failures and limits:** Columns declared `VARCHAR(n)` or `smallint` still accept values that PostgreSQL rejects, and store them unchanged: enforcing the limits would reject log records. A left shift is refused only directly on a cast to `smallint`; elsewhere it has 32 bits.
