@@ -4,10 +4,12 @@
 
 **How it showed.** A self-join of a small subquery made `/health` and all scans of the node wait up to 45 s.
 
-**Cause.** Coordinator stages and HTTP statements compute on virtual threads, which never give up their carriers by themselves.
+**Cause.** Coordinator stages computed on virtual threads, which never give up their carriers by themselves.
 
-**Fix.** The cancellation check of both contexts yields every 5 ms (`TimeSlice`).
+**Fix.** Stages run on platform threads, which the kernel preempts.
 
-**Test.** `QueryAccountTest.letsOtherVirtualThreadsRunBesideComputingOnes`.
+**Test.** `QueryLifecycleTest.runsNoStageOnAVirtualThread`.
 
-**Cost.** A clock read for each batch on a virtual thread.
+**Cost.** One pooled platform thread for each running stage of a scan.
+
+A first fix called `Thread.yield` every 5 ms. Its unit test passed, but `/health` still waited 37 s on a node with one carrier.

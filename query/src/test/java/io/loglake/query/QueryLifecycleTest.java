@@ -14,6 +14,8 @@ import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -157,6 +159,23 @@ class QueryLifecycleTest {
       // The rows, their frame and the message that is being sent.
       assertThat(maxReservedBytes.get()).isGreaterThan(3 * 4_000_000);
       cluster.waitUntilMemoryIsFree();
+    }
+  }
+
+  @Test
+  void runsNoStageOnAVirtualThread() throws InterruptedException {
+    try (TestCluster cluster = createCluster(directory, 2, Map.of())) {
+      Set<Thread> stageThreads = ConcurrentHashMap.newKeySet();
+      cluster.callObserver =
+          (_, method) -> {
+            if (method.equals(Protocol.RUN_TASK)) {
+              stageThreads.add(Thread.currentThread());
+            }
+          };
+
+      assertMatchesReference(cluster, EXCHANGE_QUERY);
+
+      assertThat(stageThreads).isNotEmpty().noneMatch(Thread::isVirtual);
     }
   }
 }

@@ -11,7 +11,6 @@ import io.loglake.engine.Engine;
 import io.loglake.engine.PlanExecutor;
 import io.loglake.engine.QueryContext;
 import io.loglake.engine.QueryContext.Counter;
-import io.loglake.engine.TimeSlice;
 import io.loglake.engine.memory.MemoryPool;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.engine.plan.PlanNode;
@@ -41,7 +40,6 @@ final class PlanRunner implements QueryContext, AutoCloseable {
   private final MemoryPool.Owner memory;
   private final List<PlanExecutor.Execution> executions = new CopyOnWriteArrayList<>();
   private final AtomicLong reservedBytes = new AtomicLong();
-  private final TimeSlice timeSlice = new TimeSlice();
   private volatile @Nullable LogLakeException cancellationCause;
 
   PlanRunner(SqlService service, StatementEnvironment environment, String queryId) {
@@ -205,7 +203,6 @@ final class PlanRunner implements QueryContext, AutoCloseable {
     if (System.nanoTime() - deadlineNanos > 0) {
       throw createTimeoutError();
     }
-    timeSlice.yieldIfExpired();
   }
 
   @Override

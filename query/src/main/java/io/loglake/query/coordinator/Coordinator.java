@@ -65,7 +65,9 @@ public final class Coordinator implements PlanExecutor {
             combiners,
             rpc,
             memory,
-            Executors.newVirtualThreadPerTaskExecutor(),
+            // A stage that computes on a virtual thread would keep its carrier from all others.
+            Executors.newCachedThreadPool(
+                Thread.ofPlatform().name("query-stage-", 0).daemon().factory()),
             new Semaphore(MAX_CONCURRENT_HEDGE_COUNT),
             ConcurrentHashMap.newKeySet());
     this.maxQueryCount = maxQueryCount;

@@ -5,7 +5,6 @@ import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
 import io.loglake.engine.QueryContext;
 import io.loglake.engine.QueryContext.Counter;
-import io.loglake.engine.TimeSlice;
 import io.loglake.engine.memory.MemoryPool;
 import io.loglake.engine.memory.SpillFile;
 import io.loglake.engine.memory.Spiller;
@@ -26,8 +25,6 @@ public final class QueryAccount implements QueryContext, Spiller, AutoCloseable 
   private final List<SpillFile> spillFiles = new ArrayList<>();
   private final AtomicLongArray counts = new AtomicLongArray(Counter.values().length);
   private final CompletableFuture<LogLakeException> cancellation = new CompletableFuture<>();
-
-  private final TimeSlice timeSlice = new TimeSlice();
 
   private long reservedBytes;
   private boolean isClosed;
@@ -104,7 +101,6 @@ public final class QueryAccount implements QueryContext, Spiller, AutoCloseable 
     if (cancellation.isDone()) {
       throw cancellation.join();
     }
-    timeSlice.yieldIfExpired();
   }
 
   @Override
