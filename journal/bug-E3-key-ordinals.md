@@ -16,3 +16,6 @@ bounded memory.
 With the ordinals bounded, the nodes still died: sorting a segment of 2 million distinct text keys takes about 500 MB, where 48 were reserved.
 Loads now reserve for the case that every row has another key, and segments are no larger than that reservation allows. Small nodes therefore
 load fewer segments at a time, and have smaller segments for tables with text keys.
+
+The query then failed with `53200`, because an aggregate without groups has no key to divide into passes. A single distinct count now falls back
+to counting a `SELECT DISTINCT`. Beside other aggregates, a distinct count of more keys than `query.max_memory` holds still gets `53200`.

@@ -13,6 +13,7 @@ import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.Engine;
 import io.loglake.engine.PlanSource;
 import io.loglake.engine.QueryContext;
+import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.ColumnReference;
@@ -143,6 +144,9 @@ final class ShardSource implements PlanSource {
   /** Runs a SELECT DISTINCT in the engine, over one row of each run that is constant. */
   private @Nullable BatchStream tryOpenDistinctRows(
       PlanNode.Aggregate aggregate, ScanPipeline input) {
+    if (isSingleDistinctCount(aggregate)) {
+      return tryOpenDistinctCount(aggregate, input);
+    }
     if (!aggregate.calls().isEmpty()
         || !input.outputs().stream().allMatch(Expressions::isDeterministic)) {
       return null;
@@ -154,6 +158,32 @@ final class ShardSource implements PlanSource {
           return pipeline == null ? null : openRows(pipeline, RowStream.Usage.DISTINCT_ROWS);
         },
         context);
+  }
+
+  private static boolean isSingleDistinctCount(PlanNode.Aggregate aggregate) {
+    return aggregate.groupColumns().isEmpty()
+        && aggregate.calls().size() == 1
+        && aggregate.calls().stream()
+            .allMatch(
+                call ->
+                    call.function().equals("count") && call.distinct() && call.filterColumn() < 0);
+  }
+
+  /** Counts the rows of a SELECT DISTINCT, which unlike one set can be divided into passes. */
+  private @Nullable BatchStream tryOpenDistinctCount(
+      PlanNode.Aggregate aggregate, ScanPipeline input) {
+    PlanNode.Aggregate distinct =
+        new PlanNode.Aggregate(
+            aggregate.input(), aggregate.calls().getFirst().arguments(), List.of());
+    BatchStream values = tryOpenDistinctRows(distinct, input);
+    AggregateCall count =
+        new AggregateCall("count", List.of(0), List.of(), false, -1, List.of(), DataType.BIGINT);
+    return values == null
+        ? null
+        : executeOver(
+            new PlanNode.Aggregate(
+                new PlanNode.Input(0, distinct.getOutputTypes()), List.of(), List.of(count)),
+            values);
   }
 
   private @Nullable BatchStream tryOpenAggregate(PlanNode.Aggregate aggregate) {

@@ -135,18 +135,21 @@ class GrowingDictionaryTest {
   @Test
   void countsKeysInTheEngineWhenTheirOrdinalsExceedTheHeapLimit() {
     appendRows(100_000, row -> "device-" + row, _ -> "a");
-    PlanNode plan =
-        Plans.aggregate(
-            plans.scan(List.of()),
-            List.of(),
-            List.of(new Plans.Measure("count", true, List.of(plans.column("user_id")), null)));
-    assertThat(hasKernel(plan)).isTrue();
+    List<Plans.Measure> keyCount =
+        List.of(new Plans.Measure("count", true, List.of(plans.column("user_id")), null));
+    PlanNode plan = Plans.aggregate(plans.scan(List.of()), List.of(), keyCount);
+    PlanNode groupedPlan =
+        Plans.aggregate(plans.scan(List.of()), List.of(plans.column("kind")), keyCount);
+    assertThat(hasKernel(groupedPlan)).isTrue();
 
     table.heapBytes = 20 << 20;
     table.restartService();
 
-    assertThat(hasKernel(plan)).isFalse();
-    assertThat(execute(plan)).containsExactly(List.of(100_000L));
+    assertThat(hasKernel(groupedPlan)).isFalse();
+    assertThat(
+            table.execute(
+                plan, table.getSnapshot(), List.of(SHARD), new SimpleQueryContext(4 << 20)))
+        .containsExactly(List.of(100_000L));
   }
 
   @Test
