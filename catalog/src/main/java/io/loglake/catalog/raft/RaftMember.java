@@ -27,6 +27,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import org.apache.ratis.server.DivisionInfo;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -96,10 +97,11 @@ public final class RaftMember implements AutoCloseable {
   /**
    * Returns whether this member has, since its start, proved or regained all that it may have
    * acknowledged before. Until then it may not count toward a majority, whatever state it has
-   * loaded.
+   * loaded. The same holds while its disk is full or stalled.
    */
   public boolean hasRecovered() {
-    return hasRecovered;
+    RatisInstance running = instance;
+    return hasRecovered && running != null && !running.isStalled();
   }
 
   /** Returns the term if this member leads and has applied every entry of earlier terms. */
@@ -230,6 +232,7 @@ public final class RaftMember implements AutoCloseable {
           if (!running.getGate().isOpen()) {
             tryOpenGate(running);
           }
+          running.sampleDiskProgress();
           if (running.hasFailed()) {
             throw new IOException("The Raft server stopped");
           }
@@ -254,6 +257,7 @@ public final class RaftMember implements AutoCloseable {
         } while (!awaitClose(SUPERVISION_INTERVAL));
       } finally {
         instance = null;
+        hasRecovered = false;
       }
     } catch (IOException | RuntimeException exception) {
       if (!hasStarted && isDamage(exception)) {
@@ -282,6 +286,7 @@ public final class RaftMember implements AutoCloseable {
                 cause instanceof OverlappingFileLockException
                     || String.valueOf(cause.getMessage()).contains("already locked")
                     || String.valueOf(cause.getMessage()).contains("No space left")
+                    || String.valueOf(cause.getMessage()).contains("quota exceeded")
                     || (cause instanceof LogLakeException known
                         && known.getErrorCode() == ErrorCode.INVALID_CONFIGURATION));
   }
@@ -344,11 +349,17 @@ public final class RaftMember implements AutoCloseable {
               ? CompletableFuture.failedFuture(createUnavailableError("is not running"))
               : CompletableFuture.supplyAsync(
                   () -> {
+                    Semaphore permits = running.getRequestPermits();
+                    if (!permits.tryAcquire()) {
+                      throw createUnavailableError("has too many requests that wait for its disk");
+                    }
                     try {
                       return handler.handleRequest(running, request);
                     } catch (IOException | RuntimeException exception) {
                       throw createUnavailableError(
                           "refused %s: %s".formatted(method.name(), exception));
+                    } finally {
+                      permits.release();
                     }
                   },
                   executor);

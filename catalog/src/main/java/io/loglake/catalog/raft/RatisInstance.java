@@ -7,12 +7,11 @@ import io.loglake.rpc.RpcClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -40,8 +39,10 @@ import org.slf4j.LoggerFactory;
 /** One run of a Ratis server behind a {@link RecoveryGate}. A failed run is replaced as a whole. */
 final class RatisInstance implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RatisInstance.class);
+  private static final int MAX_CONCURRENT_REQUEST_COUNT = 64;
 
   private final RaftOptions options;
+  private final RatisDirectory directory;
   private final RecoveryGate gate;
   private final PeerMonitor peerMonitor;
   private final ProgressWitness witness;
@@ -49,13 +50,22 @@ final class RatisInstance implements AutoCloseable {
   private final RaftServer server;
   private final ClientId clientId = ClientId.randomId();
   private final AtomicLong nextCallId = new AtomicLong();
-  private final Lock persistLock = new ReentrantLock();
+  private final ReentrantLock persistLock = new ReentrantLock();
+  private final Semaphore requestPermits = new Semaphore(MAX_CONCURRENT_REQUEST_COUNT);
+  private final AtomicLong persistCount = new AtomicLong();
+  private final StallDetector termWrites = new StallDetector();
+  private final StallDetector logFlushes = new StallDetector();
+  private final StallDetector directoryFlushes = new StallDetector();
+  private final StallDetector appliedEntries = new StallDetector();
+  private volatile boolean isStalled;
+  private boolean isClosed;
   private Progress persistedProgress = Progress.EMPTY;
   private Progress witnessedProgress = Progress.EMPTY;
 
   RatisInstance(RaftOptions options, RpcClient rpcClient, ReplicatedState state)
       throws IOException {
     this.options = options;
+    this.directory = new RatisDirectory(options);
     this.gate = new RecoveryGate(options.addresses().size());
     this.peerMonitor =
         new PeerMonitor(
@@ -85,9 +95,11 @@ final class RatisInstance implements AutoCloseable {
     Optional<Progress> witnessed = witness.readProgress();
     boolean isEmpty =
         MoreFiles.listFiles(Files.createDirectories(options.getStorageDirectory())).isEmpty();
+    directory.repairFailedWrites(witnessed.orElse(Progress.EMPTY).term());
+    directory.deletePartialSnapshots();
     server.start();
     validateStorage();
-    forceStorageToDisk();
+    directory.forceStorage();
     Progress local = getProgress();
     // A sole member needs no vote, so its log may already end with an entry of a new term.
     boolean isSoleMember = options.addresses().size() == 1;
@@ -115,6 +127,11 @@ final class RatisInstance implements AutoCloseable {
         || entry.equals(LogPosition.of(getDivision().getRaftLog().getTermIndex(entry.index())));
   }
 
+  /** Limits the requests of peers, whose every retry would block a thread on a hung disk. */
+  Semaphore getRequestPermits() {
+    return requestPermits;
+  }
+
   RecoveryGate getGate() {
     return gate;
   }
@@ -130,15 +147,59 @@ final class RatisInstance implements AutoCloseable {
     }
   }
 
-  boolean hasFailed() {
+  /** Samples the work that waits for the disk. Only the supervisor calls it, once per interval. */
+  void sampleDiskProgress() throws IOException {
+    RaftLog log = getDivision().getRaftLog();
+    long appliedIndex = stateMachine.getLastAppliedTermIndex().getIndex();
+    long completedCount = persistCount.get();
+    termWrites.recordSample(getStoredTerm(), getDivision().getInfo().getCurrentTerm());
+    logFlushes.recordSample(log.getFlushIndex(), log.getNextIndex() - 1);
+    directoryFlushes.recordSample(
+        completedCount, completedCount + (persistLock.isLocked() ? 1 : 0));
+    appliedEntries.recordSample(
+        appliedIndex, stateMachine.isCreatingImage() ? appliedIndex : log.getLastCommittedIndex());
+    boolean wasStalled = isStalled;
+    isStalled =
+        Stream.of(termWrites, logFlushes, directoryFlushes, appliedEntries)
+            .anyMatch(StallDetector::isStalled);
+    if (isStalled && !wasStalled) {
+      LOGGER.error(
+          "The catalog member's disk makes no progress, so another member must lead: directory={}, lastIndex={}, flushedIndex={}, appliedIndex={}",
+          options.dataDirectory(),
+          log.getNextIndex() - 1,
+          log.getFlushIndex(),
+          appliedIndex);
+    }
+  }
+
+  boolean isStalled() {
+    return isStalled;
+  }
+
+  /**
+   * Keeps a member with a stalled disk from sending heartbeats and from asking for votes, so that
+   * the others elect a leader. Closing Ratis instead would free a buffer that its log thread uses.
+   */
+  void checkNotStalled() throws IOException {
+    if (isStalled) {
+      throw new RatisTransport.PeerException(
+          "The local disk makes no progress: directory=" + options.dataDirectory());
+    }
+  }
+
+  /** Only the supervisor calls it. Blocks while a write of the vote file hangs. */
+  boolean hasFailed() throws IOException {
     return stateMachine.hasLogFailed()
+        || (termWrites.isStalled() && hasTermWriteFailed())
         || server.getLifeCycleState().isClosingOrClosed()
         || !getDivision().getInfo().isAlive();
   }
 
   /** Returns the current term and the last entry, whether or not that has been flushed. */
   Progress getProgress() {
-    return createProgress(getDivision().getRaftLog().getLastEntryTermIndex());
+    return createProgress(
+        getDivision().getInfo().getCurrentTerm(),
+        getDivision().getRaftLog().getLastEntryTermIndex());
   }
 
   CompletableFuture<Void> awaitApplied(long index) {
@@ -184,6 +245,7 @@ final class RatisInstance implements AutoCloseable {
               .build();
     }
     byte[] reply = server.appendEntries(request).toByteArray();
+    checkTermIsStored(request.getLeaderTerm());
     persistProgress(false);
     return reply;
   }
@@ -191,8 +253,15 @@ final class RatisInstance implements AutoCloseable {
   byte[] handleInstallSnapshot(byte[] bytes) throws IOException {
     var request = InstallSnapshotRequestProto.parseFrom(bytes);
     checkLeader(request.getServerRequest(), request.getLeaderTerm());
-    byte[] reply = server.installSnapshot(request).toByteArray();
-    forceStorageToDisk();
+    byte[] reply;
+    synchronized (directory) {
+      if (request.getSnapshotChunk().getRequestIndex() == 0) {
+        directory.deletePartialSnapshots();
+      }
+      reply = server.installSnapshot(request).toByteArray();
+      directory.forceStorage();
+    }
+    checkTermIsStored(request.getLeaderTerm());
     persistProgress(false);
     return reply;
   }
@@ -209,19 +278,20 @@ final class RatisInstance implements AutoCloseable {
     }
   }
 
-  /**
-   * Must precede anything that reveals this member's term, vote or flushed entries. Ratis renames
-   * its vote file and creates log segments without flushing their directory.
-   */
+  /** Must precede anything that reveals this member's term, vote or flushed entries. */
   void persistProgress(boolean hasVoted) throws IOException {
     persistLock.lock();
     try {
+      if (isClosed) {
+        throw new RatisTransport.PeerException("The Raft server is closed");
+      }
       RaftLog log = getDivision().getRaftLog();
       Progress progress =
-          createProgress(log.getFlushIndex() < 0 ? null : log.getTermIndex(log.getFlushIndex()));
+          createProgress(
+              getStoredTerm(),
+              log.getFlushIndex() < 0 ? null : log.getTermIndex(log.getFlushIndex()));
       if (hasVoted || !progress.equals(persistedProgress)) {
-        RatisStateMachine.forceToDisk(
-            getDivision().getRaftStorage().getStorageDir().getCurrentDir().toPath());
+        directory.forceLogDirectory();
         persistedProgress = progress;
       }
       // The gate can open, or its warning end, without any further progress.
@@ -230,14 +300,24 @@ final class RatisInstance implements AutoCloseable {
         witnessedProgress = progress;
       }
     } finally {
+      persistCount.incrementAndGet();
       persistLock.unlock();
     }
   }
 
   @Override
   public void close() throws IOException {
-    try (witness) {
+    try {
       server.close();
+    } finally {
+      // A request that is still in flight must not touch the witness of the next instance.
+      persistLock.lock();
+      try {
+        isClosed = true;
+        witness.close();
+      } finally {
+        persistLock.unlock();
+      }
     }
   }
 
@@ -284,33 +364,39 @@ final class RatisInstance implements AutoCloseable {
     }
   }
 
-  private Progress createProgress(@Nullable TermIndex logEntry) {
+  private Progress createProgress(long term, @Nullable TermIndex logEntry) {
     SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
-    long term = getDivision().getInfo().getCurrentTerm();
     return new Progress(term, LogPosition.of(logEntry))
         .computeMaximum(
             new Progress(term, LogPosition.of(snapshot == null ? null : snapshot.getTermIndex())));
   }
 
-  /** Flushes directories, and the snapshot files that Ratis installs without flushing. */
-  private void forceStorageToDisk() throws IOException {
-    try (Stream<Path> paths = Files.walk(options.dataDirectory())) {
-      for (Path path :
-          paths
-              .filter(
-                  path ->
-                      Files.isDirectory(path)
-                          || path.getFileName().toString().startsWith("snapshot."))
-              .toList()) {
-        RatisStateMachine.forceToDisk(path);
-      }
+  /** Returns the term of the last successful write of the vote file. Reads no file. */
+  private long getStoredTerm() throws IOException {
+    return getDivision().getRaftStorage().getMetadataFile().getMetadata().getTerm();
+  }
+
+  /** After a failed write of a new term, Ratis accepts that term's next request without a write. */
+  private void checkTermIsStored(long leaderTerm) throws IOException {
+    if (getStoredTerm() < leaderTerm) {
+      throw new RatisTransport.PeerException("Cannot store the term: leaderTerm=" + leaderTerm);
     }
-    RatisStateMachine.forceToDisk(options.dataDirectory().resolve(".."));
+  }
+
+  /** Ratis does not repeat the write, and its election thread ends at the failure. */
+  private boolean hasTermWriteFailed() throws IOException {
+    RaftServer.Division division = getDivision();
+    // Ratis holds this monitor from a change of the term until the end of its write.
+    synchronized (division) {
+      return getStoredTerm() < division.getInfo().getCurrentTerm();
+    }
   }
 
   private void checkLeader(RaftRpcRequestProto header, long leaderTerm) throws IOException {
     checkRoute(header);
-    if (!gate.allowsLeader(leaderTerm)) {
+    // Ratis rejects a leader of an earlier term with a reply that makes it step down. Without that
+    // reply, the leader would stay in office and this member could never follow it.
+    if (!gate.allowsLeader(leaderTerm) && !(gate.isOpen() && leaderTerm < getStoredTerm())) {
       throw new RatisTransport.PeerException(
           "The recovering member refuses the leader: address=%s, leaderTerm=%d"
               .formatted(options.getSelfAddress(), leaderTerm));

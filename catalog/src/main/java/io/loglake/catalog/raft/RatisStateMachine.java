@@ -2,15 +2,16 @@ package io.loglake.catalog.raft;
 
 import java.io.File;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
 import java.util.stream.Stream;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -18,6 +19,7 @@ import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.StateMachineStorage;
@@ -26,27 +28,29 @@ import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
-import org.apache.ratis.util.AtomicFileOutputStream;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
 
 /** Adapts a {@link ReplicatedState} to Ratis and stores its images as Raft snapshots. */
 final class RatisStateMachine extends BaseStateMachine {
+  private static final Duration SNAPSHOT_RETRY_DELAY = Duration.ofSeconds(10);
+
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final ReplicatedState state;
   private final Consumer<LogPosition> beforeApply;
   private final NavigableMap<Long, CompletableFuture<Void>> futuresByIndex = new TreeMap<>();
   private volatile boolean hasLogFailed;
+  private volatile boolean isCreatingImage;
+  private long nextSnapshotNanos = System.nanoTime();
 
   RatisStateMachine(ReplicatedState state, Consumer<LogPosition> beforeApply) {
     this.state = state;
     this.beforeApply = beforeApply;
   }
 
-  static void forceToDisk(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(true);
-    }
+  /** Returns whether applying entries waits for computation, and not for the disk. */
+  boolean isCreatingImage() {
+    return isCreatingImage;
   }
 
   boolean hasLogFailed() {
@@ -135,24 +139,45 @@ final class RatisStateMachine extends BaseStateMachine {
 
   @Override
   public long takeSnapshot() throws IOException {
+    // Ratis repeats a failed snapshot after every entry.
+    if (System.nanoTime() - nextSnapshotNanos < 0) {
+      return RaftLog.INVALID_LOG_INDEX;
+    }
     TermIndex applied = getLastAppliedTermIndex();
     File file = storage.getSnapshotFile(applied.getTerm(), applied.getIndex());
-    try (var output = new AtomicFileOutputStream(file)) {
-      output.write(state.createImage());
+    MD5Hash digest;
+    try {
+      RatisDirectory.replaceFile(file, createImage());
+      digest = MD5FileUtil.computeAndSaveMd5ForFile(file);
+      RatisDirectory.forceToDisk(file.getParentFile().toPath());
+    } catch (IOException | RuntimeException exception) {
+      nextSnapshotNanos = System.nanoTime() + SNAPSHOT_RETRY_DELAY.toNanos();
+      Files.deleteIfExists(MD5FileUtil.getDigestFileForFile(file).toPath());
+      Files.deleteIfExists(file.toPath());
+      throw new IOException("Cannot write the Raft snapshot: path=" + file, exception);
     }
-    MD5Hash digest = MD5FileUtil.computeAndSaveMd5ForFile(file);
-    forceToDisk(file.getParentFile().toPath());
     storage.updateLatestSnapshot(
         new SingleFileSnapshotInfo(new FileInfo(file.toPath(), digest), applied));
     // Ratis stops deleting old snapshots once it cannot parse the digest of one.
     try (Stream<Path> paths = Files.list(file.getParentFile().toPath())) {
       for (Path path : paths.toList()) {
-        if (!path.equals(file.toPath())
-            && !path.equals(MD5FileUtil.getDigestFileForFile(file).toPath())) {
+        // The leader may have installed a later snapshot in the meantime.
+        Matcher name =
+            SimpleStateMachineStorage.SNAPSHOT_REGEX.matcher(path.getFileName().toString());
+        if (name.lookingAt() && Long.parseLong(name.group(2)) < applied.getIndex()) {
           Files.delete(path);
         }
       }
     }
     return applied.getIndex();
+  }
+
+  private byte[] createImage() {
+    isCreatingImage = true;
+    try {
+      return state.createImage();
+    } finally {
+      isCreatingImage = false;
+    }
   }
 }

@@ -110,6 +110,7 @@ final class RatisTransport implements RaftServerRpc {
   private byte[] sendRequest(
       RaftRpcRequestProto header, RpcMethod method, MessageLite request, Duration timeout)
       throws IOException {
+    instance.checkNotStalled();
     try {
       return rpcClient
           .call(

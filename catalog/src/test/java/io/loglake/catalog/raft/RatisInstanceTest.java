@@ -138,6 +138,49 @@ class RatisInstanceTest {
     assertThat(requestVote(7, 5, 20)).isTrue();
   }
 
+  /** An exception would not tell the leader that it must step down. */
+  @Test
+  void repliesToLeaderOfEarlierTermAfterRestart() throws IOException {
+    instance.getGate().trustLocalState(Progress.EMPTY);
+    requestVote(7, 0, 0);
+    instance.close();
+    startMember();
+
+    assertThat(appendEntries(6, -1)).isFalse();
+  }
+
+  @Test
+  void keepsWitnessWhenRequestEndsAfterClose() throws IOException {
+    instance.getGate().trustLocalState(Progress.EMPTY);
+    appendEntries(1, -1, "first");
+    instance
+        .getDivision()
+        .getRaftServer()
+        .requestVote(
+            RequestVoteRequestProto.newBuilder()
+                .setServerRequest(HEADER)
+                .setCandidateTerm(2)
+                .build());
+    instance.close();
+
+    assertThatThrownBy(() -> instance.persistProgress(true)).hasMessageContaining("closed");
+
+    startMember();
+    assertThat(instance.getGate().isOpen()).isTrue();
+  }
+
+  @Test
+  void acknowledgesNothingInTermThatItCouldNotStore() throws IOException {
+    instance.getGate().trustLocalState(Progress.EMPTY);
+    Path logDirectory =
+        instance.getDivision().getRaftStorage().getStorageDir().getCurrentDir().toPath();
+    Files.createSymbolicLink(logDirectory.resolve("raft-meta.tmp"), Path.of("/dev/full"));
+    assertThatThrownBy(() -> appendEntries(1, -1)).isInstanceOf(IOException.class);
+
+    assertThatThrownBy(() -> appendEntries(1, -1, "first"))
+        .hasMessageContaining("Cannot store the term");
+  }
+
   /** Appends {@code contents} from index 0. */
   private boolean appendEntries(long term, long commitIndex, String... contents)
       throws IOException {

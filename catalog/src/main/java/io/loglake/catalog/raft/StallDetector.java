@@ -1,0 +1,22 @@
+package io.loglake.catalog.raft;
+
+/**
+ * Detects a position that stays behind its target without advancing. It counts samples and not
+ * time, so a paused or starved process does not look stalled. Not thread-safe.
+ */
+final class StallDetector {
+  /** At least 10 seconds, at the supervision interval of {@link RaftMember}. */
+  static final int MAX_SAMPLE_COUNT = 100;
+
+  private long lastPosition;
+  private long sampleCount;
+
+  void recordSample(long position, long target) {
+    sampleCount = position < target && position == lastPosition ? sampleCount + 1 : 0;
+    lastPosition = position;
+  }
+
+  boolean isStalled() {
+    return sampleCount > MAX_SAMPLE_COUNT;
+  }
+}
