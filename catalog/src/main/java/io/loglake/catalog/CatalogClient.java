@@ -61,6 +61,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
   private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(500);
   private static final Duration MAX_POLL_RETRY_DELAY = Duration.ofSeconds(3);
   private static final long MIN_MANIFEST_CACHE_BYTES = 64 << 20;
+  private static final long MIN_HISTORY_BYTES = 16 << 20;
 
   private final List<String> addresses;
   private final @Nullable NodeInfo self;
@@ -69,6 +70,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
   private final Duration requestTimeout;
   private final Duration heartbeatInterval;
   private final Duration claimInterval;
+  private final long maxHistoryBytes;
   private final Supplier<ObjectStore> objectStore;
   private final PeriodicTasks tasks = new PeriodicTasks();
   private final LoadingCache<Long, SnapshotState> fetchedSnapshots;
@@ -80,6 +82,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
   private volatile @Nullable String leaderAddress;
   private volatile QuorumReader.LeaderClock leaderClock = new QuorumReader.LeaderClock(-1, 0, 0);
   private volatile @Nullable String lastReadFailure;
+  private volatile long liveUntilNanos = System.nanoTime();
   private volatile boolean isClosed;
   private int pollIndex;
 
@@ -106,6 +109,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
     this.claimInterval = context.settings().get(CatalogSettings.CLAIM_INTERVAL);
     this.heartbeatInterval =
         context.settings().get(CatalogSettings.NODE_TIMEOUT).dividedBy(HEARTBEATS_PER_NODE_TIMEOUT);
+    this.maxHistoryBytes = Math.max(MIN_HISTORY_BYTES, context.heapBytes() / 16);
     this.pollIndex = ThreadLocalRandom.current().nextInt(addresses.size());
     this.fetchedSnapshots =
         Caffeine.newBuilder()
@@ -172,8 +176,15 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
     return objectStore.get();
   }
 
-  /** Returns whether the replica is loaded and lists this node as live. Never blocks. */
+  /**
+   * Returns whether the replica lists this node as live, and the leader has received a heartbeat
+   * within the node timeout. A node that is cut off never learns that it is DOWN. Never blocks.
+   */
   public boolean isReady() {
+    return isListedAsLive() && (self == null || System.nanoTime() - liveUntilNanos < 0);
+  }
+
+  private boolean isListedAsLive() {
     NodeInfo registered = self == null ? null : state.findNode(self.nodeId());
     return state.getHeader().isInitialized()
         && (self == null
@@ -490,6 +501,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
           relay.deltaLog.appendDelta(sequence, delta);
           Delta decoded = CatalogCodec.decode(delta, Delta.class);
           state.applyDelta(decoded, delta.length);
+          state.trimHistory(maxHistoryBytes);
           state.notifyAll();
           relay.notifyChange(decoded);
         }
@@ -555,7 +567,8 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
   }
 
   private void sendHeartbeat() {
-    String relayAddress = isReady() ? findRelayAddress() : null;
+    long startNanos = System.nanoTime();
+    String relayAddress = isListedAsLive() ? findRelayAddress() : null;
     Update update =
         relayAddress == null
             ? null
@@ -569,6 +582,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
     } else if (!applyUpdate(update)) {
       var _ = requestRead();
     }
+    liveUntilNanos = startNanos + heartbeatInterval.toNanos() * HEARTBEATS_PER_NODE_TIMEOUT;
     relaySelector.recordHeartbeat(relayAddress != null && update == null);
   }
 

@@ -1,5 +1,6 @@
 package io.loglake.catalog;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.loglake.catalog.Catalog.Property;
@@ -207,6 +208,18 @@ final class CatalogState {
 
   synchronized History getHistory() {
     return new History(header, List.copyOf(snapshots.values()));
+  }
+
+  /** Returns the oldest snapshot whose successors need at most {@code maxHeapBytes}. */
+  synchronized SnapshotState findOldestSnapshotWithin(long maxHeapBytes) {
+    long minCumulativeBytes = latestSnapshot.cumulativeHeapBytes() - maxHeapBytes;
+    return Iterables.find(
+        snapshots.values(), snapshot -> snapshot.cumulativeHeapBytes() >= minCumulativeBytes);
+  }
+
+  /** Only for a client, which fetches a snapshot that it lacks from the leader. */
+  synchronized void trimHistory(long maxHeapBytes) {
+    snapshots.headMap(findOldestSnapshotWithin(maxHeapBytes).snapshotId()).clear();
   }
 
   List<SnapshotSummary> listSnapshots() {

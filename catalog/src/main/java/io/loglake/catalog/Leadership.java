@@ -39,6 +39,7 @@ final class Leadership {
   private final long startCatalogTimeMillis;
   private final long startNanos = System.nanoTime();
   private final long retentionMillis;
+  private final long maxHistoryBytes;
   private final long epochMillis;
   private final long backupIntervalMillis;
   private final long claimIntervalMillis;
@@ -70,6 +71,7 @@ final class Leadership {
     this.submitter = submitter;
     this.startCatalogTimeMillis = stateMachine.getCatalogTimeMillis();
     this.retentionMillis = settings.get(CatalogSettings.SNAPSHOT_RETENTION).toMillis();
+    this.maxHistoryBytes = context.heapBytes() / 4;
     this.epochMillis =
         Math.max(
             1,
@@ -171,7 +173,7 @@ final class Leadership {
 
   private void freeFullStore() {
     OpenSnapshots.Usage usage = nodeTracker.getUsage(state);
-    collector.expireSnapshots(getCatalogTimeMillis() - retentionMillis, Long.MAX_VALUE, usage);
+    collector.expireSnapshots(computeExpiryCutoffMillis(), Long.MAX_VALUE, usage);
     deletedObjects.increment(collector.purgeDiscardedFiles(usage));
   }
 
@@ -212,7 +214,7 @@ final class Leadership {
     long nowMillis = getCatalogTimeMillis();
     OpenSnapshots.Usage usage = nodeTracker.getUsage(state);
     long backupSnapshotId = state.getHeader().backupSnapshotId();
-    collector.expireSnapshots(nowMillis - retentionMillis, backupSnapshotId, usage);
+    collector.expireSnapshots(computeExpiryCutoffMillis(), backupSnapshotId, usage);
     deletedObjects.increment(
         collector.collectReplacedObjects(
             usage.combine(new OpenSnapshots.Usage(Long.MAX_VALUE, backupSnapshotId))));
@@ -225,6 +227,23 @@ final class Leadership {
           nowMillis + Math.max(epochMillis, fileCount * ORPHAN_INTERVAL_MILLIS_PER_FILE);
       deletedObjects.increment(collector.collectOrphans());
     }
+  }
+
+  /** Snapshots expire early if their history would otherwise exhaust the heap of every member. */
+  private long computeExpiryCutoffMillis() {
+    long cutoffMillis = getCatalogTimeMillis() - retentionMillis;
+    Delta.Commit oldest = state.findOldestSnapshotWithin(maxHistoryBytes).commit();
+    if (oldest == null
+        || oldest.snapshotId() <= state.getHeader().firstRetainedSnapshotId()
+        || oldest.catalogTimeMillis() <= cutoffMillis) {
+      return cutoffMillis;
+    }
+    if (errorLimiter.tryAcquire()) {
+      LOGGER.warn(
+          "Snapshots expire before catalog.snapshot_retention, because they fill a quarter of the catalog's heap; raise node.memory: retainedSeconds={}",
+          (getCatalogTimeMillis() - oldest.catalogTimeMillis()) / 1000);
+    }
+    return oldest.catalogTimeMillis();
   }
 
   void settleFiles() {

@@ -1,7 +1,6 @@
 package io.loglake.catalog;
 
 import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import io.loglake.catalog.TableUpdate.RemovedFile;
 import io.loglake.core.table.BucketRange;
@@ -23,6 +22,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.pcollections.TreePMap;
 
 /** One version of a table. Recent files are inline; settled files are in manifests. */
 final class TableState implements TableSnapshot {
@@ -36,7 +36,7 @@ final class TableState implements TableSnapshot {
   private final Map<String, ManifestReference> manifests;
 
   private final FileTree rejectedFiles;
-  private final Map<Integer, SourcePosition> positions;
+  private final TreePMap<Integer, SourcePosition> positions;
   private final ManifestStore manifestStore;
 
   /** The serialized form. */
@@ -70,7 +70,7 @@ final class TableState implements TableSnapshot {
       FileTree inlineFiles,
       Map<String, ManifestReference> manifests,
       FileTree rejectedFiles,
-      Map<Integer, SourcePosition> positions,
+      TreePMap<Integer, SourcePosition> positions,
       ManifestStore manifestStore) {
     this.definition = definition;
     this.version = version;
@@ -79,13 +79,21 @@ final class TableState implements TableSnapshot {
     this.inlineFiles = inlineFiles;
     this.manifests = ImmutableMap.copyOf(manifests);
     this.rejectedFiles = rejectedFiles;
-    this.positions = ImmutableSortedMap.copyOf(positions);
+    this.positions = positions;
     this.manifestStore = manifestStore;
   }
 
   static TableState createEmpty(TableDefinition definition, ManifestStore manifestStore) {
     return new TableState(
-        definition, 0, 0, 0, FileTree.EMPTY, Map.of(), FileTree.EMPTY, Map.of(), manifestStore);
+        definition,
+        0,
+        0,
+        0,
+        FileTree.EMPTY,
+        Map.of(),
+        FileTree.EMPTY,
+        TreePMap.empty(),
+        manifestStore);
   }
 
   static TableState fromImage(Image image, ManifestStore manifestStore) {
@@ -97,7 +105,7 @@ final class TableState implements TableSnapshot {
         FileTree.EMPTY.update(image.inlineFiles(), List.of()),
         Maps.uniqueIndex(image.manifests(), ManifestReference::path),
         FileTree.EMPTY.update(image.rejectedFiles(), List.of()),
-        image.positions(),
+        TreePMap.from(image.positions()),
         manifestStore);
   }
 
@@ -139,13 +147,10 @@ final class TableState implements TableSnapshot {
                       ? null
                       : remaining;
                 }));
-    Map<Integer, SourcePosition> newPositions = positions;
-    if (update.operation() == TableChange.Operation.ALTER && update.definition() == null) {
-      newPositions = update.positions();
-    } else if (!update.positions().isEmpty()) {
-      newPositions = new HashMap<>(positions);
-      newPositions.putAll(update.positions());
-    }
+    TreePMap<Integer, SourcePosition> newPositions =
+        update.operation() == TableChange.Operation.ALTER && update.definition() == null
+            ? TreePMap.from(update.positions())
+            : positions.plusAll(update.positions());
     return new TableState(
         Objects.requireNonNullElse(update.definition(), definition),
         snapshotId,

@@ -53,7 +53,7 @@ class CatalogRecoveryTest {
   })
   void keepsCommitsWhenDamagedMemberRestartsWithStaleMember(Damage damage, boolean isRebooted)
       throws IOException {
-    try (var cluster = new TestCluster(directory, 3).startAll()) {
+    try (var cluster = TestCluster.createWithShortTimeouts(directory, 3).startAll()) {
       CatalogClient client = cluster.startClient("writer");
       long tableId = createTable(client, "events");
       appendRows(client, tableId, 0, 10);
@@ -93,7 +93,7 @@ class CatalogRecoveryTest {
   @ParameterizedTest(name = "memberCount={0}")
   @ValueSource(ints = {1, 3, 5})
   void recoversAfterAllMachinesReboot(int memberCount) throws IOException {
-    try (var cluster = new TestCluster(directory, memberCount)) {
+    try (var cluster = TestCluster.createWithShortTimeouts(directory, memberCount)) {
       cluster.settings.put("catalog.log_snapshot_entries", "8");
       CatalogClient client = cluster.startAll().startClient("writer");
       long tableId = createTable(client, "events");
@@ -114,7 +114,7 @@ class CatalogRecoveryTest {
 
   @Test
   void recoversRestartedProcessesWhileMinorityStaysDown() throws IOException {
-    try (var cluster = new TestCluster(directory, 3).startAll()) {
+    try (var cluster = TestCluster.createWithShortTimeouts(directory, 3).startAll()) {
       CatalogClient client = cluster.startClient("writer");
       long tableId = createTable(client, "events");
       appendRows(client, tableId, 0, 5);
@@ -130,7 +130,7 @@ class CatalogRecoveryTest {
 
   @Test
   void needsOperatorAfterRebootWhileMinorityStaysDown() throws IOException {
-    try (var cluster = new TestCluster(directory, 3).startAll()) {
+    try (var cluster = TestCluster.createWithShortTimeouts(directory, 3).startAll()) {
       CatalogClient client = cluster.startClient("writer");
       long tableId = createTable(client, "events");
       waitUntil(() -> cluster.getSnapshotId(1) == 1 && cluster.getSnapshotId(2) == 1);
@@ -150,7 +150,7 @@ class CatalogRecoveryTest {
 
   @Test
   void recoversRebootedMemberOfFiveWhileAnotherStaysDown() throws IOException {
-    try (var cluster = new TestCluster(directory, 5).startAll()) {
+    try (var cluster = TestCluster.createWithShortTimeouts(directory, 5).startAll()) {
       CatalogClient client = cluster.startClient("writer");
       long tableId = createTable(client, "events");
       waitUntil(() -> Stream.of(1, 2, 3, 4).allMatch(index -> cluster.getSnapshotId(index) == 1));
@@ -169,11 +169,25 @@ class CatalogRecoveryTest {
 
   @Test
   void electsLeaderWhenVotesAreSlowerThanElectionTimeout() {
-    try (var cluster = new TestCluster(directory, 3)) {
-      cluster.settings.put("catalog.election_timeout", "300ms");
+    try (var cluster = TestCluster.createWithShortTimeouts(directory, 3)) {
       cluster.voteReplyDelay = Duration.ofMillis(700);
 
       createTable(cluster.startAll().startClient("writer"), "events");
+
+      waitUntil(() -> cluster.getSnapshotId(cluster.awaitLeader()) == 1);
+    }
+  }
+
+  /** A pre-vote that times out starts no term. */
+  @Test
+  void electsLeaderWhenPreVotesAreSlowerThanElectionTimeout() {
+    try (var cluster = TestCluster.createWithShortTimeouts(directory, 3)) {
+      cluster.voteReplyDelay = Duration.ofMillis(700);
+      cluster.delaysPreVotes = true;
+
+      createTable(
+          cluster.startAll().startClient("writer", Map.of("catalog.request_timeout", "120s")),
+          "events");
 
       waitUntil(() -> cluster.getSnapshotId(cluster.awaitLeader()) == 1);
     }
@@ -194,7 +208,7 @@ class CatalogRecoveryTest {
   @ParameterizedTest
   @EnumSource(FollowerDamage.class)
   void catchesUpDamagedFollowerFromSnapshot(FollowerDamage damage) throws IOException {
-    try (var cluster = new TestCluster(directory, 3)) {
+    try (var cluster = TestCluster.createWithShortTimeouts(directory, 3)) {
       cluster.settings.put("catalog.log_snapshot_entries", "10");
       CatalogClient client = cluster.startAll().startClient("writer");
       long tableId = createTable(client, "events");
@@ -237,7 +251,7 @@ class CatalogRecoveryTest {
 
   @Test
   void reportsNoRecoveryForStateLoadedFromUnprovenDisk() throws IOException {
-    try (var cluster = new TestCluster(directory, 3)) {
+    try (var cluster = TestCluster.createWithShortTimeouts(directory, 3)) {
       cluster.settings.put("catalog.log_snapshot_entries", "1");
       CatalogClient client = cluster.startAll().startClient("writer");
       long tableId = createTable(client, "events");
@@ -263,7 +277,7 @@ class CatalogRecoveryTest {
 
   @Test
   void restoresBackupAfterAllDisksAreLost() throws IOException {
-    try (var cluster = new TestCluster(directory, 3)) {
+    try (var cluster = TestCluster.createWithShortTimeouts(directory, 3)) {
       cluster.settings.put("catalog.backup_interval", "100ms");
       CatalogClient client = cluster.startAll().startClient("writer");
       long tableId = createTable(client, "events");

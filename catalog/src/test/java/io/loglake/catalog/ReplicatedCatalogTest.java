@@ -40,7 +40,7 @@ class ReplicatedCatalogTest {
 
   @Test
   void readsEveryCommitOfAnotherClient() throws IOException {
-    try (var cluster = new TestCluster(directory, 3).startAll()) {
+    try (var cluster = TestCluster.createWithShortTimeouts(directory, 3).startAll()) {
       CatalogClient writer = cluster.startClient("writer");
       CatalogClient reader = cluster.startClient("reader");
       long tableId = createTable(writer, "events");
@@ -71,7 +71,7 @@ class ReplicatedCatalogTest {
 
   @Test
   void appliesRequestOnceWhenItsReplyIsLost() throws IOException {
-    try (var cluster = new TestCluster(directory, 3).startAll()) {
+    try (var cluster = TestCluster.createWithShortTimeouts(directory, 3).startAll()) {
       CatalogClient client = cluster.startClient("writer");
       cluster.submitRepliesToLose.set(2);
       long tableId = createTable(client, "events");
@@ -86,7 +86,7 @@ class ReplicatedCatalogTest {
 
   @Test
   void sharesSnapshotBetweenConcurrentCheckpoints() throws IOException {
-    try (var cluster = new TestCluster(directory, 1);
+    try (var cluster = TestCluster.createWithShortTimeouts(directory, 1);
         var executor = Executors.newVirtualThreadPerTaskExecutor()) {
       cluster.settings.put("catalog.commit_interval", "1s");
       CatalogClient client = cluster.startAll().startClient("writer");
@@ -112,7 +112,7 @@ class ReplicatedCatalogTest {
   /** Ratis's own read index skips the quorum check while the commit index does not move. */
   @Test
   void refusesReadFromIsolatedLeader() throws IOException {
-    try (var cluster = new TestCluster(directory, 3).startAll()) {
+    try (var cluster = TestCluster.createWithShortTimeouts(directory, 3).startAll()) {
       CatalogClient reader = cluster.startClient("reader", Map.of("catalog.request_timeout", "1s"));
       long tableId = createTable(cluster.startClient("admin"), "events");
       reader.awaitReady(Duration.ofSeconds(30));
@@ -132,7 +132,7 @@ class ReplicatedCatalogTest {
 
   @Test
   void replacesLeaderThatSendsButAcceptsNoCalls() throws IOException {
-    try (var cluster = new TestCluster(directory, 3).startAll()) {
+    try (var cluster = TestCluster.createWithShortTimeouts(directory, 3).startAll()) {
       CatalogClient writer = cluster.startClient("writer");
       long tableId = createTable(writer, "events");
       int leader = cluster.awaitLeader();
@@ -148,7 +148,7 @@ class ReplicatedCatalogTest {
 
   @Test
   void marksOnlySilentNodeDownAcrossLeaderChange() throws IOException {
-    try (var cluster = new TestCluster(directory, 3).startAll()) {
+    try (var cluster = TestCluster.createWithShortTimeouts(directory, 3).startAll()) {
       CatalogClient observer = cluster.startClient("observer");
       CatalogClient silent = cluster.startClient("silent");
       observer.awaitReady(Duration.ofSeconds(30));
@@ -177,8 +177,22 @@ class ReplicatedCatalogTest {
   }
 
   @Test
+  void reportsCutOffNodeAsNotReady() {
+    try (var cluster = new TestCluster(directory, 1).startAll()) {
+      CatalogClient client = cluster.startClient("query");
+      waitUntil(client::isReady);
+
+      cluster.cutLink("query", 0);
+
+      waitUntil(() -> !client.isReady());
+      cluster.healLinks();
+      waitUntil(client::isReady);
+    }
+  }
+
+  @Test
   void deletesReplacedFilesOnlyAfterOpenSnapshotCloses() throws IOException {
-    try (var cluster = new TestCluster(directory, 3)) {
+    try (var cluster = TestCluster.createWithShortTimeouts(directory, 3)) {
       cluster.settings.putAll(
           Map.of(
               "catalog.snapshot_retention",

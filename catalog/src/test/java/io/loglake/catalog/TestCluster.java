@@ -76,6 +76,8 @@ final class TestCluster implements AutoCloseable {
   final List<Runnable> delayedSubmissions = new CopyOnWriteArrayList<>();
 
   volatile Duration voteReplyDelay = Duration.ZERO;
+  volatile boolean delaysPreVotes;
+  long heapBytes = 1L << 30;
 
   TestCluster(Path directory, int memberCount) {
     this(directory, memberCount, new MemoryObjectStore());
@@ -91,6 +93,14 @@ final class TestCluster implements AutoCloseable {
     settings.put(
         "catalog.addresses",
         servers.stream().map(RpcServer::getAddress).collect(Collectors.joining(",")));
+  }
+
+  /** Short timeouts cause elections during a test's other steps. */
+  static TestCluster createWithShortTimeouts(Path directory, int memberCount) {
+    var cluster = new TestCluster(directory, memberCount);
+    cluster.settings.put("catalog.election_timeout", "300ms");
+    cluster.settings.put("catalog.node_timeout", "3s");
+    return cluster;
   }
 
   static void waitUntil(BooleanSupplier condition) {
@@ -334,10 +344,10 @@ final class TestCluster implements AutoCloseable {
   }
 
   /** A pre-vote writes nothing to disk. */
-  private static boolean isVote(RpcMethod method, byte[] request) {
+  private boolean isVote(RpcMethod method, byte[] request) {
     try {
       return method.name().endsWith("request_vote")
-          && !RequestVoteRequestProto.parseFrom(request).getPreVote();
+          && (delaysPreVotes || !RequestVoteRequestProto.parseFrom(request).getPreVote());
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -351,7 +361,7 @@ final class TestCluster implements AutoCloseable {
         directory.resolve(nodeId),
         new Settings(values),
         1,
-        1L << 30,
+        heapBytes,
         0,
         Clock.systemUTC(),
         new SimpleMeterRegistry());

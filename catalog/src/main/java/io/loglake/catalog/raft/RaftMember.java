@@ -43,7 +43,6 @@ public final class RaftMember implements AutoCloseable {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration SUPERVISION_INTERVAL = Duration.ofMillis(100);
   private static final Duration RESTART_DELAY = Duration.ofSeconds(2);
-  private static final int MAX_FAILED_ELECTION_COUNT = 4;
   private static final int MAX_ELECTION_TIMEOUT_FACTOR = 8;
 
   private final RaftOptions options;
@@ -226,8 +225,6 @@ public final class RaftMember implements AutoCloseable {
       hasStarted = true;
       instance = running;
       try {
-        long lastTerm = running.getProgress().term();
-        int failedElectionCount = 0;
         do {
           if (!running.getGate().isOpen()) {
             tryOpenGate(running);
@@ -239,13 +236,14 @@ public final class RaftMember implements AutoCloseable {
           if (!hasRecovered && running.getGate().isCaughtUp(running.getProgress())) {
             hasRecovered = true;
           }
-          DivisionInfo info = running.getDivision().getInfo();
-          long term = info.getCurrentTerm();
-          failedElectionCount =
-              info.getLeaderId() != null ? 0 : failedElectionCount + (term > lastTerm ? 1 : 0);
-          lastTerm = term;
+          running
+              .getElectionMonitor()
+              .recordSample(
+                  running.getDivision().getInfo().getCurrentTerm(),
+                  running.getDivision().getRaftLog().getLastCommittedIndex());
           // A vote needs three flushes. If they exceed the timeout, no election can succeed.
-          if (failedElectionCount > MAX_FAILED_ELECTION_COUNT
+          if (running.getElectionMonitor().isTimeoutTooShort()
+              && !running.isStalled()
               && electionTimeoutFactor < MAX_ELECTION_TIMEOUT_FACTOR) {
             electionTimeoutFactor =
                 Math.min(MAX_ELECTION_TIMEOUT_FACTOR, 4 * electionTimeoutFactor);

@@ -44,6 +44,7 @@ final class RatisInstance implements AutoCloseable {
   private final RaftOptions options;
   private final RatisDirectory directory;
   private final RecoveryGate gate;
+  private final ElectionMonitor electionMonitor;
   private final PeerMonitor peerMonitor;
   private final ProgressWitness witness;
   private final RatisStateMachine stateMachine;
@@ -67,6 +68,7 @@ final class RatisInstance implements AutoCloseable {
     this.options = options;
     this.directory = new RatisDirectory(options);
     this.gate = new RecoveryGate(options.addresses().size());
+    this.electionMonitor = new ElectionMonitor(options.addresses().size());
     this.peerMonitor =
         new PeerMonitor(
             options.electionTimeout().multipliedBy(2),
@@ -130,6 +132,10 @@ final class RatisInstance implements AutoCloseable {
   /** Limits the requests of peers, whose every retry would block a thread on a hung disk. */
   Semaphore getRequestPermits() {
     return requestPermits;
+  }
+
+  ElectionMonitor getElectionMonitor() {
+    return electionMonitor;
   }
 
   RecoveryGate getGate() {

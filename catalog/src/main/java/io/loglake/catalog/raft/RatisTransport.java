@@ -10,6 +10,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -54,8 +55,18 @@ final class RatisTransport implements RaftServerRpc {
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     instance.checkCandidate(request);
     instance.persistProgress(!request.getPreVote());
-    return RequestVoteReplyProto.parseFrom(
-        sendRequest(request.getServerRequest(), REQUEST_VOTE, request, requestTimeout));
+    long startNanos = System.nanoTime();
+    CompletableFuture<byte[]> reply =
+        startRequest(request.getServerRequest(), REQUEST_VOTE, request, requestTimeout);
+    var _ =
+        reply.thenRun(
+            () -> {
+              if (request.getPreVote()
+                  && System.nanoTime() - startNanos > options.electionTimeout().toNanos()) {
+                instance.getElectionMonitor().recordLatePreVote();
+              }
+            });
+    return RequestVoteReplyProto.parseFrom(awaitReply(reply));
   }
 
   @Override
@@ -110,18 +121,26 @@ final class RatisTransport implements RaftServerRpc {
   private byte[] sendRequest(
       RaftRpcRequestProto header, RpcMethod method, MessageLite request, Duration timeout)
       throws IOException {
+    return awaitReply(startRequest(header, method, request, timeout));
+  }
+
+  private CompletableFuture<byte[]> startRequest(
+      RaftRpcRequestProto header, RpcMethod method, MessageLite request, Duration timeout)
+      throws IOException {
     instance.checkNotStalled();
+    return rpcClient.call(
+        options.getAddress(RaftPeerId.valueOf(header.getReplyId())),
+        method,
+        request.toByteArray(),
+        timeout);
+  }
+
+  private static byte[] awaitReply(CompletableFuture<byte[]> reply) throws IOException {
     try {
-      return rpcClient
-          .call(
-              options.getAddress(RaftPeerId.valueOf(header.getReplyId())),
-              method,
-              request.toByteArray(),
-              timeout)
-          .get();
+      return reply.get();
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
-      throw new InterruptedIOException("Interrupted during " + method.name());
+      throw new InterruptedIOException("Interrupted during a Raft request");
     } catch (ExecutionException | CancellationException exception) {
       throw new PeerException(LogLakeException.from(exception).getMessage());
     }

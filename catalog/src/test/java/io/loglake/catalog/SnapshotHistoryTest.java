@@ -1,0 +1,72 @@
+package io.loglake.catalog;
+
+import static io.loglake.catalog.TestCluster.waitUntil;
+import static io.loglake.catalog.TestTables.appendRows;
+import static io.loglake.catalog.TestTables.assertFailsWith;
+import static io.loglake.catalog.TestTables.createTable;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import io.loglake.core.ErrorCode;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SnapshotHistoryTest {
+  private final LocalCatalog catalog = new LocalCatalog();
+
+  @Test
+  void copiesNeitherAllTablesNorAllPositionsForCommit() {
+    long tableId = createTable(catalog, "events");
+    for (int index = 1; index <= 990; index++) {
+      createTable(catalog, "table_" + index);
+      catalog.commitCheckpoint(TestTables.createCheckpoint(catalog, tableId, index, 0, 1));
+    }
+    SnapshotState previous = catalog.state.getLatestSnapshot();
+    Checkpoint checkpoint = TestTables.createCheckpoint(catalog, tableId, 0, 0, 1);
+    catalog.commitCheckpoint(new Checkpoint(tableId, checkpoint.ranges(), List.of(), List.of()));
+    Delta.Commit commit = Objects.requireNonNull(catalog.state.getLatestSnapshot().commit());
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    SnapshotState next = previous.applyCommit(commit, 0, catalog.state.getManifestStore());
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(16 << 10);
+    assertThat(next.getTable(tableId).getSourcePositions()).hasSize(991);
+  }
+
+  @Test
+  void trimsOldestSnapshotsOfReplica() {
+    appendRows(catalog, createTable(catalog, "events"), 0, 100);
+
+    catalog.state.trimHistory(20 << 10);
+
+    assertThat(catalog.state.findSnapshot(50)).isNull();
+    assertThat(catalog.state.findSnapshot(100)).isNotNull();
+  }
+
+  @Test
+  void expiresClosedSnapshotsThatExceedShareOfHeap(@TempDir Path directory) {
+    try (var cluster = new TestCluster(directory, 1)) {
+      cluster.heapBytes = 80 << 10;
+      cluster.settings.put("catalog.backup_interval", "1s");
+      CatalogClient client = cluster.startAll().startClient("writer");
+      long tableId = createTable(client, "events");
+      appendRows(client, tableId, 0, 9);
+      try (CatalogSnapshot open = client.openLatestSnapshot()) {
+        appendRows(client, tableId, 9, 40);
+
+        waitUntil(() -> client.state.getHeader().firstRetainedSnapshotId() > 2);
+
+        assertFailsWith(ErrorCode.SNAPSHOT_EXPIRED, () -> client.openSnapshot(2));
+        assertThat(client.state.getHeader().firstStoredSnapshotId())
+            .isLessThanOrEqualTo(open.getSnapshotId());
+      }
+      waitUntil(() -> client.state.getHeader().firstRetainedSnapshotId() > 20);
+      client.openSnapshot(38).close();
+    }
+  }
+}
