@@ -15,6 +15,7 @@ import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.config.Settings;
+import io.loglake.core.config.SingleStartOverride;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.rpc.RpcClient;
 import io.loglake.rpc.RpcMethod;
@@ -90,7 +91,7 @@ public final class CatalogService implements AutoCloseable {
             addresses.indexOf(rpcServer.getAddress()),
             context.dataDirectory(),
             Path.of(settings.get(CatalogSettings.WITNESS_DIRECTORY)),
-            settings.get(CatalogSettings.TRUST_LOCAL_STATE),
+            SingleStartOverride.findToken(settings, CatalogSettings.TRUST_LOCAL_STATE).orElse(null),
             settings.get(CatalogSettings.ELECTION_TIMEOUT),
             settings.get(CatalogSettings.LOG_SNAPSHOT_ENTRIES));
     this.member =

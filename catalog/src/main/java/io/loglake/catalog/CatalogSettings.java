@@ -5,6 +5,7 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Setting;
 import io.loglake.core.config.Settings;
+import io.loglake.core.config.SingleStartOverride;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -78,9 +79,8 @@ public final class CatalogSettings {
    * rolled-back disk would then lose commits. See journal/catalog-recovery.md.
    */
   public static final Setting<Boolean> TRUST_LOCAL_STATE =
-      Setting.ofBoolean(
+      SingleStartOverride.createSetting(
           "catalog.trust_local_state",
-          "false",
           "For one start only: declares that this member's disk was not emptied or rolled back.");
 
   public static final List<Setting<?>> SETTINGS =

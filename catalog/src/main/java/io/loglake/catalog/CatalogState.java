@@ -1,6 +1,5 @@
 package io.loglake.catalog;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.loglake.catalog.Catalog.Property;
@@ -213,8 +212,10 @@ final class CatalogState {
   /** Returns the oldest snapshot whose successors need at most {@code maxHeapBytes}. */
   synchronized SnapshotState findOldestSnapshotWithin(long maxHeapBytes) {
     long minCumulativeBytes = latestSnapshot.cumulativeHeapBytes() - maxHeapBytes;
-    return Iterables.find(
-        snapshots.values(), snapshot -> snapshot.cumulativeHeapBytes() >= minCumulativeBytes);
+    return snapshots.values().stream()
+        .filter(snapshot -> snapshot.cumulativeHeapBytes() >= minCumulativeBytes)
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Only for a client, which fetches a snapshot that it lacks from the leader. */

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.loglake.core.ErrorCode;
 import io.loglake.core.storage.ObjectStore;
+import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -145,6 +146,24 @@ class CatalogRecoveryTest {
       cluster.startMember(1, Map.of("catalog.trust_local_state", "true"));
 
       appendRows(client, tableId, 0, 1);
+    }
+  }
+
+  @Test
+  @ExpectedFailure("B7")
+  void recoversRebootedMemberOfThreeWhileAnotherStaysDown() throws IOException {
+    try (var cluster = TestCluster.createWithShortTimeouts(directory, 3).startAll()) {
+      long tableId = createTable(cluster.startClient("admin"), "events");
+      waitUntil(() -> cluster.getSnapshotId(1) == 1 && cluster.getSnapshotId(2) == 1);
+      cluster.stopMember(0);
+      cluster.stopMember(1);
+      cluster.deleteWitness(1);
+
+      cluster.startMember(1);
+
+      CatalogClient reader =
+          cluster.startClient("reader", Map.of("catalog.request_timeout", "15s"));
+      assertThat(readTable(reader, tableId).getRowCount()).isZero();
     }
   }
 

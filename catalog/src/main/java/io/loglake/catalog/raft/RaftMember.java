@@ -48,6 +48,7 @@ public final class RaftMember implements AutoCloseable {
   private final RaftOptions options;
   private final RpcClient rpcClient;
   private final ReplicatedState state;
+  private final TrustOverride trustOverride;
   private final ExecutorService executor =
       Executors.newCachedThreadPool(
           Thread.ofPlatform().daemon().name("catalog-raft-", 0).factory());
@@ -68,6 +69,7 @@ public final class RaftMember implements AutoCloseable {
     this.options = options;
     this.rpcClient = rpcClient;
     this.state = state;
+    this.trustOverride = new TrustOverride(options, rpcClient);
     this.supervisor =
         Thread.ofPlatform()
             .daemon()
@@ -89,6 +91,12 @@ public final class RaftMember implements AutoCloseable {
         rpcServer,
         PROBE,
         (running, _) -> Json.encode(running.getGate().createStatus(running.getProgress())));
+    member.registerHandler(
+        rpcServer,
+        TrustOverride.ANNOUNCE_START,
+        (_, request) ->
+            Json.encode(
+                member.trustOverride.recordStart(Json.decode(request, TrustOverride.Start.class))));
     member.supervisor.start();
     return member;
   }
@@ -196,11 +204,10 @@ public final class RaftMember implements AutoCloseable {
   }
 
   private void superviseInstances() {
-    boolean trustsLocalState = options.trustsLocalState();
     Duration restartDelay;
     do {
       try {
-        runInstance(trustsLocalState);
+        runInstance();
         restartDelay = Duration.ZERO;
       } catch (IOException | RuntimeException exception) {
         LOGGER.error(
@@ -209,11 +216,10 @@ public final class RaftMember implements AutoCloseable {
             exception);
         restartDelay = RESTART_DELAY;
       }
-      trustsLocalState = false;
     } while (!awaitClose(restartDelay));
   }
 
-  private void runInstance(boolean trustsLocalState) throws IOException {
+  private void runInstance() throws IOException {
     boolean hasStarted = false;
     try (var running =
         new RatisInstance(
@@ -221,13 +227,15 @@ public final class RaftMember implements AutoCloseable {
                 options.electionTimeout().multipliedBy(electionTimeoutFactor)),
             rpcClient,
             state)) {
-      running.start(trustsLocalState);
+      running.start();
       hasStarted = true;
+      trustOverride.recordLocalStart();
       instance = running;
       try {
         do {
-          if (!running.getGate().isOpen()) {
-            tryOpenGate(running);
+          trustOverride.announceStartIfDue();
+          if (running.getGate().isOpen() || tryOpenGate(running)) {
+            trustOverride.disable();
           }
           running.sampleDiskProgress();
           if (running.hasFailed()) {
@@ -265,15 +273,31 @@ public final class RaftMember implements AutoCloseable {
     }
   }
 
-  private void tryOpenGate(RatisInstance running) {
+  private boolean tryOpenGate(RatisInstance running) {
     List<RecoveryGate.Status> peers = probePeers();
     if (running.getGate().tryOpen(running.getProgress(), peers)) {
       LOGGER.info("The catalog member joins: local={}, peers={}", running.getProgress(), peers);
+    } else if (trustOverride.confirmFirstUse()) {
+      applyTrustOverride(running);
     } else if (warningLimiter.tryAcquire()) {
       LOGGER.info(
           "The catalog member cannot prove that its disk is current and waits for its peers: answeredCount={}, peerCount={}",
           peers.size(),
           options.addresses().size() - 1);
+    }
+    return running.getGate().isOpen();
+  }
+
+  private void applyTrustOverride(RatisInstance running) {
+    trustOverride.disable();
+    Progress local = running.getProgress();
+    if (running.getGate().isKnownToBeOutdated(local)) {
+      LOGGER.warn(
+          "Ignoring catalog.trust_local_state, because the directory is empty or rolled back: local={}",
+          local);
+    } else {
+      LOGGER.warn("The catalog member joins because of catalog.trust_local_state: local={}", local);
+      running.getGate().trustLocalState(local);
     }
   }
 

@@ -16,12 +16,13 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The configuration of one member. A member's identity is its index in {@code addresses}, so an
  * address can change between restarts.
  *
- * @param trustsLocalState skips the recovery gate, on an operator's decision
+ * @param trustToken the value of {@code catalog.trust_local_state}, or null if that is off
  * @param snapshotEntryCount the number of log entries between two Raft snapshots
  */
 public record RaftOptions(
@@ -29,7 +30,7 @@ public record RaftOptions(
     int selfIndex,
     Path dataDirectory,
     Path witnessDirectory,
-    boolean trustsLocalState,
+    @Nullable String trustToken,
     Duration electionTimeout,
     int snapshotEntryCount) {
   /** The size limit of one log entry. */
@@ -46,7 +47,7 @@ public record RaftOptions(
         selfIndex,
         dataDirectory,
         witnessDirectory,
-        trustsLocalState,
+        trustToken,
         timeout,
         snapshotEntryCount);
   }

@@ -93,7 +93,7 @@ final class RatisInstance implements AutoCloseable {
             .build();
   }
 
-  void start(boolean trustsLocalState) throws IOException {
+  void start() throws IOException {
     Optional<Progress> witnessed = witness.readProgress();
     boolean isEmpty =
         MoreFiles.listFiles(Files.createDirectories(options.getStorageDirectory())).isEmpty();
@@ -107,7 +107,7 @@ final class RatisInstance implements AutoCloseable {
     boolean isSoleMember = options.addresses().size() == 1;
     Predicate<Progress> isStored =
         progress -> isSoleMember ? holdsEntry(progress.lastEntry()) : local.isAtLeast(progress);
-    if (trustsLocalState || (isSoleMember && isEmpty) || witnessed.filter(isStored).isPresent()) {
+    if ((isSoleMember && isEmpty) || witnessed.filter(isStored).isPresent()) {
       gate.trustLocalState(local);
     } else if (witnessed.isPresent()) {
       witness.markProgressLost();

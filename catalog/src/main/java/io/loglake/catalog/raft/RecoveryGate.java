@@ -99,6 +99,11 @@ final class RecoveryGate {
         bound.lastEntry());
   }
 
+  /** Returns whether the disk is empty, or behind its witness. */
+  boolean isKnownToBeOutdated(Progress local) {
+    return lostEntry != null || local.lastEntry().equals(LogPosition.EMPTY);
+  }
+
   void recordLostEntry(LogPosition entry) {
     lostEntry = entry;
   }

@@ -49,7 +49,7 @@ class RatisInstanceTest {
             0,
             Files.createDirectories(directory.resolve("data")),
             directory,
-            false,
+            null,
             Duration.ofHours(1),
             1000);
     instance =
@@ -74,7 +74,7 @@ class RatisInstanceTest {
               @Override
               public void clear() {}
             });
-    instance.start(false);
+    instance.start();
   }
 
   @AfterEach
