@@ -106,6 +106,11 @@ abstract class AbstractCatalog implements Catalog {
   }
 
   @Override
+  public long getFirstRetainedSnapshotId() {
+    return state.getHeader().firstRetainedSnapshotId();
+  }
+
+  @Override
   public void addChangeListener(Consumer<TableChange> listener) {
     state.addChangeListener(listener);
   }

@@ -29,6 +29,9 @@ public interface Catalog extends Membership {
   /** Opens the newest snapshot of the local replica without a remote call. It may be stale. */
   CatalogSnapshot openLocalSnapshot();
 
+  /** Returns the id of the oldest unexpired snapshot that the local replica knows. Never blocks. */
+  long getFirstRetainedSnapshotId();
+
   /** Returns the commits that have not expired, oldest first. */
   List<SnapshotSummary> listSnapshots();
 

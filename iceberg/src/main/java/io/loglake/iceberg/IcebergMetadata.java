@@ -2,9 +2,7 @@ package io.loglake.iceberg;
 
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
-import io.loglake.catalog.Catalog.SnapshotSummary;
 import io.loglake.core.ErrorCode;
-import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Column;
@@ -18,12 +16,16 @@ import io.loglake.core.type.TypeKind;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
@@ -32,11 +34,6 @@ import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.Snapshot;
-import org.apache.iceberg.SnapshotParser;
-import org.apache.iceberg.SnapshotRef;
-import org.apache.iceberg.SortOrder;
-import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.avro.Avro;
 import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.data.avro.DataWriter;
@@ -55,75 +52,56 @@ final class IcebergMetadata {
   static final String BUCKET = "warehouse";
   static final String MANIFEST_LIST_NAME = "manifest-list.avro";
   static final String MANIFEST_NAME = "manifest.avro";
-  private static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 2;
   private static final int MAX_FILE_COUNT = 1_000_000;
   private static final int AVRO_SYNC_BYTES = 16;
   private static final long MICROS_PER_MILLI = 1000;
 
   private IcebergMetadata() {}
 
-  private static String getTableLocation(long tableId) {
+  static String getTableLocation(long tableId) {
     return "s3://" + BUCKET + "/" + tableId;
   }
 
-  private static String getSnapshotLocation(long tableId, long snapshotId, String name) {
+  static String getSnapshotLocation(long tableId, long snapshotId, String name) {
     return getTableLocation(tableId) + "/snapshots/" + snapshotId + "/" + name;
   }
 
-  /** {@code history} is in commit order and ends with the current snapshot. */
-  static TableMetadata createTableMetadata(TableDefinition table, List<SnapshotSummary> history) {
-    Schema schema = createSchema(table.schema());
-    TableMetadata.Builder builder =
-        TableMetadata.buildFromEmpty(FORMAT_VERSION)
-            .assignUUID(new UUID(0, table.tableId()).toString())
-            .setLocation(getTableLocation(table.tableId()))
-            .setCurrentSchema(schema, schema.highestFieldId())
-            .setDefaultPartitionSpec(PartitionSpec.unpartitioned())
-            .setDefaultSortOrder(SortOrder.unsorted());
-    history.forEach(summary -> builder.addSnapshot(createSnapshot(table.tableId(), summary)));
-    return builder
-        .setBranchSnapshot(history.getLast().snapshotId(), SnapshotRef.MAIN_BRANCH)
-        .discardChanges()
-        .build();
+  static Schema createSchema(TableSchema schema) {
+    List<Column> columns = schema.columns().stream().filter(column -> !column.isHidden()).toList();
+    Set<String> nestedNames =
+        columns.stream()
+            .flatMap(column -> listNestedNames(column, column.name()).stream())
+            .collect(Collectors.toSet());
+    Set<String> usedNames = new HashSet<>(nestedNames);
+    columns.forEach(column -> usedNames.add(column.name()));
+    List<Types.NestedField> fields = new ArrayList<>();
+    for (Column column : columns) {
+      String name = column.name();
+      // Iceberg requires unique dotted names. Readers find a renamed column by its field id.
+      if (nestedNames.contains(name)) {
+        while (usedNames.contains(name)
+            || !Collections.disjoint(usedNames, listNestedNames(column, name))) {
+          name += "_";
+        }
+        usedNames.add(name);
+        usedNames.addAll(listNestedNames(column, name));
+      }
+      fields.add(
+          Types.NestedField.builder()
+              .withId(column.fieldId())
+              .withName(name)
+              .ofType(convertType(column))
+              .isOptional(column.nullable())
+              .build());
+    }
+    return new Schema(fields);
   }
 
-  private static Snapshot createSnapshot(long tableId, SnapshotSummary summary) {
-    // Each manifest lists all live files as added, so each snapshot is an overwrite without a
-    // parent.
-    return SnapshotParser.fromJson(
-        Json.MAPPER
-            .valueToTree(
-                Map.of(
-                    "snapshot-id",
-                    summary.snapshotId(),
-                    "sequence-number",
-                    summary.snapshotId(),
-                    "timestamp-ms",
-                    summary.committedAtMillis(),
-                    "manifest-list",
-                    getSnapshotLocation(tableId, summary.snapshotId(), MANIFEST_LIST_NAME),
-                    "summary",
-                    Map.of(
-                        "operation",
-                        "overwrite",
-                        "total-records",
-                        Long.toString(summary.rowCount()))))
-            .toString());
-  }
-
-  private static Schema createSchema(TableSchema schema) {
-    return new Schema(
-        schema.columns().stream()
-            .filter(column -> !column.isHidden())
-            .map(
-                column ->
-                    Types.NestedField.builder()
-                        .withId(column.fieldId())
-                        .withName(column.name())
-                        .ofType(convertType(column))
-                        .isOptional(column.nullable())
-                        .build())
-            .toList());
+  private static List<String> listNestedNames(Column column, String name) {
+    return column.type().kind() == TypeKind.MAP
+        ? List.of(name + ".key", name + ".value")
+        : List.of();
   }
 
   private static Type convertType(Column column) {
@@ -137,7 +115,8 @@ final class IcebergMetadata {
       case VARCHAR -> Types.StringType.get();
       case BINARY -> Types.BinaryType.get();
       case DATE -> Types.DateType.get();
-      case TIMESTAMP -> Types.TimestampType.withoutZone();
+      case TIMESTAMP ->
+          type.withTimeZone() ? Types.TimestampType.withZone() : Types.TimestampType.withoutZone();
       case MAP ->
           Types.MapType.ofOptional(
               column.fieldId() + 1,

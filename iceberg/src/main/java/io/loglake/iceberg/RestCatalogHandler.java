@@ -4,17 +4,14 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpsExchange;
 import io.loglake.catalog.Catalog;
-import io.loglake.catalog.Catalog.SnapshotSummary;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
-import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TableSnapshot;
 import java.io.IOException;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Clock;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +19,6 @@ import java.util.Objects;
 import java.util.function.Function;
 import org.apache.iceberg.rest.responses.ErrorResponse;
 import org.apache.iceberg.rest.responses.ErrorResponseParser;
-import org.apache.iceberg.rest.responses.LoadTableResponse;
-import org.apache.iceberg.rest.responses.LoadTableResponseParser;
 
 /** The read operations of the Iceberg REST catalog protocol. All tables are in one namespace. */
 public final class RestCatalogHandler implements HttpHandler {
@@ -162,60 +157,31 @@ public final class RestCatalogHandler implements HttpHandler {
       String endpoint =
           (exchange instanceof HttpsExchange ? "https://" : "http://")
               + exchange.getRequestHeaders().getFirst("Host");
-      return LoadTableResponseParser.toJson(
-              LoadTableResponse.builder()
-                  .withTableMetadata(
-                      IcebergMetadata.createTableMetadata(
-                          table.getDefinition(), listHistory(table, snapshot.getSnapshotId())))
-                  .addAllConfig(
-                      Map.of(
-                          "s3.endpoint",
-                          endpoint,
-                          "s3.path-style-access",
-                          "true",
-                          "s3.region",
-                          "us-east-1",
-                          "client.region",
-                          "us-east-1",
-                          "s3.access-key-id",
-                          key.id(),
-                          "s3.secret-access-key",
-                          key.secret()))
-                  .build())
-          .getBytes(StandardCharsets.UTF_8);
+      long snapshotId = snapshot.getSnapshotId();
+      return Json.encode(
+          Map.of(
+              // Iceberg's Java client ignores a refresh unless this location has changed.
+              "metadata-location",
+              IcebergMetadata.getSnapshotLocation(
+                  table.getDefinition().tableId(), snapshotId, TableMetadataJson.FILE_NAME),
+              "metadata",
+              TableMetadataJson.createMetadata(
+                  table.getDefinition(),
+                  SnapshotHistory.listEntries(catalog, table, snapshotId, clock)),
+              "config",
+              Map.of(
+                  "s3.endpoint",
+                  endpoint,
+                  "s3.path-style-access",
+                  "true",
+                  "s3.region",
+                  "us-east-1",
+                  "client.region",
+                  "us-east-1",
+                  "s3.access-key-id",
+                  key.id(),
+                  "s3.secret-access-key",
+                  key.secret())));
     }
-  }
-
-  /**
-   * Ends with the catalog's latest snapshot and not the table's last commit, which may be about to
-   * expire.
-   */
-  private List<SnapshotSummary> listHistory(TableSnapshot table, long snapshotId) {
-    String name = table.getDefinition().name();
-    List<SnapshotSummary> history = new ArrayList<>();
-    for (SnapshotSummary summary : catalog.listSnapshots()) {
-      if (summary.tableName().equals(name) && summary.snapshotId() <= snapshotId) {
-        // The name may have belonged to a dropped table, and one snapshot can hold several commits.
-        if (summary.operation() == TableChange.Operation.CREATE) {
-          history.clear();
-        }
-        if (!history.isEmpty() && history.getLast().snapshotId() == summary.snapshotId()) {
-          history.removeLast();
-        }
-        history.add(summary);
-      }
-    }
-    if (history.isEmpty() || history.getLast().snapshotId() != snapshotId) {
-      history.add(
-          new SnapshotSummary(
-              name,
-              snapshotId,
-              clock.millis(),
-              TableChange.Operation.APPEND,
-              table.getRowCount(),
-              0,
-              0));
-    }
-    return history;
   }
 }

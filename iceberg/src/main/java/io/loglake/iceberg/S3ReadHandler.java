@@ -8,21 +8,27 @@ import com.sun.net.httpserver.HttpHandler;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.Futures;
+import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.storage.ByteRange;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
+import io.loglake.core.table.Column;
+import io.loglake.core.table.TableSnapshot;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Clock;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * S3's GetObject and HeadObject, in path style, for the files that {@link RestCatalogHandler}
@@ -39,16 +45,27 @@ public final class S3ReadHandler implements HttpHandler {
   private static final int PIECE_BYTES = 1 << 20;
   private static final int MAX_DOWNLOAD_COUNT = 128;
   private static final long MANIFEST_CACHE_BYTES = 128 << 20;
+  private static final long FOOTER_CACHE_BYTES = 8 << 20;
+  private final Catalog catalog;
   private final ObjectStore store;
   private final S3Credentials credentials;
   private final LoadingCache<SnapshotKey, Map<String, byte[]>> manifests;
+  private final LoadingCache<FileKey, ServedFooter> footers =
+      Caffeine.newBuilder()
+          .maximumWeight(FOOTER_CACHE_BYTES)
+          .expireAfterAccess(Duration.ofMinutes(5))
+          .weigher((FileKey _, ServedFooter footer) -> footer.bytes().capacity())
+          .build(this::readFooter);
 
   /** Bounds the memory of responses, which hold one piece each. */
   private final Semaphore downloadSlots = new Semaphore(MAX_DOWNLOAD_COUNT);
 
-  private record SnapshotKey(long tableId, long snapshotId) {}
+  private record FileKey(String path, long sizeBytes, Set<Integer> zonedFieldIds) {}
+
+  private record SnapshotKey(long tableId, long snapshotId, boolean isTableMetadata) {}
 
   public S3ReadHandler(Catalog catalog, ObjectStore store, S3Credentials credentials) {
+    this.catalog = catalog;
     this.store = store;
     this.credentials = credentials;
     manifests =
@@ -58,14 +75,22 @@ public final class S3ReadHandler implements HttpHandler {
             .weigher(
                 (SnapshotKey _, Map<String, byte[]> files) ->
                     files.values().stream().mapToInt(content -> content.length).sum())
-            .build(
-                key -> {
-                  try (CatalogSnapshot snapshot = catalog.openSnapshot(key.snapshotId)) {
-                    return IcebergMetadata.createManifests(
-                        snapshot.findTable(key.tableId).orElseThrow(S3ReadHandler::createNoSuchKey),
-                        key.snapshotId);
-                  }
-                });
+            .build(this::createMetadataFiles);
+  }
+
+  private Map<String, byte[]> createMetadataFiles(SnapshotKey key) {
+    try (CatalogSnapshot snapshot = catalog.openSnapshot(key.snapshotId)) {
+      TableSnapshot table =
+          snapshot.findTable(key.tableId).orElseThrow(S3ReadHandler::createNoSuchKey);
+      if (!key.isTableMetadata) {
+        return IcebergMetadata.createManifests(table, key.snapshotId);
+      }
+      List<SnapshotHistory.Entry> history =
+          SnapshotHistory.listEntries(catalog, table, key.snapshotId, Clock.systemUTC());
+      return Map.of(
+          TableMetadataJson.FILE_NAME,
+          Json.encode(TableMetadataJson.createMetadata(table.getDefinition(), history)));
+    }
   }
 
   @Override
@@ -110,18 +135,19 @@ public final class S3ReadHandler implements HttpHandler {
       throw new HttpFailure(403, "AccessDenied", "The access key is for another table");
     }
     if (key.group("path") != null) {
-      sendRange(
+      sendDataFile(
           exchange,
-          Long.parseLong(key.group("size")),
-          range ->
-              Futures.await(
-                      store.readRanges(key.group("path"), List.of(range), ReadPriority.BACKGROUND))
-                  .getFirst());
+          new FileKey(
+              key.group("path"), Long.parseLong(key.group("size")), listZonedFieldIds(tableId)));
       return;
     }
     byte[] content =
         manifests
-            .get(new SnapshotKey(tableId, Long.parseLong(key.group("snapshotId"))))
+            .get(
+                new SnapshotKey(
+                    tableId,
+                    Long.parseLong(key.group("snapshotId")),
+                    key.group("name").equals(TableMetadataJson.FILE_NAME)))
             .get(key.group("name"));
     if (content == null) {
       throw createNoSuchKey();
@@ -132,6 +158,48 @@ public final class S3ReadHandler implements HttpHandler {
         range ->
             Arrays.copyOfRange(
                 content, (int) range.offset(), (int) range.offset() + range.length()));
+  }
+
+  private Set<Integer> listZonedFieldIds(long tableId) {
+    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
+      return snapshot
+          .findTable(tableId)
+          .orElseThrow(S3ReadHandler::createNoSuchKey)
+          .getDefinition()
+          .schema()
+          .columns()
+          .stream()
+          .filter(column -> column.type().withTimeZone())
+          .map(Column::fieldId)
+          .collect(Collectors.toUnmodifiableSet());
+    }
+  }
+
+  private void sendDataFile(HttpExchange exchange, FileKey file) throws IOException {
+    sendRange(
+        exchange,
+        file.sizeBytes,
+        range -> {
+          ServedFooter footer = footers.get(file);
+          byte[] content = readRange(file, range);
+          footer.overwriteFooter(content, range.offset());
+          return content;
+        });
+  }
+
+  private ServedFooter readFooter(FileKey file) throws IOException {
+    ServedFooter footer =
+        ServedFooter.readFooter(
+            file.sizeBytes, file.zonedFieldIds, range -> readRange(file, range));
+    if (footer == null) {
+      throw createNoSuchKey();
+    }
+    return footer;
+  }
+
+  private byte[] readRange(FileKey file, ByteRange range) {
+    return Futures.await(store.readRanges(file.path, List.of(range), ReadPriority.BACKGROUND))
+        .getFirst();
   }
 
   private void sendRange(HttpExchange exchange, long sizeBytes, Function<ByteRange, byte[]> reader)

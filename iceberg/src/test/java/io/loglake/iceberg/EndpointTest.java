@@ -2,9 +2,13 @@ package io.loglake.iceberg;
 
 import static io.loglake.core.Futures.await;
 import static io.loglake.core.storage.ObjectStore.ReadPriority.SCAN;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Streams;
+import com.google.common.io.Resources;
+import com.google.common.primitives.Bytes;
 import com.sun.net.httpserver.Filter;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -21,19 +25,36 @@ import io.loglake.core.table.TimeRange;
 import io.loglake.core.type.DataType;
 import io.loglake.s3.S3ObjectStore;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.Clock;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.data.IcebergGenerics;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.inmemory.InMemoryFileIO;
 import org.apache.iceberg.rest.RESTCatalog;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -41,22 +62,56 @@ import org.junit.jupiter.api.Test;
 class EndpointTest {
   private static final S3Credentials.KeyOwner READER =
       new S3Credentials.KeyOwner("reader", "password");
+  private static final long START_MILLIS = 1_800_000_000_000L;
+  private static final TableIdentifier EVENTS = TableIdentifier.of("public", "events");
 
-  private final LocalCatalog catalog = new LocalCatalog();
+  private final AtomicLong catalogMillis = new AtomicLong(START_MILLIS);
+  private final InstantSource catalogTime = () -> Instant.ofEpochMilli(catalogMillis.get());
+  private final LocalCatalog catalog = new LocalCatalog(catalogTime.withZone(ZoneOffset.UTC));
   private final MemoryObjectStore store = new MemoryObjectStore();
-  private final byte[] content = new byte[(2 << 20) + 17];
+  private final byte[] content = createDataFile();
   private final long tableId =
       catalog
           .createTable(
               "events",
               List.of(
                   new Catalog.ColumnDefinition("id", DataType.BIGINT, false),
-                  new Catalog.ColumnDefinition("tags", DataType.MAP, true)),
-              Map.of())
+                  new Catalog.ColumnDefinition("tags", DataType.MAP, true),
+                  new Catalog.ColumnDefinition("event_time", DataType.TIMESTAMP, true),
+                  new Catalog.ColumnDefinition("end_time", DataType.TIMESTAMPTZ, true),
+                  new Catalog.ColumnDefinition("price", DataType.createDecimal(7, 2), true),
+                  new Catalog.ColumnDefinition("day", DataType.DATE, true),
+                  new Catalog.ColumnDefinition("name", DataType.VARCHAR, true)),
+              Map.of("time_column", "event_time"))
           .tableId();
   private final String path = catalog.allocateFilePath(tableId);
   private final String dataKey = tableId + "/data/" + content.length + "/" + path;
   private HttpServer server;
+
+  /**
+   * Returns a file that LogLake 48cf409 wrote, with 2 MiB of unused bytes before its footer. It has
+   * ids 0 to 47, 1,001 ms apart; odd ids end one hour later.
+   */
+  private static byte[] createDataFile() {
+    try {
+      byte[] file = Resources.toByteArray(Resources.getResource("events-48cf409.parquet"));
+      int footerOffset = findFooterOffset(file);
+      byte[] padding = new byte[2 << 20];
+      new Random(1).nextBytes(padding);
+      return Bytes.concat(
+          Arrays.copyOf(file, footerOffset),
+          padding,
+          Arrays.copyOfRange(file, footerOffset, file.length));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private static int findFooterOffset(byte[] file) {
+    return file.length
+        - 8
+        - ByteBuffer.wrap(file).order(ByteOrder.LITTLE_ENDIAN).getInt(file.length - 8);
+  }
 
   private static S3Credentials createCredentials(Duration clockOffset) {
     return new S3Credentials(
@@ -66,15 +121,22 @@ class EndpointTest {
   }
 
   private String startServer(Duration clockOffset) throws IOException {
-    new Random(1).nextBytes(content);
     await(store.writeObject(path, content));
     DataFile file =
         new DataFile(
-            path, 0, 5, content.length, 10, BucketRange.ALL, new TimeRange(0, 1), 0, Map.of());
+            path,
+            0,
+            48,
+            content.length,
+            10,
+            BucketRange.ALL,
+            new TimeRange(START_MILLIS, START_MILLIS + 47 * 1001),
+            0,
+            Map.of());
     catalog.commitCheckpoint(
         new Checkpoint(
             tableId,
-            List.of(new Checkpoint.SourceRange(0, 0, new SourcePosition("topic", 5, 0))),
+            List.of(new Checkpoint.SourceRange(0, 0, new SourcePosition("topic", 48, 0))),
             List.of(file),
             List.of()));
     Filter closer =
@@ -118,24 +180,15 @@ class EndpointTest {
   }
 
   @Test
-  void icebergJavaPlansScanOfCommittedFiles() throws IOException {
+  void icebergJavaReadsFilteredRowsOfCommittedFiles() throws IOException {
     String url = startServer(Duration.ZERO);
-    try (RESTCatalog rest = new RESTCatalog();
+    try (RESTCatalog rest = openRestCatalog(url);
         S3ObjectStore client = createClient(url, Duration.ZERO)) {
-      rest.initialize(
-          "loglake",
-          Map.of(
-              "uri",
-              url + "/iceberg",
-              "io-impl",
-              InMemoryFileIO.class.getName(),
-              "rest-metrics-reporting-enabled",
-              "false"));
       assertThat(rest.listTables(Namespace.of("public")))
           .containsExactly(TableIdentifier.of("public", "events"));
       var table = rest.loadTable(TableIdentifier.of("public", "events"));
       assertThat(table.schema().idToName())
-          .isEqualTo(Map.of(10, "id", 13, "tags", 14, "tags.key", 15, "tags.value"));
+          .containsAllEntriesOf(Map.of(10, "id", 13, "tags", 14, "tags.key", 15, "tags.value"));
       for (String name :
           List.of(IcebergMetadata.MANIFEST_LIST_NAME, IcebergMetadata.MANIFEST_NAME)) {
         String key = tableId + "/snapshots/" + table.currentSnapshot().snapshotId() + "/" + name;
@@ -147,13 +200,160 @@ class EndpointTest {
             .extracting(task -> task.file().location())
             .containsExactly("s3://warehouse/" + dataKey);
       }
+      ((InMemoryFileIO) table.io())
+          .addFile("s3://warehouse/" + dataKey, await(client.readObject(dataKey)));
+      assertThat(readIds(table, Expressions.alwaysTrue())).hasSize(48);
+      assertThat(
+              readIds(table, Expressions.greaterThanOrEqual("event_time", "2027-01-15T08:00:00")))
+          .hasSize(48);
+      assertThat(
+              readIds(table, Expressions.greaterThan("event_time", "2027-01-15T08:00:47.046999")))
+          .containsExactly(47L);
+      assertThat(readIds(table, Expressions.lessThan("event_time", "2027-01-15T08:00:01.001")))
+          .containsExactly(0L);
+      assertThat(readIds(table, Expressions.equal("end_time", "2027-01-15T10:00:03.003+01:00")))
+          .containsExactly(3L);
+      assertThat(readIds(table, Expressions.isNull("end_time"))).hasSize(24);
+      assertThat(readIds(table, Expressions.equal("price", new BigDecimal("47.25"))))
+          .containsExactly(47L);
+      assertThat(readIds(table, Expressions.greaterThan("day", "2027-01-23")))
+          .containsExactly(46L, 47L);
+      assertThat(readIds(table, Expressions.startsWith("name", "name-47"))).containsExactly(47L);
+    }
+  }
+
+  private static RESTCatalog openRestCatalog(String url) {
+    RESTCatalog rest = new RESTCatalog();
+    rest.initialize(
+        "loglake",
+        Map.of(
+            "uri",
+            url + "/iceberg",
+            "io-impl",
+            InMemoryFileIO.class.getName(),
+            "rest-metrics-reporting-enabled",
+            "false"));
+    return rest;
+  }
+
+  private void createTable(String name) {
+    catalog.createTable(
+        name, List.of(new Catalog.ColumnDefinition("id", DataType.BIGINT, false)), Map.of());
+  }
+
+  private long getLatestSnapshotId() {
+    try (var snapshot = catalog.openLatestSnapshot()) {
+      return snapshot.getSnapshotId();
+    }
+  }
+
+  @Test
+  void refreshSeesCommitsAndNamesAReadableMetadataFile() throws IOException {
+    String url = startServer(Duration.ZERO);
+    try (RESTCatalog rest = openRestCatalog(url);
+        S3ObjectStore client = createClient(url, Duration.ZERO)) {
+      Table table = rest.loadTable(EVENTS);
+      catalog.addColumn("events", new Catalog.ColumnDefinition("added", DataType.BIGINT, true));
+
+      table.refresh();
+
+      assertThat(table.currentSnapshot().snapshotId()).isEqualTo(getLatestSnapshotId());
+      assertThat(table.schema().findField("added")).isNotNull();
+      String location = ((BaseTable) table).operations().current().metadataFileLocation();
+      byte[] file = await(client.readObject(location.replace("s3://warehouse/", "")));
+      assertThat(TableMetadataParser.fromJson(new String(file, UTF_8)).snapshots())
+          .containsExactlyElementsOf(table.snapshots());
+    }
+  }
+
+  @Test
+  void listsEverySnapshotSinceCreationUntilItExpires() throws IOException {
+    List<Long> expectedIds = new ArrayList<>(List.of(getLatestSnapshotId()));
+    try (RESTCatalog rest = openRestCatalog(startServer(Duration.ZERO))) {
+      expectedIds.add(getLatestSnapshotId());
+      for (int index = 0; index < 2; index++) {
+        createTable("other");
+        expectedIds.add(getLatestSnapshotId());
+        catalog.dropTable("other");
+        expectedIds.add(getLatestSnapshotId());
+      }
+      assertThat(rest.loadTable(EVENTS).snapshots())
+          .map(snapshot -> snapshot.summary().get("total-records"))
+          .containsExactly("0", "48", "48", "48", "48", "48");
+
+      for (; !expectedIds.isEmpty(); expectedIds.removeFirst()) {
+        catalog.expireSnapshotsBefore(expectedIds.getFirst());
+        assertThat(rest.loadTable(EVENTS).snapshots())
+            .map(Snapshot::snapshotId)
+            .isEqualTo(expectedIds);
+      }
+
+      catalog.dropTable("events");
+      createTable("events");
+      assertThat(rest.loadTable(EVENTS).snapshots())
+          .map(Snapshot::snapshotId)
+          .containsExactly(getLatestSnapshotId());
+    }
+  }
+
+  @Test
+  void timeTravelFindsTheLastCommitAtATime() throws IOException {
+    try (RESTCatalog rest = openRestCatalog(startServer(Duration.ZERO))) {
+      long firstId = getLatestSnapshotId();
+      catalogMillis.set(START_MILLIS + Duration.ofDays(1).toMillis());
+      createTable("created_with_wrong_clock");
+      catalogMillis.set(START_MILLIS + 1000);
+      createTable("other");
+      Table table = rest.loadTable(EVENTS);
+
+      assertThat(table.newScan().asOfTime(START_MILLIS + 999).snapshot().snapshotId())
+          .isEqualTo(firstId);
+      assertThat(table.newScan().asOfTime(START_MILLIS + 1000).snapshot().snapshotId())
+          .isEqualTo(getLatestSnapshotId());
+      assertThatThrownBy(() -> table.newScan().asOfTime(START_MILLIS - 1))
+          .hasMessageContaining("Cannot find a snapshot");
+    }
+  }
+
+  @Test
+  void renamesAColumnThatHasTheNameOfAMapKey() throws IOException {
+    String url = startServer(Duration.ZERO);
+    for (String name : List.of("tags.key", "tags.key_", "tags.value", "name.key")) {
+      catalog.addColumn("events", new Catalog.ColumnDefinition(name, DataType.BIGINT, true));
+    }
+    try (RESTCatalog rest = openRestCatalog(url);
+        S3ObjectStore client = createClient(url, Duration.ZERO)) {
+      Table table = rest.loadTable(EVENTS);
+
+      assertThat(table.schema().columns())
+          .map(Types.NestedField::name)
+          .endsWith("tags.key__", "tags.key_", "tags.value_", "name.key");
+      String location = table.currentSnapshot().manifestListLocation();
+      assertThat(await(client.readObject(location.replace("s3://warehouse/", "")))).isNotEmpty();
+    }
+  }
+
+  private static List<Long> readIds(Table table, Expression filter) throws IOException {
+    try (var rows = IcebergGenerics.read(table).where(filter).build()) {
+      return Streams.stream(rows).map(row -> (Long) row.getField("id")).sorted().toList();
     }
   }
 
   @Test
   void servesRangesOfTableFilesAndNothingElse() throws IOException {
     try (S3ObjectStore client = createClient(startServer(Duration.ZERO), Duration.ZERO)) {
-      assertThat(await(client.readObject(dataKey))).isEqualTo(content);
+      byte[] served = await(client.readObject(dataKey));
+      int footerOffset = findFooterOffset(content);
+      assertThat(served).hasSameSizeAs(content);
+      assertThat(Arrays.mismatch(served, content)).isEqualTo(footerOffset);
+      for (int offset : List.of(footerOffset - 100, footerOffset + 100, content.length - 300)) {
+        assertThat(
+                await(client.readRanges(dataKey, List.of(new ByteRange(offset, 300)), SCAN))
+                    .getFirst())
+            .isEqualTo(Arrays.copyOfRange(served, offset, offset + 300));
+      }
+      assertThatThrownBy(() -> await(client.readObject(tableId + "/data/1000/" + path)))
+          .hasMessageContaining("does not exist");
       assertThat(
               await(client.readRanges(dataKey, List.of(new ByteRange(5, 2 << 20)), SCAN))
                   .getFirst())

@@ -1,0 +1,13 @@
+# N23: Iceberg cannot load a table with a column `"m.key"` beside a map `m`
+
+**Found by.** A model tester.
+
+**How it showed.** Loading the table returned status 500.
+
+**Cause.** Iceberg indexes fields by dotted name, and the map's key has the same one.
+
+**Fix.** The Iceberg schema appends underscores to the column until its name is unique. Readers match by field id.
+
+**Test.** `EndpointTest.renamesAColumnThatHasTheNameOfAMapKey`.
+
+**Cost.** The column has another name in Iceberg than in SQL.
