@@ -14,22 +14,35 @@ import io.loglake.server.config.ServerSettings;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 
 /**
  * An HTTP listener, with TLS if configured. A handler's exception becomes a JSON error response.
  */
 public final class HttpListener implements AutoCloseable {
+  private static final Duration WRITE_TIMEOUT = Duration.ofMinutes(5);
+  private static final int CHECKS_PER_WRITE_TIMEOUT = 100;
+
   private final HttpServer server;
   private final Duration shutdownTimeout;
-  private final AtomicInteger runningRequestCount = new AtomicInteger();
+  private final Set<ResponseStream> runningResponses = ConcurrentHashMap.newKeySet();
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("http-write-timeout").daemon().factory());
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
 
   /** Binds the port that {@code portSetting} names and serves. */
   public HttpListener(Settings settings, Setting<Integer> portSetting) {
+    this(settings, portSetting, WRITE_TIMEOUT);
+  }
+
+  HttpListener(Settings settings, Setting<Integer> portSetting, Duration writeTimeout) {
     // The JDK's server takes its limits only from system properties.
     System.setProperty(
         "jdk.httpserver.maxConnections", settings.get(ServerSettings.MAX_CONNECTIONS).toString());
@@ -55,6 +68,13 @@ public final class HttpListener implements AutoCloseable {
     }
     server.setExecutor(executor);
     server.start();
+    long checkIntervalNanos = writeTimeout.toNanos() / CHECKS_PER_WRITE_TIMEOUT;
+    var _ =
+        timer.scheduleWithFixedDelay(
+            () -> runningResponses.forEach(response -> response.disconnectIfStalled(writeTimeout)),
+            checkIntervalNanos,
+            checkIntervalNanos,
+            TimeUnit.NANOSECONDS);
   }
 
   public InetSocketAddress getAddress() {
@@ -66,7 +86,9 @@ public final class HttpListener implements AutoCloseable {
     server.createContext(
         pathPrefix,
         exchange -> {
-          runningRequestCount.incrementAndGet();
+          ResponseStream response = new ResponseStream(exchange);
+          exchange.setStreams(null, response);
+          runningResponses.add(response);
           try (exchange) {
             try {
               exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
@@ -75,7 +97,7 @@ public final class HttpListener implements AutoCloseable {
               HttpResponses.sendError(exchange, LogLakeException.from(failure));
             }
           } finally {
-            runningRequestCount.decrementAndGet();
+            runningResponses.remove(response);
           }
         });
   }
@@ -88,8 +110,9 @@ public final class HttpListener implements AutoCloseable {
     Thread stopper = Thread.ofVirtual().start(() -> server.stop((int) shutdownTimeout.toSeconds()));
     do {
       Uninterruptibles.joinUninterruptibly(stopper, Duration.ofMillis(200));
-    } while (stopper.isAlive() && runningRequestCount.get() > 0);
+    } while (stopper.isAlive() && !runningResponses.isEmpty());
     server.stop(0);
     executor.shutdown();
+    timer.shutdown();
   }
 }

@@ -1,0 +1,13 @@
+# E2: idle HTTP clients exhaust the heap
+
+**Found by.** An independent model tester, clients and connectors.
+
+**How it showed.** A 4 GiB node ended at the 21st client that read 24 MB and kept its connection.
+
+**Cause.** The JDK's server keeps a buffer of twice the largest write for each connection.
+
+**Fix.** `HttpListener` gives every handler a stream that writes 8 KiB at a time.
+
+**Test.** `HttpListenerTest.idleConnectionsKeepNoCopyOfTheirResponses`.
+
+**Cost.** 128 system calls for each MiB of a response.
