@@ -1,8 +1,8 @@
 // Sign-in and navigation.
-import { setCredentials } from "./api.js";
+import { closeSession, setCredentials } from "./api.js";
 import { getElement, showError } from "./elements.js";
-import { loadSchema } from "./query-page.js";
-import { refreshStatus } from "./status-page.js";
+import { clearQueryPage, loadSchema } from "./query-page.js";
+import { clearStatus, refreshStatus } from "./status-page.js";
 
 const STATUS_INTERVAL_MILLIS = 3000;
 
@@ -13,6 +13,7 @@ function showPage() {
     getElement(`${page}-link`).ariaCurrent = page === current;
   }
   if (current === "status") {
+    clearStatus();
     refreshStatus();
   }
 }
@@ -39,8 +40,26 @@ async function signIn(event) {
   getElement("current-user").textContent = getElement("user").value;
   window.onhashchange = showPage;
   showPage();
-  setTimeout(pollStatus, STATUS_INTERVAL_MILLIS);
+}
+
+/** Needs no response from the node. */
+function signOut() {
+  closeSession();
+  clearQueryPage();
+  clearStatus();
+  window.onhashchange = null;
+  for (const id of ["navigation", "query-page", "status-page"]) {
+    getElement(id).hidden = true;
+  }
+  getElement("sign-in-page").hidden = false;
 }
 
 getElement("sign-in-page").onsubmit = signIn;
-getElement("sign-out").onclick = () => location.reload();
+getElement("sign-out").onclick = () => {
+  signOut();
+  // Also discards the undo history and the responses in transit.
+  location.reload();
+};
+// The browser's back/forward cache would restore a signed-in page.
+addEventListener("pagehide", signOut);
+pollStatus();

@@ -8,11 +8,12 @@ function quoteText(text) {
 
 /**
  * Returns RFC 4180 text. NULL is an empty field; the byte order mark makes spreadsheets read UTF-8.
+ * A row of one NULL is quoted, because readers skip blank lines.
  * @param {import("./api.js").Result} result
  */
 export function formatCsv({ columns, rows }) {
   const isNumber = columns.map(isNumeric);
   const formatField = (value, index) => (value === null ? "" : isNumber[index] ? value : quoteText(value));
   const lines = [columns.map((column) => quoteText(column.name)), ...rows.map((row) => row.map(formatField))];
-  return `\uFEFF${lines.map((fields) => `${fields.join(",")}\r\n`).join("")}`;
+  return `\uFEFF${lines.map((fields) => `${fields.join(",") || '""'}\r\n`).join("")}`;
 }

@@ -1,4 +1,4 @@
-import { callApi, runQuery } from "./api.js";
+import { callApi, cancelRequest, createRequestId, runQuery } from "./api.js";
 import { createChart } from "./charts.js";
 import { formatCsv } from "./csv.js";
 import { createElement, createNote, createTable, getElement, showError } from "./elements.js";
@@ -8,14 +8,15 @@ const MAX_TABLE_ROWS = 1_000;
 const MAX_CHART_ROWS = 5_000;
 
 const editor = getElement("sql");
-/** @type {import("./api.js").Result|null} */
+/** @type {import("./api.js").Result & {sql: string, notices: string[]}|null} */
 let result = null;
 let view = "table";
-let runningRequestId = null;
+/** @type {{id: string, sql: string}|null} */
+let runningRequest = null;
 
 function createResultView(width, height) {
   if (result.columns.length === 0) {
-    return [createNote(result.command)];
+    return [result.command, ...result.notices].map((text) => createNote(text));
   }
   if (view === "table") {
     const note = `Showing the first ${MAX_TABLE_ROWS.toLocaleString("en")} rows.`;
@@ -32,6 +33,7 @@ function renderResult() {
   }
   // A truncated export would pass for the whole result.
   getElement("export").disabled = !result || result.columns.length === 0 || result.truncated;
+  getElement("result-statement").textContent = result?.columns.length > 0 ? result.sql : "";
   if (result) {
     const container = getElement("result");
     container.replaceChildren(...createResultView(container.offsetWidth - 16, container.offsetHeight - 4));
@@ -45,41 +47,89 @@ function summarizeResult({ rows, truncated, elapsed_ms: elapsedMillis }) {
     : `${count} ${rows.length === 1 ? "row" : "rows"} in ${elapsedMillis.toLocaleString("en")} ms`;
 }
 
-function setRunningRequest(requestId) {
-  runningRequestId = requestId;
-  getElement("run").disabled = requestId !== null;
-  getElement("cancel").hidden = requestId === null;
+function setRunningRequest(request) {
+  runningRequest = request;
+  getElement("run").disabled = request !== null;
+  getElement("cancel").hidden = request === null;
 }
 
-async function executeEditorText() {
-  if (runningRequestId !== null) {
-    return;
-  }
-  const selection = editor.value.slice(editor.selectionStart, editor.selectionEnd);
-  const [sql, offset] = selection ? [selection, editor.selectionStart] : [editor.value, 0];
-  setRunningRequest(crypto.getRandomValues(new Uint32Array(4)).join("-"));
+function clearResult() {
   result = null;
   showError("query-error", null);
   getElement("result").replaceChildren();
-  getElement("summary").textContent = "Running…";
-  try {
-    result = await runQuery(sql, { max_rows: MAX_FETCHED_ROWS, request_id: runningRequestId });
-    getElement("summary").textContent = summarizeResult(result);
-    if (result.command !== "SELECT") {
-      await loadSchema();
-    }
-  } catch (error) {
-    getElement("summary").textContent = "";
-    showError("query-error", error);
-    if (error.position) {
-      const index = offset + [...sql].slice(0, error.position - 1).join("").length;
-      editor.focus();
-      editor.setSelectionRange(index, index);
-    }
-  } finally {
-    setRunningRequest(null);
-    renderResult();
+  getElement("summary").textContent = "";
+  renderResult();
+}
+
+/** Removes everything that the user has typed or read. */
+export function clearQueryPage() {
+  editor.value = "";
+  getElement("schema").replaceChildren();
+  setRunningRequest(null);
+  clearResult();
+}
+
+function cancelRunningRequest() {
+  const request = runningRequest;
+  if (request !== null) {
+    cancelRequest(request.id).catch((error) => request === runningRequest && showError("query-error", error));
   }
+}
+
+function executeEditorText() {
+  // A selection is invisible while the editor has no focus.
+  const selection = document.activeElement === editor ? editor.value.slice(editor.selectionStart, editor.selectionEnd) : "";
+  executeStatement(selection || editor.value);
+}
+
+/** Runs a statement and updates the table list. A failure of the update is only a notice. */
+async function fetchResult({ id, sql }) {
+  const response = { notices: [], sql, ...(await runQuery(sql, { max_rows: MAX_FETCHED_ROWS, request_id: id })) };
+  if (response.columns.length === 0) {
+    await loadSchema().catch((error) =>
+      response.notices.push(
+        error.sqlstate === "28P01"
+          ? "Your credentials have changed. Sign out, then sign in again."
+          : `The table list was not updated: ${error.message}`,
+      ),
+    );
+  }
+  return response;
+}
+
+function showStatementError(sql, error) {
+  getElement("summary").textContent = "";
+  showError("query-error", error);
+  // Moving the cursor would discard a selection, and the next run would execute the whole text.
+  if (error.position && sql === editor.value) {
+    const index = [...sql].slice(0, error.position - 1).join("").length;
+    editor.focus();
+    editor.setSelectionRange(index, index);
+  }
+}
+
+/** Cancels and replaces the running statement, unless that is `sql` itself. */
+async function executeStatement(sql) {
+  if (runningRequest?.sql === sql) {
+    return;
+  }
+  cancelRunningRequest();
+  const request = { id: createRequestId(), sql };
+  setRunningRequest(request);
+  clearResult();
+  getElement("summary").textContent = "Running…";
+  const [outcome] = await Promise.allSettled([fetchResult(request)]);
+  if (request !== runningRequest) {
+    return;
+  }
+  setRunningRequest(null);
+  if (outcome.status === "rejected") {
+    showStatementError(sql, outcome.reason);
+    return;
+  }
+  result = outcome.value;
+  getElement("summary").textContent = summarizeResult(result);
+  renderResult();
 }
 
 function exportCsv() {
@@ -90,9 +140,8 @@ function exportCsv() {
 
 function createTableEntry({ name, columns }, index) {
   const previewTable = () => {
-    editor.value = `SELECT * FROM "${name.replaceAll('"', '""')}" LIMIT 100`;
     view = "table";
-    executeEditorText();
+    executeStatement(`SELECT * FROM "${name.replaceAll('"', '""')}" LIMIT 100`);
   };
   return createElement(
     "details",
@@ -111,8 +160,15 @@ export async function loadSchema() {
   getElement("schema").replaceChildren(...(tables.length > 0 ? tables.map(createTableEntry) : [createNote("No tables yet. Run CREATE TABLE.")]));
 }
 
-getElement("run").onclick = executeEditorText;
-getElement("cancel").onclick = () => callApi("v1/cancel", { request_id: runningRequestId }).catch((error) => showError("query-error", error));
+// The editor keeps its focus, and with it the selection.
+getElement("run").onmousedown = (event) => event.preventDefault();
+getElement("run").onclick = (event) => {
+  const isRepeatedClick = event.detail > 1;
+  if (!isRepeatedClick) {
+    executeEditorText();
+  }
+};
+getElement("cancel").onclick = cancelRunningRequest;
 getElement("export").onclick = exportCsv;
 getElement("views").onclick = (event) => {
   view = event.target.dataset.view ?? view;

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
+import org.openqa.selenium.WebDriverException;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
@@ -43,6 +44,15 @@ class ConsoleTest {
             WHERE event_time >= now() - INTERVAL '1' HOUR AND user_id IS NOT NULL
             GROUP BY user_id) AS per_user
       GROUP BY funnel_level ORDER BY funnel_level""";
+  private static final String LEVELS_SQL =
+      """
+      WITH levels AS (
+        SELECT site, window_funnel(INTERVAL '1' HOUR, TIMESTAMP '2027-01-01 00:00:00', -- view, cart, buy
+                                   kind IN ('view', 'x'), kind = 'cart', kind = 'buy,)') AS level
+        FROM (VALUES (1, 'a', 'view'), (2, 'a', 'view'), (2, 'a', 'cart'), (3, 'b', 'view'), (3, 'b', 'cart'))
+          AS t (id, site, kind)
+        GROUP BY id, site)
+      """;
 
   @TempDir static Path downloadDirectory;
   private static TestCluster cluster;
@@ -78,7 +88,7 @@ class ConsoleTest {
                 "--disable-component-update",
                 "--disable-sync",
                 "--disable-dev-shm-usage",
-                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
+                "--host-resolver-rules=MAP *.test 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
     if (System.getProperty("user.name").equals("root")) {
       options.addArguments("--no-sandbox");
     }
@@ -109,12 +119,18 @@ class ConsoleTest {
   @BeforeEach
   void openConsole() {
     submitPassword(cluster.getAdminPassword());
-    waitForText("#schema", "campaign_id");
+    waitForText("#current-user", "admin");
   }
 
   private static void submitPassword(String password) {
     browser.get("about:blank");
     browser.get(cluster.getStatus().httpUrls().getFirst());
+    submitCredentials("admin", password);
+  }
+
+  private static void submitCredentials(String userName, String password) {
+    findElement("#user").clear();
+    findElement("#user").sendKeys(userName);
     findElement("#password").sendKeys(password);
     findElement("#sign-in").click();
   }
@@ -137,8 +153,12 @@ class ConsoleTest {
         .untilAsserted(() -> assertThat(readTexts(selector).toString()).contains(expectedText));
   }
 
-  private static void runQuery(String sql, String view) {
+  private static void setEditorText(String sql) {
     browser.executeScript("document.getElementById('sql').value = arguments[0]", sql);
+  }
+
+  private static void runQuery(String sql, String view) {
+    setEditorText(sql);
     findElement("#run").click();
     await().atMost(TestCluster.TIMEOUT).until(() -> findElement("#run").isEnabled());
     findElement("[data-view=%s]".formatted(view)).click();
@@ -161,9 +181,11 @@ class ConsoleTest {
 
   @Test
   void previewsATableWithOnlyItsOwnAssets() throws IOException {
+    findElement("#sql").sendKeys("SELECT unfinished");
     findElement("#schema button").click();
 
     waitForText("#summary", "100 rows");
+    assertThat(findElement("#sql").getDomProperty("value")).isEqualTo("SELECT unfinished");
     assertThat(readTexts("#result th")).startsWith("event_id", "event_time");
     assertThat(
             (List<?>)
@@ -192,11 +214,66 @@ class ConsoleTest {
   }
 
   @Test
+  void funnelChartDrawsEveryGroupAndUnreachedSteps() throws IOException {
+    runQuery(
+        LEVELS_SQL + "SELECT site, level, count(*) AS users FROM levels GROUP BY 1, 2", "funnel");
+    assertThat(readTexts(".funnel-title")).containsExactly("users, site = a", "users, site = b");
+    assertThat(readTexts(".chart .count")).containsExactly("2", "1", "0", "1", "1", "0");
+    saveScreenshot("grouped-funnel");
+
+    assertFunnelCounts(
+        LEVELS_SQL + "SELECT level AS depth, site, count(*) FROM levels GROUP BY 1, 2",
+        "2 1 0 1 1 0");
+    assertFunnelCounts(
+        LEVELS_SQL + "SELECT level, count(*) FROM levels WHERE site = 'b' GROUP BY 1", "1 1 0");
+  }
+
+  @Test
+  void funnelChartKeepsCumulativeCounts() {
+    assertFunnelCounts("SELECT 9 AS views, 4 AS carts, 1 AS purchases", "9 4 1");
+    assertFunnelCounts("SELECT * FROM (VALUES ('view', 9), ('cart', 4)) AS t (name, users)", "9 4");
+    assertFunnelCounts(
+        "SELECT * FROM (VALUES (2, 'cart', 4), (1, 'view', 9)) AS t (step, name, users)", "9 4");
+    assertFunnelCounts(
+        LEVELS_SQL
+            + "SELECT level, sum(count(*)) OVER (ORDER BY level DESC) FROM levels GROUP BY 1",
+        "3 2 0");
+    assertFunnelCounts(
+        LEVELS_SQL
+            + "SELECT step, count(*) FROM levels JOIN (VALUES (1), (2)) AS steps (step) ON level >= step GROUP BY 1",
+        "3 2");
+    assertFunnelCounts("SELECT * FROM (VALUES (1, 9), (2, 4)) AS t (step, users)", "9 4");
+
+    findElement("#accumulate").click();
+    assertThat(readTexts(".chart .count")).containsExactly("13", "4");
+  }
+
+  private static void assertFunnelCounts(String sql, String expectedCounts) {
+    runQuery(sql, "funnel");
+    assertThat(readTexts(".chart .count")).as(sql).containsExactly(expectedCounts.split(" "));
+  }
+
+  @Test
+  void lineBreaksAtNullsAndMissingMonths() throws IOException {
+    runQuery(
+        """
+        SELECT x::date, y
+        FROM (VALUES ('2027-01-01', 1), ('2027-02-01', 2), ('2027-03-01', 3), ('2027-04-01', NULL),
+                     ('2027-05-01', 5), ('2027-07-01', 7), ('2027-08-01', 8)) AS t (x, y)""",
+        "line");
+
+    assertThat(browser.findElements(By.cssSelector(".chart polyline")))
+        .map(line -> line.getDomAttribute("points").split(" ").length)
+        .containsExactly(3, 1, 2);
+    saveScreenshot("line-gaps");
+  }
+
+  @Test
   void drawsLineAndBarCharts() throws IOException {
     runQuery(
         "SELECT date_trunc('minute', event_time) AS minute, platform, count(*) AS events\nFROM events WHERE event_time >= now() - INTERVAL '18 minutes'\nGROUP BY 1, 2",
         "line");
-    assertThat(readTexts(".chart polyline")).hasSize(EventSchema.PLATFORMS.size());
+    assertThat(readTexts(".chart g")).hasSize(EventSchema.PLATFORMS.size());
     saveScreenshot("line");
 
     runQuery(
@@ -214,18 +291,195 @@ class ConsoleTest {
     runQuery(
         "SELECT '<b>bold</b>' AS \"=name\", '=1+1' AS formula, ' @x, \"y\"' AS padded, -5 AS negative, 9007199254740993 AS large, NULL AS missing",
         "table");
-    findElement("#export").click();
 
     assertThat(readTexts("#result td"))
         .containsExactly("<b>bold</b>", "=1+1", " @x, \"y\"", "-5", "9007199254740993", "NULL");
-    Path file = downloadDirectory.resolve("result.csv");
-    await().atMost(TestCluster.TIMEOUT).until(() -> Files.exists(file) && Files.size(file) > 0);
-    assertThat(Files.readString(file))
+    assertThat(exportCsv())
         .isEqualTo(
             """
         \uFEFF"'=name","formula","padded","negative","large","missing"\r
         "<b>bold</b>","'=1+1","' @x, ""y""\",-5,9007199254740993,\r
         """);
+  }
+
+  private static String exportCsv() throws IOException {
+    Path file = downloadDirectory.resolve("result.csv");
+    Files.deleteIfExists(file);
+    findElement("#export").click();
+    await().atMost(TestCluster.TIMEOUT).until(() -> Files.exists(file) && Files.size(file) > 0);
+    return Files.readString(file);
+  }
+
+  @Test
+  void exportsNoBlankLineForASingleNull() throws IOException {
+    runQuery("SELECT * FROM (VALUES (1), (NULL)) AS t (x) ORDER BY x", "table");
+
+    assertThat(exportCsv()).isEqualTo("\uFEFF\"x\"\r\n1\r\n\"\"\r\n");
+  }
+
+  @Test
+  void tooltipsShowTheValuesOfTheTable() {
+    runQuery("SELECT 'a' AS x, 0.000235 AS ratio, 9007199254740993 AS id", "bar");
+
+    assertThat(readTexts(".chart title"))
+        .containsExactly("a\nratio: 0.000235", "a\nid: 9007199254740993");
+  }
+
+  @Test
+  void lineKeepsTheOrderOfXWithANullOrALateSeries() {
+    for (String type : List.of("date", "varchar")) {
+      runQuery(
+          "SELECT x::%s AS x, y FROM (VALUES ('2027-01-02', 1), (NULL, 2), ('2027-01-01', 3)) AS t (x, y) ORDER BY y"
+              .formatted(type),
+          "line");
+      assertThat(readTexts(".chart title")).containsExactly("2027-01-01\ny: 3", "2027-01-02\ny: 1");
+      assertThat(readTexts(".chart .omitted")).containsExactly("Not drawn: x = NULL");
+    }
+
+    runQuery(
+        "SELECT * FROM (VALUES ('Fri', 'a', 1), ('Thu', 'b', 2), ('Fri', 'b', 3)) AS t (x, name, y) ORDER BY y",
+        "line");
+    assertThat(readTexts(".chart text[text-anchor=middle]")).containsExactly("Thu", "Fri");
+  }
+
+  /** Starts a query that runs until it is canceled, and returns its text. */
+  private static String startLongQuery(String alias) {
+    String sql =
+        "SELECT count(*) AS %s FROM events c, events d WHERE md5(c.url || d.url) = c.page"
+            .formatted(alias);
+    setEditorText(sql);
+    findElement("#run").click();
+    waitForQueryState(sql, "running");
+    return sql;
+  }
+
+  private static void waitForQueryState(String sql, String expectedState) {
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(
+            () ->
+                cluster.queryRows(
+                    "SELECT state FROM system.queries WHERE sql_text = '" + sql + "'"),
+            List.of(expectedState)::equals);
+  }
+
+  @Test
+  void aNewStatementReplacesTheRunningOne() {
+    String sql = startLongQuery("replaced_by_editor");
+    setEditorText("SELECT 'second'");
+    findElement("#sql").sendKeys(Keys.chord(Keys.CONTROL, Keys.ENTER));
+    waitForQueryState(sql, "canceled");
+    waitForText("#result td", "second");
+    assertThat(findElement("#query-error").isDisplayed()).isFalse();
+
+    sql = startLongQuery("replaced_by_preview");
+    findElement("#schema button").click();
+    waitForQueryState(sql, "canceled");
+    waitForText("#summary", "100 rows");
+    assertThat(readTexts("#result-statement"))
+        .containsExactly("SELECT * FROM \"events\" LIMIT 100");
+  }
+
+  private static void selectEditorSuffix(String prefix, String selection) {
+    setEditorText(prefix + selection);
+    browser.executeScript(
+        "arguments[0].focus(); arguments[0].setSelectionRange(arguments[1], arguments[0].value.length)",
+        findElement("#sql"),
+        prefix.length());
+  }
+
+  @Test
+  void runsASelectionOnlyWhileItIsVisible() {
+    selectEditorSuffix("SELECT 'everything' -- ", "SELECT 'selection'");
+    findElement("#run").click();
+    waitForText("#result td", "selection");
+
+    findElement("h1").click();
+    findElement("#run").click();
+    waitForText("#result td", "everything");
+  }
+
+  @Test
+  void runsAFailedSelectionAgainInsteadOfTheWholeText() {
+    selectEditorSuffix("SELECT 'everything' -- ", "SELECT missing FROM events");
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      findElement("#run").click();
+      waitForText("#query-error", "42703");
+    }
+  }
+
+  @Test
+  void cancelsAStatementThatArrivesAfterItsCancellation() {
+    browser.executeScript(
+        """
+        const sendRequest = window.fetch;
+        const firstCancellation = Promise.withResolvers();
+        window.fetch = (path, options) =>
+          path === "v1/cancel"
+            ? sendRequest(path, options).finally(firstCancellation.resolve)
+            : firstCancellation.promise.then(() => sendRequest(path, options));""");
+    setEditorText("SELECT count(*) FROM events e, events f WHERE md5(e.url || f.url) = e.page");
+    findElement("#run").click();
+    findElement("#cancel").click();
+
+    waitForText("#query-error", "57014");
+  }
+
+  private static void signOut() {
+    browser.executeScript("window.isOldDocument = true");
+    findElement("#sign-out").click();
+    waitForReload();
+  }
+
+  private static void waitForReload() {
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .ignoreExceptionsInstanceOf(WebDriverException.class)
+        .until(
+            () ->
+                browser.executeScript(
+                    "return !window.isOldDocument && document.readyState === 'complete'"),
+            Boolean.TRUE::equals);
+  }
+
+  @Test
+  void reportsAPasswordChangeAndHidesItFromTheNextUser() throws SQLException {
+    cluster.execute("CREATE USER analyst PASSWORD 'first-password'");
+    signOut();
+    submitCredentials("analyst", "first-password");
+    waitForText("#current-user", "analyst");
+    findElement("#sql")
+        .sendKeys(
+            "ALTER USER analyst PASSWORD 'second-password'", Keys.chord(Keys.CONTROL, Keys.ENTER));
+    waitForText("#result", "sign in again");
+    assertThat(findElement("#query-error").isDisplayed()).isFalse();
+
+    findElement("#status-link").click();
+    signOut();
+    browser.navigate().back();
+    submitCredentials("admin", cluster.getAdminPassword());
+    waitForText("#current-user", "admin");
+    assertThat(findElement("#sql").getDomProperty("value")).isEmpty();
+  }
+
+  @Test
+  void signsOutWithoutAResponseFromTheNode() {
+    runQuery("SELECT 'confidential'", "table");
+
+    // The script reads the page before the browser can process any response.
+    Object visibleText =
+        browser.executeScript(
+            """
+            navigation.onnavigate = (event) => event.preventDefault();
+            document.getElementById("sign-out").click();
+            return document.body.innerText + document.getElementById("sql").value;""");
+
+    assertThat(String.valueOf(visibleText)).contains("Sign in").doesNotContain("confidential");
+    assertThat(
+            browser.executeScript(
+                "return import('./api.js').then((api) => api.runQuery('SELECT 1')).catch((error) => error.sqlstate)"))
+        .isEqualTo("28P01");
   }
 
   @Test
@@ -247,10 +501,40 @@ class ConsoleTest {
     waitForText("#status-queries", "events a, events b");
 
     findElement("#query-link").click();
-    await().until(() -> findElement("#cancel").isDisplayed());
+    await().atMost(TestCluster.TIMEOUT).until(() -> findElement("#cancel").isDisplayed());
     findElement("#cancel").click();
 
     waitForText("#query-error", "57014");
+  }
+
+  @Test
+  void cancelsAQueryFromTheStatusPage() {
+    startLongQuery("canceled_from_status");
+    findElement("#status-link").click();
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .ignoreExceptionsInstanceOf(WebDriverException.class)
+        .untilAsserted(
+            () ->
+                browser.executeScript(
+                    """
+                    [...document.querySelectorAll("#status-queries tr")]
+                      .find((row) => row.textContent.includes("canceled_from_status"))
+                      .querySelector("button").click()"""));
+
+    waitForText("#query-error", "57014");
+  }
+
+  @Test
+  void cancelsAQueryOnReloadAndOnSignOut() {
+    String sql = startLongQuery("canceled_by_reload");
+    browser.navigate().refresh();
+    waitForQueryState(sql, "canceled");
+
+    openConsole();
+    sql = startLongQuery("canceled_by_sign_out");
+    signOut();
+    waitForQueryState(sql, "canceled");
   }
 
   @Test
@@ -269,5 +553,22 @@ class ConsoleTest {
             nodes -> assertThat(nodes).isEqualTo("5 of 5"));
     assertThat(readTexts("#status-nodes td")).contains("writer-1", "query-1");
     saveScreenshot("status");
+  }
+
+  @Test
+  void statusPageShowsNoFiguresWhileRequestsHang() {
+    findElement("#status-link").click();
+    waitForText("#tiles", "5 of 5");
+
+    // The browser holds each intercepted request until interception ends.
+    browser.executeCdpCommand(
+        "Fetch.enable", Map.of("patterns", List.of(Map.of("urlPattern", "*/v1/status"))));
+    try {
+      waitForText("#status-error", "No status within");
+      assertThat(readTexts("#tiles strong, #status-tables td, #status-nodes td")).isEmpty();
+    } finally {
+      browser.executeCdpCommand("Fetch.disable", Map.of());
+    }
+    waitForText("#tiles", "5 of 5");
   }
 }

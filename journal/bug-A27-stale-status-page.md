@@ -1,0 +1,14 @@
+# A27: the status page keeps old figures
+
+**Found by.** A model tester that used the product as an adopter would.
+
+**How it showed.** "11 of 11" while its node hung or the catalog had no majority, and "ok" while `/v1/status` waited for
+a dead Kafka (F3).
+
+**Cause.** Its requests had no timeout, and a failure left the last figures in place.
+
+**Fix.** Requests are aborted after 10 s. A failure, or opening the page, removes the figures.
+
+**Test.** `ConsoleTest.statusPageShowsNoFiguresWhileRequestsHang`.
+
+**Cost.** A status that takes over 10 s is not shown.
