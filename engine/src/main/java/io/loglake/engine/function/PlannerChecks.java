@@ -1,5 +1,6 @@
 package io.loglake.engine.function;
 
+import com.google.common.base.Utf8;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
@@ -10,7 +11,7 @@ import io.loglake.engine.plan.Expressions;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The run-time checks that the SQL planner inserts for subqueries. */
+/** The run-time checks that the SQL planner inserts for subqueries and casts. */
 public final class PlannerChecks {
   private static final String RAISE_ERROR = "raise_error";
 
@@ -50,6 +51,14 @@ public final class PlannerChecks {
                       ErrorCode.FEATURE_NOT_SUPPORTED, row.getNullable(0) + " is not supported");
                 }));
     registry.addRows(
+        "cast_to_name(text) text",
+        row ->
+            requireSupported(
+                Utf8.encodedLength(row.getText(0)) < 64, row, "A name of more than 63 bytes"));
+    registry.addRows(
+        "cast_to_oid(bigint) bigint",
+        row -> requireSupported(row.getLong(0) >= 0, row, "A negative oid"));
+    registry.addRows(
         RAISE_ERROR + "(text, text) boolean",
         arguments -> {
           throw new LogLakeException(
@@ -60,5 +69,13 @@ public final class PlannerChecks {
                   .orElse(ErrorCode.INVALID_PARAMETER_VALUE),
               arguments.getText(1));
         });
+  }
+
+  private static Object requireSupported(boolean isSupported, Arguments row, String description) {
+    if (!isSupported) {
+      throw new LogLakeException(
+          ErrorCode.FEATURE_NOT_SUPPORTED, description + " is not supported");
+    }
+    return row.getValue(0);
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Resources;
 import io.loglake.integration.TestCluster;
+import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs each line of {@code statements.sql} on LogLake and on PostgreSQL. */
 final class StatementComparisonTest {
@@ -67,6 +69,20 @@ RETURNING row_to_json(day_sales)""")
       assertThat(StatementResult.executeStatement(comparison.postgres(), sql).isError())
           .as(sql)
           .isEqualTo(sql.endsWith("-- error"));
+      comparison.assertSameResults(sql);
+    }
+  }
+
+  @ParameterizedTest
+  @ExpectedFailure("C22")
+  @ValueSource(
+      strings = {
+        "SELECT x << 15 FROM (SELECT 1::smallint) t (x)",
+        "SELECT x = 'a ' FROM (SELECT 'a'::char) t (x)",
+        "SELECT x::text FROM (SELECT '{\"a\": \"b\"}'::jsonb) t (x)"
+      })
+  void keepsNarrowTypesThroughASubquery(String sql) {
+    if (!StatementResult.executeStatement(comparison.logLake(), sql).isUnsupported()) {
       comparison.assertSameResults(sql);
     }
   }

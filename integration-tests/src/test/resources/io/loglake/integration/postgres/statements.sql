@@ -11,6 +11,8 @@ SELECT count(DISTINCT (x, y)) FROM (VALUES ('a', ''), ('', 'a'), (NULL, 'a'), ('
 -- One evaluation for all readers
 SELECT sum(s) FILTER (WHERE g = 0) = sum(s) FILTER (WHERE g = 1) FROM (SELECT grouping(day) g, sum((random() * 1e9)::int) s FROM day_sales GROUP BY ROLLUP (day)) t
 SELECT count(DISTINCT c) FROM (SELECT count(*) FILTER (WHERE random() < 0.5) c FROM generate_series(1, 100000) n GROUP BY CUBE (n > 0, n > -1)) t
+SELECT sum(random()) = sum(random()), first_value(random()) OVER () = first_value(random()) OVER () FROM day_sales
+SELECT bool_and(s >= p) FROM (SELECT s, lag(s) OVER () p FROM (SELECT sum(random()) s FROM generate_series(1, 50) n GROUP BY n ORDER BY sum(random())) a) b
 SELECT corr(random(), random()) < 0.9 FROM generate_series(1, 1000) n
 SELECT sum((random() * 0)::int / (day - 1)) FILTER (WHERE day <> 1) FROM day_sales GROUP BY ROLLUP (note) ORDER BY 1
 SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY random()) < 1, cardinality(array_agg(DISTINCT random() ORDER BY random())) FROM day_sales
@@ -50,6 +52,16 @@ SELECT sum(n) FROM ((SELECT n FROM generate_series(1, 20) n ORDER BY n LIMIT 4) 
 
 -- Precedence
 SELECT NULL::boolean IS DISTINCT FROM true = false, 1 IS NULL = false, 2 BETWEEN 1 AND 3 = true, -2 ^ 2, 2 ^ -1 ^ 2, -2147483648, - - 2
+SELECT 1 UNION SELECT 2 INTERSECT SELECT 3
+SELECT 'a%' LIKE 'a!%' ESCAPE ('!'), 'a%' LIKE 'ab%' ESCAPE note FROM day_sales ORDER BY note
+SELECT 1 + ~ 1 -- refused
+SELECT 2 OPERATOR(pg_catalog.*) 2 + 3 -- refused
+SELECT 'a' LIKE ANY (SELECT 'a') -- refused
+SELECT 'a' ^@ 'a' -- refused
+SELECT 'a' IS NOT NORMALIZED -- refused
+SELECT substring('abc' SIMILAR 'a#"b#"c' ESCAPE '#') -- refused
+SELECT (ARRAY[1, 2, 3])[2:3][1:1] -- refused
+SELECT hashtext('a') -- refused
 SELECT 1 BETWEEN 2 -- error
 SELECT 1 BETWEEN 2 OR 3 -- error
 
@@ -95,6 +107,11 @@ SELECT 'abcdef'::varchar(3), 12345::varchar(2), 1.5::smallint, '1.6 s'::interval
 SELECT 40000::smallint -- error
 SELECT 1::smallint << 15 -- refused
 SELECT 0.1::real -- refused
+SELECT repeat('a', 64)::name -- refused
+SELECT (-1)::oid -- refused
+SELECT 'a'::char = 'a ' -- refused
+SELECT ARRAY['1.6 s']::interval(0)[] -- refused
+SELECT nullif(DATE '2024-01-01', TIMESTAMP '2024-01-02'), nullif(TIMESTAMP '2024-01-01', now()), nullif(DATE '2024-01-01', TIMESTAMP '2024-01-01')
 
 -- JSON text
 SELECT j::json ->> k, j::jsonb ->> k, j::jsonb ? k FROM (VALUES ('{"a": 1.10, "b": 12345678901234567890.5, "c": {"zz":1e2, "y" : [true,"\n", null]}, "d": "x", "e": null, "f": [ ]}')) t (j), unnest('{a,b,c,d,e,f,g}'::text[]) k
@@ -102,6 +119,9 @@ SELECT * FROM jsonb_each_text('{"bb": 1, "c": "x", "bb": 2.0}'::jsonb)
 SELECT json_object_keys('{"bb": 1, "c": "x"}'::json)
 SELECT '{"a": 1}'::jsonb -- refused
 SELECT '[1]'::json -- refused
+SELECT '{"a": "b"}'::jsonb::text -- refused
+SELECT ('{"a": "b"}'::jsonb)['a'] -- refused
+SELECT '{"a": "b"}'::jsonb || '{"c": "d"}' -- refused
 SELECT '{"a": 1} x'::json ->> 'a' -- error
 SELECT '{"a": [1'::jsonb ->> 'a' -- error
 

@@ -53,6 +53,9 @@ final class CastBinder {
       return bindJsonCast(call, true);
     }
     DataType type = TypeNames.resolveType(typeName);
+    if (!type.equals(DataType.MAP)) {
+      rejectJsonCast(call.operand(0));
+    }
     if (type.equals(DataType.VARCHAR) && getTypeName(call.operand(0)).startsWith("reg")) {
       return bindObjectName(
           getTypeName(call.operand(0)), expressions.bindExpression(call.operand(0)));
@@ -82,6 +85,13 @@ final class CastBinder {
                     new LogLakeException(
                         ErrorCode.FEATURE_NOT_SUPPORTED,
                         "a cast to " + typeName + " is not supported"));
+  }
+
+  /** Refuses an operand whose result would show that it is held as a map, and not as JSON text. */
+  static void rejectJsonCast(SqlNode operand) {
+    if (getTypeName(operand).matches("jsonb?")) {
+      throw BindErrors.createUnsupportedError(operand, "this use of a JSON value");
+    }
   }
 
   /** Returns the target of a cast, or an empty string for any other node. */

@@ -73,7 +73,10 @@ final class DeferredColumns {
    * the select list.
    */
   ColumnReference defineColumn(Definition definition, DataType type) {
-    return definition instanceof Exists || definition instanceof SetFunction
+    return definition instanceof Exists
+            || definition instanceof SetFunction
+            || (definition instanceof GroupAggregate aggregate && aggregate.call().isVolatile())
+            || (definition instanceof WindowCall window && window.call().isVolatile())
         ? allocator.defineColumn(definitions, definition, type)
         : columnByCall.computeIfAbsent(
             definition, _ -> allocator.defineColumn(definitions, definition, type));
@@ -258,6 +261,12 @@ final class DeferredColumns {
   private Relation attachOperator(
       Relation input, ColumnReference column, Collection<? extends Expression> readers) {
     return switch (definitions.get(column)) {
+      case WindowCall window when window.call().isVolatile() -> {
+        Map<ColumnReference, Expression> operands = new LinkedHashMap<>();
+        AggregateFunction call = window.call().defineVolatileOperands(allocator, operands);
+        yield new Relation.Window(
+            input.applyDefinitions(operands), window.window(), Map.of(column, call));
+      }
       case WindowCall window
           when input instanceof Relation.Window lower
               && lower.definition().equals(window.window()) -> {

@@ -209,6 +209,7 @@ record ExpressionBinder(
   }
 
   private Expression bindSubscript(SqlCall call) {
+    CastBinder.rejectJsonCast(call.operand(0));
     List<SqlNode> indexes =
         call.operand(1) instanceof SqlCall range && range.getOperator().getName().equals(":")
             ? range.getOperandList()
@@ -227,6 +228,11 @@ record ExpressionBinder(
     return switch (call.getOperator().getName()) {
       case "~", "~*", "!~", "!~*", "~~", "~~*", "!~~", "!~~*" ->
           new PredicateBinder(this).bindPatternMatch(call);
+      case "||" -> {
+        call.getOperandList().forEach(CastBinder::rejectJsonCast);
+        yield bindOperator("||", call);
+      }
+      case "^@" -> throw BindErrors.createUnsupportedError(call, "the operator ^@");
       case "=>" -> throw BindErrors.createUnsupportedError(call, "a named argument");
       case "->>", "?" ->
           getCoercion()

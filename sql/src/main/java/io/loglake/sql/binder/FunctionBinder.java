@@ -5,6 +5,7 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
 import io.loglake.engine.FunctionCatalog;
+import io.loglake.engine.function.TypeRules;
 import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Literal;
@@ -51,7 +52,12 @@ final class FunctionBinder {
   /** PostgreSQL's functions for types and features that LogLake lacks. */
   private static final Pattern UNSUPPORTED_FUNCTIONS =
       Pattern.compile(
-          "(jsonb?_|pg_|xml|ts_|txid_|to_json|row_to_json|to_ts).*|current_time|localtime|clock_timestamp|set_config|regexp_matches|to_number|nextval");
+          "(jsonb?_|pg_|xml|ts_|txid_|to_json|row_to_json|to_ts).*|current_time|localtime|clock_timestamp|set_config|regexp_matches|to_number|nextval"
+              + "|(hash|lo_|inet_|acl|enum_|range_|to_reg|xpath).*|.*(range|_tsquery|_to_tsvector|_to_json|_to_xml|_privilege)"
+              + "|a?(sin|cos|tan)d|a(sin|cos|tan)h|atan2d|cotd|min_scale|setseed|bit_count|[gs]et_(bit|byte)|make_time|timeofday"
+              + "|array_(dims|fill|ndims|positions|replace)|trim_array|convert|normalize|is_normalized|parse_ident|quote_nullable|to_ascii|unistr"
+              + "|host|hostmask|netmask|network|masklen|set_masklen|broadcast|family|abbrev|cidr|point|box|circle|polygon"
+              + "|bool|int[248]|float[48]|text|name|oid|timestamptz|current_query|currval|lastval|setval|getdatabaseencoding");
 
   private final ExpressionBinder expressions;
   private final TypeCoercion coercion;
@@ -161,6 +167,7 @@ final class FunctionBinder {
       case "extract/2" ->
           new TemporalBinder(expressions)
               .bindExtract(requireText(arguments.getFirst(), name).orElse(""), arguments.getLast());
+      case "nullif/2" -> bindNullIf(arguments.getFirst(), arguments.getLast());
       case "position/2" -> coercion.createCall("strpos", arguments);
       case "date/1" -> coercion.castExpression(arguments.getFirst(), DataType.DATE);
       default ->
@@ -169,6 +176,17 @@ final class FunctionBinder {
               : BuiltinDefinitions.bindFunction(expressions, name, arguments)
                   .orElseThrow(() -> createUndefinedFunctionError(name, "function", node));
     };
+  }
+
+  /** A date or timestamp keeps its type, although the comparison converts it. */
+  private Expression bindNullIf(Expression value, Expression other) {
+    Expression result = coercion.createCall("nullif", value, other);
+    return TypeRules.isDateOrTimestamp(value.type())
+            && !result.type().widenToMicros().equals(value.type().widenToMicros())
+        ? Expressions.createGuardedValue(
+            Predicates.createNot(Predicates.createIsNull(result)),
+            PredicateBinder.requireStable(value))
+        : result;
   }
 
   private Optional<String> requireText(Expression argument, String function) {

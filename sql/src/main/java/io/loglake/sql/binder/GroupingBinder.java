@@ -1,6 +1,5 @@
 package io.loglake.sql.binder;
 
-import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.type.DataType;
@@ -78,7 +77,7 @@ final class GroupingBinder {
         .listDefinitions(DeferredColumns.GroupAggregate.class)
         .forEach(
             (column, aggregate) -> {
-              calls.put(column, defineVolatileOperands(aggregate.call(), definitions));
+              calls.put(column, aggregate.call().defineVolatileOperands(allocator, definitions));
               operands.addAll(aggregate.call().getExpressions());
             });
     Relation rows = deferred.attachOperators(input, operands).applyDefinitions(definitions);
@@ -112,22 +111,6 @@ final class GroupingBinder {
                 .toList(),
             aggregates,
             projections));
-  }
-
-  /**
-   * Moves volatile operands to {@code definitions}, so that all grouping sets read the same values.
-   */
-  private AggregateFunction defineVolatileOperands(
-      AggregateFunction call, Map<ColumnReference, Expression> definitions) {
-    Map<Expression, Expression> columns =
-        call.ordering().isEmpty() ? Maps.newIdentityHashMap() : new HashMap<>();
-    return call.guardOperands(ScalarExpressions::isVolatile)
-        .transformExpressions(
-            operand ->
-                ScalarExpressions.isVolatile(operand)
-                    ? columns.computeIfAbsent(
-                        operand, _ -> allocator.defineColumn(definitions, operand, operand.type()))
-                    : operand);
   }
 
   boolean hasSeveralSets() {

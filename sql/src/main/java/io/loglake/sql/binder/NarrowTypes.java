@@ -29,6 +29,9 @@ final class NarrowTypes {
     String function =
         switch (baseName) {
           case "int2" -> "cast_to_smallint";
+          case "name", "oid" -> typeName.endsWith("[]") ? null : "cast_to_" + baseName;
+          case "interval", "timestamp", "timestamptz" ->
+              modifiers.isEmpty() ? null : "round_seconds";
           case "bpchar" -> "cast_to_char";
           case "varchar" -> modifiers.isEmpty() ? null : "left";
           case "numeric" ->

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlCharStringLiteral;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
@@ -35,11 +36,29 @@ final class PredicateBinder {
   }
 
   Expression bindComparison(SqlCall call) {
+    rejectPaddedLiteral(call);
     return compareRows(
         call.getOperator().getName(), bindRow(call.operand(0)), bindRow(call.operand(1)));
   }
 
+  /** PostgreSQL compares CHAR(n) without trailing spaces, and no type here does. */
+  private static void rejectPaddedLiteral(SqlCall call) {
+    if (call.getOperandList().stream()
+            .anyMatch(operand -> CastBinder.getTypeName(operand).startsWith("bpchar"))
+        && call.getOperandList().stream()
+            .flatMap(
+                operand -> operand instanceof SqlNodeList list ? list.stream() : Stream.of(operand))
+            .anyMatch(
+                operand ->
+                    operand instanceof SqlCharStringLiteral text
+                        && text.getValueAs(String.class).endsWith(" "))) {
+      throw BindErrors.createUnsupportedError(
+          call, "comparing CHAR(n) with text that ends in spaces");
+    }
+  }
+
   Expression bindBetween(SqlCall call) {
+    rejectPaddedLiteral(call);
     SqlBetweenOperator operator = (SqlBetweenOperator) call.getOperator();
     List<Expression> operands = expressions.bindExpressions(call.getOperandList());
     Expression value = requireStable(operands.getFirst());
@@ -61,6 +80,7 @@ final class PredicateBinder {
   }
 
   Expression bindIn(SqlCall call) {
+    rejectPaddedLiteral(call);
     List<Expression> row = bindRow(call.operand(0));
     if (!(call.operand(1) instanceof SqlNodeList candidates)) {
       return new SubqueryBinder(expressions).bindAny("=", row, call.operand(1));

@@ -46,8 +46,11 @@ final class SelectBinder {
   private final List<String> names = new ArrayList<>();
   private final List<Expression> items = new ArrayList<>();
 
-  /** Each binding of a subquery has new placeholders, so these terms are matched by syntax. */
-  private final Map<SqlNode, Expression> termsWithSubqueries = new LinkedHashMap<>();
+  /**
+   * Each binding of a subquery or a volatile aggregate has new placeholders, so terms are matched
+   * by syntax.
+   */
+  private final Map<SqlNode, Expression> boundTerms = new LinkedHashMap<>();
 
   /** The indexes of the select items that GROUP BY refers to. */
   private final BitSet groupedItemIndexes = new BitSet();
@@ -199,9 +202,7 @@ final class SelectBinder {
       SqlNode value = item.getKind() == SqlKind.AS ? ((SqlCall) item).operand(0) : item;
       names.add(ColumnNames.deriveName(item));
       items.add(GroupKeyMarkers.removeMarkers(expressions.bindExpression(value)));
-      if (SyntaxTrees.containsQuery(value)) {
-        termsWithSubqueries.put(value, items.getLast());
-      }
+      boundTerms.put(value, items.getLast());
     }
     if (items.size() > MAX_COLUMN_COUNT) {
       throw BindErrors.createError(
@@ -299,13 +300,11 @@ final class SelectBinder {
         return matches.getFirst();
       }
     }
-    if (SyntaxTrees.findEqualKey(termsWithSubqueries, node) instanceof Expression repeated) {
+    if (SyntaxTrees.findEqualKey(boundTerms, node) instanceof Expression repeated) {
       return repeated;
     }
     Expression term = GroupKeyMarkers.removeMarkers(expressions.bindExpression(node));
-    if (SyntaxTrees.containsQuery(node)) {
-      termsWithSubqueries.put(node, term);
-    }
+    boundTerms.put(node, term);
     return term;
   }
 

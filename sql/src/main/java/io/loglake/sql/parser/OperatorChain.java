@@ -94,6 +94,13 @@ public final class OperatorChain {
             item.getPos().getColumnNum(),
             "Put the cast in parentheses.");
       }
+      if (operator.getKind() == SqlKind.ITEM && acceptOperator(SqlKind.ITEM)) {
+        throw new SqlException(
+            ErrorCode.FEATURE_NOT_SUPPORTED,
+            "a subscript of several dimensions is not supported",
+            item.getPos().getColumnNum(),
+            null);
+      }
       return List.of(operand);
     }
     return switch (operator.getKind()) {

@@ -178,7 +178,7 @@ public final class StatementParser {
       }
       if (token.kind == PostgresParser.USING
           || token.kind == PostgresParser.NAMED_OPERATOR
-              && Set.of("~", "@", "|/", "||/", ":").contains(token.image)) {
+              && (TokenSource.PREFIX_OPERATORS.contains(token.image) || token.image.equals(":"))) {
         throw new SqlException(
             ErrorCode.FEATURE_NOT_SUPPORTED,
             "this use of \"" + token.image + "\" is not supported",

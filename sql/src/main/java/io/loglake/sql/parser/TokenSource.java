@@ -42,6 +42,7 @@ final class TokenSource implements TokenManager, PostgresParserConstants {
           Map.entry("*", STAR),
           Map.entry("/", SLASH),
           Map.entry("%", PERCENT_REMAINDER));
+  static final Set<String> PREFIX_OPERATORS = splitWords("~ @ |/ ||/");
   private static final Set<String> COMPARISONS = splitWords("= <> < <= > >=");
   private static final Set<String> FRAME_STARTS = splitWords("between unbounded current interval");
   private static final Set<String> QUERY_STARTS = splitWords("select with values table (");
@@ -171,7 +172,11 @@ final class TokenSource implements TokenManager, PostgresParserConstants {
       addToken(NAMED_OPERATOR, PostgresOperators.AT_TIME_ZONE);
     } else if (word.equals("operator") && cursor.acceptSyntax("operator", "(")) {
       cursor.acceptSyntax("pg_catalog", ".");
-      addOperator(cursor.expectKind(Kind.OPERATOR));
+      String operator = cursor.expectKind(Kind.OPERATOR);
+      if (operator.matches("[-+*/%^]")) {
+        throw cursor.createUnsupportedError("OPERATOR() around an arithmetic operator");
+      }
+      addOperator(operator);
       cursor.expectSyntax(")");
     } else if (cursor.acceptSyntax("collate")) {
       cursor.acceptSyntax("pg_catalog", ".");
@@ -226,6 +231,18 @@ final class TokenSource implements TokenManager, PostgresParserConstants {
                   ? word
                   : null;
           case "overlaps" -> previousKind == RPAREN && next.matches("(") ? word : null;
+          case "like", "ilike" ->
+              next.matchesAny(Set.of("any", "some", "all"))
+                      && cursor.peekLexeme(3).matchesAny(Set.of("select", "with", "values"))
+                  ? "a pattern match against a subquery"
+                  : null;
+          case "is" ->
+              cursor
+                      .peekLexeme(next.matches("not") ? 2 : 1)
+                      .matchesAny(Set.of("normalized", "nfc", "nfd", "nfkc", "nfkd"))
+                  ? "is normalized"
+                  : null;
+          case "similar" -> next.kind() == Kind.STRING ? "substring with similar" : null;
           case "ignore" -> next.matches("nulls") ? "ignore nulls" : null;
           default -> null;
         };
@@ -269,7 +286,12 @@ final class TokenSource implements TokenManager, PostgresParserConstants {
           case "unbounded", "preceding", "following" -> contexts.peek() == Context.WINDOW;
           case "current" -> next.matches("row");
           case "row" -> previousKind == CURRENT || next.matches("(");
-          case "escape" -> next.kind() == Kind.STRING || next.kind() == Kind.PARAMETER;
+          case "escape" ->
+              next.kind() == Kind.STRING
+                  || next.kind() == Kind.PARAMETER
+                  || (previousKind == QUOTED_STRING
+                      && (next.matches("(")
+                          || (next.kind() == Kind.WORD && !next.matchesAny(RESERVED_WORDS))));
           case "unknown" ->
               previousKind == IS || previousKind == NOT && cursor.peekLexeme(-3).matches("is");
           case "grouping" -> next.matches("sets");
@@ -319,6 +341,10 @@ final class TokenSource implements TokenManager, PostgresParserConstants {
   }
 
   private void addOperator(String operator) {
+    if (PREFIX_OPERATORS.contains(operator)
+        && (previousKind == NAMED_OPERATOR || KIND_BY_OPERATOR.containsValue(previousKind))) {
+      throw cursor.createUnsupportedError("the prefix operator " + operator);
+    }
     addToken(KIND_BY_OPERATOR.getOrDefault(operator, NAMED_OPERATOR), operator);
   }
 

@@ -1,14 +1,18 @@
 package io.loglake.sql.plan;
 
+import com.google.common.collect.Maps;
 import io.loglake.core.type.DataType;
 import io.loglake.engine.FunctionCatalog;
 import io.loglake.engine.aggregate.AggregateRegistry;
 import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expression;
+import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.engine.plan.Expressions;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -68,8 +72,29 @@ public record AggregateFunction(
     };
   }
 
+  /**
+   * Moves volatile operands to {@code definitions}, so that each has one value per row, for all
+   * grouping sets. An ORDER BY term shares the value of an equal argument.
+   */
+  public AggregateFunction defineVolatileOperands(
+      ColumnAllocator allocator, Map<ColumnReference, Expression> definitions) {
+    Map<Expression, Expression> columns =
+        ordering.isEmpty() ? Maps.newIdentityHashMap() : new HashMap<>();
+    return guardOperands(ScalarExpressions::isVolatile)
+        .transformExpressions(
+            operand ->
+                ScalarExpressions.isVolatile(operand)
+                    ? columns.computeIfAbsent(
+                        operand, _ -> allocator.defineColumn(definitions, operand, operand.type()))
+                    : operand);
+  }
+
+  public boolean isVolatile() {
+    return getExpressions().stream().anyMatch(ScalarExpressions::isVolatile);
+  }
+
   /** Evaluates the operands that satisfy {@code canFail} only for the rows that FILTER accepts. */
-  public AggregateFunction guardOperands(Predicate<Expression> canFail) {
+  AggregateFunction guardOperands(Predicate<Expression> canFail) {
     Expression condition = filter;
     if (condition == null || ScalarExpressions.isVolatile(condition)) {
       return this;
