@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.server.ClusterConnection;
 import io.loglake.server.local.LocalCluster;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -40,18 +42,7 @@ class CatalogRestoreTest {
       cluster.produce("events", createRecords(1000, 2000));
       cluster.waitForRowCount("events", 2000);
       LocalCluster nodes = cluster.getLocalCluster();
-      nodes.killNodes(List.of("catalog-1"));
-      MoreFiles.deleteRecursively(
-          Path.of(cluster.getStatus().getNode("catalog-1").dataDirectory()),
-          RecursiveDeleteOption.ALLOW_INSECURE);
-      nodes.startNodes(List.of("catalog-1"));
-      await()
-          .atMost(TestCluster.TIMEOUT)
-          .ignoreExceptions()
-          .until(
-              () ->
-                  cluster.queryRows("SELECT node_id FROM system.nodes").size() == 5
-                      && cluster.queryRows("SHOW TABLES").isEmpty());
+      RestoreScenario.emptyCatalog(cluster);
 
       Programs.Outcome outcome =
           Programs.runLogLake("catalog", "restore", "--dir", cluster.getDirectory().toString());
@@ -72,12 +63,37 @@ class CatalogRestoreTest {
               () ->
                   assertThatThrownBy(() -> cluster.queryRows("SELECT count(*) FROM events"))
                       .hasMessageContaining("loglake catalog restore"));
+      waitForReadiness(cluster, "query-1", 503);
+      waitForReadiness(cluster, "blob-1", 200);
       Programs.runLogLake("catalog", "restore", "--dir", cluster.getDirectory().toString())
           .requireSuccess();
+      waitForReadiness(cluster, "kafka-1", 200);
       cluster.produce("events", createRecords(3000, 4000));
       cluster.waitForRowCount("events", 4000);
       assertThat(cluster.queryRows("SELECT count(DISTINCT id) FROM events"))
           .containsExactly("4000");
+    }
+  }
+
+  @Test
+  void restoresDefinitionsWithoutReusingCachedColumns() throws IOException, SQLException {
+    RestoreScenario.assertRestoresDefinitionsAndRows(TestCluster.SMALL);
+  }
+
+  private static void waitForReadiness(TestCluster cluster, String nodeId, int expectedStatus) {
+    URI uri = URI.create(cluster.getStatus().getNode(nodeId).httpUrl() + "/ready");
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .ignoreExceptions()
+          .until(
+              () ->
+                  client
+                          .send(
+                              HttpRequest.newBuilder(uri).build(),
+                              HttpResponse.BodyHandlers.discarding())
+                          .statusCode()
+                      == expectedStatus);
     }
   }
 

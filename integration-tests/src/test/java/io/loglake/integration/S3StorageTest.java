@@ -46,6 +46,7 @@ class S3StorageTest {
   @BeforeAll
   static void startMinio(@TempDir Path directory) throws IOException {
     Files.createDirectories(directory.resolve("data/logs"));
+    Files.createDirectories(directory.resolve("data/restore"));
     ProcessBuilder builder =
         new ProcessBuilder(
                 Programs.findProgram("minio"),
@@ -118,11 +119,7 @@ class S3StorageTest {
 
   @Test
   void ingestsCompactsAndQueriesWithoutBlobNodes() throws SQLException {
-    ClusterOptions options =
-        TestCluster.SMALL.withNodeCount(Role.BLOB, 0).withSetting("compaction.level0_delay", "1s");
-    for (Map.Entry<String, String> setting : SETTINGS.entrySet()) {
-      options = options.withSetting(setting.getKey(), setting.getValue());
-    }
+    ClusterOptions options = createOptions().withSetting("compaction.level0_delay", "1s");
     try (TestCluster cluster = TestCluster.start(options)) {
       cluster.execute(
           "CREATE TABLE events (id BIGINT) WITH (bucket_by = 'id', kafka_partitions = '2')");
@@ -143,5 +140,19 @@ class S3StorageTest {
       Programs.runLogLake("verify", "--dir", cluster.getDirectory().toString(), "--table", "events")
           .requireSuccess();
     }
+  }
+
+  @Test
+  void restoresCatalog() throws IOException, SQLException {
+    RestoreScenario.assertRestoresDefinitionsAndRows(
+        createOptions().withSetting("s3.bucket", "restore"));
+  }
+
+  private static ClusterOptions createOptions() {
+    ClusterOptions options = TestCluster.SMALL.withNodeCount(Role.BLOB, 0);
+    for (Map.Entry<String, String> setting : SETTINGS.entrySet()) {
+      options = options.withSetting(setting.getKey(), setting.getValue());
+    }
+    return options;
   }
 }

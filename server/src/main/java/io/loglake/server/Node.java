@@ -342,6 +342,7 @@ public final class Node implements AutoCloseable {
         && findWaitReason().isEmpty()
         && client != null
         && client.isReady()
+        && !(roles.contains(Role.QUERY) && client.isSuspended())
         && (member == null || member.hasRecovered());
   }
 

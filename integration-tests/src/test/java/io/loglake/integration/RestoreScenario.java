@@ -1,0 +1,101 @@
+package io.loglake.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.loglake.core.Futures;
+import io.loglake.core.storage.ObjectStore;
+import io.loglake.server.ClusterConnection;
+import io.loglake.server.local.ClusterOptions;
+import io.loglake.server.local.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Loses and restores the catalog twice, on either kind of store, while the query node runs. */
+final class RestoreScenario {
+  private RestoreScenario() {}
+
+  static void assertRestoresDefinitionsAndRows(ClusterOptions options)
+      throws IOException, SQLException {
+    try (TestCluster cluster =
+            TestCluster.start(
+                options
+                    .withSetting("catalog.backup_interval", "1h")
+                    .withSetting("catalog.claim_interval", "500ms"));
+        ClusterConnection tool = cluster.connectAsTool()) {
+      ObjectStore store = tool.getObjectStore();
+      cluster.execute("CREATE USER removed PASSWORD 'password' ROLE admin");
+      cluster.execute("CREATE TABLE orders (id BIGINT) WITH (kafka_partitions = '1')");
+      String oldPath =
+          Futures.await(store.listObjects("catalog-backups/")).stream()
+              .map(ObjectStore.ObjectInfo::path)
+              .max(Comparator.naturalOrder())
+              .orElseThrow();
+      byte[] oldBackup = Futures.await(store.readObject(oldPath));
+      cluster.execute("ALTER TABLE orders ADD COLUMN quantity BIGINT");
+      cluster.produce(
+          "orders",
+          IntStream.range(0, 1000)
+              .mapToObj("{\"id\": %1$d, \"quantity\": %1$d, \"price\": %1$d.5}"::formatted)
+              .toList());
+      assertCountsUpperHalf(cluster, "quantity");
+      cluster.execute("DROP USER removed");
+
+      emptyCatalog(cluster);
+      Programs.runLogLake("catalog", "restore", "--dir", cluster.getDirectory().toString())
+          .requireSuccess();
+
+      assertCountsUpperHalf(cluster, "quantity");
+      tool.getCatalog().openLatestSnapshot().close();
+      assertThat(tool.getCatalog().getProperties("user/")).isEmpty();
+
+      cluster.getLocalCluster().killNodes(List.of("writer-1"));
+      emptyCatalog(cluster);
+      tool.getCatalog().openLatestSnapshot().close();
+      // Rotation has deleted oldPath, and blob nodes refuse to store a deleted path again.
+      String copyPath = oldPath.replace(".backup", "copy.backup");
+      Futures.await(store.writeObject(copyPath, oldBackup));
+      tool.getCatalog().restoreBackup(copyPath);
+      cluster.execute("ALTER TABLE orders ADD COLUMN price DOUBLE PRECISION");
+      cluster.getLocalCluster().startNodes(List.of("writer-1"));
+
+      assertCountsUpperHalf(cluster, "price");
+    }
+  }
+
+  /** Returns once every node has registered with the new catalog. */
+  static void emptyCatalog(TestCluster cluster) throws IOException {
+    LocalCluster nodes = cluster.getLocalCluster();
+    nodes.killNodes(List.of("catalog-1"));
+    MoreFiles.deleteRecursively(
+        Path.of(cluster.getStatus().getNode("catalog-1").dataDirectory()),
+        RecursiveDeleteOption.ALLOW_INSECURE);
+    nodes.startNodes(List.of("catalog-1"));
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .ignoreExceptions()
+        .until(
+            () ->
+                cluster.queryRows("SELECT node_id FROM system.nodes").size()
+                        == nodes.getNodeIds().stream()
+                            .flatMap(nodeId -> nodes.findProcess(nodeId).stream())
+                            .count()
+                    && cluster.queryRows("SHOW TABLES").isEmpty());
+  }
+
+  /** Repeated scans make the query node cache {@code column}. */
+  private static void assertCountsUpperHalf(TestCluster cluster, String column)
+      throws SQLException {
+    cluster.waitForRowCount("orders", 1000);
+    for (int index = 0; index < 3; index++) {
+      assertThat(cluster.queryRows("SELECT count(*) FROM orders WHERE %s >= 500".formatted(column)))
+          .containsExactly("500");
+    }
+  }
+}
