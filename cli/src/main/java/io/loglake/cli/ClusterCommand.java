@@ -95,7 +95,7 @@ final class ClusterCommand {
         names = "--set",
         paramLabel = "key=value",
         description =
-            "A setting of all nodes. It is saved, and applies to each node when that next starts.")
+            "A setting of all nodes. It is saved, and applies to each node when that next starts. catalog.trust_local_state and kafka.accept_data_loss apply to this start only.")
     private Map<String, String> settings = new LinkedHashMap<>();
 
     @Option(
@@ -185,14 +185,16 @@ final class ClusterCommand {
       LocalCluster cluster = new LocalCluster(directory);
       cluster.checkRollingRestart(MonitoringEndpoints.COMPATIBILITY_VERSION);
       boolean hasRestartedQueryNode = false;
-      for (ClusterStatus.NodeStatus node : cluster.getStatus().nodes()) {
-        if (node.sqlUrl() != null && hasRestartedQueryNode) {
+      ClusterStatus status = cluster.getStatus();
+      for (List<String> nodeIds : cluster.getRestartGroups()) {
+        boolean hasQueryNode = nodeIds.stream().anyMatch(id -> status.getNode(id).sqlUrl() != null);
+        if (hasQueryNode && hasRestartedQueryNode) {
           Uninterruptibles.sleepUninterruptibly(CLIENT_RECHECK_INTERVAL);
         }
-        hasRestartedQueryNode |= node.sqlUrl() != null;
-        cluster.stopNodes(List.of(node.id()));
-        cluster.startNodes(List.of(node.id()));
-        command.commandLine().getOut().println("Restarted " + node.id());
+        hasRestartedQueryNode |= hasQueryNode;
+        cluster.stopNodesInOrder(nodeIds);
+        cluster.startNodes(nodeIds);
+        nodeIds.forEach(id -> command.commandLine().getOut().println("Restarted " + id));
       }
     }
   }

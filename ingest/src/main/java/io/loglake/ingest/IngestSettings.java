@@ -1,6 +1,7 @@
 package io.loglake.ingest;
 
 import io.loglake.core.config.Setting;
+import io.loglake.core.config.SingleStartOverride;
 import java.time.Duration;
 import java.util.List;
 
@@ -53,10 +54,9 @@ public final class IngestSettings {
           "3",
           "Number of `kafka` nodes, 1 or 3, that are also controllers. A new cluster waits for that many nodes.");
   public static final Setting<Boolean> ACCEPT_DATA_LOSS =
-      Setting.ofBoolean(
+      SingleStartOverride.createSetting(
           "kafka.accept_data_loss",
-          "false",
-          "Start a `kafka` node with an emptied or rolled-back disk without waiting for the others. Only for when a majority is gone for good.");
+          "For one start only: start a `kafka` node with an emptied or rolled-back disk without waiting for the others. Only for when a majority is gone for good.");
   public static final Setting<Duration> TRIM_DELAY =
       Setting.ofDuration(
           "kafka.trim_delay",

@@ -54,6 +54,7 @@ import java.util.stream.Collectors;
  */
 public final class LocalCluster {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+  private static final long MIN_PROGRESS_BYTES = 16 << 20;
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -88,7 +89,8 @@ public final class LocalCluster {
   /** Returns the settings that all nodes share, with which a tool can connect. */
   public Settings getSettings() {
     readLayout();
-    return Configuration.validate(Configuration.readFile(getConfigurationFile()));
+    return Configuration.validate(
+        LocalSettings.removeOverrides(Configuration.readFile(getConfigurationFile())));
   }
 
   public Path getConfigurationFile() {
@@ -97,16 +99,36 @@ public final class LocalCluster {
 
   /**
    * Creates the cluster if it is missing, starts the nodes that are not running, and waits until
-   * they serve.
+   * all but the paused nodes serve.
    */
   public ClusterStatus start(ClusterOptions options) {
-    waitUntilReady(launchNodes(options, _ -> true));
+    if (exists()) {
+      stopNodesAwaitingOverride(options);
+    }
+    // A node that was shutting down counted as running, and needs another launch.
+    Map<LocalNode, Process> launched = new LinkedHashMap<>();
+    do {
+      launched.putAll(launchNodes(options, _ -> true));
+    } while (!waitUntilReady(launched, findResponsiveProcesses()));
     return getStatus();
+  }
+
+  /** Returns the node ids in restart order. The nodes of a group must be stopped together. */
+  public List<List<String>> getRestartGroups() {
+    ClusterLayout layout = readLayout();
+    return RestartPlan.createGroups(
+        layout,
+        layout.nodes().stream()
+            .map(node -> new NodeLauncher(directory, node))
+            .filter(launcher -> launcher.findProcess().isPresent())
+            .map(NodeLauncher::readLaunchSettings)
+            .toList(),
+        getSettings());
   }
 
   /** Starts those of {@code nodeIds} that are not running, and waits until they serve. */
   public void startNodes(Collection<String> nodeIds) {
-    waitUntilReady(launchNodes(ClusterOptions.DEFAULTS, nodeIds::contains));
+    waitUntilReady(launchNodes(ClusterOptions.DEFAULTS, nodeIds::contains), Map.of());
   }
 
   /**
@@ -148,7 +170,12 @@ public final class LocalCluster {
 
   /** Shuts down every node gracefully. Data stays. */
   public void stop() {
-    List<LocalNode> nodes = readLayout().nodes();
+    stopNodesInOrder(getNodeIds());
+  }
+
+  /** Shuts down each of {@code nodeIds} before those on which it depends. */
+  public void stopNodesInOrder(Collection<String> nodeIds) {
+    List<LocalNode> nodes = nodeIds.stream().map(this::getNode).toList();
     STOP_ORDER.forEach(
         roles ->
             stopNodes(
@@ -249,6 +276,37 @@ public final class LocalCluster {
                     launcher.getLogFile().toString()));
   }
 
+  /** Returns the running nodes, except those that are paused or have other TLS settings. */
+  private Map<LocalNode, ProcessHandle> findResponsiveProcesses() {
+    Settings settings = getSettings();
+    Map<LocalNode, ProcessHandle> processes = new LinkedHashMap<>();
+    for (LocalNode node : readLayout().nodes()) {
+      NodeLauncher launcher = new NodeLauncher(directory, node);
+      launcher
+          .findProcess()
+          .filter(process -> readProcessState(process) != 'T')
+          .filter(_ -> RestartPlan.canConnect(launcher.readLaunchSettings(), settings))
+          .ifPresent(process -> processes.put(node, process));
+    }
+    return processes;
+  }
+
+  /** An override is not saved, so a node that waits for it must start again with it now. */
+  private void stopNodesAwaitingOverride(ClusterOptions options) {
+    Configuration.validate(options.settings());
+    Settings settings = getSettings();
+    Map<LocalNode, ProcessHandle> processes = findResponsiveProcesses();
+    try (HttpClient client = createHttpClient(settings)) {
+      processes
+          .entrySet()
+          .removeIf(
+              entry ->
+                  LocalSettings.createOverrides(entry.getKey().role(), options).isEmpty()
+                      || isReady(client, getHttpUrl(settings, entry.getKey()), entry.getValue()));
+    }
+    stopNodesInOrder(processes.keySet().stream().map(LocalNode::id).toList());
+  }
+
   private Map<LocalNode, Process> launchNodes(
       ClusterOptions options, Predicate<String> isSelected) {
     Configuration.validate(options.settings());
@@ -272,7 +330,12 @@ public final class LocalCluster {
               values.putAll(getSettings().values());
               values.putAll(LocalSettings.createNodeSettings(node, launcher.getDataDirectory()));
               values.putAll(customizer.getSettings(node.id()));
-              processes.put(node, launcher.launch(new Settings(values), customizer));
+              processes.put(
+                  node,
+                  launcher.launch(
+                      new Settings(values),
+                      LocalSettings.createOverrides(node.role(), options),
+                      customizer));
             }
           }
           return processes;
@@ -296,7 +359,7 @@ public final class LocalCluster {
       Map<String, String> values =
           new HashMap<>(
               exists ? getSettings().values() : LocalSettings.createClusterSettings(layout));
-      values.putAll(options.settings());
+      values.putAll(LocalSettings.removeOverrides(options.settings()));
       PrivateFiles.writeFile(getConfigurationFile(), Configuration.formatFile(values));
     }
     writeLayout(layout);
@@ -310,25 +373,35 @@ public final class LocalCluster {
   }
 
   /**
-   * If a node exits, the others that this call launched are killed, so a failed start leaves no
-   * process.
+   * If one of {@code launched} exits, the others are killed, so a failed start leaves no process.
+   * Returns false if another of {@code running} exits.
    */
-  private void waitUntilReady(Map<LocalNode, Process> processes) {
+  private boolean waitUntilReady(
+      Map<LocalNode, Process> launched, Map<LocalNode, ProcessHandle> running) {
     Settings settings = getSettings();
+    Map<LocalNode, ProcessHandle> processes = new LinkedHashMap<>(running);
+    launched.forEach((node, process) -> processes.put(node, process.toHandle()));
     Set<LocalNode> pendingNodes = new LinkedHashSet<>(processes.keySet());
     Instant deadline = Instant.now().plus(START_TIMEOUT);
+    Map<LocalNode, Long> dataBytes = new HashMap<>();
     try (HttpClient client = createHttpClient(settings)) {
       while (!pendingNodes.isEmpty()) {
         Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
         for (LocalNode node : pendingNodes) {
-          if (!Objects.requireNonNull(processes.get(node)).isAlive()) {
-            processes.values().forEach(Process::destroyForcibly);
+          if (hasExited(Objects.requireNonNull(processes.get(node)))) {
+            if (!launched.containsKey(node)) {
+              return false;
+            }
+            launched.values().forEach(Process::destroyForcibly);
             NodeLauncher launcher = new NodeLauncher(directory, node);
             throw new LogLakeException(
                 ErrorCode.UNAVAILABLE,
                 "Node %s exited: %s (log: %s)"
                     .formatted(node.id(), launcher.readFailure(), launcher.getLogFile()));
           }
+        }
+        if (hasCopiedData(pendingNodes.iterator().next(), dataBytes)) {
+          deadline = Instant.now().plus(START_TIMEOUT);
         }
         if (Instant.now().isAfter(deadline)) {
           throw new LogLakeException(
@@ -357,22 +430,33 @@ public final class LocalCluster {
         }
       }
       client.shutdownNow();
+      return true;
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
   }
 
+  /** A Kafka node on a new disk is ready only after a copy, which may take any time. */
+  private boolean hasCopiedData(LocalNode node, Map<LocalNode, Long> previousBytes) {
+    long bytes = node.role() == Role.KAFKA ? new NodeLauncher(directory, node).getDataBytes() : 0;
+    if (bytes - previousBytes.computeIfAbsent(node, _ -> bytes) < MIN_PROGRESS_BYTES) {
+      return false;
+    }
+    previousBytes.put(node, bytes);
+    return true;
+  }
+
   private static void waitForExit(List<ProcessHandle> processes, Duration timeout) {
     Instant deadline = Instant.now().plus(timeout);
-    // A zombie's other threads may still hold its sockets.
     while (Instant.now().isBefore(deadline)
-        && processes.stream()
-            .anyMatch(
-                process ->
-                    process.isAlive()
-                        && (readProcessState(process) != 'Z' || countThreads(process) > 1))) {
+        && !processes.stream().allMatch(LocalCluster::hasExited)) {
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
     }
+  }
+
+  private static boolean hasExited(ProcessHandle process) {
+    // A zombie's other threads may still hold its sockets.
+    return !process.isAlive() || (readProcessState(process) == 'Z' && countThreads(process) <= 1);
   }
 
   private static int countThreads(ProcessHandle process) {
@@ -400,7 +484,7 @@ public final class LocalCluster {
     return builder.build();
   }
 
-  private static boolean isReady(HttpClient client, String httpUrl, Process process) {
+  private static boolean isReady(HttpClient client, String httpUrl, ProcessHandle process) {
     return Futures.await(
         sendProbe(
             client,

@@ -1,6 +1,7 @@
 package io.loglake.server.local;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Streams;
 import io.loglake.core.config.Settings;
 import io.loglake.server.NodeProcess;
 import io.loglake.server.config.Configuration;
@@ -13,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -31,6 +33,13 @@ final class NodeLauncher {
     return directory.resolve("data").resolve(node.id());
   }
 
+  long getDataBytes() {
+    return Streams.stream(
+            com.google.common.io.Files.fileTraverser().breadthFirst(getDataDirectory().toFile()))
+        .mapToLong(File::length)
+        .sum();
+  }
+
   Path getLogFile() {
     return directory.resolve("logs").resolve(node.id() + ".log");
   }
@@ -39,8 +48,17 @@ final class NodeLauncher {
     return directory.resolve("run").resolve(node.id() + extension);
   }
 
-  /** Starts the node in its own session, so that it outlives the caller's terminal. */
-  Process launch(Settings settings, LaunchCustomizer customizer) throws IOException {
+  /** Returns the settings of the node's last launch. */
+  Settings readLaunchSettings() {
+    return new Settings(Configuration.readFile(getRunFile(".properties")));
+  }
+
+  /**
+   * Starts the node in its own session, so that it outlives the caller's terminal. {@code
+   * overrides} are written to no file.
+   */
+  Process launch(Settings settings, Map<String, String> overrides, LaunchCustomizer customizer)
+      throws IOException {
     PrivateFiles.writeFile(getRunFile(".properties"), Configuration.formatFile(settings.values()));
     PrivateFiles.createDirectory(directory.resolve("logs"));
     List<String> command = new ArrayList<>(List.of("setsid"));
@@ -71,6 +89,8 @@ final class NodeLauncher {
                 .collect(Collectors.joining(File.pathSeparator)));
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
     builder.environment().put("LOGLAKE_LOG_FILE", getLogFile().toAbsolutePath().toString());
+    overrides.forEach(
+        (key, value) -> builder.environment().put(Configuration.getVariableName(key), value));
     Process process = builder.start();
     PrivateFiles.writeFile(getRunFile(".pid"), process.pid() + "\n");
     return process;

@@ -1,0 +1,53 @@
+package io.loglake.server.local;
+
+import io.loglake.core.cluster.Role;
+import io.loglake.core.config.NodeSettings;
+import io.loglake.core.config.Setting;
+import io.loglake.core.config.Settings;
+import io.loglake.ingest.IngestSettings;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Which nodes must restart together, because they cannot connect while their settings differ. */
+final class RestartPlan {
+  private static final List<Setting<?>> CLUSTER_WIDE_SETTINGS =
+      List.of(NodeSettings.CLUSTER_SECRET, NodeSettings.TLS_CA_FILE);
+  private static final List<Setting<?>> KAFKA_WIDE_SETTINGS =
+      List.of(IngestSettings.USERNAME, IngestSettings.PASSWORD);
+
+  private RestartPlan() {}
+
+  /**
+   * Returns whether a node or tool with {@code current} can call a node that has {@code running}.
+   */
+  static boolean canConnect(Settings running, Settings current) {
+    return areEqual(CLUSTER_WIDE_SETTINGS, running, current);
+  }
+
+  /**
+   * Returns the node ids in restart order. {@code running} has the settings of each running node.
+   */
+  static List<List<String>> createGroups(
+      ClusterLayout layout, List<Settings> running, Settings current) {
+    boolean restartsAll = !running.stream().allMatch(settings -> canConnect(settings, current));
+    boolean restartsKafka =
+        !running.stream().allMatch(settings -> areEqual(KAFKA_WIDE_SETTINGS, settings, current));
+    List<List<String>> groups = new ArrayList<>();
+    List<String> lastGroup = new ArrayList<>();
+    for (ClusterLayout.LocalNode node : layout.nodes()) {
+      if (restartsAll || (restartsKafka && node.role() == Role.KAFKA)) {
+        lastGroup.add(node.id());
+      } else {
+        groups.add(List.of(node.id()));
+      }
+    }
+    if (!lastGroup.isEmpty()) {
+      groups.add(lastGroup);
+    }
+    return groups;
+  }
+
+  private static boolean areEqual(List<Setting<?>> keys, Settings first, Settings second) {
+    return keys.stream().allMatch(key -> first.get(key).equals(second.get(key)));
+  }
+}
