@@ -29,7 +29,8 @@ first copies the leader's metadata log. The leading controller gives a leaderles
 greatest (epoch, offset) once fewer replicas are missing than `min.insync.replicas`. That also restores availability when
 the last leader never returns.
 
-Left open: a copy from the last two seconds before a crash of all replicas is not recognized.
+A copy from the last two seconds before a crash of all replicas is not recognized. `LogTailRecovery` was added later for that
+case, and avoids the race above by appending only batches that continue the local log.
 
 ## What writers can and cannot detect
 

@@ -22,6 +22,14 @@ public record KafkaRegistry(String clusterId, int controllerCount, List<Broker> 
     return brokers.stream().map(Broker::nodeId).toList().indexOf(nodeId) + 1;
   }
 
+  public Broker getBroker(int brokerId) {
+    return brokers.get(brokerId - 1);
+  }
+
+  public boolean isOnlyController(String nodeId) {
+    return controllerCount == 1 && findBrokerId(nodeId) == 1;
+  }
+
   /** Returns this registry with {@code broker} added, or with its addresses updated. */
   public KafkaRegistry withBroker(Broker broker) {
     List<Broker> updated = new ArrayList<>(brokers);

@@ -93,6 +93,7 @@ public final class Node implements AutoCloseable {
   private volatile @Nullable CatalogClient catalog;
   private volatile @Nullable CatalogService catalogMember;
   private volatile @Nullable BlobService blobService;
+  private volatile @Nullable KafkaService kafka;
   private volatile boolean isServing;
 
   public Node(Set<Role> roles, Settings settings) {
@@ -198,8 +199,9 @@ public final class Node implements AutoCloseable {
       blobDisk.findPreviousNodeId().ifPresent(registration::removePreviousId);
     }
     if (roles.contains(Role.KAFKA)) {
-      addService(
-          KafkaService.start(createContext(Role.KAFKA), catalogClient, rpcServer, rpcClient));
+      kafka =
+          addService(
+              KafkaService.start(createContext(Role.KAFKA), catalogClient, rpcServer, rpcClient));
     }
     if (roles.contains(Role.WRITER)) {
       startWriter(connection, rpcServer);
@@ -326,7 +328,8 @@ public final class Node implements AutoCloseable {
   private Optional<String> findWaitReason() {
     return Optional.ofNullable(blobService)
         .flatMap(BlobService::findWaitReason)
-        .map(reason -> reason.split(": ", 2)[0]);
+        .map(reason -> reason.split(": ", 2)[0])
+        .or(() -> Optional.ofNullable(kafka).flatMap(KafkaService::findWaitReason));
   }
 
   private boolean needsCatalogRestore() {

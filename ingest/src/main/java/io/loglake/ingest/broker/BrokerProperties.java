@@ -24,6 +24,8 @@ import java.util.stream.IntStream;
 
 /** The Kafka server configuration of one bundled node. */
 final class BrokerProperties {
+  static final int SEGMENT_BYTES = 64 << 20;
+
   private static final List<String> LISTENER_NAMES = List.of("broker", "controller");
 
   private BrokerProperties() {}
@@ -83,8 +85,12 @@ final class BrokerProperties {
     properties.put("transaction.state.log.num.partitions", 4);
     properties.put("group.initial.rebalance.delay.ms", 0);
     properties.put("message.max.bytes", SourceTopics.MAX_MESSAGE_BYTES);
+    // Kafka stops reading from its sockets while requests hold this much heap, plus one request.
+    long queuedBytes = Math.max(2L * SourceTopics.MAX_MESSAGE_BYTES, context.heapBytes() / 8);
+    properties.put("queued.max.request.bytes", queuedBytes);
+    properties.put("socket.request.max.bytes", Math.min(queuedBytes, 100 << 20));
     // Trimming frees whole segments only.
-    properties.put("log.segment.bytes", 64 << 20);
+    properties.put("log.segment.bytes", SEGMENT_BYTES);
     properties.put("log.index.size.max.bytes", 256 << 10);
     properties.put("log.retention.check.interval.ms", 10_000);
     properties.put("log.segment.delete.delay.ms", 5_000);
@@ -169,9 +175,7 @@ final class BrokerProperties {
             prefix + "sasl.server.callback.handler.class", StaticScramHandler.class.getName());
       }
     }
-    if (KafkaSecurity.hasProducerUser(settings)) {
-      properties.put("authorizer.class.name", ProducerAuthorizer.class.getName());
-    }
+    properties.put("authorizer.class.name", ProducerAuthorizer.class.getName());
     if (usesTls) {
       properties.put("ssl.keystore.type", "PEM");
       properties.put(

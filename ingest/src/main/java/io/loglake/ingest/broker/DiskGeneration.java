@@ -1,13 +1,17 @@
 package io.loglake.ingest.broker;
 
 import io.loglake.catalog.Catalog;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeContext;
+import io.loglake.ingest.CheckpointWriter;
 import io.loglake.ingest.VersionedProperty;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.Objects;
 
 /**
@@ -15,14 +19,28 @@ import java.util.Objects;
  * the catalog's was emptied or rolled back.
  */
 final class DiskGeneration {
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
   private final Path file;
   private final VersionedProperty<Long> property;
+  private long writtenValue;
 
   DiskGeneration(NodeContext context, Catalog catalog) {
     file = context.dataDirectory().resolve("generation.v1");
-    property =
-        new VersionedProperty<>(
-            catalog, "ingest/kafka_generation/" + context.nodeId() + "/", Long.class);
+    property = openProperty(catalog, context.nodeId());
+  }
+
+  /**
+   * Records, in a catalog that has no counter of this Kafka cluster, that the node has had data.
+   * Its disk then counts as outdated only if it is empty.
+   */
+  static void markAsUsed(Catalog catalog, String nodeId) {
+    VersionedProperty<Long> property = openProperty(catalog, nodeId);
+    VersionedProperty.Entry<Long> entry = property.read();
+    if (getValue(entry) != 1 && !property.compareAndSet(entry.version(), 1L)) {
+      throw new LogLakeException(
+          ErrorCode.UNAVAILABLE, "The disk generation changed concurrently: nodeId=" + nodeId);
+    }
   }
 
   /** The local catalog replica must be current. */
@@ -30,24 +48,38 @@ final class DiskGeneration {
     return readDiskValue() < getValue(property.read());
   }
 
+  /** Returns whether the disk was emptied or rolled back since this process last wrote to it. */
+  synchronized boolean hasDiskChanged() throws IOException {
+    return readDiskValue() < writtenValue;
+  }
+
+  /** Must be called if the logs are gone, because the counter may have outlived them. */
+  void deleteDiskValue() throws IOException {
+    Files.deleteIfExists(file);
+  }
+
+  /** Advances the counter, and waits until the catalog has the new value. */
+  void markAsCurrent() throws InterruptedException {
+    while (!CheckpointWriter.retryWhileUnavailable("disk generation update", this::advance)) {
+      Thread.sleep(RETRY_DELAY);
+    }
+  }
+
   /** Returns whether the catalog accepted the new value. */
   synchronized boolean advance() {
     VersionedProperty.Entry<Long> entry = property.read();
     try {
       long generation = Math.max(readDiskValue(), getValue(entry)) + 1;
-      Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-      Files.writeString(
-          temporaryFile,
-          Long.toString(generation),
-          StandardOpenOption.CREATE,
-          StandardOpenOption.TRUNCATE_EXISTING,
-          StandardOpenOption.WRITE,
-          StandardOpenOption.SYNC);
-      org.apache.kafka.common.utils.Utils.atomicMoveWithFallback(temporaryFile, file);
+      DurableFiles.writeFile(file, Long.toString(generation).getBytes(StandardCharsets.UTF_8));
+      writtenValue = generation;
       return property.compareAndSet(entry.version(), generation);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+  }
+
+  private static VersionedProperty<Long> openProperty(Catalog catalog, String nodeId) {
+    return new VersionedProperty<>(catalog, "ingest/kafka_generation/" + nodeId + "/", Long.class);
   }
 
   private static long getValue(VersionedProperty.Entry<Long> entry) {

@@ -1,94 +1,125 @@
 package io.loglake.ingest.broker;
 
-import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.catalog.Catalog;
-import io.loglake.core.LogLakeException;
+import io.loglake.core.BackgroundThreads;
+import io.loglake.core.Futures;
 import io.loglake.core.cluster.NodeContext;
-import io.loglake.core.config.NodeSettings;
-import io.loglake.core.config.Settings;
-import io.loglake.ingest.CheckpointWriter;
-import io.loglake.ingest.IngestSettings;
 import io.loglake.ingest.KafkaRegistry;
 import io.loglake.ingest.SourceTopics;
 import io.loglake.ingest.VersionedProperty;
 import io.loglake.rpc.RpcClient;
 import io.loglake.rpc.RpcServer;
+import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.io.PrintStream;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import kafka.server.KafkaConfig;
-import kafka.server.KafkaRaftServer;
-import kafka.tools.StorageTool;
-import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.utils.internals.Exit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The {@code kafka} role: an Apache Kafka broker in this process, and on up to three nodes a
- * controller.
+ * controller. Kafka is stopped, without the other roles, while this node cannot serve it.
  */
 public final class KafkaService implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaService.class);
+  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
-  private static final int POLLS_PER_LOG_MESSAGE = 100;
-
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(50);
 
-  private final KafkaRaftServer server;
+  /** One thread per task, because a task may block on the disk, the catalog or a peer. */
+  private static final int TASK_COUNT = 6;
+
+  private final NodeContext context;
+  private final Duration checkInterval;
+  private final KafkaDisk disk;
   private final SourceTopics topics;
+  private final VersionedProperty<KafkaRegistry> registryProperty;
+  private final ReplicaCatchUp catchUp;
+  private final LogDirectory logDirectory;
+  private final BrokerRegistration registration;
+  private final DiskGeneration generation;
+  private final ReplicaRecovery recovery;
+  private final LogTailRecovery tailRecovery;
+  private final BrokerHealth health;
   private final ScheduledExecutorService executor =
       Executors.newScheduledThreadPool(
-          2, Thread.ofPlatform().daemon().name("kafka-maintenance-", 0).factory());
+          TASK_COUNT, Thread.ofPlatform().daemon().name("kafka-maintenance-", 0).factory());
+  private final Thread supervisor =
+      Thread.ofPlatform().daemon().name("kafka-supervisor").unstarted(this::superviseKafka);
+  private final CompletableFuture<Void> firstStart = new CompletableFuture<>();
+  private volatile @Nullable Run run;
+  private volatile boolean isReplicated;
+  private volatile boolean isClosed;
 
-  private KafkaService(
-      NodeContext context, Catalog catalog, RpcServer rpcServer, RpcClient rpcClient)
-      throws IOException, InterruptedException {
+  private record Run(KafkaInstance kafka, KafkaRegistry registry, CountDownLatch stopRequest) {}
+
+  private interface Task {
+    void run() throws IOException;
+  }
+
+  /** Does not start Kafka. */
+  KafkaService(
+      NodeContext context,
+      Catalog catalog,
+      RpcServer rpcServer,
+      RpcClient rpcClient,
+      KafkaDisk disk,
+      Duration checkInterval)
+      throws IOException {
     BrokerProperties.validateSettings(context.settings());
     Files.createDirectories(context.dataDirectory());
-    CheckpointWriter.retryWhileUnavailable("catalog read", catalog::openLatestSnapshot).close();
-    KafkaRegistry registry = registerNode(context, catalog, rpcServer.getAddress());
-    int brokerId = registry.findBrokerId(context.nodeId());
-    boolean isController = brokerId <= registry.controllerCount();
-    LogDirectory logDirectory =
-        new LogDirectory(
-            context.dataDirectory().toAbsolutePath().resolve("log"), rpcServer, rpcClient);
-    KafkaConfig configuration =
-        KafkaConfig.fromProps(
-            BrokerProperties.createProperties(context, registry, logDirectory.getPath()), false);
+    this.context = context;
+    this.disk = disk;
+    this.checkInterval = checkInterval;
     topics = new SourceTopics(context.settings(), catalog);
-    ReplicaRecovery recovery = new ReplicaRecovery(topics, catalog, logDirectory, brokerId);
-    DiskGeneration generation = new DiskGeneration(context, catalog);
-    formatStorage(configuration, registry, logDirectory.getPath());
-    if (generation.isDiskOutdated()) {
-      LOG.warn("The Kafka data directory was emptied or rolled back: {}", context.dataDirectory());
-      boolean isOnlyController = isController && registry.controllerCount() == 1;
-      if (!isOnlyController && !context.settings().get(IngestSettings.ACCEPT_DATA_LOSS)) {
-        recovery.waitUntilSafeToStart(isController);
-      } else if (registry.brokers().size() == 1) {
-        logDirectory.stopTruncatedPartitions(catalog);
-      }
-      logDirectory.requireLogRecovery();
-    }
-    while (!CheckpointWriter.retryWhileUnavailable("disk generation update", generation::advance)) {
-      Thread.sleep(POLL_INTERVAL);
-    }
-    server = new KafkaRaftServer(configuration, Time.SYSTEM);
-    server.startup();
-    scheduleRepeatedly(generation::advance);
-    if (isController && registry.controllerCount() > 1) {
-      scheduleRepeatedly(recovery::electMissingLeaders);
-    }
+    registryProperty = KafkaRegistry.openProperty(catalog);
+    catchUp = new ReplicaCatchUp(context.dataDirectory());
+    logDirectory =
+        new LogDirectory(
+            context.dataDirectory().toAbsolutePath().resolve("log"),
+            // Kafka may list a restarted node as live before it has checked its disk.
+            partition -> !isBrokerRunning() || catchUp.isIncomplete(partition),
+            rpcServer,
+            rpcClient);
+    registration = new BrokerRegistration(context, catalog, logDirectory, rpcServer, rpcClient);
+    generation = new DiskGeneration(context, catalog);
+    recovery = new ReplicaRecovery(context, topics, catalog, logDirectory);
+    tailRecovery = new LogTailRecovery(logDirectory, this::isInSync, rpcServer, rpcClient);
+    KafkaPeers peers = new KafkaPeers(context.nodeId(), catalog, rpcClient);
+    health = new BrokerHealth(context, disk, peers, checkInterval);
+    KafkaPeers.registerHandler(rpcServer, () -> health.getStatus(isBrokerRunning()));
+    LeaderElection election = new LeaderElection(catalog, logDirectory);
+    scheduleRepeatedly(checkInterval.dividedBy(2), peers::pollPeers);
+    scheduleRepeatedly(checkInterval.dividedBy(2), health::probeDisk);
+    scheduleRepeatedly(checkInterval.dividedBy(2), this::updateReplication);
+    scheduleRepeatedly(
+        POLL_INTERVAL,
+        () -> disk.rollLargeSegments(findKafka().map(KafkaInstance::getLogs).orElse(Set.of())));
+    scheduleRepeatedly(MAINTENANCE_INTERVAL, this::updateCatalog);
+    scheduleRepeatedly(
+        MAINTENANCE_INTERVAL,
+        () ->
+            findKafka()
+                .flatMap(KafkaInstance::findActiveController)
+                .ifPresent(election::electMissingLeaders));
+    Gauge.builder("loglake.kafka.running", () -> isBrokerRunning() ? 1 : 0)
+        .register(context.meterRegistry());
+    Gauge.builder("loglake.kafka.disk.full", () -> health.getStatus(false).isFull() ? 1 : 0)
+        .register(context.meterRegistry());
   }
 
   /**
@@ -98,87 +129,226 @@ public final class KafkaService implements AutoCloseable {
   public static KafkaService start(
       NodeContext context, Catalog catalog, RpcServer rpcServer, RpcClient rpcClient) {
     try {
-      return new KafkaService(context, catalog, rpcServer, rpcClient);
+      KafkaDisk disk = new KafkaDisk(context.dataDirectory());
+      KafkaService service =
+          new KafkaService(context, catalog, rpcServer, rpcClient, disk, CHECK_INTERVAL);
+      Futures.await(service.startSupervisor());
+      return service;
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
-    } catch (InterruptedException exception) {
-      Thread.currentThread().interrupt();
-      throw LogLakeException.from(exception);
     }
+  }
+
+  /** The result completes when the broker first serves. If it fails, this service is closed. */
+  CompletableFuture<Void> startSupervisor() {
+    // Kafka halts the process when a write fails, which would end the other roles too.
+    Exit.setHaltProcedure(
+        (status, _) -> {
+          Run current = run;
+          if (current != null && disk.isFull()) {
+            current.stopRequest().countDown();
+          } else {
+            Runtime.getRuntime().halt(status);
+          }
+        });
+    supervisor.start();
+    return firstStart;
+  }
+
+  /** Returns whether the broker serves and, on a new disk, has copied its partitions. */
+  public boolean isReady() {
+    return findWaitReason().isEmpty();
+  }
+
+  public Optional<String> findWaitReason() {
+    if (!isBrokerRunning()) {
+      return Optional.of("Kafka is stopped on this node; the log has the cause");
+    }
+    return isReplicated && !catchUp.isInProgress()
+        ? Optional.empty()
+        : Optional.of("Kafka is copying partitions to this node");
   }
 
   @Override
   public void close() {
-    executor.shutdown();
-    topics.close();
-    server.shutdown();
-    server.awaitShutdown();
-  }
-
-  private void scheduleRepeatedly(Runnable action) {
-    Runnable loggingAction =
-        () -> {
-          try {
-            action.run();
-          } catch (RuntimeException exception) {
-            LOG.info("Kafka maintenance will be retried: {}", exception.toString());
-          }
-        };
-    long intervalMillis = MAINTENANCE_INTERVAL.toMillis();
-    var _ =
-        executor.scheduleWithFixedDelay(
-            loggingAction, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
-  }
-
-  /** Returns the registry once it holds this node and every controller. */
-  private static KafkaRegistry registerNode(NodeContext context, Catalog catalog, String rpcAddress)
-      throws InterruptedException {
-    Settings settings = context.settings();
-    String host = NodeSettings.getAdvertisedHost(settings);
-    KafkaRegistry.Broker broker =
-        new KafkaRegistry.Broker(
-            context.nodeId(),
-            HostAndPort.fromParts(host, settings.get(IngestSettings.PORT)).toString(),
-            HostAndPort.fromParts(host, settings.get(IngestSettings.CONTROLLER_PORT)).toString(),
-            rpcAddress);
-    VersionedProperty<KafkaRegistry> property = KafkaRegistry.openProperty(catalog);
-    for (int pollCount = 1; ; pollCount++) {
-      VersionedProperty.Entry<KafkaRegistry> entry = property.read();
-      KafkaRegistry registry =
-          Objects.requireNonNullElseGet(
-              entry.value(),
-              () ->
-                  new KafkaRegistry(
-                      createClusterId(), settings.get(IngestSettings.CONTROLLER_COUNT), List.of()));
-      if (!registry.brokers().contains(broker)) {
-        CheckpointWriter.retryWhileUnavailable(
-            "Kafka node registration",
-            () -> property.compareAndSet(entry.version(), registry.withBroker(broker)));
-      } else if (registry.brokers().size() >= registry.controllerCount()) {
-        return registry;
-      } else if (pollCount % POLLS_PER_LOG_MESSAGE == 0) {
-        LOG.warn(
-            "Waiting for more nodes with the kafka role: registered={}, kafka.controller_count={}",
-            registry.brokers().size(),
-            registry.controllerCount());
+    synchronized (this) {
+      isClosed = true;
+      Run current = run;
+      if (current == null) {
+        supervisor.interrupt();
+      } else {
+        // An interrupt would close the file channels of Kafka's logs.
+        current.stopRequest().countDown();
       }
-      Thread.sleep(POLL_INTERVAL);
+    }
+    long deadlineNanos = System.nanoTime() + CLOSE_TIMEOUT.toNanos();
+    while (supervisor.isAlive() && System.nanoTime() - deadlineNanos < 0) {
+      findKafka().ifPresent(KafkaInstance::cancelBrokerStart);
+      Uninterruptibles.joinUninterruptibly(supervisor, POLL_INTERVAL);
     }
   }
 
-  private static String createClusterId() {
-    return Uuid.randomUuid().toString();
+  private void superviseKafka() {
+    while (!isClosed) {
+      try {
+        if (firstStart.isDone()) {
+          Thread.sleep(checkInterval);
+          health.waitForDiskProgress();
+          health.waitUntilReachable();
+        }
+        health.waitForSpace(
+            () -> registryProperty.read().value(),
+            () -> runTask(() -> logDirectory.deleteTrimmedSegments(topics)));
+        runKafka(registration.waitForRegistration());
+      } catch (Exception failure) {
+        if (!firstStart.isDone() && !disk.isFull()) {
+          isClosed = true;
+          firstStart.completeExceptionally(failure);
+        } else if (!isClosed) {
+          LOG.error("Kafka failed on this node, and will be started again", failure);
+        }
+      }
+    }
+    // Clears an interrupt by close().
+    var _ = Thread.interrupted();
+    executor.shutdown();
+    topics.close();
+    var _ = Uninterruptibles.awaitTerminationUninterruptibly(executor, MAINTENANCE_INTERVAL);
   }
 
-  private static void formatStorage(
-      KafkaConfig configuration, KafkaRegistry registry, Path logDirectory) {
-    if (!Files.exists(logDirectory.resolve("meta.properties"))) {
-      // The parser requires --config, but runFormatCommand uses the given configuration.
-      String[] arguments = {"format", "--cluster-id", registry.clusterId(), "--config", "unused"};
-      StorageTool.runFormatCommand(
-          StorageTool.parseArguments(arguments),
-          configuration,
-          new PrintStream(OutputStream.nullOutputStream(), false, StandardCharsets.UTF_8));
+  /** Returns when Kafka has stopped again. */
+  private void runKafka(KafkaRegistry registry) throws IOException, InterruptedException {
+    KafkaConfig configuration =
+        KafkaConfig.fromProps(
+            BrokerProperties.createProperties(context, registry, logDirectory.getPath()), false);
+    boolean acceptsDataLoss = !firstStart.isDone() && recovery.consumeDataLossOverride();
+    if (logDirectory.findIdentity().isEmpty()) {
+      generation.deleteDiskValue();
+      logDirectory.formatStorage(configuration, registry.clusterId());
+      registration.readIdentity();
+    }
+    boolean isOutdated = generation.isDiskOutdated();
+    if (isOutdated) {
+      LOG.warn("The Kafka data directory was emptied or rolled back: {}", context.dataDirectory());
+      catchUp.markAllIncomplete();
+      recovery.recoverMetadataLog(registry, acceptsDataLoss);
+      logDirectory.requireLogRecovery();
+    } else if (logDirectory.hasCrashed()) {
+      for (KafkaRegistry.Broker peer : recovery.waitForPeers(registry)) {
+        tailRecovery.copyTails(peer, disk::isFull);
+      }
+    }
+    // The other nodes elect no leaders without the only controller.
+    boolean startsControllerFirst =
+        isOutdated && !acceptsDataLoss && registry.isOnlyController(context.nodeId());
+    if (!startsControllerFirst) {
+      generation.markAsCurrent();
+    }
+    Run current = createRun(configuration, registry);
+    try (KafkaInstance kafka = current.kafka()) {
+      kafka.startController();
+      if (startsControllerFirst) {
+        recovery.waitForOtherLeaders(registry);
+        generation.markAsCurrent();
+      }
+      kafka.startBroker(health::hasSpaceForRecords);
+      runTask(disk::createBallast);
+      firstStart.complete(null);
+      waitForFault(current);
+    } finally {
+      run = null;
+      if (disk.isFull()) {
+        // An append may have failed after Kafka stopped handling disk errors.
+        logDirectory.markAsCrashed();
+      }
+    }
+  }
+
+  private synchronized Run createRun(KafkaConfig configuration, KafkaRegistry registry)
+      throws InterruptedException {
+    if (isClosed) {
+      throw new InterruptedException("The kafka role is closed");
+    }
+    run = new Run(new KafkaInstance(configuration), registry, new CountDownLatch(1));
+    return run;
+  }
+
+  private void waitForFault(Run current) throws InterruptedException {
+    while (!current.stopRequest().await(checkInterval.toMillis(), TimeUnit.MILLISECONDS)) {
+      long metadataOffset = current.kafka().findBrokerMetadata().orElseThrow().image().offset();
+      Optional<BrokerHealth.Fault> fault = health.findFault(current.registry(), metadataOffset);
+      if (fault.isPresent()) {
+        LOG.warn("Stopping Kafka on this node, because {}", fault.get().getDescription());
+        return;
+      }
+    }
+  }
+
+  private void updateCatalog() throws IOException {
+    Run current = run;
+    if (current == null || !current.kafka().isBrokerRunning()) {
+      return;
+    }
+    if (generation.hasDiskChanged()) {
+      LOG.error("The Kafka data directory changed while in use: {}", context.dataDirectory());
+      current.stopRequest().countDown();
+      return;
+    }
+    generation.advance();
+    registration.registerNode();
+  }
+
+  private void updateReplication() throws IOException {
+    Run current = run;
+    KafkaMetadata metadata =
+        current == null ? null : current.kafka().findBrokerMetadata().orElse(null);
+    if (current == null || metadata == null) {
+      return;
+    }
+    int brokerId = current.registry().findBrokerId(context.nodeId());
+    boolean hasOneController = current.registry().controllerCount() == 1;
+    catchUp.updateProgress(metadata, brokerId);
+    isReplicated =
+        isReplicated || !hasOneController || !ReplicationIncrease.isPending(metadata, brokerId);
+    if (hasOneController) {
+      ReplicationIncrease.increaseReplication(metadata, topics);
+    }
+  }
+
+  private Optional<KafkaInstance> findKafka() {
+    return Optional.ofNullable(run).map(Run::kafka);
+  }
+
+  private boolean isBrokerRunning() {
+    return findKafka().filter(KafkaInstance::isBrokerRunning).isPresent();
+  }
+
+  private boolean isInSync(TopicPartition partition) {
+    Run current = run;
+    return current != null
+        && current
+            .kafka()
+            .findBrokerMetadata()
+            .filter(
+                metadata ->
+                    metadata.isInSync(partition, current.registry().findBrokerId(context.nodeId())))
+            .isPresent();
+  }
+
+  private void scheduleRepeatedly(Duration interval, Task task) {
+    var _ =
+        executor.scheduleWithFixedDelay(
+            BackgroundThreads.reportFailures(() -> runTask(task)),
+            0,
+            interval.toMillis(),
+            TimeUnit.MILLISECONDS);
+  }
+
+  private static void runTask(Task task) {
+    try {
+      task.run();
+    } catch (IOException | RuntimeException failure) {
+      LOG.info("Kafka maintenance will be retried: {}", failure.toString());
     }
   }
 }

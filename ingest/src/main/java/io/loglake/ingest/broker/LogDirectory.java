@@ -1,6 +1,6 @@
 package io.loglake.ingest.broker;
 
-import com.google.common.io.MoreFiles;
+import com.google.common.collect.Maps;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.Futures;
@@ -13,44 +13,50 @@ import io.loglake.rpc.RpcClient;
 import io.loglake.rpc.RpcMethod;
 import io.loglake.rpc.RpcServer;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
+import kafka.server.KafkaConfig;
+import kafka.tools.StorageTool;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.utils.Utils;
-import org.jspecify.annotations.Nullable;
+import org.apache.kafka.metadata.properties.MetaProperties;
 
 /** Kafka's log directory, and the calls with which other nodes read it during recovery. */
 final class LogDirectory {
   private static final RpcMethod GET_LOG_END = new RpcMethod("kafka.get_log_end", false);
   private static final RpcMethod READ_METADATA_LOG = new RpcMethod("kafka.read_metadata_log", true);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration LOG_END_TIMEOUT = Duration.ofSeconds(15);
+  private static final String CLEAN_SHUTDOWN_FILE = ".kafka_cleanshutdown";
   private static final String METADATA_PARTITION = "__cluster_metadata-0";
-  private static final Executor EXECUTOR = task -> Thread.ofVirtual().start(task);
-
-  private static final int LENGTH_INDEX = 8;
-  private static final int LEADER_EPOCH_INDEX = 12;
-  private static final int LAST_OFFSET_DELTA_INDEX = 23;
-  private static final int BATCH_HEADER_BYTES = 27;
 
   private final Path path;
+  private final Predicate<TopicPartition> isIncomplete;
   private final RpcClient rpcClient;
+
+  /** The ids with which Kafka's storage was formatted. */
+  record Identity(String clusterId, int brokerId) {}
 
   /**
    * The last record batch of a replica. The greatest one among replicas has every acknowledged
-   * record.
+   * record. {@code isIncomplete} is set if the replica may lack records that it acknowledged.
    */
-  record LogEnd(int leaderEpoch, long nextOffset) {
+  record LogEnd(int leaderEpoch, long nextOffset, boolean isIncomplete) {
     static final Comparator<LogEnd> ORDER =
         Comparator.comparingInt(LogEnd::leaderEpoch).thenComparingLong(LogEnd::nextOffset);
   }
@@ -59,22 +65,74 @@ final class LogDirectory {
 
   private record FileSet(Map<String, byte[]> contentsByName) {}
 
-  LogDirectory(Path path, RpcServer rpcServer, RpcClient rpcClient) {
+  LogDirectory(
+      Path path, Predicate<TopicPartition> isIncomplete, RpcServer rpcServer, RpcClient rpcClient) {
     this.path = path;
+    this.isIncomplete = isIncomplete;
     this.rpcClient = rpcClient;
     rpcServer.registerHandler(
         GET_LOG_END,
-        request ->
-            CompletableFuture.supplyAsync(
-                () -> Json.encode(readLogEnd(Json.decode(request, PartitionName.class))),
-                EXECUTOR));
+        request -> {
+          PartitionName name = Json.decode(request, PartitionName.class);
+          return readAsynchronously(
+              () -> Json.encode(readLogEnd(new TopicPartition(name.topic(), name.partition()))));
+        });
     rpcServer.registerHandler(
-        READ_METADATA_LOG,
-        _ -> CompletableFuture.supplyAsync(() -> Json.encode(readMetadataLog()), EXECUTOR));
+        READ_METADATA_LOG, _ -> readAsynchronously(() -> Json.encode(readMetadataLog())));
+  }
+
+  /** Runs the disk access of an RPC handler outside the event loop. */
+  static CompletableFuture<byte[]> readAsynchronously(Callable<byte[]> read) {
+    CompletableFuture<byte[]> response = new CompletableFuture<>();
+    Thread.ofVirtual()
+        .start(
+            () -> {
+              try {
+                response.complete(read.call());
+              } catch (Exception exception) {
+                response.completeExceptionally(exception);
+              }
+            });
+    return response;
   }
 
   Path getPath() {
     return path;
+  }
+
+  Path getPartitionPath(TopicPartition partition) {
+    Topic.validate(partition.topic());
+    return path.resolve(partition.topic() + "-" + partition.partition());
+  }
+
+  Optional<Identity> findIdentity() throws IOException {
+    Path file = path.resolve("meta.properties");
+    if (Files.notExists(file)) {
+      return Optional.empty();
+    }
+    MetaProperties properties =
+        new MetaProperties.Builder(Utils.loadProps(file.toString())).build();
+    return Optional.of(
+        new Identity(properties.clusterId().orElseThrow(), properties.nodeId().orElseThrow()));
+  }
+
+  void formatStorage(KafkaConfig configuration, String clusterId) {
+    // The parser requires --config, but runFormatCommand uses the given configuration.
+    String[] arguments = {"format", "--cluster-id", clusterId, "--config", "unused"};
+    StorageTool.runFormatCommand(
+        StorageTool.parseArguments(arguments),
+        configuration,
+        new PrintStream(OutputStream.nullOutputStream(), false, StandardCharsets.UTF_8));
+  }
+
+  /** Returns whether Kafka left partitions here without a clean shutdown. */
+  boolean hasCrashed() throws IOException {
+    return !Files.exists(path.resolve(CLEAN_SHUTDOWN_FILE))
+        && !SegmentFiles.listPartitions(path).isEmpty();
+  }
+
+  void markAsCrashed() throws IOException {
+    Files.deleteIfExists(path.resolve(CLEAN_SHUTDOWN_FILE));
   }
 
   LogEnd fetchLogEnd(KafkaRegistry.Broker broker, TopicPartition partition) {
@@ -84,8 +142,36 @@ final class LogDirectory {
                 broker.rpcAddress(),
                 GET_LOG_END,
                 Json.encode(new PartitionName(partition.topic(), partition.partition())),
-                CALL_TIMEOUT)),
+                LOG_END_TIMEOUT)),
         LogEnd.class);
+  }
+
+  /**
+   * Deletes the segments whose records the leaders have trimmed. Kafka must not be running, and
+   * deletes their indexes when it starts.
+   */
+  void deleteTrimmedSegments(SourceTopics topics) throws IOException {
+    List<TopicPartition> partitions = SegmentFiles.listPartitions(path);
+    var result = topics.getAdmin().listOffsets(Maps.toMap(partitions, _ -> OffsetSpec.earliest()));
+    for (TopicPartition partition : partitions) {
+      long startOffset =
+          Futures.await(
+              result
+                  .partitionResult(partition)
+                  .toCompletionStage()
+                  .handle((start, failure) -> failure == null ? start.offset() : 0)
+                  .toCompletableFuture());
+      Path directory = getPartitionPath(partition);
+      List<Path> segments = SegmentFiles.listSegments(directory);
+      for (int index = 0; index < segments.size(); index++) {
+        if (SegmentFiles.getBaseOffset(segments.get(index)) < startOffset
+            && (index + 1 < segments.size()
+                ? SegmentFiles.getBaseOffset(segments.get(index + 1)) <= startOffset
+                : SegmentFiles.readLogEnd(directory).nextOffset() < startOffset)) {
+          Files.delete(segments.get(index));
+        }
+      }
+    }
   }
 
   /**
@@ -115,7 +201,7 @@ final class LogDirectory {
    * Makes Kafka check every log at startup, because an old copy may have been taken while it ran.
    */
   void requireLogRecovery() throws IOException {
-    Files.deleteIfExists(path.resolve(".kafka_cleanshutdown"));
+    markAsCrashed();
     Files.deleteIfExists(path.resolve("recovery-point-offset-checkpoint"));
   }
 
@@ -131,7 +217,8 @@ final class LogDirectory {
             .getSourcePositions()
             .forEach(
                 (partition, position) -> {
-                  long endOffset = readLogEnd(new PartitionName(topicName, partition)).nextOffset();
+                  long endOffset =
+                      readLogEnd(new TopicPartition(topicName, partition)).nextOffset();
                   if (Files.exists(path.resolve(topicName + "-" + partition))
                       && endOffset < position.nextOffset()) {
                     StoppedPartition.ofTruncation(partition, position, endOffset)
@@ -147,7 +234,7 @@ final class LogDirectory {
     Map<String, byte[]> contents = new TreeMap<>();
     try {
       for (Path file :
-          listFiles(
+          SegmentFiles.listFiles(
               path.resolve(METADATA_PARTITION),
               "\\d+\\.log|[\\d-]+\\.checkpoint|quorum-state|partition\\.metadata")) {
         contents.put(file.getFileName().toString(), Files.readAllBytes(file));
@@ -158,57 +245,14 @@ final class LogDirectory {
     return new FileSet(contents);
   }
 
-  private LogEnd readLogEnd(PartitionName name) {
-    org.apache.kafka.common.internals.Topic.validate(name.topic());
+  LogEnd readLogEnd(TopicPartition partition) {
+    // Read first: the replica may catch up while its segments are read.
+    boolean wasIncomplete = isIncomplete.test(partition);
     try {
-      List<Path> segments =
-          listFiles(path.resolve(name.topic() + "-" + name.partition()), "\\d+\\.log");
-      for (Path segment : segments.reversed()) {
-        LogEnd end = readSegmentEnd(segment);
-        if (end != null) {
-          return end;
-        }
-      }
-      // The name of an empty segment is the offset at which the log continues.
-      return new LogEnd(
-          -1,
-          segments.isEmpty()
-              ? 0
-              : Long.parseLong(MoreFiles.getNameWithoutExtension(segments.getLast())));
+      SegmentFiles.BatchEnd end = SegmentFiles.readLogEnd(getPartitionPath(partition));
+      return new LogEnd(end.leaderEpoch(), end.nextOffset(), wasIncomplete);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
-    }
-  }
-
-  /** Walks the batch headers of Kafka's message format 2. */
-  private static @Nullable LogEnd readSegmentEnd(Path segment) throws IOException {
-    LogEnd end = null;
-    try (FileChannel channel = FileChannel.open(segment)) {
-      ByteBuffer header = ByteBuffer.allocate(BATCH_HEADER_BYTES);
-      for (long position = 0; channel.read(header.clear(), position) == BATCH_HEADER_BYTES; ) {
-        int length = header.getInt(LENGTH_INDEX);
-        position += LEADER_EPOCH_INDEX + (long) length;
-        if (length <= 0 || position > channel.size()) {
-          break;
-        }
-        end =
-            new LogEnd(
-                header.getInt(LEADER_EPOCH_INDEX),
-                header.getLong(0) + header.getInt(LAST_OFFSET_DELTA_INDEX) + 1);
-      }
-    }
-    return end;
-  }
-
-  private static List<Path> listFiles(Path directory, String namePattern) throws IOException {
-    if (!Files.isDirectory(directory)) {
-      return List.of();
-    }
-    try (Stream<Path> files = Files.list(directory)) {
-      return files
-          .filter(file -> file.getFileName().toString().matches(namePattern))
-          .sorted()
-          .toList();
     }
   }
 }

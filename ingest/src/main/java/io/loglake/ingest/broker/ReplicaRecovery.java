@@ -1,31 +1,30 @@
 package io.loglake.ingest.broker;
 
+import com.google.common.base.Stopwatch;
 import io.loglake.catalog.Catalog;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.NodeContext;
+import io.loglake.core.config.SingleStartOverride;
+import io.loglake.ingest.CheckpointWriter;
+import io.loglake.ingest.IngestSettings;
 import io.loglake.ingest.KafkaRegistry;
 import io.loglake.ingest.SourceTopics;
 import io.loglake.ingest.VersionedProperty;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
-import org.apache.kafka.clients.admin.NewPartitionReassignment;
-import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
-import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.internals.Topic;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,110 +36,166 @@ import org.slf4j.LoggerFactory;
 final class ReplicaRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaRecovery.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration PEER_TIMEOUT = Duration.ofSeconds(5);
 
+  private final NodeContext context;
   private final SourceTopics topics;
-  private final VersionedProperty<KafkaRegistry> registry;
+  private final Catalog catalog;
   private final LogDirectory logDirectory;
-  private final int brokerId;
-  private Set<TopicPartition> previouslyLeaderless = Set.of();
 
-  ReplicaRecovery(SourceTopics topics, Catalog catalog, LogDirectory logDirectory, int brokerId) {
+  ReplicaRecovery(
+      NodeContext context, SourceTopics topics, Catalog catalog, LogDirectory logDirectory) {
+    this.context = context;
     this.topics = topics;
+    this.catalog = catalog;
     this.logDirectory = logDirectory;
-    this.brokerId = brokerId;
-    registry = KafkaRegistry.openProperty(catalog);
   }
 
   /**
-   * Waits, before Kafka starts on an outdated disk, until other nodes lead the metadata log and
-   * every partition of this node. Kafka then admits this node to a partition only once it has
-   * caught up. A controller also copies the leader's metadata log, so that its vote is sound.
+   * Returns whether {@code kafka.accept_data_loss} applies to this start. The previous start's
+   * token is in the catalog, where the loss of this node's disk does not erase it.
    */
-  void waitUntilSafeToStart(boolean isController) throws InterruptedException {
-    while (true) {
+  boolean consumeDataLossOverride() {
+    String token =
+        SingleStartOverride.findToken(context.settings(), IngestSettings.ACCEPT_DATA_LOSS)
+            .orElse(null);
+    VersionedProperty<String> property =
+        new VersionedProperty<>(
+            catalog, "ingest/kafka_override/" + context.nodeId() + "/", String.class);
+    boolean isNew = false;
+    for (var entry = property.read();
+        !Objects.equals(entry.value(), token);
+        entry = property.read()) {
+      isNew = true;
+      long version = entry.version();
+      CheckpointWriter.retryWhileUnavailable(
+          "override update", () -> property.compareAndSet(version, token));
+    }
+    if (token != null && !isNew) {
+      LOG.warn("Ignoring kafka.accept_data_loss={}, because the previous start had it too", token);
+    }
+    return token != null && isNew;
+  }
+
+  /**
+   * Gives an outdated disk a metadata log with which its controller's vote is sound, before Kafka
+   * starts. Unless this node is the only controller, also {@link #waitForOtherLeaders waits}.
+   */
+  void recoverMetadataLog(KafkaRegistry registry, boolean acceptsDataLoss)
+      throws IOException, InterruptedException {
+    int peerCount = registry.brokers().size() - 1;
+    if (peerCount == 0) {
+      logDirectory.stopTruncatedPartitions(catalog);
+    } else if (acceptsDataLoss || registry.isOnlyController(context.nodeId())) {
+      // Brokers that are not controllers replicate the metadata log too.
+      var longest =
+          fetchMetadataLogEnds(registry, acceptsDataLoss ? 0 : peerCount).entrySet().stream()
+              .max(Map.Entry.comparingByValue(LogDirectory.LogEnd.ORDER));
+      LogDirectory.LogEnd localEnd =
+          logDirectory.readLogEnd(Topic.CLUSTER_METADATA_TOPIC_PARTITION);
+      if (longest.isPresent()
+          && LogDirectory.LogEnd.ORDER.compare(longest.get().getValue(), localEnd) > 0) {
+        logDirectory.copyMetadataLog(longest.get().getKey());
+      }
+    } else {
+      waitForOtherLeaders(registry);
+      if (registry.findBrokerId(context.nodeId()) <= registry.controllerCount()) {
+        copyLeaderMetadataLog(registry);
+      }
+    }
+  }
+
+  /**
+   * Waits until other nodes lead every replicated partition of this node. Kafka then admits this
+   * node to a partition only once it has caught up.
+   */
+  void waitForOtherLeaders(KafkaRegistry registry) throws InterruptedException {
+    int brokerId = registry.findBrokerId(context.nodeId());
+    while (registry.brokers().size() > 1) {
       try {
-        int leaderId =
-            Futures.await(topics.getAdmin().describeMetadataQuorum().quorumInfo()).leaderId();
+        // Without a controller majority, a broker's metadata may be outdated.
+        fetchQuorumLeaderId();
         List<TopicPartition> blocking =
             describePartitions().entrySet().stream()
-                .filter(entry -> dependsOnThisNode(entry.getValue()))
+                .filter(entry -> dependsOnBroker(entry.getValue(), brokerId))
                 .map(Map.Entry::getKey)
                 .toList();
         if (blocking.isEmpty()) {
-          if (isController) {
-            logDirectory.copyMetadataLog(getBroker(leaderId));
-          }
           return;
         }
         LOG.info(
             "Waiting for other nodes to lead {} partitions, such as {}",
             blocking.size(),
             blocking.getFirst());
-      } catch (IOException | LogLakeException exception) {
-        LOG.warn(
-            "Waiting for the other Kafka controllers, without which acknowledged records could be lost (see kafka.accept_data_loss): {}",
-            exception.getMessage());
+      } catch (LogLakeException exception) {
+        logMissingNodes(exception);
       }
       Thread.sleep(RETRY_DELAY);
     }
   }
 
-  /**
-   * On the leading controller, gives each partition that was also leaderless at the previous call
-   * the live replica with the longest log, if the live replicas must hold every acknowledged
-   * record.
-   */
-  void electMissingLeaders() {
-    Admin admin = topics.getAdmin();
-    if (Futures.await(admin.describeMetadataQuorum().quorumInfo()).leaderId() != brokerId) {
-      return;
-    }
-    Set<Integer> liveIds = Set.copyOf(getIds(Futures.await(admin.describeCluster().nodes())));
-    Map<TopicPartition, TopicPartitionInfo> leaderless = describePartitions();
-    leaderless.values().removeIf(ReplicaRecovery::hasLeader);
-    Map<TopicPartition, List<Integer>> preferredOrders = new HashMap<>();
-    Map<TopicPartition, List<Integer>> originalOrders = new HashMap<>();
-    Map<String, Integer> minInSyncCounts = new HashMap<>();
-    leaderless.forEach(
-        (partition, info) -> {
-          List<Integer> replicaIds = getIds(info.replicas());
-          List<Integer> candidateIds = replicaIds.stream().filter(liveIds::contains).toList();
-          int missingCount = replicaIds.size() - candidateIds.size();
-          if (previouslyLeaderless.contains(partition)
-              && !candidateIds.isEmpty()
-              && missingCount
-                  < minInSyncCounts.computeIfAbsent(partition.topic(), this::getMinInSyncCount)) {
-            Map<Integer, LogDirectory.LogEnd> logEnds =
-                candidateIds.stream()
-                    .collect(
-                        Collectors.toMap(
-                            id -> id, id -> logDirectory.fetchLogEnd(getBroker(id), partition)));
-            Integer bestId =
-                Collections.max(
-                        logEnds.entrySet(), Map.Entry.comparingByValue(LogDirectory.LogEnd.ORDER))
-                    .getKey();
-            LOG.warn(
-                "Electing Kafka node {} for leaderless partition {}: logEnds={}",
-                bestId,
-                partition,
-                logEnds);
-            originalOrders.put(partition, replicaIds);
-            preferredOrders.put(
-                partition,
-                Stream.concat(Stream.of(bestId), replicaIds.stream()).distinct().toList());
+  /** Returns the other nodes that answer. Waits for one if Kafka cannot start without it. */
+  Set<KafkaRegistry.Broker> waitForPeers(KafkaRegistry registry) throws InterruptedException {
+    return fetchMetadataLogEnds(registry, registry.isOnlyController(context.nodeId()) ? 0 : 1)
+        .keySet();
+  }
+
+  /** Waits for {@code requiredCount} peers, and then up to {@link #PEER_TIMEOUT} for the rest. */
+  private Map<KafkaRegistry.Broker, LogDirectory.LogEnd> fetchMetadataLogEnds(
+      KafkaRegistry registry, int requiredCount) throws InterruptedException {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    while (true) {
+      Map<KafkaRegistry.Broker, LogDirectory.LogEnd> logEnds = new HashMap<>();
+      List<KafkaRegistry.Broker> nodes = readCurrentAddresses(registry).brokers();
+      for (KafkaRegistry.Broker peer : nodes) {
+        try {
+          if (!peer.nodeId().equals(context.nodeId())) {
+            logEnds.put(
+                peer, logDirectory.fetchLogEnd(peer, Topic.CLUSTER_METADATA_TOPIC_PARTITION));
           }
-        });
-    previouslyLeaderless = leaderless.keySet();
-    if (!preferredOrders.isEmpty()) {
-      // An unclean election picks the first live replica.
-      setReplicaOrders(preferredOrders);
-      Futures.await(
-          admin.electLeaders(ElectionType.UNCLEAN, preferredOrders.keySet()).partitions());
-      setReplicaOrders(originalOrders);
+        } catch (LogLakeException exception) {
+          LOG.info("Waiting for Kafka node {}: {}", peer.nodeId(), exception.getMessage());
+        }
+      }
+      if (logEnds.size() < requiredCount) {
+        stopwatch.reset().start();
+      } else if (logEnds.size() == nodes.size() - 1
+          || stopwatch.elapsed().compareTo(PEER_TIMEOUT) >= 0) {
+        return logEnds;
+      }
+      Thread.sleep(RETRY_DELAY);
     }
   }
 
-  private boolean dependsOnThisNode(TopicPartitionInfo partition) {
+  private void copyLeaderMetadataLog(KafkaRegistry registry) throws InterruptedException {
+    while (true) {
+      try {
+        logDirectory.copyMetadataLog(
+            readCurrentAddresses(registry).getBroker(fetchQuorumLeaderId()));
+        return;
+      } catch (IOException | LogLakeException exception) {
+        logMissingNodes(exception);
+      }
+      Thread.sleep(RETRY_DELAY);
+    }
+  }
+
+  /** A node for which this one waits may return with other ports. */
+  private KafkaRegistry readCurrentAddresses(KafkaRegistry registry) {
+    return Objects.requireNonNullElse(KafkaRegistry.openProperty(catalog).read().value(), registry);
+  }
+
+  private int fetchQuorumLeaderId() {
+    return Futures.await(topics.getAdmin().describeMetadataQuorum().quorumInfo()).leaderId();
+  }
+
+  private static void logMissingNodes(Exception cause) {
+    LOG.warn(
+        "Waiting for the other Kafka nodes, without which acknowledged records could be lost (see kafka.accept_data_loss): {}",
+        cause.getMessage());
+  }
+
+  private static boolean dependsOnBroker(TopicPartitionInfo partition, int brokerId) {
     List<Integer> replicaIds = getIds(partition.replicas());
     return replicaIds.size() > 1
         && replicaIds.contains(brokerId)
@@ -153,10 +208,6 @@ final class ReplicaRecovery {
 
   private static List<Integer> getIds(Collection<Node> nodes) {
     return nodes.stream().map(Node::id).toList();
-  }
-
-  private KafkaRegistry.Broker getBroker(int id) {
-    return Objects.requireNonNull(registry.read().value()).brokers().get(id - 1);
   }
 
   private Map<TopicPartition, TopicPartitionInfo> describePartitions() {
@@ -172,24 +223,5 @@ final class ReplicaRecovery {
                     .forEach(
                         info -> partitions.put(new TopicPartition(name, info.partition()), info)));
     return partitions;
-  }
-
-  private int getMinInSyncCount(String topicName) {
-    ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, topicName);
-    return Integer.parseInt(
-        Objects.requireNonNull(
-                Futures.await(topics.getAdmin().describeConfigs(List.of(topic)).all()).get(topic))
-            .get("min.insync.replicas")
-            .value());
-  }
-
-  private void setReplicaOrders(Map<TopicPartition, List<Integer>> orders) {
-    Futures.await(
-        topics
-            .getAdmin()
-            .alterPartitionReassignments(
-                com.google.common.collect.Maps.transformValues(
-                    orders, ids -> Optional.of(new NewPartitionReassignment(ids))))
-            .all());
   }
 }

@@ -4,6 +4,7 @@ import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.ThrowableProxyUtil;
+import ch.qos.logback.classic.turbo.TurboFilter;
 import ch.qos.logback.core.Appender;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.LayoutBase;
@@ -13,12 +14,14 @@ import ch.qos.logback.core.rolling.RollingFileAppender;
 import ch.qos.logback.core.rolling.RollingPolicyBase;
 import ch.qos.logback.core.rolling.RolloverFailure;
 import ch.qos.logback.core.rolling.SizeBasedTriggeringPolicy;
+import ch.qos.logback.core.spi.FilterReply;
 import ch.qos.logback.core.util.FileSize;
 import io.loglake.core.DiskTimeout;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Settings;
+import io.loglake.ingest.broker.ProducerAuthorizer;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,6 +33,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.Marker;
 import org.slf4j.bridge.SLF4JBridgeHandler;
 
 /** Sends all logs to standard error, or to a file that is rotated. */
@@ -92,6 +96,22 @@ public final class Logging {
     // These repeat a warning for every attempt to reach a catalog member that is down.
     List.of("org.apache.ratis.server.leader", "org.apache.ratis.server.impl.LeaderElection")
         .forEach(name -> context.getLogger(name).setLevel(Level.ERROR));
+    // Kafka logs a stack trace for each request that a full disk refuses.
+    context.addTurboFilter(
+        new TurboFilter() {
+          @Override
+          public FilterReply decide(
+              Marker marker,
+              ch.qos.logback.classic.Logger logger,
+              Level level,
+              String format,
+              Object[] parameters,
+              Throwable failure) {
+            return failure instanceof ProducerAuthorizer.DiskFullException
+                ? FilterReply.DENY
+                : FilterReply.NEUTRAL;
+          }
+        });
   }
 
   /**

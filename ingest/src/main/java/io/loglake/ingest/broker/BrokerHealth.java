@@ -1,0 +1,190 @@
+package io.loglake.ingest.broker;
+
+import io.loglake.core.cluster.NodeContext;
+import io.loglake.core.config.NodeSettings;
+import io.loglake.core.config.Settings;
+import io.loglake.ingest.IngestSettings;
+import io.loglake.ingest.KafkaRegistry;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.channels.ServerSocketChannel;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when this node must stop Kafka so that the others take over, and when it may start Kafka
+ * again. Kafka itself keeps a leader for as long as it sends heartbeats.
+ */
+final class BrokerHealth {
+  private static final Logger LOG = LoggerFactory.getLogger(BrokerHealth.class);
+  private static final int CHECKS_PER_LOG_MESSAGE = 15;
+
+  /** Durations count consecutive checks, so that a pause of this process is not a fault. */
+  enum Fault {
+    DISK_STALLED(30, "no write to its disk completes"),
+    METADATA_STALLED(30, "it receives no metadata from a controller majority"),
+    UNREACHABLE(20, "the other Kafka nodes cannot connect to its kafka.port"),
+    DISK_FULL(5, "its disk is full");
+
+    private final int checkCount;
+    private final String description;
+
+    Fault(int checkCount, String description) {
+      this.checkCount = checkCount;
+      this.description = description;
+    }
+
+    String getDescription() {
+      return description;
+    }
+  }
+
+  private final NodeContext context;
+  private final KafkaDisk disk;
+  private final KafkaPeers peers;
+  private final Duration checkInterval;
+  private final AtomicBoolean hasDiskProgress = new AtomicBoolean();
+  private final Map<Fault, Integer> failedCheckCounts = new EnumMap<>(Fault.class);
+  private long lastMetadataOffset;
+
+  // Cached, because the status must be available while the disk hangs.
+  private volatile boolean isFull;
+  private volatile boolean isNearlyFull;
+
+  BrokerHealth(NodeContext context, KafkaDisk disk, KafkaPeers peers, Duration checkInterval) {
+    this.context = context;
+    this.disk = disk;
+    this.peers = peers;
+    this.checkInterval = checkInterval;
+  }
+
+  KafkaPeers.Status getStatus(boolean isRunning) {
+    return new KafkaPeers.Status(isRunning, isFull, isNearlyFull, peers.getUnreachableNodeIds());
+  }
+
+  /** Must be called from one thread, at least once per check. Blocks while the disk hangs. */
+  void probeDisk() throws IOException {
+    boolean wasFull = isFull;
+    isFull = disk.isFull();
+    isNearlyFull = disk.isNearlyFull();
+    if (isFull && !wasFull) {
+      LOG.warn(
+          "Kafka's disk is full, so it accepts no records: directory={}, usableBytes={}",
+          context.dataDirectory(),
+          disk.getUsableBytes());
+    }
+    disk.writeProbe();
+    hasDiskProgress.set(true);
+  }
+
+  /** A follower cannot refuse records, so a leader refuses them for every running node. */
+  boolean hasSpaceForRecords() {
+    return !disk.isFull()
+        && peers.getStatuses().values().stream()
+            .noneMatch(peer -> peer.isRunning() && peer.isFull());
+  }
+
+  /** Runs one check of a running broker. */
+  Optional<Fault> findFault(KafkaRegistry registry, long metadataOffset) {
+    boolean isRedundant = isRedundant(registry);
+    countCheck(Fault.DISK_STALLED, !hasDiskProgress.getAndSet(false) && isRedundant);
+    // An idle controller appends a record twice a second.
+    countCheck(Fault.METADATA_STALLED, metadataOffset == lastMetadataOffset && isRedundant);
+    countCheck(Fault.UNREACHABLE, isUnreachable() && isRedundant);
+    countCheck(Fault.DISK_FULL, isFull && canPeersTakeOver(registry));
+    lastMetadataOffset = metadataOffset;
+    return Stream.of(Fault.values())
+        .filter(fault -> failedCheckCounts.getOrDefault(fault, 0) >= fault.checkCount)
+        .findFirst();
+  }
+
+  /**
+   * Waits until the disk has space. A full node starts anyway if the cluster needs it, because only
+   * a running cluster trims its topics.
+   */
+  void waitForSpace(Supplier<@Nullable KafkaRegistry> registry, Runnable freeSpace)
+      throws IOException, InterruptedException {
+    for (int checkCount = 1; disk.isFull(); checkCount++) {
+      logWait(checkCount, Fault.DISK_FULL.description);
+      Thread.sleep(checkInterval);
+      KafkaRegistry nodes = registry.get();
+      if ((nodes == null || !canPeersTakeOver(nodes)) && disk.ensureSpaceToStart()) {
+        return;
+      }
+      freeSpace.run();
+    }
+  }
+
+  /** Waits until a write completes, which may fail on a full disk. */
+  void waitForDiskProgress() throws InterruptedException {
+    for (int checkCount = 1; !hasDiskProgress.get() && !isFull; checkCount++) {
+      logWait(checkCount, Fault.DISK_STALLED.description);
+      Thread.sleep(checkInterval);
+    }
+  }
+
+  /** Listens on {@code kafka.port} in place of the stopped broker until the peers can connect. */
+  void waitUntilReachable() throws IOException, InterruptedException {
+    failedCheckCounts.clear();
+    Settings settings = context.settings();
+    try (ServerSocketChannel listener = ServerSocketChannel.open()) {
+      listener
+          .bind(
+              new InetSocketAddress(
+                  settings.get(NodeSettings.BIND_HOST), settings.get(IngestSettings.PORT)),
+              Short.MAX_VALUE)
+          .configureBlocking(false);
+      for (int checkCount = 1; isUnreachable(); checkCount++) {
+        logWait(checkCount, Fault.UNREACHABLE.description);
+        Thread.sleep(checkInterval);
+        for (var connection = listener.accept();
+            connection != null;
+            connection = listener.accept()) {
+          connection.close();
+        }
+      }
+    }
+  }
+
+  private void countCheck(Fault fault, boolean hasFailed) {
+    failedCheckCounts.put(fault, hasFailed ? failedCheckCounts.getOrDefault(fault, 0) + 1 : 0);
+  }
+
+  /** Returns whether the cluster can accept records without this node. */
+  private boolean isRedundant(KafkaRegistry registry) {
+    return registry.brokers().size() >= 3 && !registry.isOnlyController(context.nodeId());
+  }
+
+  private boolean canPeersTakeOver(KafkaRegistry registry) {
+    return isRedundant(registry)
+        && peers.getStatuses().values().stream()
+                .filter(peer -> peer.isRunning() && !peer.isNearlyFull())
+                .count()
+            >= registry.brokers().size() - 1;
+  }
+
+  /** One peer's report may be due to that peer's own network. */
+  private boolean isUnreachable() {
+    List<KafkaPeers.Status> statuses = List.copyOf(peers.getStatuses().values());
+    long reportCount =
+        statuses.stream()
+            .filter(peer -> peer.unreachableNodeIds().contains(context.nodeId()))
+            .count();
+    return reportCount >= 2 && 2 * reportCount > statuses.size();
+  }
+
+  private static void logWait(int checkCount, String cause) {
+    if (checkCount % CHECKS_PER_LOG_MESSAGE == 0) {
+      LOG.warn("Kafka stays stopped on this node, because {}", cause);
+    }
+  }
+}

@@ -1,0 +1,286 @@
+package io.loglake.ingest.broker;
+
+import com.google.common.net.HostAndPort;
+import io.loglake.catalog.Catalog;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.Futures;
+import io.loglake.core.Json;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.NodeContext;
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.cluster.Role;
+import io.loglake.core.config.NodeSettings;
+import io.loglake.core.config.Settings;
+import io.loglake.ingest.IngestSettings;
+import io.loglake.ingest.KafkaRegistry;
+import io.loglake.ingest.VersionedProperty;
+import io.loglake.rpc.RpcClient;
+import io.loglake.rpc.RpcMethod;
+import io.loglake.rpc.RpcServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps this node in the catalog's {@link KafkaRegistry}. Kafka's cluster id and broker ids belong
+ * to the disks, so each node stores a copy of the registry, from which it repairs a catalog that
+ * was emptied or restored.
+ */
+final class BrokerRegistration {
+  private static final Logger LOG = LoggerFactory.getLogger(BrokerRegistration.class);
+  private static final RpcMethod GET_IDENTITY = new RpcMethod("kafka.get_identity", false);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final int POLLS_PER_LOG_MESSAGE = 100;
+
+  private final Catalog catalog;
+  private final RpcClient rpcClient;
+  private final VersionedProperty<KafkaRegistry> property;
+  private final LogDirectory logDirectory;
+  private final Path copyFile;
+  private final KafkaRegistry.Broker self;
+  private final int configuredControllerCount;
+  private volatile LogDirectory.@Nullable Identity diskIdentity;
+
+  BrokerRegistration(
+      NodeContext context,
+      Catalog catalog,
+      LogDirectory logDirectory,
+      RpcServer rpcServer,
+      RpcClient rpcClient)
+      throws IOException {
+    this.catalog = catalog;
+    this.rpcClient = rpcClient;
+    this.logDirectory = logDirectory;
+    property = KafkaRegistry.openProperty(catalog);
+    copyFile = context.dataDirectory().resolve("registry.v1");
+    Settings settings = context.settings();
+    String host = NodeSettings.getAdvertisedHost(settings);
+    self =
+        new KafkaRegistry.Broker(
+            context.nodeId(),
+            HostAndPort.fromParts(host, settings.get(IngestSettings.PORT)).toString(),
+            HostAndPort.fromParts(host, settings.get(IngestSettings.CONTROLLER_PORT)).toString(),
+            rpcServer.getAddress());
+    configuredControllerCount = settings.get(IngestSettings.CONTROLLER_COUNT);
+    readIdentity();
+    rpcServer.registerHandler(
+        GET_IDENTITY,
+        _ ->
+            CompletableFuture.completedFuture(
+                Optional.ofNullable(diskIdentity).map(Json::encode).orElse(new byte[0])));
+  }
+
+  /** Returns the registry once it holds this node and every controller. */
+  KafkaRegistry waitForRegistration() throws IOException, InterruptedException {
+    for (int pollCount = 1; ; pollCount++) {
+      try {
+        catalog.openLatestSnapshot().close();
+        return registerNode();
+      } catch (LogLakeException exception) {
+        if (exception.getErrorCode() != ErrorCode.UNAVAILABLE) {
+          throw exception;
+        }
+        if (pollCount % POLLS_PER_LOG_MESSAGE == 0) {
+          LOG.warn("The kafka role waits: {}", exception.getMessage());
+        }
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  /**
+   * Throws {@code UNAVAILABLE} if other nodes must register first, and {@code
+   * INVALID_CONFIGURATION}, without changing the catalog, if the disk is not this node's.
+   */
+  synchronized KafkaRegistry registerNode() throws IOException {
+    VersionedProperty.Entry<KafkaRegistry> entry = property.read();
+    KafkaRegistry current = entry.value();
+    LogDirectory.Identity identity = readIdentity();
+    KafkaRegistry copy = identity == null ? null : readCopy(identity);
+    KafkaRegistry registry =
+        (identity == null ? selectForEmptyDisk(current) : selectForDisk(current, identity, copy))
+            .withBroker(self);
+    if (!registry.equals(current)) {
+      if (identity != null && !hasClusterId(current, identity.clusterId())) {
+        registry.brokers().forEach(broker -> DiskGeneration.markAsUsed(catalog, broker.nodeId()));
+      } else if (current != null
+          && !isComplete(current)
+          && listPeerClusterIds().contains(current.clusterId())) {
+        // Disks of this cluster exist, so this controller is not new to it.
+        DiskGeneration.markAsUsed(catalog, self.nodeId());
+      }
+      if (!property.compareAndSet(entry.version(), registry)) {
+        throw new LogLakeException(
+            ErrorCode.UNAVAILABLE, "The Kafka registry changed concurrently");
+      }
+    }
+    if (!isComplete(registry)) {
+      throw new LogLakeException(
+          ErrorCode.UNAVAILABLE,
+          "Waiting for more nodes with the kafka role: registered=%d, kafka.controller_count=%d"
+              .formatted(registry.brokers().size(), registry.controllerCount()));
+    }
+    if (!registry.equals(copy)) {
+      DurableFiles.writeFile(copyFile, Json.encode(registry));
+    }
+    return registry;
+  }
+
+  private KafkaRegistry selectForEmptyDisk(@Nullable KafkaRegistry current) {
+    if (current == null) {
+      return new KafkaRegistry(Uuid.randomUuid().toString(), configuredControllerCount, List.of());
+    }
+    for (KafkaRegistry.Broker other : current.brokers()) {
+      if (current.findBrokerId(self.nodeId()) == 0
+          && other.clientAddress().equals(self.clientAddress())) {
+        throw createNodeIdError("address " + self.clientAddress(), other);
+      }
+    }
+    // An earlier version's disk knows only its own id, which this node must leave to it.
+    if (current.findBrokerId(self.nodeId()) == 0
+        && fetchPeerIdentities()
+            .contains(
+                new LogDirectory.Identity(current.clusterId(), current.brokers().size() + 1))) {
+      throw new LogLakeException(
+          ErrorCode.UNAVAILABLE, "Waiting for the Kafka nodes that have data");
+    }
+    return current;
+  }
+
+  /** {@code copy} is null for a disk that an earlier version formatted. */
+  private KafkaRegistry selectForDisk(
+      @Nullable KafkaRegistry current,
+      LogDirectory.Identity identity,
+      @Nullable KafkaRegistry copy) {
+    KafkaRegistry registry;
+    if (copy != null) {
+      checkBrokerId(copy, identity);
+    }
+    // Until all controllers have registered, a disk takes its id from a node that came earlier.
+    if (current != null
+        && hasClusterId(current, identity.clusterId())
+        && (isComplete(current) || current.findBrokerId(self.nodeId()) == identity.brokerId())) {
+      registry = current;
+      // A restored registry lacks the nodes that were added after the backup.
+      for (int index = registry.brokers().size();
+          copy != null && index < copy.brokers().size();
+          index++) {
+        registry = registry.withBroker(copy.brokers().get(index));
+      }
+    } else {
+      registry =
+          copy != null
+              ? copy
+              : new KafkaRegistry(
+                  identity.clusterId(),
+                  configuredControllerCount,
+                  current == null
+                      ? List.of()
+                      : current.brokers().stream().limit(identity.brokerId() - 1L).toList());
+      // No disk is formatted from a registry that lacks controllers.
+      if (current != null && isComplete(current)) {
+        checkReplaceable(current, registry);
+      }
+    }
+    checkBrokerId(registry, identity);
+    if (registry.brokers().size() < identity.brokerId() - 1) {
+      throw new LogLakeException(
+          ErrorCode.UNAVAILABLE,
+          "Waiting for the Kafka nodes with a broker id below " + identity.brokerId());
+    }
+    return registry;
+  }
+
+  private void checkBrokerId(KafkaRegistry registry, LogDirectory.Identity identity) {
+    int registeredId = registry.findBrokerId(self.nodeId());
+    if (registeredId != identity.brokerId() && registry.brokers().size() >= identity.brokerId()) {
+      throw createNodeIdError(
+          "directory " + logDirectory.getPath(), registry.getBroker(identity.brokerId()));
+    }
+    if (registeredId != identity.brokerId() && registeredId != 0) {
+      throw new LogLakeException(
+          ErrorCode.INVALID_CONFIGURATION,
+          "Node %s is Kafka broker %d, but %s holds the data of broker %d: check node.data_dir"
+              .formatted(self.nodeId(), registeredId, logDirectory.getPath(), identity.brokerId()));
+    }
+  }
+
+  /**
+   * The catalog names another Kafka cluster than this disk. Either a backup was restored beside new
+   * Kafka nodes, or the disk is from another cluster.
+   */
+  private void checkReplaceable(KafkaRegistry current, KafkaRegistry replacement) {
+    List<String> otherClusterIds = listPeerClusterIds();
+    String message =
+        "%s belongs to the Kafka cluster %s, but the catalog names %s"
+            .formatted(logDirectory.getPath(), replacement.clusterId(), current.clusterId());
+    if (otherClusterIds.contains(current.clusterId())) {
+      throw new LogLakeException(
+          ErrorCode.INVALID_CONFIGURATION, message + ": check node.data_dir");
+    }
+    if (Collections.frequency(otherClusterIds, replacement.clusterId())
+        < replacement.controllerCount() / 2) {
+      throw new LogLakeException(
+          ErrorCode.UNAVAILABLE, message + ", and no other Kafka node confirms either");
+    }
+  }
+
+  private List<String> listPeerClusterIds() {
+    return fetchPeerIdentities().stream().map(LogDirectory.Identity::clusterId).toList();
+  }
+
+  /** Returns the ids on the disks of the other Kafka nodes that answer. */
+  private List<LogDirectory.Identity> fetchPeerIdentities() {
+    return catalog.getNodes().stream()
+        .filter(
+            node ->
+                node.roles().contains(Role.KAFKA)
+                    && node.state() != NodeInfo.State.DOWN
+                    && !node.nodeId().equals(self.nodeId()))
+        .map(node -> rpcClient.call(node.rpcAddress(), GET_IDENTITY, new byte[0], CALL_TIMEOUT))
+        .map(response -> Futures.await(response.exceptionally(_ -> new byte[0])))
+        .filter(response -> response.length > 0)
+        .map(response -> Json.decode(response, LogDirectory.Identity.class))
+        .toList();
+  }
+
+  private LogLakeException createNodeIdError(String resource, KafkaRegistry.Broker owner) {
+    return new LogLakeException(
+        ErrorCode.INVALID_CONFIGURATION,
+        "The Kafka %s belongs to node %s, not to %s: set node.id=%s"
+            .formatted(resource, owner.nodeId(), self.nodeId(), owner.nodeId()));
+  }
+
+  /** Reads the ids of the disk, and reports them to other nodes from now on. */
+  LogDirectory.@Nullable Identity readIdentity() throws IOException {
+    LogDirectory.Identity identity = logDirectory.findIdentity().orElse(null);
+    diskIdentity = identity;
+    return identity;
+  }
+
+  private @Nullable KafkaRegistry readCopy(LogDirectory.Identity identity) throws IOException {
+    KafkaRegistry copy =
+        Files.exists(copyFile)
+            ? Json.decode(Files.readAllBytes(copyFile), KafkaRegistry.class)
+            : null;
+    return hasClusterId(copy, identity.clusterId()) ? copy : null;
+  }
+
+  private static boolean hasClusterId(@Nullable KafkaRegistry registry, String clusterId) {
+    return registry != null && registry.clusterId().equals(clusterId);
+  }
+
+  private static boolean isComplete(KafkaRegistry registry) {
+    return registry.brokers().size() >= registry.controllerCount();
+  }
+}

@@ -1,0 +1,165 @@
+package io.loglake.ingest.broker;
+
+import com.google.common.collect.Maps;
+import io.loglake.core.Futures;
+import io.loglake.core.Json;
+import io.loglake.core.LogLakeException;
+import io.loglake.ingest.KafkaRegistry;
+import io.loglake.rpc.RpcClient;
+import io.loglake.rpc.RpcMethod;
+import io.loglake.rpc.RpcServer;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.storage.internals.log.LogFileUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Extends the logs of a crashed node from the other nodes before Kafka starts. After all replicas
+ * crash, Kafka elects the last leader and the others truncate to its log. That loses records if its
+ * disk went back by less than {@link DiskGeneration} can detect.
+ */
+final class LogTailRecovery {
+  private static final Logger LOG = LoggerFactory.getLogger(LogTailRecovery.class);
+  private static final RpcMethod READ_LOG_TAIL = new RpcMethod("kafka.read_log_tail", true);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
+  private static final int RESPONSE_BYTES = 4 << 20;
+
+  private final LogDirectory logDirectory;
+  private final RpcClient rpcClient;
+
+  /** {@code partitionMetadata} is the content of the file that holds the topic id. */
+  private record TailRequest(
+      String topic, int partition, String partitionMetadata, int leaderEpoch, long nextOffset) {}
+
+  /** Kafka prefers a running replica that is in sync to a crashed one, so it sends no records. */
+  LogTailRecovery(
+      LogDirectory logDirectory,
+      Predicate<TopicPartition> isInSync,
+      RpcServer rpcServer,
+      RpcClient rpcClient) {
+    this.logDirectory = logDirectory;
+    this.rpcClient = rpcClient;
+    rpcServer.registerHandler(
+        READ_LOG_TAIL,
+        bytes ->
+            LogDirectory.readAsynchronously(
+                () -> {
+                  TailRequest request = Json.decode(bytes, TailRequest.class);
+                  TopicPartition partition =
+                      new TopicPartition(request.topic(), request.partition());
+                  return isInSync.test(partition)
+                      ? new byte[0]
+                      : readTail(logDirectory.getPartitionPath(partition), request);
+                }));
+  }
+
+  /** Appends to each local log the batches of {@code peer} that continue it. */
+  void copyTails(KafkaRegistry.Broker peer, BooleanSupplier isDiskFull) throws IOException {
+    try {
+      for (TopicPartition partition : SegmentFiles.listPartitions(logDirectory.getPath())) {
+        while (!isDiskFull.getAsBoolean() && copyBatches(peer, partition)) {
+          LOG.info("Extended the log of {} from node {}", partition, peer.nodeId());
+        }
+      }
+    } catch (LogLakeException exception) {
+      LOG.warn("Cannot compare Kafka logs with node {}: {}", peer.nodeId(), exception.getMessage());
+    }
+  }
+
+  /** Returns whether the log grew. Kafka's recovery validates and indexes the new batches. */
+  private boolean copyBatches(KafkaRegistry.Broker peer, TopicPartition partition)
+      throws IOException {
+    Path directory = logDirectory.getPartitionPath(partition);
+    List<Path> segments = SegmentFiles.listSegments(directory);
+    SegmentFiles.BatchEnd end = SegmentFiles.readLogEnd(directory);
+    TailRequest request =
+        new TailRequest(
+            partition.topic(),
+            partition.partition(),
+            readPartitionMetadata(directory),
+            end.leaderEpoch(),
+            end.nextOffset());
+    byte[] batches =
+        Futures.await(
+            rpcClient.call(peer.rpcAddress(), READ_LOG_TAIL, Json.encode(request), CALL_TIMEOUT));
+    if (batches.length == 0) {
+      return false;
+    }
+    if (!segments.isEmpty()) {
+      // Kafka would discard everything after a batch that was written in part.
+      try (FileChannel channel = FileChannel.open(segments.getLast(), StandardOpenOption.WRITE)) {
+        channel.truncate(end.position()).force(true);
+      }
+    }
+    DurableFiles.writeFile(
+        LogFileUtils.logFile(directory.toFile(), end.nextOffset()).toPath(), batches);
+    return true;
+  }
+
+  /**
+   * Returns the batches after the requester's last one, or none if this log does not contain it.
+   */
+  private static byte[] readTail(Path directory, TailRequest request) throws IOException {
+    if (!readPartitionMetadata(directory).equals(request.partitionMetadata())) {
+      return new byte[0];
+    }
+    TreeMap<Long, Path> segments =
+        new TreeMap<>(
+            Maps.uniqueIndex(SegmentFiles.listSegments(directory), SegmentFiles::getBaseOffset));
+    Path segment = segments.get(request.nextOffset());
+    long position = 0;
+    if (request.leaderEpoch() >= 0) {
+      Map.Entry<Long, Path> previous = segments.lowerEntry(request.nextOffset());
+      if (previous == null) {
+        return new byte[0];
+      }
+      Optional<SegmentFiles.BatchEnd> commonEnd =
+          SegmentFiles.findBatchEnd(
+                  previous.getValue(), 0, end -> end.nextOffset() >= request.nextOffset())
+              .filter(
+                  end ->
+                      end.nextOffset() == request.nextOffset()
+                          && end.leaderEpoch() == request.leaderEpoch());
+      if (commonEnd.isEmpty()) {
+        return new byte[0];
+      }
+      if (segment == null) {
+        segment = previous.getValue();
+        position = commonEnd.get().position();
+      }
+    }
+    return segment == null ? new byte[0] : readBatches(segment, position);
+  }
+
+  private static byte[] readBatches(Path segment, long startPosition) throws IOException {
+    long endPosition =
+        SegmentFiles.findBatchEnd(
+                segment, startPosition, end -> end.position() - startPosition >= RESPONSE_BYTES)
+            .map(SegmentFiles.BatchEnd::position)
+            .orElse(startPosition);
+    ByteBuffer batches = ByteBuffer.allocate(Math.toIntExact(endPosition - startPosition));
+    try (FileChannel channel = FileChannel.open(segment)) {
+      Utils.readFullyOrFail(channel, batches, startPosition, "record batches");
+    }
+    return batches.array();
+  }
+
+  private static String readPartitionMetadata(Path directory) throws IOException {
+    Path file = directory.resolve("partition.metadata");
+    return Files.exists(file) ? Files.readString(file) : "";
+  }
+}

@@ -1,0 +1,115 @@
+package io.loglake.ingest.broker;
+
+import static io.loglake.ingest.broker.KafkaTestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.loglake.catalog.LocalCatalog;
+import io.loglake.ingest.KafkaRegistry;
+import io.loglake.ingest.VersionedProperty;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Kafka's ids stay with the disks when the catalog is emptied or restored. */
+class BrokerRegistrationTest {
+  @TempDir private Path directory;
+
+  @ParameterizedTest(name = "hasRegistryCopy={0}")
+  @ValueSource(booleans = {true, false})
+  void keepsTheIdsWhenTheCatalogAndOneDiskAreEmptied(boolean hasRegistryCopy) throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
+      cluster.startControllers();
+      cluster.createTopic(List.of(List.of(1, 2, 3)));
+      cluster.produceRecords(0, 10, 100);
+      KafkaRegistry expected = cluster.getRegistry();
+      cluster.stopNodes(1, 2, 3);
+      cluster.catalog = new LocalCatalog();
+      cluster.emptyDisk(3);
+      if (!hasRegistryCopy) {
+        Files.delete(cluster.getDataDirectory(1).resolve("registry.v1"));
+        Files.delete(cluster.getDataDirectory(2).resolve("registry.v1"));
+      }
+
+      cluster.launchNodes(3);
+      waitUntil("the first registration", () -> cluster.getRegistry() != null);
+      cluster.startNodes(2, 1);
+
+      assertThat(cluster.getRegistry().clusterId()).isEqualTo(expected.clusterId());
+      assertThat(cluster.getRegistry().brokers())
+          .extracting(KafkaRegistry.Broker::nodeId)
+          .containsExactly("kafka-1", "kafka-2", "kafka-3");
+      cluster.waitForRecordCount(0, 10);
+    }
+  }
+
+  @Test
+  void refusesAnotherNodeIdWithoutRegisteringIt() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 1)) {
+      cluster.startControllers();
+      for (boolean isDiskEmpty : List.of(false, true)) {
+        cluster.stopNodes(1);
+        if (isDiskEmpty) {
+          cluster.emptyDisk(1);
+        }
+
+        CompletableFuture<Void> start = cluster.launchNode(1, Map.of("node.id", "other")).start();
+
+        assertThatThrownBy(() -> start.get(1, TimeUnit.MINUTES))
+            .hasMessageContaining("set node.id=kafka-1");
+        assertThat(cluster.getRegistry().brokers()).hasSize(1);
+      }
+    }
+  }
+
+  @Test
+  void replacesTheRestoredRegistryOfAnEarlierKafkaCluster() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
+      cluster.startControllers();
+      KafkaRegistry expected = cluster.getRegistry();
+      writeRegistry(cluster, "earlier");
+      waitUntil("the running nodes' registry", () -> cluster.getRegistry().equals(expected));
+      cluster.stopNodes(1, 2, 3);
+      writeRegistry(cluster, "earlier");
+
+      cluster.startNodes(1, 2, 3);
+
+      assertThat(cluster.getRegistry().clusterId()).isEqualTo(expected.clusterId());
+    }
+  }
+
+  @Test
+  void refusesTheDiskOfAnotherKafkaCluster() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
+      cluster.startControllers();
+      cluster.stopNodes(1);
+      cluster.emptyDisk(1);
+      try (KafkaTestCluster other = new KafkaTestCluster(directory, 1)) {
+        other.startControllers();
+      }
+      KafkaRegistry expected = cluster.getRegistry();
+
+      CompletableFuture<Void> start = cluster.launchNode(1, Map.of()).start();
+
+      assertThatThrownBy(() -> start.get(1, TimeUnit.MINUTES))
+          .hasMessageContaining("check node.data_dir");
+      assertThat(cluster.getRegistry()).isEqualTo(expected);
+    }
+  }
+
+  private static void writeRegistry(KafkaTestCluster cluster, String clusterId) {
+    VersionedProperty<KafkaRegistry> property = KafkaRegistry.openProperty(cluster.catalog);
+    KafkaRegistry registry =
+        new KafkaRegistry(clusterId, 3, cluster.getRegistry().brokers().reversed());
+    waitUntil(
+        "the registry update", () -> property.compareAndSet(property.read().version(), registry));
+  }
+}

@@ -1,0 +1,107 @@
+package io.loglake.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.loglake.core.cluster.Role;
+import io.loglake.server.local.ClusterOptions;
+import io.loglake.server.local.ClusterStatus;
+import io.loglake.server.local.LocalCluster;
+import java.io.File;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.sql.SQLException;
+import java.util.List;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** {@code cluster start} and {@code cluster restart} on nodes that are already running. */
+class ClusterStartTest {
+  private static final List<String> KAFKA_NODES = List.of("kafka-1", "kafka-2", "kafka-3");
+  private static final ClusterOptions THREE_KAFKA_NODES =
+      TestCluster.SMALL.withNodeCount(Role.KAFKA, 3);
+
+  @Test
+  void repeatedStartWaitsForTheNodesOfAnInterruptedOne() throws IOException, InterruptedException {
+    try (TestCluster cluster = TestCluster.start(TestCluster.SMALL);
+        HttpClient client = HttpClient.newHttpClient()) {
+      LocalCluster nodes = cluster.getLocalCluster();
+      nodes.stop();
+      nodes.launchNodes(nodes.getNodeIds());
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(
+              () -> nodes.getNodeIds().stream().allMatch(id -> nodes.findProcess(id).isPresent()));
+
+      for (ClusterStatus.NodeStatus node : nodes.start(ClusterOptions.DEFAULTS).nodes()) {
+        HttpRequest request = HttpRequest.newBuilder(URI.create(node.httpUrl() + "/ready")).build();
+        assertThat(client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode())
+            .as(node.id())
+            .isEqualTo(200);
+      }
+    }
+  }
+
+  @Test
+  void overrideRestartsTheWaitingNodesAndIsNotSaved() throws IOException, SQLException {
+    try (TestCluster cluster = TestCluster.start(THREE_KAFKA_NODES)) {
+      LocalCluster nodes = cluster.getLocalCluster();
+      List<String> emptiedNodes = KAFKA_NODES.subList(0, 2);
+      nodes.killNodes(emptiedNodes);
+      for (String nodeId : emptiedNodes) {
+        FileUtils.cleanDirectory(new File(cluster.getStatus().getNode(nodeId).dataDirectory()));
+      }
+      nodes.launchNodes(emptiedNodes);
+      for (String nodeId : emptiedNodes) {
+        Path logFile = Path.of(cluster.getStatus().getNode(nodeId).logFile());
+        await()
+            .atMost(TestCluster.TIMEOUT)
+            .until(() -> Files.readString(logFile).contains("emptied or rolled back"));
+      }
+      // An earlier version saved this.
+      Files.writeString(
+          nodes.getConfigurationFile(),
+          "catalog.trust_local_state=true\n",
+          StandardOpenOption.APPEND);
+
+      nodes.start(ClusterOptions.DEFAULTS.withSetting("kafka.accept_data_loss", "true"));
+
+      for (Path file :
+          List.of(
+              nodes.getConfigurationFile(),
+              nodes.getDirectory().resolve("run/kafka-1.properties"))) {
+        assertThat(file).content().doesNotContain("accept_data_loss", "trust_local_state");
+      }
+      assertIngests(cluster);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"kafka.password", "cluster.secret"})
+  void restartAppliesACredentialOnWhichTheNodesMustAgree(String key) throws SQLException {
+    try (TestCluster cluster = TestCluster.start(THREE_KAFKA_NODES)) {
+      cluster
+          .getLocalCluster()
+          .start(ClusterOptions.DEFAULTS.withSetting(key, "a-new-secret-of-sufficient-length"));
+
+      Programs.runLogLake("cluster", "restart", "--dir", cluster.getDirectory().toString())
+          .requireSuccess();
+
+      assertIngests(cluster);
+    }
+  }
+
+  private static void assertIngests(TestCluster cluster) throws SQLException {
+    cluster.execute("CREATE TABLE events (id BIGINT) WITH (kafka_partitions = '1')");
+    cluster.produce("events", List.of("{\"id\":1}"));
+    cluster.waitForRowCount("events", 1);
+  }
+}
