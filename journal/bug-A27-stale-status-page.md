@@ -12,3 +12,6 @@ a dead Kafka (F3).
 **Test.** `ConsoleTest.statusPageShowsNoFiguresWhileRequestsHang`.
 
 **Cost.** A status that takes over 10 s is not shown.
+
+**Related.** Reading the endpoint showed that a re-created or truncated topic gave lag 0 and "up to date", because the
+committed offset lay past its end. Both are now null: `StatusEndpointTest`.

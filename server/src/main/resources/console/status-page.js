@@ -3,7 +3,7 @@ import { createElement, createNote, createTable, getElement, showError } from ".
 
 const RUNNING_QUERIES_SQL = `SELECT pid, node_id, user_name, elapsed_ms, rows_scanned, sql_text, query_id FROM system.recent_queries
   WHERE state = 'running' AND coalesce(sql_text, '') NOT IN ($1, $2) ORDER BY elapsed_ms DESC LIMIT 1000`;
-const CACHE_HITS_SQL = "SELECT sum(cache_hits)::float8 / nullif(sum(cache_hits + cache_misses), 0) FROM system.recent_queries";
+const CACHE_HITS_SQL = "SELECT sum(cache_hits)::float8 / nullif(sum(cache_hits + cache_misses), 0) FROM system.queries";
 const CANCEL_SQL = "SELECT pg_cancel_backend(pid) FROM system.recent_queries WHERE query_id = $1 AND state = 'running'";
 const UNKNOWN = "–";
 const TIMEOUT_SECONDS = 10;

@@ -9,6 +9,7 @@ import io.loglake.workload.EventSchema;
 import io.loglake.workload.EventStream;
 import java.io.File;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -464,10 +465,40 @@ class ConsoleTest {
   }
 
   @Test
+  void refusesAFormOfAnotherOriginOverPlainHttp() throws SQLException {
+    int port = URI.create(cluster.getStatus().httpUrls().getFirst()).getPort();
+    // The browser caches these credentials, as it does after its password prompt.
+    browser.get(
+        "http://admin:%s@lake.test:%d/v1/tables".formatted(cluster.getAdminPassword(), port));
+    waitForText("body", "campaign_id");
+    browser.get("http://other.test:%d/health".formatted(port));
+
+    browser.executeScript(
+        """
+        document.body.innerHTML = `<form method="post" enctype="text/plain" action="${arguments[0]}">
+          <input name='{"sql": "ALTER TABLE events ADD COLUMN forged BIGINT", "request_id": "' value='"}'>
+          </form>`;
+        window.isOldDocument = true;
+        document.forms[0].submit();""",
+        "http://lake.test:%d/v1/query".formatted(port));
+
+    waitForReload();
+    waitForText("body", "another origin");
+    assertThat(cluster.queryRows("SELECT column_name FROM information_schema.columns"))
+        .contains("campaign_id")
+        .doesNotContain("forged");
+    browser.get("http://console.test:%d/".formatted(port));
+    submitCredentials("admin", cluster.getAdminPassword());
+    waitForText("#current-user", "admin");
+    runQuery("SELECT 'same origin'", "table");
+    waitForText("#result td", "same origin");
+  }
+
+  @Test
   void signsOutWithoutAResponseFromTheNode() {
     runQuery("SELECT 'confidential'", "table");
 
-    // The script reads the page before the browser can process any response.
+    // As with a hung node, the reload never replaces the document.
     Object visibleText =
         browser.executeScript(
             """

@@ -36,12 +36,27 @@ public final class HttpAuthenticator {
     };
   }
 
+  private static boolean isCrossOrigin(Headers headers) {
+    // Browsers send this header only to HTTPS and loopback addresses.
+    String fetchSite = headers.getFirst("Sec-Fetch-Site");
+    if (fetchSite != null) {
+      return fetchSite.equals("cross-site") || fetchSite.equals("same-site");
+    }
+    // A proxy may rewrite Host. A page of another origin can send this header only after a CORS
+    // preflight, which is never granted.
+    if (headers.containsKey("X-Requested-With")) {
+      return false;
+    }
+    // Every POST of a browser has Origin, which is "null" if the page hides it.
+    String page = headers.getFirst(headers.containsKey("Origin") ? "Origin" : "Referer");
+    String host = Objects.requireNonNullElse(headers.getFirst("Host"), "");
+    return page != null && !page.matches("(?i)https?://" + Pattern.quote(host) + "(/.*)?");
+  }
+
   /** Returns the credential of the request's user, or throws. */
   public Credential authenticateUser(HttpExchange exchange) {
     Headers headers = exchange.getRequestHeaders();
-    // Browsers send this header. They get no challenge, so they never cache and resend a password.
-    String fetchSite = headers.getFirst("Sec-Fetch-Site");
-    if ("cross-site".equals(fetchSite) || "same-site".equals(fetchSite)) {
+    if (isCrossOrigin(headers)) {
       throw new LogLakeException(
           ErrorCode.INSUFFICIENT_PRIVILEGE, "Requests from pages of another origin are refused");
     }
@@ -63,7 +78,8 @@ public final class HttpAuthenticator {
     if (credential.isPresent()) {
       return credential.get();
     }
-    if (fetchSite == null && !headers.containsKey("X-Requested-With")) {
+    // A known browser gets no challenge, so that it does not cache and resend a password.
+    if (!headers.containsKey("Sec-Fetch-Site") && !headers.containsKey("X-Requested-With")) {
       exchange
           .getResponseHeaders()
           .set("WWW-Authenticate", "Basic realm=\"LogLake\", charset=\"UTF-8\"");

@@ -92,6 +92,7 @@ public final class HttpListener implements AutoCloseable {
           try (exchange) {
             try {
               exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
+              exchange.getResponseHeaders().set("Cross-Origin-Resource-Policy", "same-origin");
               handler.handle(exchange);
             } catch (RuntimeException failure) {
               HttpResponses.sendError(exchange, LogLakeException.from(failure));

@@ -154,9 +154,7 @@ public final class StatusEndpoint {
 
   private TableStatus describeTable(
       TableSnapshot table, List<PartitionStatus> partitions, @Nullable Long fileCount) {
-    boolean areOffsetsKnown =
-        !partitions.isEmpty()
-            && partitions.stream().allMatch(partition -> partition.endOffset() != null);
+    Long lagRecords = findTotalLag(partitions);
     var endOffsets =
         partitions.stream()
             .mapToLong(partition -> Objects.requireNonNullElse(partition.endOffset(), 0L))
@@ -167,9 +165,9 @@ public final class StatusEndpoint {
         fileCount == null
             ? (Long) (long) table.findFiles(BucketRange.ALL, TimeRange.ALL).size()
             : fileCount,
-        areOffsetsKnown ? findFreshnessMillis(table.getDefinition(), partitions) : null,
-        areOffsetsKnown ? partitions.stream().mapToLong(StatusEndpoint::getLag).sum() : null,
-        areOffsetsKnown && endOffsets.getSum() > 0
+        lagRecords != null ? findFreshnessMillis(table.getDefinition(), partitions) : null,
+        lagRecords,
+        lagRecords != null && endOffsets.getSum() > 0
             ? endOffsets.getMax() / endOffsets.getAverage()
             : null,
         findHottestBucketShare(table),
@@ -181,6 +179,22 @@ public final class StatusEndpoint {
                     "partition %d is %s: %s"
                         .formatted(partition.partition(), partition.state(), partition.error()))
             .orElse(null));
+  }
+
+  /**
+   * Returns null if a partition's lag is unknown. The committed offset of a stopped partition can
+   * refer to a log that Kafka has lost, so it does not show that every record is saved.
+   */
+  static @Nullable Long findTotalLag(List<PartitionStatus> partitions) {
+    boolean isUnknown =
+        partitions.isEmpty()
+            || partitions.stream()
+                .anyMatch(
+                    partition ->
+                        partition.endOffset() == null
+                            || (partition.state().equals("stopped")
+                                && Objects.requireNonNullElse(partition.lagRecords(), 0L) == 0));
+    return isUnknown ? null : partitions.stream().mapToLong(StatusEndpoint::getLag).sum();
   }
 
   private static long getLag(PartitionStatus partition) {

@@ -27,7 +27,9 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,6 +42,7 @@ class QueryEndpointTest {
           + Base64.getEncoder().encodeToString("admin:pass:word".getBytes(StandardCharsets.UTF_8));
 
   private final FakeSession.Probe probe = new FakeSession.Probe();
+  private final Set<Thread> sessionThreads = ConcurrentHashMap.newKeySet();
   private final Settings settings =
       new Settings(
           Map.of(
@@ -74,7 +77,10 @@ class QueryEndpointTest {
                 Clock.systemUTC(),
                 new SimpleMeterRegistry()),
             authenticator,
-            (_, _) -> new FakeSession(probe),
+            (_, _) -> {
+              sessionThreads.add(Thread.currentThread());
+              return new FakeSession(probe);
+            },
             new MemoryPool(512 << 20, 512 << 20))
         .register(listener);
   }
@@ -172,6 +178,34 @@ class QueryEndpointTest {
                 .join()
                 .statusCode())
         .isEqualTo(403);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Origin, http://127.0.0.1:PORT, 200",
+    "Referer, http://127.0.0.1:PORT/index.html, 200",
+    "Origin, null, 403",
+    "Origin, http://other.test:PORT, 403",
+    "Origin, http://127.0.0.1, 403",
+    "Origin, http://127.0.0.1:PORT0, 403",
+    "Referer, http://other.test/http://127.0.0.1:PORT, 403"
+  })
+  void comparesTheOriginWithTheHost(String header, String url, int expectedStatus) {
+    String value = url.replace("PORT", Integer.toString(listener.getAddress().getPort()));
+
+    assertThat(
+            post("/v1/query", "{\"sql\": \"series 1\"}", "Authorization", ADMIN, header, value)
+                .join()
+                .statusCode())
+        .isEqualTo(expectedStatus);
+  }
+
+  /** A statement that computes on a virtual thread would keep its carrier from all others. */
+  @Test
+  void runsStatementsOnPlatformThreads() {
+    assertThat(postQuery("{\"sql\": \"series 1\"}").statusCode()).isEqualTo(200);
+
+    assertThat(sessionThreads).singleElement().matches(thread -> !thread.isVirtual());
   }
 
   @Test
