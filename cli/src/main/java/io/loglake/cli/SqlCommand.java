@@ -38,8 +38,8 @@ import picocli.CommandLine.Spec;
     description = "Run SQL from -c or standard input, or open an interactive shell.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 final class SqlCommand implements Callable<Integer> {
-  private static final Pattern BEGIN_STATEMENT =
-      Pattern.compile("(?is)(?>\\s+|--[^\\n]*|/\\*.*?\\*/)*+(BEGIN|START)\\b");
+  private static final Pattern QUERY_STATEMENT =
+      Pattern.compile("(?is)(?>\\s+|--[^\\n]*|/\\*.*?\\*/)*+(\\(|(SELECT|WITH|VALUES|TABLE)\\b)");
   private static final Pattern QUIT_COMMAND =
       Pattern.compile("(?i)\\s*(\\\\q|quit|exit)\\s*;?\\s*");
 
@@ -144,16 +144,17 @@ final class SqlCommand implements Callable<Integer> {
 
   private void runScript(Connection connection, String script) throws SQLException, IOException {
     PrintWriter output = command.commandLine().getOut();
-    // The driver fetches a result in parts only inside a transaction.
-    connection.setAutoCommit(false);
+
     for (String statementText : splitStatements(script)) {
       if (removeLineComments(statementText).isEmpty()) {
         continue;
       }
       // A transaction that the user began stays open until the user ends it.
-      boolean commitsStatement =
-          connection.unwrap(BaseConnection.class).getTransactionState() == TransactionState.IDLE
-              && !BEGIN_STATEMENT.matcher(statementText).lookingAt();
+      boolean isIdle =
+          connection.unwrap(BaseConnection.class).getTransactionState() == TransactionState.IDLE;
+      // The driver fetches a result in parts only inside a transaction.
+      boolean commitsStatement = isIdle && QUERY_STATEMENT.matcher(statementText).lookingAt();
+      connection.setAutoCommit(isIdle && !commitsStatement);
       boolean hasResult;
       try (Statement statement = connection.createStatement()) {
         statement.setEscapeProcessing(false);
@@ -168,9 +169,6 @@ final class SqlCommand implements Callable<Integer> {
           connection.commit();
         }
       }
-      // DDL takes effect at commit, whose notices the driver attaches to the connection.
-      printNotices(connection.getWarnings());
-      connection.clearWarnings();
       if (!hasResult && format == ResultPrinter.Format.TABLE) {
         output.println("OK");
       }

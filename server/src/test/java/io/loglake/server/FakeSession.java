@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -37,10 +38,10 @@ public final class FakeSession implements SqlSession {
   public record Probe(
       AtomicLong producedRowCount,
       AtomicInteger openResultCount,
-      AtomicInteger sleeperCount,
+      AtomicInteger sleeperCount, AtomicInteger finishedRequestCount,
       CompletableFuture<Void> release) {
     public Probe() {
-      this(new AtomicLong(), new AtomicInteger(), new AtomicInteger(), new CompletableFuture<>());
+      this(new AtomicLong(), new AtomicInteger(), new AtomicInteger(), new AtomicInteger(), new CompletableFuture<>());
     }
   }
 
@@ -144,7 +145,7 @@ public final class FakeSession implements SqlSession {
   public void beginRequest() {}
 
   @Override
-  public void finishRequest() {}
+  public void finishRequest() { probe.finishedRequestCount().incrementAndGet(); }
 
   @Override
   public void cancelStatement() {
@@ -226,5 +227,8 @@ public final class FakeSession implements SqlSession {
   }
 
   @Override
-  public void setTerminationHandler(Runnable handler) {}
+  public void setTerminationHandler(Consumer<LogLakeException> handler) {}
+
+  @Override
+  public void setProtocolObjects(ProtocolObjects objects) {}
 }

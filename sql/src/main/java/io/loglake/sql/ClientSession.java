@@ -1,6 +1,5 @@
 package io.loglake.sql;
 
-import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
@@ -18,11 +17,11 @@ import io.loglake.sql.plan.QueryPlan;
 import java.lang.ref.WeakReference;
 import java.sql.Statement;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -43,10 +42,9 @@ final class ClientSession implements SqlSession {
   private final SessionParameters parameters;
   private final Backend backend;
   private final Transaction transaction;
-  private final List<RunningQuery> openQueries = new ArrayList<>();
-  private volatile @Nullable RunningQuery activeQuery;
-  private boolean isCancelPending;
-  private long commandDeadlineNanos;
+  private final OpenQueries openQueries = new OpenQueries();
+  private final CommandExecutor commands;
+  private final List<Timeout> idleTimeouts = new ArrayList<>();
   private @Nullable Description pendingDescription;
 
   /** What {@link #prepareStatement} bound, kept for an execution in the same request. */
@@ -60,7 +58,8 @@ final class ClientSession implements SqlSession {
     this.user = user;
     this.parameters = parameters;
     backend = service.getQueries().addBackend(user, this::cancelStatement);
-    transaction = new Transaction(service, user, parameters, this::checkCommandCanceled);
+    commands = new CommandExecutor(service, user, parameters, openQueries);
+    transaction = commands.getTransaction();
   }
 
   /** The limits on nesting make a stack overflow unlikely, but a thread may have a small stack. */
@@ -92,8 +91,7 @@ final class ClientSession implements SqlSession {
 
   @Override
   public void commitBatch() {
-    startCommitTimeout();
-    transaction.commitBatch();
+    commands.commitBatch();
   }
 
   @Override
@@ -103,8 +101,7 @@ final class ClientSession implements SqlSession {
 
   @Override
   public Statement prepareStatement(String sql, List<@Nullable DataType> parameterTypes) {
-    finishRequest();
-    activateQuery(null);
+    beginStatement();
     return runPositioned(
         sql,
         () -> {
@@ -127,27 +124,46 @@ final class ClientSession implements SqlSession {
                     List.of(
                         new ResultColumn(
                             SessionParameters.getDisplayName(show.name()), DataType.VARCHAR)),
+                    false,
                     () -> showParameter(show.name()));
             default ->
                 new UtilityStatement(
                     declaredTypes,
                     List.of(),
-                    () -> new Result(executeCommand(command), BatchStream.of(List.of())));
+                    !(command instanceof Command.Definition),
+                    () -> executeCommand(command));
           };
         });
   }
 
   @Override
-  public synchronized void beginRequest() {
-    isCancelPending = false;
+  public void beginRequest() {
+    cancelIdleTimeouts();
+    openQueries.discardPendingCancel();
   }
 
   @Override
   public void finishRequest() {
-    if (pendingDescription != null) {
-      pendingDescription.environment().close();
+    discardDescription();
+    cancelIdleTimeouts();
+    if (transaction.holdsSnapshot() || !openQueries.listQueries().isEmpty()) {
+      idleTimeouts.add(new Timeout(service.getIdleResourceTimeout(), this::releaseIdleResources));
     }
-    pendingDescription = null;
+    if (transaction.isInBlock()) {
+      idleTimeouts.add(
+          new Timeout(
+              parameters.getIdleInTransactionTimeout(),
+              () ->
+                  backend.terminateSession(
+                      new LogLakeException(
+                          ErrorCode.IDLE_IN_TRANSACTION_TIMEOUT,
+                          "terminating connection due to idle-in-transaction timeout"))));
+    }
+  }
+
+  @Override
+  public void setProtocolObjects(ProtocolObjects objects) {
+    commands.setProtocolObjects(objects);
   }
 
   @Override
@@ -156,20 +172,13 @@ final class ClientSession implements SqlSession {
   }
 
   @Override
-  public void setTerminationHandler(Runnable handler) {
+  public void setTerminationHandler(Consumer<LogLakeException> handler) {
     backend.setTerminationHandler(handler);
   }
 
   @Override
   public void cancelStatement() {
-    RunningQuery query;
-    synchronized (this) {
-      query = activeQuery;
-      isCancelPending = query == null || query.isClosed();
-    }
-    if (query != null) {
-      query.cancelQuery();
-    }
+    openQueries.cancelStatement();
   }
 
   @Override
@@ -190,8 +199,10 @@ final class ClientSession implements SqlSession {
   @Override
   public void close() {
     service.getQueries().removeBackend(backend);
-    finishRequest();
-    openQueries.forEach(RunningQuery::close);
+    cancelIdleTimeouts();
+    discardDescription();
+    transaction.releaseSnapshot();
+    openQueries.listQueries().forEach(RunningQuery::close);
   }
 
   private Statement prepareDescribe(List<String> name, List<@Nullable DataType> parameterTypes) {
@@ -213,120 +224,39 @@ final class ClientSession implements SqlSession {
   }
 
   private Result showParameter(String name) {
-    beginCommand();
-    return new Result("SHOW", createTextRows(List.of(parameters.getValue(name))));
+    beginStatement();
+    return new Result("SHOW", createTextRows(List.of(commands.showParameter(name))));
   }
 
-  /** Authorizes a statement that needs no plan, and starts its timeout. */
-  private UserAccount beginCommand() {
-    long startNanos = System.nanoTime();
-    activateQuery(null);
-    UserAccount account = service.getUsers().getLatestAccount(user);
-    commandDeadlineNanos =
-        startNanos + account.limitTimeout(parameters.getStatementTimeout()).toNanos();
-    transaction.prepareChange();
-    return account;
+  private Result executeCommand(Command command) {
+    beginStatement();
+    return new Result(commands.executeCommand(command), BatchStream.of(List.of()));
   }
 
-  private void startCommitTimeout() {
-    commandDeadlineNanos = System.nanoTime() + parameters.getStatementTimeout().toNanos();
+  private void beginStatement() {
+    discardDescription();
+    openQueries.deactivateQuery();
   }
 
-  private void checkCommandCanceled() {
-    checkPendingCancel();
-    if (System.nanoTime() - commandDeadlineNanos > 0) {
-      throw PlanRunner.createTimeoutError();
+  private void discardDescription() {
+    if (pendingDescription != null) {
+      pendingDescription.environment().close();
     }
+    pendingDescription = null;
   }
 
-  /** Directs cancel requests to {@code query}; null defers them to the next check. */
-  private synchronized void activateQuery(@Nullable RunningQuery query) {
-    activeQuery = query;
-    checkPendingCancel();
+  private void cancelIdleTimeouts() {
+    idleTimeouts.forEach(Timeout::cancel);
+    idleTimeouts.clear();
   }
 
-  private synchronized void checkPendingCancel() {
-    if (isCancelPending) {
-      isCancelPending = false;
-      throw PlanRunner.createCancelError();
-    }
-  }
-
-  /** Executes a statement that returns no rows, and returns its tag. */
-  private String executeCommand(Command command) {
-    finishRequest();
-    if (command instanceof Command.EndTransaction end) {
-      // Needs no quorum unless it commits changes, which the commit authorizes.
-      activeQuery = null;
-      startCommitTimeout();
-      return transaction.endTransaction(end.tag().equals("ROLLBACK"));
-    }
-    UserAccount account = beginCommand();
-    return switch (command) {
-      case Command.AlterColumnType alter
-          when !alter.convertsInUtc() && !getTimeZone().equals(ZoneOffset.UTC) ->
-          throw new SqlException(
-              ErrorCode.FEATURE_NOT_SUPPORTED,
-              "stored times can be converted only in UTC: TimeZone=" + getTimeZone(),
-              0,
-              "Add: USING %s AT TIME ZONE 'UTC'."
-                  .formatted(StatementParser.quoteIdentifier(alter.columnName())));
-      case Command.Definition definition -> transaction.executeDefinition(definition, account);
-      case Command.SetParameter set -> {
-        setParameter(set);
-        yield set.tag();
-      }
-      case Command.Begin begin -> {
-        transaction.beginBlock(begin.modes());
-        yield begin.tag();
-      }
-      case Command.SetTransaction set -> {
-        set.modes()
-            .forEach(
-                (name, value) ->
-                    parameters.setValue(
-                        set.setsDefaults() ? "default_" + name : name, value, false));
-        yield "SET";
-      }
-
-      case Command.Savepoint savepoint -> {
-        transaction.createSavepoint(savepoint.name());
-        yield "SAVEPOINT";
-      }
-      case Command.ReleaseSavepoint release -> {
-        transaction.releaseSavepoint(release.name());
-        yield "RELEASE";
-      }
-      case Command.RollbackToSavepoint rollback -> {
-        transaction.rollBackToSavepoint(rollback.name());
-        yield "ROLLBACK";
-      }
-      case Command.DiscardAll _ -> {
-        parameters.setValue("all", null, false);
-        yield "DISCARD ALL";
-      }
-      case Command.Acknowledge acknowledge -> acknowledge.tag();
-      default -> "";
-    };
-  }
-
-  private void setParameter(Command.SetParameter set) {
-    Long snapshotId =
-        set.name().equals("snapshot_id") && set.value() != null
-            ? com.google.common.primitives.Longs.tryParse(set.value())
-            : null;
-    if (snapshotId != null) {
-      try (CatalogSnapshot latest = service.getCatalog().openLatestSnapshot()) {
-        if (snapshotId > latest.getSnapshotId()) {
-          throw new LogLakeException(
-              ErrorCode.INVALID_PARAMETER_VALUE,
-              "snapshot %d does not exist yet; the latest is %d"
-                  .formatted(snapshotId, latest.getSnapshotId()));
-        }
-      }
-      service.getCatalog().openSnapshot(snapshotId).close();
-    }
-    parameters.setValue(set.name(), set.value(), set.isLocal());
+  private void releaseIdleResources() {
+    transaction.releaseSnapshot();
+    var cause =
+        new LogLakeException(
+            ErrorCode.QUERY_CANCELED,
+            "canceling statement because the client stopped fetching its rows");
+    openQueries.listQueries().forEach(query -> query.abortQuery(cause));
   }
 
   private StatementEnvironment createEnvironment() {
@@ -362,7 +292,10 @@ final class ClientSession implements SqlSession {
 
   /** A statement that needs no plan. */
   private record UtilityStatement(
-      List<DataType> parameterTypes, List<ResultColumn> columns, Supplier<Result> action)
+      List<DataType> parameterTypes,
+      List<ResultColumn> columns,
+      boolean changesSession,
+      Supplier<Result> action)
       implements Statement {
     @Override
     public List<DataType> getParameterTypes() {
@@ -400,6 +333,9 @@ final class ClientSession implements SqlSession {
       runsPlan = !(command instanceof Command.Explain explain) || explain.analyze();
       StatementEnvironment environment = createEnvironment();
       try {
+        if (parameters.isInTransaction()) {
+          environment.joinTransaction();
+        }
         Binder binder = new Binder(environment, declaredTypes, null);
         BoundQuery bound = binder.bindStatement(query.tree());
         parameterTypes = binder.getParameterTypes();
@@ -411,7 +347,7 @@ final class ClientSession implements SqlSession {
                 : new Binder(environment, new ArrayList<>(parameterTypes), null)
                     .bindStatement(query.tree());
         columns = listColumns(bound);
-        checkPendingCancel();
+        openQueries.checkPendingCancel();
         pendingDescription =
             new Description(this, environment, binder.isExecutable() && !isExplain ? bound : null);
       } finally {
@@ -433,26 +369,23 @@ final class ClientSession implements SqlSession {
 
     @Override
     public Result execute(List<@Nullable Object> parameterValues) {
-      activateQuery(null);
+      openQueries.deactivateQuery();
       Description description =
           pendingDescription != null && pendingDescription.statement() == this
               ? pendingDescription
               : null;
       if (description == null) {
-        finishRequest();
+        discardDescription();
       }
       pendingDescription = null;
       StatementEnvironment environment =
           description == null ? createEnvironment() : description.environment();
       BoundQuery described = description == null ? null : description.executableQuery();
-      RunningQuery execution =
-          new RunningQuery(service, environment, sql, active -> activeQuery = active);
-      openQueries.removeIf(RunningQuery::isClosed);
-      openQueries.add(execution);
+      RunningQuery execution = new RunningQuery(service, environment, sql, openQueries);
       execution.startQuery(
           runner ->
               runPositioned(sql, () -> openRows(runner, environment, described, parameterValues)));
-      return new Result(!isExplain ? "SELECT" : "EXPLAIN", execution);
+      return new Result(!isExplain ? "SELECT" : "EXPLAIN", execution, execution.getFailure());
     }
 
     private BatchStream openRows(
@@ -461,6 +394,7 @@ final class ClientSession implements SqlSession {
         @Nullable BoundQuery described,
         List<@Nullable Object> parameterValues) {
       long startNanos = System.nanoTime();
+      environment.joinTransaction();
       if (runsPlan) {
         environment.enableSubplans();
       }
@@ -485,8 +419,7 @@ final class ClientSession implements SqlSession {
               .allMatch(
                   index ->
                       canConform(bound.columns().get(index).type(), columns.get(index).type())))) {
-        throw new LogLakeException(
-            ErrorCode.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+        throw new StalePlanException();
       }
       return IntStream.range(0, columns.size())
           .mapToObj(

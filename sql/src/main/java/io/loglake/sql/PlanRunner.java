@@ -105,6 +105,10 @@ final class PlanRunner implements QueryContext, AutoCloseable {
     executions.forEach(execution -> execution.cancel(cause));
   }
 
+  Duration getRemainingTimeout() {
+    return Duration.ofNanos(Math.max(1, deadlineNanos - System.nanoTime()));
+  }
+
   long getCount(Counter counter) {
     return executions.stream().mapToLong(execution -> execution.getCount(counter)).sum();
   }
@@ -152,7 +156,7 @@ final class PlanRunner implements QueryContext, AutoCloseable {
         root,
         inputs,
         environment.getSnapshot().getSnapshotId(),
-        Duration.ofNanos(Math.max(1, deadlineNanos - System.nanoTime())),
+        getRemainingTimeout(),
         environment.getUser().getMaxMemoryBytes());
   }
 

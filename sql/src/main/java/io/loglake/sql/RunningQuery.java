@@ -9,8 +9,8 @@ import io.loglake.engine.QueryContext.Counter;
 import io.loglake.engine.function.BackendSignals;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -18,36 +18,30 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One execution of a query, from admission until its result is closed. It owns the statement's
- * snapshot.
+ * snapshot. A cancel or a timeout closes it without waiting for the client. Thread-safe.
  */
 final class RunningQuery implements BatchStream {
   private static final int MAX_RECORDED_TEXT_LENGTH = 2048;
 
   private final SqlService service;
   private final StatementEnvironment environment;
-  private final Consumer<RunningQuery> activationListener;
+  private final OpenQueries openQueries;
   private final String sqlText;
   private final String queryId;
   private final PlanRunner runner;
   private final long startNanos = System.nanoTime();
+  private final CompletableFuture<LogLakeException> failure = new CompletableFuture<>();
   private BatchStream rows = BatchStream.of(List.of());
   private volatile String state = "running";
-  private volatile @Nullable LogLakeException failure;
+  private @Nullable Timeout timeout;
   private volatile long endNanos;
   private volatile boolean isClosed;
 
-  /**
-   * {@code activationListener} learns when this query becomes the one that a cancel request refers
-   * to.
-   */
   RunningQuery(
-      SqlService service,
-      StatementEnvironment environment,
-      String sql,
-      Consumer<RunningQuery> activationListener) {
+      SqlService service, StatementEnvironment environment, String sql, OpenQueries openQueries) {
     this.service = service;
     this.environment = environment;
-    this.activationListener = activationListener;
+    this.openQueries = openQueries;
     sqlText = truncateText(sql);
     queryId = service.getQueries().createQueryId();
     runner = new PlanRunner(service, environment, queryId);
@@ -57,7 +51,10 @@ final class RunningQuery implements BatchStream {
   /**
    * Admits the query and opens the stream that {@code opener} returns. A failure closes the query.
    */
-  void startQuery(Function<PlanRunner, BatchStream> opener) {
+  synchronized void startQuery(Function<PlanRunner, BatchStream> opener) {
+    timeout =
+        new Timeout(
+            runner.getRemainingTimeout(), () -> abortQuery(PlanRunner.createTimeoutError()));
     runStep(
         () -> {
           service.getQueries().addQuery(this, environment.getUser());
@@ -66,18 +63,18 @@ final class RunningQuery implements BatchStream {
         });
   }
 
-  void cancelQuery() {
-    if (!isClosed) {
-      runner.cancel(PlanRunner.createCancelError());
-    }
+  /** Does not block. */
+  void abortQuery(LogLakeException cause) {
+    runner.cancel(cause);
+    Thread.startVirtualThread(() -> closeQuery(cause));
   }
 
-  boolean isClosed() {
-    return isClosed;
+  CompletableFuture<LogLakeException> getFailure() {
+    return failure;
   }
 
   QueryRegistry.QuerySummary createSummary() {
-    LogLakeException error = failure;
+    LogLakeException error = failure.getNow(null);
     return new QueryRegistry.QuerySummary(
         queryId,
         service.getSessions().getNodeId(),
@@ -95,9 +92,9 @@ final class RunningQuery implements BatchStream {
   }
 
   @Override
-  public @Nullable Batch readBatch() {
-    if (failure != null) {
-      throw failure;
+  public synchronized @Nullable Batch readBatch() {
+    if (failure.isDone()) {
+      throw failure.join();
     }
     Batch batch = isClosed ? null : runStep(rows::readBatch);
     if (batch == null) {
@@ -108,12 +105,21 @@ final class RunningQuery implements BatchStream {
 
   @Override
   public void close() {
+    closeQuery(null);
+  }
+
+  private synchronized void closeQuery(@Nullable LogLakeException error) {
     if (isClosed) {
       return;
     }
+    if (timeout != null) {
+      timeout.cancel();
+    }
+    if (error != null) {
+      failure.complete(error);
+    }
     endNanos = System.nanoTime();
     isClosed = true;
-    LogLakeException error = failure;
     state =
         error == null
             ? "finished"
@@ -122,13 +128,15 @@ final class RunningQuery implements BatchStream {
         runner) {
       rows.close();
     } finally {
+      rows = BatchStream.of(List.of());
+      openQueries.removeQuery(this);
       service.getQueries().finishQuery(this, createSummary());
     }
   }
 
   private @Nullable Batch runStep(Supplier<@Nullable Batch> step) {
     try {
-      activationListener.accept(this);
+      openQueries.activateQuery(this);
       return ScopedValue.where(
               BackendSignals.SENDER,
               (processId, terminates) ->
@@ -138,8 +146,7 @@ final class RunningQuery implements BatchStream {
           .orElse(null);
     } catch (RuntimeException | StackOverflowError exception) {
       LogLakeException error = ClientSession.convertFailure(exception);
-      failure = error;
-      close();
+      closeQuery(error);
       throw error;
     }
   }

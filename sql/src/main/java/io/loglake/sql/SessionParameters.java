@@ -36,10 +36,18 @@ final class SessionParameters {
           "standard_conforming_strings",
           "TimeZone");
   private static final String ISOLATION_LEVELS = "read (un)?committed|repeatable read|serializable";
-  private static final String TRUE_VALUES = "on|true|yes|1";
-  private static final String BOOLEAN_VALUES = TRUE_VALUES + "|off|false|no|0";
-  private static final List<String> TRANSACTION_MODES =
-      List.of("transaction_isolation", "transaction_read_only");
+  private static final String TRUE_VALUES = "on|t|true|y|yes|1";
+  private static final String BOOLEAN_VALUES = TRUE_VALUES + "|off|f|false|n|no|0";
+  private static final String DURATION_VALUES = "\\d{1,10}(\\.\\d{1,6})? ?(ms|s|m|min|h|d)?";
+
+  /**
+   * Start-up fields that are no parameters, and those that drivers fill from their host unasked.
+   */
+  private static final Set<String> SKIPPED_STARTUP_NAMES =
+      Set.of("user", "database", "options", "client_encoding", "datestyle", "intervalstyle");
+
+  static final List<String> TRANSACTION_MODES =
+      List.of("transaction_isolation", "transaction_read_only", "transaction_deferrable");
   private static final int MAX_VALUE_LENGTH = 1024;
   private static final Map<String, Definition> DEFINITIONS = new TreeMap<>();
 
@@ -74,21 +82,23 @@ final class SessionParameters {
     defineVariable("transaction_isolation", "read committed", ISOLATION_LEVELS);
     defineVariable("default_transaction_isolation", "read committed", ISOLATION_LEVELS);
     defineVariable("application_name", "", ".*");
-    defineVariable("extra_float_digits", "1", "[0-3]");
+    defineVariable("extra_float_digits", "1", "[1-3]");
     defineVariable("client_min_messages", "notice", "debug[1-5]?|log|notice|warning|error");
     defineVariable("default_transaction_read_only", "off", BOOLEAN_VALUES);
     defineVariable("transaction_read_only", "off", BOOLEAN_VALUES);
-    defineVariable("lock_timeout", "0", "\\d+ ?[a-z]*");
-    defineVariable("idle_in_transaction_session_timeout", "0", "\\d+ ?[a-z]*");
-    defineVariable("jit", "off", "on|off");
+    defineVariable("default_transaction_deferrable", "off", BOOLEAN_VALUES);
+    defineVariable("transaction_deferrable", "off", BOOLEAN_VALUES);
+    defineVariable("lock_timeout", "0", DURATION_VALUES);
+    defineVariable("idle_in_transaction_session_timeout", "0", DURATION_VALUES);
+    defineVariable("jit", "off", BOOLEAN_VALUES);
     defineVariable("snapshot_id", "", "\\d{1,18}");
-    defineVariable("statement_timeout", "5min", "\\d{1,10}(\\.\\d{1,6})? ?(ms|s|m|min|h|d)?");
+    defineVariable("statement_timeout", "5min", DURATION_VALUES);
   }
 
   private final Map<String, String> resetValues = new HashMap<>();
   private final Map<String, String> values = new HashMap<>();
   private final Map<String, String> localValues = new HashMap<>();
-  private OptionalLong transactionSnapshotId = OptionalLong.empty();
+
   private @Nullable Map<String, String> valuesBeforeTransaction;
   private long transactionTimeMillis;
 
@@ -99,20 +109,12 @@ final class SessionParameters {
       Map<String, String> startupParameters) {
     values.put("session_authorization", userName);
     values.put("is_superuser", isAdmin ? "on" : "off");
-    long timeoutMillis = statementTimeout.toMillis();
-    values.put(
-        "statement_timeout",
-        timeoutMillis > 0 && timeoutMillis % 60_000 == 0
-            ? statementTimeout.toMinutes() + "min"
-            : timeoutMillis + "ms");
+    values.put("statement_timeout", formatDuration(statementTimeout));
     StartupOptions.parseOptions(startupParameters.getOrDefault("options", ""))
         .forEach((name, value) -> setValue(name, value, false));
     startupParameters.forEach(
         (name, value) -> {
-          // Drivers send their host's encoding unasked. They learn the actual values
-          // from the reported parameters.
-          Definition definition = DEFINITIONS.get(name.toLowerCase(Locale.ROOT));
-          if (definition != null && definition.canChange()) {
+          if (!SKIPPED_STARTUP_NAMES.contains(name.toLowerCase(Locale.ROOT))) {
             setValue(name.toLowerCase(Locale.ROOT), value, false);
           }
         });
@@ -159,10 +161,26 @@ final class SessionParameters {
       localValues.putAll(modes);
       return;
     }
+    String newValue = normalizeValue(name, value);
+    if (getDefinition(name).canChange() && (!isLocal || isInTransaction())) {
+      localValues.remove(name);
+      (isLocal ? localValues : values).put(name, newValue);
+    }
+  }
+
+  /** Validates {@code value} and returns it as SHOW prints it; null selects the reset value. */
+  String normalizeValue(String name, @Nullable String value) {
     Definition definition = getDefinition(name);
-    if (value != null
-        && (value.length() > MAX_VALUE_LENGTH
-            || !definition.acceptedValues().matcher(value).matches())) {
+    if (value == null) {
+      return resetValues.getOrDefault(name, definition.defaultValue());
+    }
+    if (name.equals("extra_float_digits") && value.matches("0|-\\d|-1[0-5]")) {
+      throw new LogLakeException(
+          ErrorCode.FEATURE_NOT_SUPPORTED,
+          "extra_float_digits below 1 is not supported: floating-point values are printed exactly");
+    }
+    if (value.length() > MAX_VALUE_LENGTH
+        || !definition.acceptedValues().matcher(value).matches()) {
       throw definition.canChange()
           ? new LogLakeException(
               ErrorCode.INVALID_PARAMETER_VALUE, "invalid value for parameter \"" + name + "\"")
@@ -170,14 +188,29 @@ final class SessionParameters {
               ErrorCode.FEATURE_NOT_SUPPORTED,
               "parameter \"%s\" is always \"%s\"".formatted(getDisplayName(name), getValue(name)));
     }
-    if (definition.canChange() && (!isLocal || isInTransaction())) {
-      String newValue =
-          value == null
-              ? resetValues.getOrDefault(name, definition.defaultValue())
-              : name.equals("timezone") ? TimeZones.normalizeSetting(value) : value;
-      localValues.remove(name);
-      (isLocal ? localValues : values).put(name, newValue);
+    String lowerCaseValue = value.toLowerCase(Locale.ROOT);
+    return switch (definition.acceptedValues().pattern()) {
+      case BOOLEAN_VALUES -> lowerCaseValue.matches(TRUE_VALUES) ? "on" : "off";
+      case DURATION_VALUES ->
+          formatDuration(Units.parseDuration(value.matches("[\\d. ]+") ? value + "ms" : value));
+      default ->
+          switch (name) {
+            case "timezone" -> TimeZones.normalizeSetting(value);
+            case "application_name" -> value;
+            default -> lowerCaseValue;
+          };
+    };
+  }
+
+  private static String formatDuration(Duration duration) {
+    long millis = duration.toMillis();
+    for (String unit : List.of("d", "h", "min", "s")) {
+      long unitMillis = Units.parseDuration("1" + unit).toMillis();
+      if (millis % unitMillis == 0) {
+        return millis == 0 ? "0" : millis / unitMillis + unit;
+      }
     }
+    return millis + "ms";
   }
 
   Map<String, String> getReportedValues() {
@@ -198,15 +231,22 @@ final class SessionParameters {
 
   OptionalLong getSnapshotId() {
     return getValue("snapshot_id").isEmpty()
-        ? transactionSnapshotId
+        ? OptionalLong.empty()
         : OptionalLong.of(Long.parseLong(getValue("snapshot_id")));
   }
 
-  /** Returns the timeout, where none counts as a year. */
   Duration getStatementTimeout() {
-    String text = getValue("statement_timeout");
-    Duration timeout =
-        Units.parseDuration(Character.isDigit(text.charAt(text.length() - 1)) ? text + "ms" : text);
+    return getTimeout("statement_timeout");
+  }
+
+  Duration getIdleInTransactionTimeout() {
+    return getTimeout("idle_in_transaction_session_timeout");
+  }
+
+  /** Returns the timeout, where none counts as a year. */
+  private Duration getTimeout(String name) {
+    String text = getValue(name);
+    Duration timeout = text.equals("0") ? Duration.ZERO : Units.parseDuration(text);
     return timeout.isZero() || timeout.toDays() > 365 ? Duration.ofDays(365) : timeout;
   }
 
@@ -215,7 +255,7 @@ final class SessionParameters {
   }
 
   boolean isReadOnly() {
-    return getValue("transaction_read_only").toLowerCase(Locale.ROOT).matches(TRUE_VALUES);
+    return getValue("transaction_read_only").equals("on");
   }
 
   /** Returns an action that restores the current values. */
@@ -228,19 +268,11 @@ final class SessionParameters {
     };
   }
 
-  void beginTransaction() {
+  void beginTransaction(long startTimeMillis) {
     if (!isInTransaction()) {
       valuesBeforeTransaction = Map.copyOf(values);
-      transactionTimeMillis = System.currentTimeMillis();
-      TRANSACTION_MODES.forEach(name -> setValue(name, getValue("default_" + name), true));
-    }
-  }
-
-  /** Pins the rest of a transaction above READ COMMITTED to the first snapshot that it reads. */
-  void recordSnapshotRead(long snapshotId) {
-    if (isInTransaction()
-        && !getValue("transaction_isolation").toLowerCase(Locale.ROOT).endsWith("committed")) {
-      transactionSnapshotId = OptionalLong.of(transactionSnapshotId.orElse(snapshotId));
+      transactionTimeMillis = startTimeMillis;
+      TRANSACTION_MODES.forEach(name -> localValues.put(name, getValue("default_" + name)));
     }
   }
 
@@ -250,7 +282,6 @@ final class SessionParameters {
             ? valuesBeforeTransaction
             : Map.copyOf(values));
     valuesBeforeTransaction = null;
-    transactionSnapshotId = OptionalLong.empty();
   }
 
   private void restoreValues(Map<String, String> savedValues) {

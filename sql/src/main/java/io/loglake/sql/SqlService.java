@@ -30,9 +30,13 @@ public final class SqlService {
           "The number of finished queries that system.queries keeps on each query node.");
   public static final List<Setting<?>> SETTINGS = List.of(STATEMENT_TIMEOUT, QUERY_HISTORY_SIZE);
 
+  /** How long an idle session may hold partly read results and a snapshot. */
+  private static final Duration IDLE_RESOURCE_TIMEOUT = Duration.ofMinutes(5);
+
   private final Catalog catalog;
   private final PlanExecutor executor;
   private final Duration statementTimeout;
+  private final Duration idleResourceTimeout;
   private final QueryRegistry queries;
   private final UserDirectory users;
   private final SystemTables systemTables;
@@ -48,6 +52,16 @@ public final class SqlService {
 
   public SqlService(
       Catalog catalog, PlanExecutor executor, ObjectStore objectStore, Settings settings) {
+    this(catalog, executor, objectStore, settings, IDLE_RESOURCE_TIMEOUT);
+  }
+
+  SqlService(
+      Catalog catalog,
+      PlanExecutor executor,
+      ObjectStore objectStore,
+      Settings settings,
+      Duration idleResourceTimeout) {
+    this.idleResourceTimeout = idleResourceTimeout;
     this.catalog = catalog;
     this.executor = executor;
     statementTimeout = settings.get(STATEMENT_TIMEOUT);
@@ -100,6 +114,10 @@ public final class SqlService {
 
   Catalog getCatalog() {
     return catalog;
+  }
+
+  Duration getIdleResourceTimeout() {
+    return idleResourceTimeout;
   }
 
   PlanExecutor getExecutor() {

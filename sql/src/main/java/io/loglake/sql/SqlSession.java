@@ -1,10 +1,13 @@
 package io.loglake.sql;
 
+import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.BatchStream;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One client connection's SQL state. Only {@link #cancelStatement} may be called concurrently. */
@@ -47,8 +50,10 @@ public interface SqlSession extends AutoCloseable {
   /** Returns the value of {@code pg_backend_pid()}. */
   int getProcessId();
 
-  /** Sets what {@code pg_terminate_backend} does, on any thread. By default it only cancels. */
-  void setTerminationHandler(Runnable handler);
+  /** Sets what closes the connection with an error, on any thread. By default it only cancels. */
+  void setTerminationHandler(Consumer<LogLakeException> handler);
+
+  void setProtocolObjects(ProtocolObjects objects);
 
   /** Returns whether the client is between BEGIN and COMMIT or ROLLBACK. */
   boolean isInTransaction();
@@ -64,12 +69,24 @@ public interface SqlSession extends AutoCloseable {
   @Override
   void close();
 
+  /** The wire protocol's objects that SQL can name. A null {@code name} selects all. */
+  interface ProtocolObjects {
+    void deallocateStatements(@Nullable String name);
+
+    void closeCursors(@Nullable String name);
+  }
+
   /** A prepared statement, which may be executed many times. */
   interface Statement {
     List<DataType> getParameterTypes();
 
     /** Returns the result's columns, or an empty list for a statement that returns no rows. */
     List<ResultColumn> getColumns();
+
+    /** Returns whether it affects only later statements of the session, as SET and BEGIN do. */
+    default boolean changesSession() {
+      return false;
+    }
 
     /** Executes with parameters boxed as {@code Vectors} defines. Blocks. */
     Result execute(List<@Nullable Object> parameters);
@@ -80,7 +97,11 @@ public interface SqlSession extends AutoCloseable {
 
   /**
    * {@code command} is the PostgreSQL command tag without a row count. The caller closes {@code
-   * rows}.
+   * rows}. {@code failure} completes when the statement fails, even if nobody is reading.
    */
-  record Result(String command, BatchStream rows) {}
+  record Result(String command, BatchStream rows, CompletableFuture<LogLakeException> failure) {
+    public Result(String command, BatchStream rows) {
+      this(command, rows, new CompletableFuture<>());
+    }
+  }
 }

@@ -71,6 +71,12 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
     Objects.requireNonNull(runner).reserveMemory(bytes);
   }
 
+  /** Records the statement as a query of the open transaction or batch, if there is one. */
+  void joinTransaction() {
+    transaction.beginStatement(startTimeMillis);
+    transaction.recordQuery(() -> getLatestSnapshot().getSnapshotId());
+  }
+
   UserAccount getUser() {
     return user;
   }
@@ -99,13 +105,15 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   public CatalogSnapshot getSnapshot() {
     CatalogSnapshot current = snapshot;
     if (current == null) {
-      OptionalLong pinnedId = parameters.getSnapshotId();
+      OptionalLong pinnedId =
+          parameters.getSnapshotId().isPresent()
+              ? parameters.getSnapshotId()
+              : transaction.getSnapshotId();
       current =
           pinnedId.isPresent()
               ? service.getCatalog().openSnapshot(pinnedId.getAsLong())
               : getLatestSnapshot();
       snapshot = current;
-      parameters.recordSnapshotRead(current.getSnapshotId());
     }
     return current;
   }

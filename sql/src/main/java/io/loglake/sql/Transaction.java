@@ -1,5 +1,7 @@
 package io.loglake.sql;
 
+import com.google.common.collect.Maps;
+import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.sql.DefinitionExecutor.PendingDefinition;
@@ -7,6 +9,10 @@ import io.loglake.sql.parser.Command;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The transaction of one session: a block from BEGIN, or the statements of one batch. The catalog
@@ -21,6 +27,13 @@ final class Transaction {
   private final List<PendingDefinition> pendingDefinitions = new ArrayList<>();
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final List<String> notices = new ArrayList<>();
+
+  /** Keeps {@link #snapshotId} from expiring. */
+  private final AtomicReference<@Nullable CatalogSnapshot> heldSnapshot = new AtomicReference<>();
+
+  private OptionalLong snapshotId = OptionalLong.empty();
+  private boolean hasRunQuery;
+  private boolean hasUnusedLocalValue;
   private boolean isInBatch;
   private boolean isInBlock;
   private boolean hasFailed;
@@ -42,7 +55,10 @@ final class Transaction {
   }
 
   List<String> takeNotices() {
-    List<String> taken = List.copyOf(notices);
+    List<String> taken =
+        List.of("warning", "error").contains(parameters.getValue("client_min_messages"))
+            ? List.of()
+            : List.copyOf(notices);
     notices.clear();
     return taken;
   }
@@ -54,6 +70,9 @@ final class Transaction {
   void commitBatch() {
     isInBatch = false;
     if (!isInBlock && parameters.isInTransaction()) {
+      if (hasUnusedLocalValue) {
+        throw createUnusedLocalValueError();
+      }
       endTransaction(false);
     }
   }
@@ -68,23 +87,91 @@ final class Transaction {
     }
   }
 
-  /** Precedes a change that a later error in the batch must undo. */
-  void prepareChange() {
+  /** The first statement of a batch begins its transaction. */
+  void beginStatement(long startTimeMillis) {
+    hasUnusedLocalValue = false;
     if (isInBatch) {
-      parameters.beginTransaction();
+      parameters.beginTransaction(startTimeMillis);
     }
   }
 
+  /** Above READ COMMITTED, the first query selects the transaction's snapshot. */
+  void recordQuery(LongSupplier latestSnapshotId) {
+    hasRunQuery = parameters.isInTransaction();
+    if (hasRunQuery
+        && !holdsSnapshot()
+        && !parameters.getValue("transaction_isolation").endsWith("committed")) {
+      snapshotId = OptionalLong.of(snapshotId.orElseGet(latestSnapshotId));
+      heldSnapshot.set(service.getCatalog().openSnapshot(snapshotId.getAsLong()));
+    }
+  }
+
+  OptionalLong getSnapshotId() {
+    return snapshotId;
+  }
+
+  boolean holdsSnapshot() {
+    return heldSnapshot.get() != null;
+  }
+
+  /** Lets the snapshot expire, unless a later query opens it again first. Thread-safe. */
+  void releaseSnapshot() {
+    CatalogSnapshot snapshot = heldSnapshot.getAndSet(null);
+    if (snapshot != null) {
+      snapshot.close();
+    }
+  }
+
+  /** As {@link SessionParameters#setValue}, but refuses a value that could not take effect. */
+  void setParameter(String name, @Nullable String value, boolean isLocal) {
+    boolean isMode = SessionParameters.TRANSACTION_MODES.contains(name);
+    if ((isLocal || isMode)
+        && !parameters.normalizeValue(name, value).equals(parameters.getValue(name))) {
+      if (!parameters.isInTransaction()) {
+        throw createUnusedLocalValueError();
+      }
+      boolean becomesReadOnly = name.equals("transaction_read_only") && !parameters.isReadOnly();
+      if (isMode && !becomesReadOnly && (hasRunQuery || !savepoints.isEmpty())) {
+        throw new LogLakeException(
+            ErrorCode.ACTIVE_TRANSACTION, name + " must be set before any query or savepoint");
+      }
+      hasUnusedLocalValue = !isInBlock;
+    }
+    parameters.setValue(name, value, isLocal);
+  }
+
   void beginBlock(Map<String, String> modes) {
-    parameters.beginTransaction();
-    modes.forEach((name, value) -> parameters.setValue(name, value, true));
+    parameters.beginTransaction(System.currentTimeMillis());
+    modes.forEach((name, value) -> setParameter(name, value, true));
     isInBlock = true;
   }
 
+  /** Executes COMMIT or ROLLBACK, and returns the command tag. */
+  String endBlock(boolean requestsRollback, boolean chains) {
+    if (!isInBlock) {
+      if (chains) {
+        throw new LogLakeException(
+            ErrorCode.NO_ACTIVE_TRANSACTION, "AND CHAIN can only be used in transaction blocks");
+      }
+      notices.add("there is no transaction in progress");
+    }
+    Map<String, String> modes =
+        Maps.toMap(SessionParameters.TRANSACTION_MODES, parameters::getValue);
+    String tag = endTransaction(requestsRollback);
+    if (chains) {
+      beginBlock(modes);
+    }
+    return tag;
+  }
+
   /** Returns the command tag, which is ROLLBACK for the commit of a failed block. */
-  String endTransaction(boolean requestsRollback) {
+  private String endTransaction(boolean requestsRollback) {
     boolean isRollback = requestsRollback || hasFailed;
 
+    releaseSnapshot();
+    snapshotId = OptionalLong.empty();
+    hasRunQuery = false;
+    hasUnusedLocalValue = false;
     savepoints.clear();
     isInBlock = false;
     hasFailed = false;
@@ -217,5 +304,11 @@ final class Transaction {
           ErrorCode.PROGRAM_LIMIT_EXCEEDED,
           "a transaction can have at most %d %s".formatted(MAX_ENTRY_COUNT, kind));
     }
+  }
+
+  private static LogLakeException createUnusedLocalValueError() {
+    return new LogLakeException(
+        ErrorCode.NO_ACTIVE_TRANSACTION,
+        "SET LOCAL and SET TRANSACTION can only be used in transaction blocks");
   }
 }

@@ -122,7 +122,7 @@ final class SessionTest {
     assertThat(
             fixture.queryRows(
                 "SELECT current_setting('statement_timeout'), current_setting('application_name')"))
-        .containsExactly("1500|");
+        .containsExactly("1500ms|");
     fixture.queryRows("DISCARD ALL");
     assertThat(fixture.queryRows("SHOW statement_timeout")).containsExactly("5min");
     assertFails("SET no_such_parameter = 1", ErrorCode.UNDEFINED_OBJECT);

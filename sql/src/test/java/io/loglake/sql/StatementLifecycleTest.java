@@ -1,13 +1,19 @@
 package io.loglake.sql;
 
+import java.util.concurrent.CompletableFuture;
 import static io.loglake.sql.SqlFixture.assertErrorCode;
 import static io.loglake.sql.SqlFixture.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.config.Settings;
+import io.loglake.core.vector.BatchStream;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,6 +21,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cancellation, timeouts, and the resources that statements and transactions hold. */
 final class StatementLifecycleTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
   private final SqlFixture fixture = new SqlFixture();
   private final InterceptedCatalog catalog = new InterceptedCatalog(fixture.catalog);
   private final SqlService service =
@@ -47,5 +55,91 @@ final class StatementLifecycleTest {
 
     assertErrorCode(limited, "DROP TABLE events", ErrorCode.QUERY_CANCELED);
     assertThat(fixture.queryRows("TABLE events")).hasSize(10);
+  }
+
+  @Test
+  void retainsNoFinishedResult() {
+    WeakReference<BatchStream> rows = readWholeResult();
+
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> {
+              System.gc();
+              return rows.refersTo(null);
+            });
+  }
+
+  @Test
+  void closesCanceledQueryWithoutItsClient() {
+    SqlSession.Result result = startQuery(session);
+    session.cancelStatement();
+
+    assertReleased(result, "user request");
+  }
+
+  @Test
+  void closesTimedOutQueryWithoutItsClient() {
+    queryRows(session, "TABLE events");
+    queryRows(session, "SET statement_timeout = '5s'");
+
+    assertReleased(startQuery(session), "statement timeout");
+  }
+
+  @Test
+  void releasesResultsAndSnapshotOfIdleSession() {
+    SqlSession idle =
+        new SqlService(catalog.proxy, fixture, fixture.store, Settings.DEFAULTS, Duration.ZERO)
+            .openSession("admin", Map.of("statement_timeout", "0"));
+    queryRows(idle, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+    SqlSession.Result result = startQuery(idle);
+    idle.finishRequest();
+
+    assertReleased(result, "stopped fetching");
+    fixture.queryRows("DROP TABLE events");
+    assertThat(queryRows(idle, "TABLE events")).hasSize(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"COMMIT", "ROLLBACK", "COMMIT AND CHAIN"})
+  void holdsSnapshotFromFirstQueryToEndOfTransaction(String endSql) {
+    queryRows(session, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+    queryRows(session, "SELECT 1");
+    assertThat(catalog.openSnapshots).hasSize(1);
+    fixture.queryRows("DROP TABLE events");
+    assertThat(queryRows(session, "TABLE events")).hasSize(10);
+
+    queryRows(session, endSql);
+    assertThat(catalog.openSnapshots).isEmpty();
+    assertErrorCode(session, "TABLE events", ErrorCode.UNDEFINED_TABLE);
+    session.close();
+    assertThat(catalog.openSnapshots).isEmpty();
+  }
+
+  @Test
+void terminatesSessionThatIsIdleInTransaction() {
+CompletableFuture<ErrorCode> errorCode = new CompletableFuture<>();
+session.setTerminationHandler(cause -> errorCode.complete(cause.getErrorCode()));
+queryRows(session, "SET idle_in_transaction_session_timeout = 1");
+queryRows(session, "BEGIN");
+session.finishRequest();
+
+assertThat(errorCode).succeedsWithin(TIMEOUT).isEqualTo(ErrorCode.IDLE_IN_TRANSACTION_TIMEOUT); }
+
+private void assertReleased(SqlSession.Result result, String expectedMessage) {
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> result.failure().isDone() && catalog.openSnapshots.isEmpty());
+    assertThatThrownBy(result.rows()::readBatch).hasMessageContaining(expectedMessage);
+  }
+
+  private WeakReference<BatchStream> readWholeResult() {
+    BatchStream rows = startQuery(session).rows();
+    assertThat(rows.readAll()).isNotEmpty();
+    return new WeakReference<>(rows);
+  }
+
+  private static SqlSession.Result startQuery(SqlSession target) {
+    return target.prepareStatement("TABLE events", List.of()).execute(List.of());
   }
 }

@@ -203,6 +203,11 @@ public final class QueryEndpoint {
       SqlSession.Statement statement =
           session.prepareStatement(
               " ".repeat(sql.codePointCount(0, Math.max(0, sql.indexOf(text)))) + text, List.of());
+      if (statement.changesSession()) {
+        throw new LogLakeException(
+            ErrorCode.FEATURE_NOT_SUPPORTED,
+            "Each HTTP request is a separate session: SET and transactions need the PostgreSQL protocol");
+      }
       SqlSession.Result result =
           statement.execute(
               parseParameters(

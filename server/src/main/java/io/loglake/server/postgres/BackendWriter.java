@@ -5,6 +5,7 @@ import io.loglake.core.LogLakeException;
 import io.loglake.engine.memory.MemoryPool;
 import io.loglake.sql.RequestMemory;
 import io.loglake.sql.SqlException;
+import io.loglake.sql.StalePlanException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.UnpooledByteBufAllocator;
@@ -81,6 +82,10 @@ final class BackendWriter {
           writeString(output, "V" + severity);
           writeString(output, "C" + error.getErrorCode().getSqlState());
           writeString(output, "M" + error.getMessage());
+          if (error instanceof StalePlanException) {
+            // Drivers prepare the statement again only if the error names this routine.
+            writeString(output, "RRevalidateCachedQuery");
+          }
           if (error instanceof SqlException detailed) {
             if (detailed.getPosition() > 0) {
               writeString(output, "P" + (detailed.getPosition() + positionOffset));

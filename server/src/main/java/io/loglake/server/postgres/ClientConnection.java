@@ -49,9 +49,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         0,
         () -> {
           SqlSession session = sessionSupplier.get();
-          QueryProtocol started = new QueryProtocol(session, writer, memory);
+          QueryProtocol started =
+              new QueryProtocol(session, writer, memory, action -> submitTask(0, action));
           protocol = started;
-          session.setTerminationHandler(() -> terminateConnection(started));
+          session.setProtocolObjects(started);
+          session.setTerminationHandler(cause -> terminateConnection(started, cause));
           int processId = session.getProcessId();
           processIdListener.accept(processId);
           writer.writeMessage('K', output -> output.writeInt(processId).writeInt(secretKey));
@@ -66,14 +68,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void terminateConnection(QueryProtocol current) {
-    submitTask(
-        0,
-        () ->
-            writer.closeWithError(
-                new LogLakeException(
-                    ErrorCode.ADMIN_SHUTDOWN,
-                    "terminating connection due to administrator command")));
+  private void terminateConnection(QueryProtocol current, LogLakeException cause) {
+    submitTask(0, () -> writer.closeWithError(cause));
     current.abandonRequests();
     // A client that does not read would otherwise block the task above.
     channel
@@ -124,9 +120,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     } else {
       current.handleMessage((FrontendMessage) event);
     }
-    if (!hasQueuedTasks()) {
-      current.finishRequest();
-    }
   }
 
   private synchronized boolean hasQueuedTasks() {
@@ -174,6 +167,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     for (Task task = pollTask(); task != null; task = pollTask()) {
       try {
         task.action().run();
+        QueryProtocol current = protocol;
+        if (current != null && !hasQueuedTasks()) {
+          current.finishRequest();
+        }
       } catch (RuntimeException | Error failure) {
         writer.closeWithError(LogLakeException.from(failure));
       }

@@ -1,17 +1,22 @@
 package io.loglake.server.postgres;
 
+import io.loglake.core.LogLakeException;
 import io.loglake.core.vector.Batch;
 import io.loglake.sql.SqlSession;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** A bound statement and the position in its result. */
 final class Portal implements AutoCloseable {
   private final PreparedQuery query;
-  private final List<@Nullable Object> parameters;
+
   private final RowEncoder encoder;
   private final long planningBytes;
+  private final Executor releaseExecutor;
+  private List<@Nullable Object> parameters;
+  private @Nullable LogLakeException failure;
   private SqlSession.@Nullable Result result;
   private @Nullable Batch batch;
   private int position;
@@ -22,7 +27,9 @@ final class Portal implements AutoCloseable {
       List<@Nullable Object> parameters,
       boolean[] isBinary,
       long planningBytes,
-      ZoneId zone) {
+      ZoneId zone,
+      Executor releaseExecutor) {
+    this.releaseExecutor = releaseExecutor;
     this.planningBytes = planningBytes;
     this.query = query;
     this.parameters = parameters;
@@ -30,7 +37,7 @@ final class Portal implements AutoCloseable {
   }
 
   long getPlanningBytes() {
-    return planningBytes;
+    return failure == null ? planningBytes : 0;
   }
 
   boolean isClosed() {
@@ -48,8 +55,12 @@ final class Portal implements AutoCloseable {
       writer.writeMessage('I');
       return;
     }
+    if (failure != null) {
+      throw failure;
+    }
     if (result == null) {
       result = statement.execute(parameters);
+      var _ = result.failure().thenAcceptAsync(this::releaseFailedResult, releaseExecutor);
     }
     long rowCount = 0;
     while (!isClosed) {
@@ -80,5 +91,12 @@ final class Portal implements AutoCloseable {
       batch = null;
       result.rows().close();
     }
+  }
+
+  private void releaseFailedResult(LogLakeException cause) {
+    failure = cause;
+    parameters = List.of();
+    result = null;
+    batch = null;
   }
 }

@@ -4,35 +4,29 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.PostgresType;
-import io.loglake.core.vector.BatchStream;
 import io.loglake.sql.RequestMemory;
 import io.loglake.sql.SqlSession;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The simple and extended query protocols of one session. Only {@link #cancelStatement} and {@link
  * #abandonRequests} are thread-safe.
  */
-final class QueryProtocol implements AutoCloseable {
+final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
   private static final int MAX_PREPARED_STATEMENTS = 1_000;
   private static final int MAX_PORTALS = 100;
   private static final long MAX_PREPARED_BYTES = 32 << 20;
 
-  private static final Pattern DEALLOCATE =
-      Pattern.compile("(?i)\\s*DEALLOCATE\\s+(?:PREPARE\\s+)?(?:(\\w+)|\"([^\"]+)\")\\s*");
-  private static final Pattern DISCARD_ALL = Pattern.compile("(?i)\\s*DISCARD\\s+ALL\\s*");
-
   private final SqlSession session;
   private final BackendWriter writer;
   private final RequestMemory memory;
+  private final Executor connectionExecutor;
   private final Map<String, PreparedQuery> preparedQueries = new HashMap<>();
   private final Map<String, Portal> portals = new HashMap<>();
   private final Map<String, String> sentParameters = new HashMap<>();
@@ -42,7 +36,10 @@ final class QueryProtocol implements AutoCloseable {
   private volatile boolean isAbandoned;
   private int positionOffset;
 
-  QueryProtocol(SqlSession session, BackendWriter writer, RequestMemory memory) {
+  /** {@code connectionExecutor} runs tasks between messages. */
+  QueryProtocol(
+      SqlSession session, BackendWriter writer, RequestMemory memory, Executor connectionExecutor) {
+    this.connectionExecutor = connectionExecutor;
     this.memory = memory;
     this.session = session;
     this.writer = writer;
@@ -196,14 +193,15 @@ final class QueryProtocol implements AutoCloseable {
     for (String statement : statements) {
       searchStart = locateStatement(sql, statement, searchStart);
       PreparedQuery query =
-          new PreparedQuery(prepareStatement(statement, List.of()), List.of(), 0, 0);
+          new PreparedQuery(session.prepareStatement(statement, List.of()), List.of(), 0, 0);
       try (Portal portal =
           new Portal(
               query,
               List.of(),
               new boolean[query.getColumns().size()],
               planningBytes,
-              session.getTimeZone())) {
+              session.getTimeZone(),
+              this::scheduleRelease)) {
         if (!query.getColumns().isEmpty()) {
           portal.getEncoder().writeDescription(writer);
         }
@@ -222,27 +220,31 @@ final class QueryProtocol implements AutoCloseable {
     return start + statement.length();
   }
 
-  private SqlSession.Statement prepareStatement(
-      String sql, List<@Nullable DataType> parameterTypes) {
-    Matcher deallocate = DEALLOCATE.matcher(sql);
-    if (deallocate.matches()) {
-      String name =
-          deallocate.group(1) == null
-              ? deallocate.group(2)
-              : deallocate.group(1).toLowerCase(Locale.ROOT);
-      return "all".equalsIgnoreCase(deallocate.group(1))
-          ? new LocalStatement("DEALLOCATE ALL", preparedQueries::clear)
-          : new LocalStatement("DEALLOCATE", () -> preparedQueries.remove(name));
+  @Override
+  public void deallocateStatements(@Nullable String name) {
+    if (name == null) {
+      preparedQueries.keySet().retainAll(List.of(""));
+    } else {
+      preparedQueries.remove(name, getPreparedQuery(name));
     }
-    SqlSession.Statement statement = session.prepareStatement(sql, parameterTypes);
-    if (!DISCARD_ALL.matcher(sql).matches()) {
-      return statement;
+  }
+
+  @Override
+  public void closeCursors(@Nullable String name) {
+    if (name == null) {
+      closePortals();
+    } else {
+      getPortal(name).close();
+      portals.remove(name);
     }
-    return new LocalStatement(
-        "DISCARD ALL",
+  }
+
+  /** Frees a suspended portal whose statement has failed. Thread-safe. */
+  private void scheduleRelease(Runnable release) {
+    connectionExecutor.execute(
         () -> {
-          statement.execute(List.of()).rows().close();
-          preparedQueries.clear();
+          release.run();
+          resizeMemory(0);
         });
   }
 
@@ -267,7 +269,7 @@ final class QueryProtocol implements AutoCloseable {
     SqlSession.Statement statement = null;
     if (!statements.isEmpty()) {
       locateStatement(sql, statements.getFirst(), 0);
-      statement = prepareStatement(statements.getFirst(), declaredTypes);
+      statement = session.prepareStatement(statements.getFirst(), declaredTypes);
       List<DataType> types = statement.getParameterTypes();
       for (int index = 0; index < types.size(); index++) {
         if (index == oids.size()) {
@@ -332,7 +334,8 @@ final class QueryProtocol implements AutoCloseable {
             parameters,
             readFormats(message, query.getColumns().size()),
             planningBytes,
-            session.getTimeZone()));
+            session.getTimeZone(),
+            this::scheduleRelease));
     writer.writeMessage('2');
   }
 
@@ -429,28 +432,10 @@ final class QueryProtocol implements AutoCloseable {
 
   @Override
   public void close() {
+    isInRequest = false;
     try (session;
         memory) {
       closePortals();
-    }
-  }
-
-  /** A statement that changes the state of this protocol object. */
-  private record LocalStatement(String command, Runnable action) implements SqlSession.Statement {
-    @Override
-    public List<DataType> getParameterTypes() {
-      return List.of();
-    }
-
-    @Override
-    public List<SqlSession.ResultColumn> getColumns() {
-      return List.of();
-    }
-
-    @Override
-    public SqlSession.Result execute(List<@Nullable Object> parameters) {
-      action.run();
-      return new SqlSession.Result(command, BatchStream.of(List.of()));
     }
   }
 }

@@ -214,18 +214,9 @@ class PostgresServerTest {
   @Test
   void pausesForAClientThatDoesNotReadAndStopsWhenItDisconnects() throws SQLException, IOException {
     Connection connection = connect("");
-    var stream =
-        (org.postgresql.core.PGStream)
-            org.junit.platform.commons.support.ReflectionSupport.tryToReadFieldValue(
-                    getStreamField(), connection.unwrap(BaseConnection.class).getQueryExecutor())
-                .getOrThrow(IllegalStateException::new);
-    byte[] sql = "series 1000000000\0".getBytes(StandardCharsets.UTF_8);
-    stream.sendChar('Q');
-    stream.sendInteger4(sql.length + 4);
-    stream.send(sql);
-    stream.flush();
+    sendMessage(connection, 'Q', "series 1000000000\0");
 
-    AtomicLong previousCount = new AtomicLong();
+AtomicLong previousCount = new AtomicLong();
     await()
         .pollInterval(Duration.ofMillis(300))
         .until(
@@ -237,7 +228,23 @@ class PostgresServerTest {
     await().until(() -> probe.openResultCount().get() == 0);
   }
 
-  /** The driver has no call that sends a query without reading its result. */
+  @Test
+void finishesRequestOfClientThatPausesAfterParse() throws SQLException, IOException {
+try (Connection connection = DriverManager.getConnection("jdbc:postgresql://127.0.0.1:%d/loglake?assumeMinServerVersion=15".formatted(server.getPort()), "admin", "admin-password")) {
+sendMessage(connection, 'P', "\0series 1\0\0\0");
+
+await().atMost(Duration.ofMinutes(1)).until(() -> probe.finishedRequestCount().get() == 2);
+} }
+
+private static void sendMessage(Connection connection, char type, String body) throws SQLException, IOException {
+var stream = (org.postgresql.core.PGStream) org.junit.platform.commons.support.ReflectionSupport.tryToReadFieldValue(getStreamField(), connection.unwrap(BaseConnection.class).getQueryExecutor()).getOrThrow(IllegalStateException::new);
+byte[] bytes = body.getBytes(StandardCharsets.UTF_8);
+stream.sendChar(type);
+stream.sendInteger4(bytes.length + 4);
+stream.send(bytes);
+stream.flush(); }
+
+/** The driver has no call that sends a query without reading its result. */
   private static java.lang.reflect.Field getStreamField() {
     try {
       return org.postgresql.core.QueryExecutorBase.class.getDeclaredField("pgStream");

@@ -40,8 +40,14 @@ public sealed interface Command {
   /** ROLLBACK TO SAVEPOINT. */
   record RollbackToSavepoint(String name) implements Command {}
 
-  /** COMMIT or ROLLBACK. */
-  record EndTransaction(String tag) implements Command {}
+  /** COMMIT or ROLLBACK, with AND CHAIN if {@code chains}. */
+  record EndTransaction(String tag, boolean chains) implements Command {}
+
+  /** DEALLOCATE; a null {@code name} is ALL. */
+  record Deallocate(@Nullable String name) implements Command {}
+
+  /** CLOSE; a null {@code name} is ALL. */
+  record CloseCursor(@Nullable String name) implements Command {}
 
   /** A statement that changes nothing here, such as UNLISTEN. */
   record Acknowledge(String tag) implements Command {}

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Parses DDL and session statements, and hands queries to {@link StatementParser#parseQuery}. */
 final class CommandParser {
@@ -92,10 +93,16 @@ final class CommandParser {
           case "rollback", "abort" -> parseTransactionEnd("ROLLBACK");
           case "savepoint" -> new Command.Savepoint(cursor.expectIdentifier());
           case "release" -> new Command.ReleaseSavepoint(parseSavepointName());
-          case "deallocate", "unlisten" -> skipRest(first.text().toUpperCase(Locale.ROOT));
-          case "close" -> skipRest("CLOSE CURSOR");
-          case "discard" ->
-              cursor.acceptSyntax("all") ? new Command.DiscardAll() : skipRest("DISCARD");
+          case "deallocate" -> {
+            cursor.acceptSyntax("prepare");
+            yield new Command.Deallocate(parseNameUnless("all"));
+          }
+          case "unlisten" -> {
+            parseNameUnless("*");
+            yield new Command.Acknowledge("UNLISTEN");
+          }
+          case "close" -> new Command.CloseCursor(parseNameUnless("all"));
+          case "discard" -> parseDiscard();
           case "create" ->
               acceptUserKeyword() ? new UserParser(cursor).parseUser(true) : parseCreateTable();
           case "alter" ->
@@ -109,9 +116,17 @@ final class CommandParser {
     return command;
   }
 
-  private Command skipRest(String tag) {
-    cursor.skipToEnd();
-    return new Command.Acknowledge(tag);
+  private @Nullable String parseNameUnless(String wildcard) {
+    return cursor.acceptSyntax(wildcard) ? null : cursor.expectIdentifier();
+  }
+
+  private Command parseDiscard() {
+    if (cursor.peekLexeme(0).matchesAny(Set.of("plans", "sequences", "temp", "temporary"))) {
+      return new Command.Acknowledge(
+          "DISCARD " + cursor.readLexeme().text().toUpperCase(Locale.ROOT));
+    }
+    cursor.expectSyntax("all");
+    return new Command.DiscardAll();
   }
 
   private Command parseExplain() {
@@ -137,6 +152,9 @@ final class CommandParser {
     cursor.acceptSyntax("session");
     boolean setsDefault = cursor.acceptSyntax("characteristics", "as");
     if (cursor.acceptSyntax("transaction")) {
+      if (cursor.peekLexeme(0).matches("snapshot")) {
+        throw cursor.createUnsupportedError("SET TRANSACTION SNAPSHOT");
+      }
       return new Command.SetTransaction(parseTransactionModes(), setsDefault);
     }
     if (cursor.peekLexeme(0).matchesAny(Set.of("role", "authorization"))) {
@@ -208,9 +226,9 @@ final class CommandParser {
         modes.put("transaction_read_only", "on");
       } else if (cursor.acceptSyntax("read", "write")) {
         modes.put("transaction_read_only", "off");
-      } else if (cursor
-          .peekLexeme(0)
-          .matchesAny(Set.of("work", "transaction", "not", "deferrable", ","))) {
+      } else if (cursor.acceptSyntax("deferrable")) { modes.put("transaction_deferrable", "on");
+} else if (cursor.acceptSyntax("not", "deferrable")) { modes.put("transaction_deferrable", "off");
+} else if (cursor.peekLexeme(0).matchesAny(Set.of("work", "transaction", ","))) {
         cursor.readLexeme();
       } else {
         throw cursor.createSyntaxError();
@@ -228,9 +246,10 @@ final class CommandParser {
     if (!cursor.acceptSyntax("work")) {
       cursor.acceptSyntax("transaction");
     }
-    return cursor.acceptSyntax("to")
+    return tag.equals("ROLLBACK") && cursor.acceptSyntax("to")
         ? new Command.RollbackToSavepoint(parseSavepointName())
-        : new Command.EndTransaction(tag);
+        : new Command.EndTransaction(
+            tag, !cursor.acceptSyntax("and", "no", "chain") && cursor.acceptSyntax("and", "chain"));
   }
 
   private Command parseCreateTable() {

@@ -33,10 +33,6 @@ final class LexemeCursor {
     return peekLexeme(0).kind() == Kind.END;
   }
 
-  void skipToEnd() {
-    index = lexemes.size();
-  }
-
   /** Consumes the given words or symbols if all of them come next. */
   boolean acceptSyntax(String... texts) {
     for (int distance = 0; distance < texts.length; distance++) {

@@ -1,0 +1,146 @@
+package io.loglake.integration.postgres;
+
+import java.time.Duration;
+import static io.loglake.integration.postgres.StatementResult.executeStatement;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.loglake.integration.TestCluster;
+import io.loglake.server.local.SqlConnections;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+
+/** A session statement takes effect or fails. */
+final class SessionStatementTest {
+  private final TestCluster cluster = TestCluster.getShared();
+
+  /** A "|" separates the requests of a script. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN|SELECT 1|SET TRANSACTION ISOLATION LEVEL REPEATABLE READ",
+        "BEGIN|SELECT 1|SET transaction_isolation = 'READ COMMITTED'|BEGIN ISOLATION LEVEL SERIALIZABLE",
+        "BEGIN|SHOW lock_timeout|BEGIN ISOLATION LEVEL REPEATABLE READ|RESET ALL|SHOW transaction_isolation",
+        "BEGIN|SAVEPOINT s|SET TRANSACTION ISOLATION LEVEL SERIALIZABLE",
+        "BEGIN|SELECT 1|SET TRANSACTION READ ONLY|SHOW transaction_read_only|SET TRANSACTION READ WRITE",
+        "BEGIN READ ONLY|SAVEPOINT s|SET transaction_read_only = false",
+        "BEGIN|SAVEPOINT s|SET TRANSACTION READ ONLY|ROLLBACK TO s|SHOW transaction_read_only|COMMIT TO s",
+        "BEGIN ISOLATION LEVEL SERIALIZABLE, READ ONLY, DEFERRABLE|SET LOCAL lock_timeout = 5|COMMIT AND CHAIN|SHOW transaction_isolation|SHOW transaction_read_only|SHOW transaction_deferrable|SHOW lock_timeout",
+        "BEGIN READ ONLY|SELECT 1|ROLLBACK AND CHAIN|SHOW transaction_read_only|END AND NO CHAIN|SHOW transaction_read_only|COMMIT AND CHAIN",
+        "SET LOCAL lock_timeout = '90s'; SHOW lock_timeout|SHOW lock_timeout",
+        "SET TRANSACTION READ ONLY; CREATE TABLE read_only_table (a INTEGER)",
+        "SELECT 1; SET TRANSACTION ISOLATION LEVEL SERIALIZABLE",
+        "SET statement_timeout = 120000|SHOW statement_timeout|SET statement_timeout = '1.5min'|SHOW statement_timeout|SET statement_timeout = '0s'|SHOW statement_timeout",
+        "SET idle_in_transaction_session_timeout = '5 years'|SET lock_timeout = '1x'",
+        "SET default_transaction_read_only = 'YES'|SHOW transaction_read_only|SET default_transaction_isolation = 'Serializable'|SHOW transaction_isolation",
+        "SET extra_float_digits = 2|SELECT 0.1::float8 + 0.2::float8|SET extra_float_digits = 4",
+        "DEALLOCATE missing|CLOSE missing|CLOSE ALL|UNLISTEN *|DISCARD PLANS|DISCARD everything|BEGIN|DISCARD ALL"
+      })
+  void behavesAsPostgresInBothProtocols(String script) throws SQLException {
+    for (String options : new String[] {"", "?preferQueryMode=simple"}) {
+      try (var comparison =
+          new PostgresComparison(
+              SqlConnections.connect(cluster.getSqlUrl() + options),
+              ReferencePostgres.getShared().connect())) {
+        comparison.assertSameResults(script.split("\\|"));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SET LOCAL statement_timeout = 7000, 25P01",
+    "SET TRANSACTION READ ONLY, 25P01",
+    "SET extra_float_digits = 0, 0A000",
+    "SET TRANSACTION SNAPSHOT '1', 0A000"
+  })
+  void refusesStatementThatWouldHaveNoEffect(String sql, String expectedState) throws SQLException {
+    try (Connection connection = cluster.connect()) {
+      assertThat(executeStatement(connection, sql).sqlState()).isEqualTo(expectedState);
+      assertThat(executeStatement(connection, "SHOW transaction_read_only")).hasToString("[[off]]");
+    }
+  }
+
+  @Test
+  void refusesUnsupportedStartupParameter() {
+    assertThatThrownBy(() -> SqlConnections.connect(cluster.getSqlUrl() + "?currentSchema=other"))
+        .hasMessageContaining("search_path");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"BEGIN", "ROLLBACK", "SET TimeZone = 'Asia/Seoul'"})
+  void refusesSessionStatementOverHttp(String sql) throws IOException, InterruptedException {
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      HttpRequest request =
+          HttpRequest.newBuilder(
+                  URI.create(cluster.getStatus().httpUrls().getFirst() + "/v1/query"))
+              .header("Authorization", "Bearer admin:" + cluster.getAdminPassword())
+              .header("Content-Type", "application/json")
+              .POST(HttpRequest.BodyPublishers.ofString("{\"sql\": \"%s\"}".formatted(sql)))
+              .build();
+      assertThat(client.send(request, HttpResponse.BodyHandlers.ofString()).body())
+          .contains("0A000");
+    }
+  }
+
+  @Test
+  void terminatesSessionThatIsIdleInTransaction() throws SQLException {
+    try (Connection connection = cluster.connect();
+        Statement statement = connection.createStatement()) {
+      statement.execute("SET idle_in_transaction_session_timeout = '200ms'");
+
+      connection.setAutoCommit(false);
+
+Awaitility.await().atMost(TestCluster.TIMEOUT).pollInterval(Duration.ofSeconds(1)).until(() -> executeStatement(connection, "SELECT 1").isError());
+assertThat(connection.isClosed()).isTrue(); } }
+
+@Test
+  void endsCanceledCursorWithoutItsClient() throws SQLException {
+    try (Connection connection = cluster.connect();
+        Statement statement = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      statement.setFetchSize(10);
+      ResultSet rows = statement.executeQuery("SELECT * FROM generate_series(1, 100000)");
+      int processId = connection.unwrap(PGConnection.class).getBackendPID();
+
+      cluster.execute("SELECT pg_cancel_backend(%d)".formatted(processId));
+
+      Awaitility.await()
+          .atMost(TestCluster.TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThat(
+                          cluster.queryRows(
+                              "SELECT state FROM system.queries WHERE pid = " + processId))
+                      .containsExactly("canceled"));
+      assertThatThrownBy(() -> TestCluster.readRows(rows)).hasMessageContaining("user request");
+    }
+  }
+
+  @Test
+  void letsDriverPrepareAgainAfterAddColumn() throws SQLException {
+    cluster.execute("CREATE TABLE prepared_table (a INTEGER)");
+    try (Connection connection =
+            SqlConnections.connect(cluster.getSqlUrl() + "?prepareThreshold=1");
+        PreparedStatement statement = connection.prepareStatement("SELECT * FROM prepared_table")) {
+      statement.execute();
+      cluster.execute("ALTER TABLE prepared_table ADD COLUMN b INTEGER");
+
+      assertThat(statement.executeQuery().getMetaData().getColumnCount()).isEqualTo(2);
+    }
+  }
+}
