@@ -13,6 +13,7 @@ import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -62,7 +63,7 @@ final class ResultPrinter {
           output.print(formatCsvLine(readRow(result, names.size())));
         }
       }
-      case JSON -> printJson(output, result, names, types);
+      case JSON -> printJson(output, result, deduplicateNames(names), types);
     }
     output.flush();
   }
@@ -148,6 +149,22 @@ final class ResultPrinter {
       throw new LogLakeException(ErrorCode.UNAVAILABLE, "Cannot write to standard output");
     }
     return hasRow;
+  }
+
+  /** Appends a number to repeated names, because JSON parsers keep one value for each key. */
+  private static List<String> deduplicateNames(List<String> names) {
+    Set<String> usedNames = new HashSet<>(names);
+    List<String> keys = new ArrayList<>();
+    for (String name : names) {
+      String key = name;
+      if (keys.contains(name)) {
+        for (int number = 2; !usedNames.add(key); number++) {
+          key = name + "_" + number;
+        }
+      }
+      keys.add(key);
+    }
+    return keys;
   }
 
   private static void printJson(

@@ -6,6 +6,8 @@ import io.loglake.server.local.LocalCluster;
 import io.loglake.server.local.SqlConnections;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -70,6 +72,13 @@ final class SqlCommand implements Callable<Integer> {
       throw new LogLakeException(
           ErrorCode.INVALID_CONFIGURATION, "Expected exactly one of --dir and --url");
     }
+    // The JVM replaces the bytes of an argument that are invalid in the locale's encoding.
+    if (sql != null && sql.contains("\uFFFD")) {
+      throw new LogLakeException(
+          ErrorCode.CHARACTER_NOT_IN_REPERTOIRE,
+          "--command has U+FFFD or bytes that are not valid %s: pass it on standard input as UTF-8"
+              .formatted(System.getProperty("native.encoding")));
+    }
     try (Connection connection =
         SqlConnections.connect(
             directory == null
@@ -78,12 +87,25 @@ final class SqlCommand implements Callable<Integer> {
       if (sql != null) {
         runScript(connection, sql);
       } else if (System.console() == null) {
-        runScript(connection, new String(System.in.readAllBytes(), StandardCharsets.UTF_8));
+        runScript(connection, readStandardInput());
       } else {
         runShell(connection);
       }
     }
     return 0;
+  }
+
+  private static String readStandardInput() throws IOException {
+    try {
+      return StandardCharsets.UTF_8
+          .newDecoder()
+          .decode(ByteBuffer.wrap(System.in.readAllBytes()))
+          .toString()
+          .replaceFirst("^\uFEFF", "");
+    } catch (CharacterCodingException exception) {
+      throw new LogLakeException(
+          ErrorCode.CHARACTER_NOT_IN_REPERTOIRE, "Standard input is not valid UTF-8", exception);
+    }
   }
 
   private void runShell(Connection connection) throws IOException, SQLException {

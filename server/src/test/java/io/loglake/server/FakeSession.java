@@ -38,10 +38,16 @@ public final class FakeSession implements SqlSession {
   public record Probe(
       AtomicLong producedRowCount,
       AtomicInteger openResultCount,
-      AtomicInteger sleeperCount, AtomicInteger finishedRequestCount,
+      AtomicInteger sleeperCount,
+      AtomicInteger finishedRequestCount,
       CompletableFuture<Void> release) {
     public Probe() {
-      this(new AtomicLong(), new AtomicInteger(), new AtomicInteger(), new AtomicInteger(), new CompletableFuture<>());
+      this(
+          new AtomicLong(),
+          new AtomicInteger(),
+          new AtomicInteger(),
+          new AtomicInteger(),
+          new CompletableFuture<>());
     }
   }
 
@@ -145,7 +151,9 @@ public final class FakeSession implements SqlSession {
   public void beginRequest() {}
 
   @Override
-  public void finishRequest() { probe.finishedRequestCount().incrementAndGet(); }
+  public void finishRequest() {
+    probe.finishedRequestCount().incrementAndGet();
+  }
 
   @Override
   public void cancelStatement() {

@@ -1,6 +1,5 @@
 package io.loglake.sql;
 
-import java.util.concurrent.CompletableFuture;
 import static io.loglake.sql.SqlFixture.assertErrorCode;
 import static io.loglake.sql.SqlFixture.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +14,7 @@ import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -117,16 +117,17 @@ final class StatementLifecycleTest {
   }
 
   @Test
-void terminatesSessionThatIsIdleInTransaction() {
-CompletableFuture<ErrorCode> errorCode = new CompletableFuture<>();
-session.setTerminationHandler(cause -> errorCode.complete(cause.getErrorCode()));
-queryRows(session, "SET idle_in_transaction_session_timeout = 1");
-queryRows(session, "BEGIN");
-session.finishRequest();
+  void terminatesSessionThatIsIdleInTransaction() {
+    CompletableFuture<ErrorCode> errorCode = new CompletableFuture<>();
+    session.setTerminationHandler(cause -> errorCode.complete(cause.getErrorCode()));
+    queryRows(session, "SET idle_in_transaction_session_timeout = 1");
+    queryRows(session, "BEGIN");
+    session.finishRequest();
 
-assertThat(errorCode).succeedsWithin(TIMEOUT).isEqualTo(ErrorCode.IDLE_IN_TRANSACTION_TIMEOUT); }
+    assertThat(errorCode).succeedsWithin(TIMEOUT).isEqualTo(ErrorCode.IDLE_IN_TRANSACTION_TIMEOUT);
+  }
 
-private void assertReleased(SqlSession.Result result, String expectedMessage) {
+  private void assertReleased(SqlSession.Result result, String expectedMessage) {
     await()
         .atMost(TIMEOUT)
         .until(() -> result.failure().isDone() && catalog.openSnapshots.isEmpty());

@@ -22,6 +22,10 @@ public record DataType(
   public static final DataType INTEGER = of(TypeKind.INTEGER);
   public static final DataType BIGINT = of(TypeKind.BIGINT);
   public static final DataType DOUBLE = of(TypeKind.DOUBLE);
+
+  /** Only the declared type of a parameter. Expressions hold its value as DOUBLE. */
+  public static final DataType REAL = new DataType(TypeKind.DOUBLE, 24, 0, null, false);
+
   public static final DataType NUMERIC = of(TypeKind.NUMERIC);
   public static final DataType VARCHAR = of(TypeKind.VARCHAR);
   public static final DataType BINARY = of(TypeKind.BINARY);

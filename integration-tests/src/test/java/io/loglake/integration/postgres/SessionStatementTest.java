@@ -1,6 +1,5 @@
 package io.loglake.integration.postgres;
 
-import java.time.Duration;
 import static io.loglake.integration.postgres.StatementResult.executeStatement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,6 +16,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -105,10 +105,15 @@ final class SessionStatementTest {
 
       connection.setAutoCommit(false);
 
-Awaitility.await().atMost(TestCluster.TIMEOUT).pollInterval(Duration.ofSeconds(1)).until(() -> executeStatement(connection, "SELECT 1").isError());
-assertThat(connection.isClosed()).isTrue(); } }
+      Awaitility.await()
+          .atMost(TestCluster.TIMEOUT)
+          .pollInterval(Duration.ofSeconds(1))
+          .until(() -> executeStatement(connection, "SELECT 1").isError());
+      assertThat(connection.isClosed()).isTrue();
+    }
+  }
 
-@Test
+  @Test
   void endsCanceledCursorWithoutItsClient() throws SQLException {
     try (Connection connection = cluster.connect();
         Statement statement = connection.createStatement()) {

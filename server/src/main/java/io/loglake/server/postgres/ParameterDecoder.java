@@ -16,12 +16,14 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the parameters of a Bind message to boxed values. */
 final class ParameterDecoder {
 
   private static final int UNKNOWN_OID = 705;
+  private static final Pattern UUID_DIGITS = Pattern.compile("(\\p{XDigit}{4}-?){7}\\p{XDigit}{4}");
 
   private ParameterDecoder() {}
 
@@ -37,7 +39,7 @@ final class ParameterDecoder {
     TEXT(25, 1009, DataType.VARCHAR),
     OID(26, 1028, DataType.BIGINT),
     JSON(114, 199, DataType.MAP),
-    FLOAT4(700, 1021, DataType.DOUBLE),
+    FLOAT4(700, 1021, DataType.REAL),
     FLOAT8(701, 1022, DataType.DOUBLE),
     BPCHAR(1042, 1014, DataType.VARCHAR),
     VARCHAR(1043, 1015, DataType.VARCHAR),
@@ -58,9 +60,13 @@ final class ParameterDecoder {
       this.type = type;
     }
 
+    boolean matchesOid(int candidate) {
+      return oid == candidate || arrayOid == candidate;
+    }
+
     static DeclaredType getByOid(int oid) {
       return Arrays.stream(values())
-          .filter(declared -> declared.oid == oid || declared.arrayOid == oid)
+          .filter(declared -> declared.matchesOid(oid))
           .findFirst()
           .orElseThrow(
               () ->
@@ -83,6 +89,52 @@ final class ParameterDecoder {
    * type}.
    */
   static Object decodeValue(byte[] bytes, boolean isBinary, int oid, DataType type, ZoneId zone) {
+    return applyDeclaredType(parseValue(bytes, isBinary, oid, type, zone), oid);
+  }
+
+  /** Applies the rules of a declared type whose values are held in a more general type. */
+  private static Object applyDeclaredType(Object value, int oid) {
+    if (value instanceof List<?> elements) {
+      List<@Nullable Object> converted = new ArrayList<>(elements.size());
+      for (Object element : elements) {
+        converted.add(element == null ? null : applyDeclaredType(element, oid));
+      }
+      return converted;
+    }
+    return switch (value) {
+      case String text when DeclaredType.UUID.matchesOid(oid) -> normalizeUuid(text);
+      case String text when DeclaredType.BPCHAR.matchesOid(oid) && text.endsWith(" ") ->
+          throw new LogLakeException(
+              ErrorCode.FEATURE_NOT_SUPPORTED,
+              "A char parameter with trailing spaces is not supported: send it as varchar");
+      case Double number when DeclaredType.FLOAT4.matchesOid(oid) -> roundToReal(number);
+      default -> value;
+    };
+  }
+
+  private static String normalizeUuid(String text) {
+    String digits =
+        text.startsWith("{") && text.endsWith("}") ? text.substring(1, text.length() - 1) : text;
+    if (!UUID_DIGITS.matcher(digits).matches()) {
+      throw new LogLakeException(
+          ErrorCode.INVALID_TEXT_REPRESENTATION,
+          "invalid input syntax for type uuid: \"%s\"".formatted(text));
+    }
+    return readAsText(
+        ByteBuffer.wrap(HexFormat.of().parseHex(digits.replace("-", ""))), DeclaredType.UUID);
+  }
+
+  private static double roundToReal(double value) {
+    float rounded = (float) value;
+    if (Double.isFinite(value) && value != 0 && (Float.isInfinite(rounded) || rounded == 0)) {
+      throw new LogLakeException(
+          ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE, value + " is out of range for type real");
+    }
+    return rounded;
+  }
+
+  private static Object parseValue(
+      byte[] bytes, boolean isBinary, int oid, DataType type, ZoneId zone) {
     if (!isBinary) {
       return ValueText.parse(FrontendMessage.decodeText(bytes), type, zone);
     }

@@ -216,7 +216,7 @@ class PostgresServerTest {
     Connection connection = connect("");
     sendMessage(connection, 'Q', "series 1000000000\0");
 
-AtomicLong previousCount = new AtomicLong();
+    AtomicLong previousCount = new AtomicLong();
     await()
         .pollInterval(Duration.ofMillis(300))
         .until(
@@ -229,22 +229,34 @@ AtomicLong previousCount = new AtomicLong();
   }
 
   @Test
-void finishesRequestOfClientThatPausesAfterParse() throws SQLException, IOException {
-try (Connection connection = DriverManager.getConnection("jdbc:postgresql://127.0.0.1:%d/loglake?assumeMinServerVersion=15".formatted(server.getPort()), "admin", "admin-password")) {
-sendMessage(connection, 'P', "\0series 1\0\0\0");
+  void finishesRequestOfClientThatPausesAfterParse() throws SQLException, IOException {
+    try (Connection connection =
+        DriverManager.getConnection(
+            "jdbc:postgresql://127.0.0.1:%d/loglake?assumeMinServerVersion=15"
+                .formatted(server.getPort()),
+            "admin",
+            "admin-password")) {
+      sendMessage(connection, 'P', "\0series 1\0\0\0");
 
-await().atMost(Duration.ofMinutes(1)).until(() -> probe.finishedRequestCount().get() == 2);
-} }
+      await().atMost(Duration.ofMinutes(1)).until(() -> probe.finishedRequestCount().get() == 2);
+    }
+  }
 
-private static void sendMessage(Connection connection, char type, String body) throws SQLException, IOException {
-var stream = (org.postgresql.core.PGStream) org.junit.platform.commons.support.ReflectionSupport.tryToReadFieldValue(getStreamField(), connection.unwrap(BaseConnection.class).getQueryExecutor()).getOrThrow(IllegalStateException::new);
-byte[] bytes = body.getBytes(StandardCharsets.UTF_8);
-stream.sendChar(type);
-stream.sendInteger4(bytes.length + 4);
-stream.send(bytes);
-stream.flush(); }
+  private static void sendMessage(Connection connection, char type, String body)
+      throws SQLException, IOException {
+    var stream =
+        (org.postgresql.core.PGStream)
+            org.junit.platform.commons.support.ReflectionSupport.tryToReadFieldValue(
+                    getStreamField(), connection.unwrap(BaseConnection.class).getQueryExecutor())
+                .getOrThrow(IllegalStateException::new);
+    byte[] bytes = body.getBytes(StandardCharsets.UTF_8);
+    stream.sendChar(type);
+    stream.sendInteger4(bytes.length + 4);
+    stream.send(bytes);
+    stream.flush();
+  }
 
-/** The driver has no call that sends a query without reading its result. */
+  /** The driver has no call that sends a query without reading its result. */
   private static java.lang.reflect.Field getStreamField() {
     try {
       return org.postgresql.core.QueryExecutorBase.class.getDeclaredField("pgStream");

@@ -13,6 +13,9 @@ import io.loglake.engine.function.TypeRules;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.sql.plan.ScalarExpressions;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,12 +23,14 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Gives types to quoted literals, NULL and parameters from the context in which they appear. */
 final class TypeCoercion {
   private static final int NOT_A_PARAMETER = -1;
+  private static final MathContext REAL_PRECISION = new MathContext(6, RoundingMode.HALF_EVEN);
   private static final List<String> RELATIVE_DAYS = List.of("yesterday", "today", "tomorrow");
 
   private final List<@Nullable DataType> parameterTypes;
@@ -33,6 +38,7 @@ final class TypeCoercion {
   private final IdentityHashMap<Expression, Integer> parameterIndexByUntypedLiteral =
       new IdentityHashMap<>();
 
+  private final Set<Expression> realParameters = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Literal currentTime;
   private final ZoneId zone;
   private boolean hasSkippedValue;
@@ -86,13 +92,21 @@ final class TypeCoercion {
     while (parameterTypes.size() <= index) {
       parameterTypes.add(null);
     }
-    DataType type = parameterTypes.get(index);
+    DataType declaredType = parameterTypes.get(index);
+    DataType type =
+        DataType.REAL.equals(declaredType)
+            ? DataType.DOUBLE
+            : DataType.createArray(DataType.REAL).equals(declaredType)
+                ? DataType.createArray(DataType.DOUBLE)
+                : declaredType;
     Literal literal =
         new Literal(
             trySkipUnknownValue() ? null : Objects.requireNonNull(parameterValues).get(index),
             Objects.requireNonNullElse(type, DataType.VARCHAR));
     if (type == null) {
       parameterIndexByUntypedLiteral.put(literal, index);
+    } else if (!type.equals(declaredType)) {
+      realParameters.add(literal);
     }
     return literal;
   }
@@ -109,6 +123,9 @@ final class TypeCoercion {
   }
 
   Expression castExpression(Expression expression, DataType type) {
+    if (realParameters.contains(expression)) {
+      return castRealParameter((Literal) expression, type);
+    }
     return FunctionCatalog.createCast(assignType(expression, type), type, zone);
   }
 
@@ -131,6 +148,28 @@ final class TypeCoercion {
       parameterTypes.set(parameterIndex, exactType);
     }
     return new Literal(text == null ? null : parseText((String) text, exactType), exactType);
+  }
+
+  /** A real has six decimal digits, which its value as a double does not show. */
+  private Expression castRealParameter(Literal parameter, DataType type) {
+    TypeKind kind = Objects.requireNonNullElse(type.elementType(), type).kind();
+    boolean isDecimal = kind == TypeKind.NUMERIC || kind == TypeKind.DECIMAL;
+    if (kind == TypeKind.VARCHAR || (isDecimal && type.elementType() != null)) {
+      throw new LogLakeException(
+          ErrorCode.FEATURE_NOT_SUPPORTED,
+          "a cast of a real parameter to %s is not supported; send double precision"
+              .formatted(type));
+    }
+    return FunctionCatalog.createCast(
+        isDecimal && parameter.value() instanceof Double value && Double.isFinite(value)
+            ? new Literal(
+                parseText(
+                    new BigDecimal(value, REAL_PRECISION).stripTrailingZeros().toPlainString(),
+                    DataType.NUMERIC),
+                DataType.NUMERIC)
+            : parameter,
+        type,
+        zone);
   }
 
   /** Parses a literal, which may name a time relative to {@code now()}. */

@@ -226,9 +226,11 @@ final class CommandParser {
         modes.put("transaction_read_only", "on");
       } else if (cursor.acceptSyntax("read", "write")) {
         modes.put("transaction_read_only", "off");
-      } else if (cursor.acceptSyntax("deferrable")) { modes.put("transaction_deferrable", "on");
-} else if (cursor.acceptSyntax("not", "deferrable")) { modes.put("transaction_deferrable", "off");
-} else if (cursor.peekLexeme(0).matchesAny(Set.of("work", "transaction", ","))) {
+      } else if (cursor.acceptSyntax("deferrable")) {
+        modes.put("transaction_deferrable", "on");
+      } else if (cursor.acceptSyntax("not", "deferrable")) {
+        modes.put("transaction_deferrable", "off");
+      } else if (cursor.peekLexeme(0).matchesAny(Set.of("work", "transaction", ","))) {
         cursor.readLexeme();
       } else {
         throw cursor.createSyntaxError();
