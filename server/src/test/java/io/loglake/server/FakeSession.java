@@ -32,6 +32,7 @@ public final class FakeSession implements SqlSession {
 
   private final Probe probe;
   private final CompletableFuture<Void> cancellation = new CompletableFuture<>();
+  private boolean hasDescription;
   private boolean isInTransaction;
 
   /** What the sessions of one test have done. */
@@ -39,7 +40,7 @@ public final class FakeSession implements SqlSession {
       AtomicLong producedRowCount,
       AtomicInteger openResultCount,
       AtomicInteger sleeperCount,
-      AtomicInteger finishedRequestCount,
+      AtomicInteger discardedDescriptionCount,
       CompletableFuture<Void> release) {
     public Probe() {
       this(
@@ -66,6 +67,7 @@ public final class FakeSession implements SqlSession {
   @Override
   public Statement prepareStatement(String sql, List<DataType> declaredTypes) {
     String[] words = sql.strip().split(" ", -1);
+    hasDescription = words[0].equals("series");
     List<DataType> bigint = List.of(DataType.BIGINT);
     return switch (words[0]) {
       case "echo" -> {
@@ -152,7 +154,10 @@ public final class FakeSession implements SqlSession {
 
   @Override
   public void finishRequest() {
-    probe.finishedRequestCount().incrementAndGet();
+    if (hasDescription) {
+      probe.discardedDescriptionCount().incrementAndGet();
+    }
+    hasDescription = false;
   }
 
   @Override

@@ -25,7 +25,6 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -231,15 +230,12 @@ class PostgresServerTest {
 
   @Test
   void finishesRequestOfClientThatPausesAfterParse() throws SQLException, IOException {
-    try (Connection connection =
-        DriverManager.getConnection(
-            "jdbc:postgresql://127.0.0.1:%d/loglake?assumeMinServerVersion=15"
-                .formatted(server.getPort()),
-            "admin",
-            "admin-password")) {
+    try (Connection connection = connect("")) {
       sendMessage(connection, 'P', "\0series 1\0\0\0");
 
-      await().atMost(Duration.ofMinutes(1)).until(() -> probe.finishedRequestCount().get() == 2);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> probe.discardedDescriptionCount().get() == 1);
     }
   }
 
