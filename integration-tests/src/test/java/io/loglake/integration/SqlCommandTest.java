@@ -63,6 +63,14 @@ final class SqlCommandTest {
   }
 
   @Test
+  void appliesTimeZoneOfUrl() {
+    assertThat(
+            runShell("url+='?options=-cTimeZone%3DAsia/Seoul'; sql -c 'SHOW TimeZone'")
+                .requireSuccess())
+        .contains("Asia/Seoul");
+  }
+
+  @Test
   void printsUniqueJsonKeys() {
     assertThat(runShell("sql -c 'SELECT 1 AS a, 2 AS a, 3 AS a_2'").requireSuccess())
         .isEqualTo("[{\"a\":1,\"a_3\":2,\"a_2\":3}]\n");

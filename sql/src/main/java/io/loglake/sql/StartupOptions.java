@@ -10,7 +10,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Parses the start-up parameter {@code options}, which libpq reads from {@code PGOPTIONS}. */
-final class StartupOptions {
+public final class StartupOptions {
   private static final Pattern WORD = Pattern.compile("(?:\\\\.|\\S)++");
   private static final Pattern ASSIGNMENT = Pattern.compile("-[c-]([^=]+)=(.*)");
 
@@ -20,7 +20,7 @@ final class StartupOptions {
    * Returns the values of {@code -c name=value} and {@code --name=value}. A backslash escapes a
    * space.
    */
-  static Map<String, String> parseOptions(String options) {
+  public static Map<String, String> parseOptions(String options) {
     Map<String, String> values = new LinkedHashMap<>();
     Iterator<String> words =
         WORD.matcher(options)

@@ -4,9 +4,11 @@ import static io.loglake.sql.SqlFixture.assertErrorCode;
 import static io.loglake.sql.SqlFixture.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Settings;
+import io.loglake.testing.ExpectedFailure;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +72,15 @@ final class AuthorizationTest {
 
     assertErrorCode(session, usesTransaction ? "COMMIT" : "DROP TABLE events", expectedCode);
     assertThat(fixture.queryRows("SHOW TABLES")).containsExactly("events");
+  }
+
+  @Test
+  @ExpectedFailure("D1")
+  void authorizesResumeIngestInItsCommit() {
+    service.attachIngest(Reflection.newProxy(IngestControl.class, (_, _, _) -> null));
+    replica.preCommitHook.set(() -> fixture.queryRows("DROP USER ada"));
+
+    assertErrorCode(session, "ALTER TABLE events RESUME INGEST", ErrorCode.INVALID_AUTHORIZATION);
   }
 
   @Test

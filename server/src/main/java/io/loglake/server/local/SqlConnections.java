@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.server.auth.Authenticator;
+import io.loglake.sql.StartupOptions;
 import java.net.URLDecoder;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -14,6 +15,7 @@ import java.util.Objects;
 import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.postgresql.Driver;
 
 /** Opens JDBC connections from the URLs that psql takes. */
 public final class SqlConnections {
@@ -25,8 +27,8 @@ public final class SqlConnections {
 
   /**
    * {@code url} is {@code postgresql://user:password@host:port[,host:port]/loglake[?options]}. A
-   * missing password is read from {@code PGPASSWORD}. The session's time zone is UTC, as with psql,
-   * whereas the driver sets the JVM's.
+   * missing password is read from {@code PGPASSWORD}. The session's time zone is UTC or that of
+   * {@code options}, as with psql, whereas the driver sets the JVM's.
    */
   public static Connection connect(String url) throws SQLException {
     Matcher matcher = URL.matcher(url);
@@ -44,15 +46,19 @@ public final class SqlConnections {
     if (password != null) {
       properties.setProperty("password", password);
     }
-    Connection connection =
-        DriverManager.getConnection(
-            "jdbc:postgresql://"
-                + matcher.group(3)
-                + "/loglake"
-                + Objects.requireNonNullElse(matcher.group(4), ""),
-            properties);
+    String jdbcUrl =
+        "jdbc:postgresql://"
+            + matcher.group(3)
+            + "/loglake"
+            + Objects.requireNonNullElse(matcher.group(4), "");
+    Connection connection = DriverManager.getConnection(jdbcUrl, properties);
+    String options =
+        Objects.requireNonNull(Driver.parseURL(jdbcUrl, properties)).getProperty("options", "");
     try (Statement statement = connection.createStatement()) {
-      statement.execute("SET TIME ZONE 'UTC'");
+      statement.execute(
+          "SET TIME ZONE "
+              + statement.enquoteLiteral(
+                  StartupOptions.parseOptions(options).getOrDefault("timezone", "UTC")));
     }
     return connection;
   }
