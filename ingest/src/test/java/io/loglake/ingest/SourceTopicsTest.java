@@ -18,7 +18,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -139,28 +141,28 @@ class SourceTopicsTest {
 
   @Test
   void signsInAgainOnceKafkaAcceptsThePassword(@TempDir Path directory) {
-    try (TestCluster outside = new TestCluster(directory, Map.of("kafka.password", "old-secret"));
-        TestCluster client =
-            new TestCluster(
-                Map.of(
-                    "kafka.bootstrap_servers",
-                    outside.topics.getBootstrapServers(),
-                    "kafka.password",
-                    "old-secret",
-                    "kafka.sasl_mechanism",
-                    "PLAIN"))) {
-      client.createTable("secured", 1);
-      outside.restartKafkaWithSetting("kafka.password", "new-secret");
-      waitUntil(
-          "a refusal",
-          () ->
-              String.valueOf(client.admin.listPartitions().getFirst().error())
-                  .contains("Authentication failed"));
+    Map<String, String> settings = Map.of("kafka.password", "right-secret");
+    AtomicBoolean isRefused = new AtomicBoolean(true);
+    // Like a client that has cached a refusal, one with a wrong password never recovers.
+    Function<Map<String, Object>, Admin> adminFactory =
+        properties -> {
+          if (isRefused.get()) {
+            properties.compute(
+                "sasl.jaas.config", (_, login) -> login.toString().replace("right-", "wrong-"));
+          }
+          return Admin.create(properties);
+        };
+    try (TestCluster secured = new TestCluster(directory, settings);
+        SourceTopics topics =
+            new SourceTopics(new Settings(settings), secured.catalog, adminFactory)) {
+      secured.createTable("secured", 1);
+      assertThatThrownBy(() -> topics.findTopic("secured"))
+          .hasMessageContaining("Authentication failed");
 
-      outside.restartKafkaWithSetting("kafka.password", "old-secret");
+      isRefused.set(false);
 
-      waitUntil(
-          "an end offset", () -> client.admin.listPartitions().getFirst().endOffset() != null);
+      IngestAdmin admin = new IngestAdmin(secured.catalog, topics);
+      waitUntil("an end offset", () -> admin.listPartitions().getFirst().endOffset() != null);
     }
   }
 

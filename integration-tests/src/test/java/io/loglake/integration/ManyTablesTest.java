@@ -22,6 +22,13 @@ class ManyTablesTest {
           public Map<String, String> getSettings(String nodeId) {
             return nodeId.equals("writer-1") ? Map.of("node.memory", "512MiB") : Map.of();
           }
+
+          @Override
+          public List<String> getJvmOptions(String nodeId) {
+            // The rows are tiny, so the heap that is planned for them would hide the readers'
+            // growth.
+            return nodeId.equals("writer-1") ? List.of("-Xms224m", "-Xmx224m") : List.of();
+          }
         };
     try (TestCluster cluster = TestCluster.start(TestCluster.SMALL, smallHeap)) {
       cluster.getLocalCluster().stopNodes(List.of("writer-1"));

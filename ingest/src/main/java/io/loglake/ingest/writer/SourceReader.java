@@ -136,9 +136,9 @@ final class SourceReader {
               "Reader of table {} restarts from the committed offsets", table.name(), exception);
           Uninterruptibles.sleepUninterruptibly(RESTART_DELAY);
         }
-      } finally {
-        List.copyOf(tasksByPartition.values()).forEach(this::releaseTask);
       }
+      // Not after an Error: another reader would commit the tasks' offsets without their rows.
+      List.copyOf(tasksByPartition.values()).forEach(this::releaseTask);
     }
     context.readBuffers().removeReader(this);
   }
