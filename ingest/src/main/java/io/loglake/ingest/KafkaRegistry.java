@@ -1,8 +1,11 @@
 package io.loglake.ingest;
 
 import io.loglake.catalog.Catalog;
+import io.loglake.core.cluster.NodeInfo;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * The nodes of the bundled Kafka cluster, in order of first registration. A node's Kafka id is its
@@ -20,6 +23,19 @@ public record KafkaRegistry(String clusterId, int controllerCount, List<Broker> 
   /** Returns the Kafka id of a node, or 0 if it is not registered. */
   public int findBrokerId(String nodeId) {
     return brokers.stream().map(Broker::nodeId).toList().indexOf(nodeId) + 1;
+  }
+
+  /**
+   * Returns the brokers that have joined this catalog as nodes. A restored registry may list those
+   * of the cluster that wrote the backup, which may still be running.
+   */
+  public List<Broker> listMemberBrokers(Catalog catalog) {
+    Map<String, String> rpcAddresses =
+        catalog.getNodes().stream()
+            .collect(Collectors.toMap(NodeInfo::nodeId, NodeInfo::rpcAddress));
+    return brokers.stream()
+        .filter(broker -> broker.rpcAddress().equals(rpcAddresses.get(broker.nodeId())))
+        .toList();
   }
 
   public Broker getBroker(int brokerId) {

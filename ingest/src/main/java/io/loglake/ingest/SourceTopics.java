@@ -118,12 +118,14 @@ public final class SourceTopics implements AutoCloseable {
       catalog.openLatestSnapshot().close();
     }
     KafkaRegistry bundled = registry.read().value();
-    if (bundled == null) {
+    List<KafkaRegistry.Broker> brokers =
+        bundled == null ? List.of() : bundled.listMemberBrokers(catalog);
+    if (brokers.isEmpty()) {
       throw new LogLakeException(
           ErrorCode.UNAVAILABLE,
           "No Kafka cluster: start a node with the kafka role or set kafka.bootstrap_servers");
     }
-    return bundled.brokers().stream()
+    return brokers.stream()
         .map(KafkaRegistry.Broker::clientAddress)
         .collect(Collectors.joining(","));
   }

@@ -98,6 +98,15 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public void startKafka() {
+    catalog.updateNode(
+        new NodeInfo(
+            "kafka",
+            Set.of(Role.KAFKA),
+            "zone",
+            rpcServer.getAddress(),
+            2,
+            NodeInfo.State.UP,
+            Map.of()));
     kafka =
         KafkaService.start(createContext("kafka", Map.of(), meters), catalog, rpcServer, rpcClient);
   }

@@ -91,6 +91,8 @@ class ClusterStartTest {
       cluster
           .getLocalCluster()
           .start(ClusterOptions.DEFAULTS.withSetting(key, "a-new-secret-of-sufficient-length"));
+      Programs.runLogLake("node", "list", "--dir", cluster.getDirectory().toString())
+          .requireSuccess();
 
       Programs.runLogLake("cluster", "restart", "--dir", cluster.getDirectory().toString())
           .requireSuccess();

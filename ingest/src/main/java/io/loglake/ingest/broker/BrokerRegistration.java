@@ -137,7 +137,7 @@ final class BrokerRegistration {
   }
 
   private KafkaRegistry selectForEmptyDisk(@Nullable KafkaRegistry current) {
-    if (current == null) {
+    if (current == null || (isComplete(current) && current.listMemberBrokers(catalog).isEmpty())) {
       return new KafkaRegistry(Uuid.randomUuid().toString(), configuredControllerCount, List.of());
     }
     for (KafkaRegistry.Broker other : current.brokers()) {

@@ -1,5 +1,7 @@
 package io.loglake.ingest.broker;
 
+import io.loglake.core.config.Settings;
+import io.loglake.ingest.SourceTopics;
 import static io.loglake.ingest.broker.KafkaTestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -102,6 +104,23 @@ class BrokerRegistrationTest {
       assertThatThrownBy(() -> start.get(1, TimeUnit.MINUTES))
           .hasMessageContaining("check node.data_dir");
       assertThat(cluster.getRegistry()).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void keepsACloneAwayFromTheBrokersInItsRestoredRegistry() throws IOException {
+    try (KafkaTestCluster original = new KafkaTestCluster(directory.resolve("original"), 1);
+        KafkaTestCluster clone = new KafkaTestCluster(directory.resolve("clone"), 1);
+        SourceTopics topics = new SourceTopics(Settings.DEFAULTS, clone.catalog)) {
+      original.startControllers();
+      KafkaRegistry.openProperty(clone.catalog).compareAndSet(0, original.getRegistry());
+
+      assertThatThrownBy(topics::getBootstrapServers).hasMessageContaining("No Kafka cluster");
+      clone.startNodes(2);
+
+      assertThat(clone.getRegistry().clusterId()).isNotEqualTo(original.getRegistry().clusterId());
+      assertThat(topics.getBootstrapServers())
+          .isEqualTo(clone.getRegistry().getBroker(1).clientAddress());
     }
   }
 

@@ -86,8 +86,23 @@ public final class LocalCluster {
     return Files.exists(getLayoutFile());
   }
 
-  /** Returns the settings that all nodes share, with which a tool can connect. */
+  /**
+   * Returns the settings that all nodes share, with which a tool can connect. A new secret or
+   * certificate authority counts only once the nodes have restarted.
+   */
   public Settings getSettings() {
+    return RestartPlan.getToolSettings(readRunningSettings(), readSavedSettings());
+  }
+
+  private List<Settings> readRunningSettings() {
+    return readLayout().nodes().stream()
+        .map(node -> new NodeLauncher(directory, node))
+        .filter(launcher -> launcher.findProcess().isPresent())
+        .map(NodeLauncher::readLaunchSettings)
+        .toList();
+  }
+
+  private Settings readSavedSettings() {
     readLayout();
     return Configuration.validate(
         LocalSettings.removeOverrides(Configuration.readFile(getConfigurationFile())));
@@ -115,15 +130,7 @@ public final class LocalCluster {
 
   /** Returns the node ids in restart order. The nodes of a group must be stopped together. */
   public List<List<String>> getRestartGroups() {
-    ClusterLayout layout = readLayout();
-    return RestartPlan.createGroups(
-        layout,
-        layout.nodes().stream()
-            .map(node -> new NodeLauncher(directory, node))
-            .filter(launcher -> launcher.findProcess().isPresent())
-            .map(NodeLauncher::readLaunchSettings)
-            .toList(),
-        getSettings());
+    return RestartPlan.createGroups(readLayout(), readRunningSettings(), readSavedSettings());
   }
 
   /** Starts those of {@code nodeIds} that are not running, and waits until they serve. */
@@ -200,7 +207,8 @@ public final class LocalCluster {
             process.destroy();
           }
         });
-    waitForExit(processes, getSettings().get(ServerSettings.SHUTDOWN_TIMEOUT).plusSeconds(30));
+    waitForExit(
+        processes, readSavedSettings().get(ServerSettings.SHUTDOWN_TIMEOUT).plusSeconds(30));
     killNodes(nodeIds);
   }
 
@@ -278,7 +286,7 @@ public final class LocalCluster {
 
   /** Returns the running nodes, except those that are paused or have other TLS settings. */
   private Map<LocalNode, ProcessHandle> findResponsiveProcesses() {
-    Settings settings = getSettings();
+    Settings settings = readSavedSettings();
     Map<LocalNode, ProcessHandle> processes = new LinkedHashMap<>();
     for (LocalNode node : readLayout().nodes()) {
       NodeLauncher launcher = new NodeLauncher(directory, node);
@@ -294,7 +302,7 @@ public final class LocalCluster {
   /** An override is not saved, so a node that waits for it must start again with it now. */
   private void stopNodesAwaitingOverride(ClusterOptions options) {
     Configuration.validate(options.settings());
-    Settings settings = getSettings();
+    Settings settings = readSavedSettings();
     Map<LocalNode, ProcessHandle> processes = findResponsiveProcesses();
     try (HttpClient client = createHttpClient(settings)) {
       processes
@@ -327,7 +335,7 @@ public final class LocalCluster {
             if (isSelected.test(node.id()) && launcher.findProcess().isEmpty()) {
               Map<String, String> values = new HashMap<>(layout.getResourceSettings(node));
               values.put(NodeSettings.BIND_HOST.key(), node.host());
-              values.putAll(getSettings().values());
+              values.putAll(readSavedSettings().values());
               values.putAll(LocalSettings.createNodeSettings(node, launcher.getDataDirectory()));
               values.putAll(customizer.getSettings(node.id()));
               processes.put(
@@ -358,7 +366,7 @@ public final class LocalCluster {
     if (!exists || !options.settings().isEmpty()) {
       Map<String, String> values =
           new HashMap<>(
-              exists ? getSettings().values() : LocalSettings.createClusterSettings(layout));
+              exists ? readSavedSettings().values() : LocalSettings.createClusterSettings(layout));
       values.putAll(LocalSettings.removeOverrides(options.settings()));
       PrivateFiles.writeFile(getConfigurationFile(), Configuration.formatFile(values));
     }
@@ -378,7 +386,7 @@ public final class LocalCluster {
    */
   private boolean waitUntilReady(
       Map<LocalNode, Process> launched, Map<LocalNode, ProcessHandle> running) {
-    Settings settings = getSettings();
+    Settings settings = readSavedSettings();
     Map<LocalNode, ProcessHandle> processes = new LinkedHashMap<>(running);
     launched.forEach((node, process) -> processes.put(node, process.toHandle()));
     Set<LocalNode> pendingNodes = new LinkedHashSet<>(processes.keySet());

@@ -6,7 +6,10 @@ import io.loglake.core.config.Setting;
 import io.loglake.core.config.Settings;
 import io.loglake.ingest.IngestSettings;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /** Which nodes must restart together, because they cannot connect while their settings differ. */
 final class RestartPlan {
@@ -45,6 +48,23 @@ final class RestartPlan {
       groups.add(lastGroup);
     }
     return groups;
+  }
+
+  /**
+   * Returns {@code saved}, with the secret and TLS files of the running nodes if none accepts it.
+   */
+  static Settings getToolSettings(List<Settings> running, Settings saved) {
+    if (running.isEmpty() || running.stream().anyMatch(settings -> canConnect(settings, saved))) {
+      return saved;
+    }
+    Map<String, String> values = new HashMap<>(saved.values());
+    Stream.concat(
+            CLUSTER_WIDE_SETTINGS.stream(),
+            Stream.of(NodeSettings.TLS_CERTIFICATE_FILE, NodeSettings.TLS_KEY_FILE))
+        .forEach(
+            setting ->
+                values.compute(setting.key(), (key, _) -> running.getFirst().values().get(key)));
+    return new Settings(values);
   }
 
   private static boolean areEqual(List<Setting<?>> keys, Settings first, Settings second) {
