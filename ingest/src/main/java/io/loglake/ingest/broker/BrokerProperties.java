@@ -89,6 +89,10 @@ final class BrokerProperties {
     long queuedBytes = Math.max(2L * SourceTopics.MAX_MESSAGE_BYTES, context.heapBytes() / 8);
     properties.put("queued.max.request.bytes", queuedBytes);
     properties.put("socket.request.max.bytes", Math.min(queuedBytes, 100 << 20));
+    // By default Kafka retains 1,000 answered requests, each of which may list thousands of
+    // partitions.
+    properties.put("fetch.purgatory.purge.interval.requests", 10);
+    properties.put("producer.purgatory.purge.interval.requests", 10);
     // Trimming frees whole segments only.
     properties.put("log.segment.bytes", SEGMENT_BYTES);
     properties.put("log.index.size.max.bytes", 256 << 10);

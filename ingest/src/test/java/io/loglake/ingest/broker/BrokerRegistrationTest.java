@@ -1,13 +1,13 @@
 package io.loglake.ingest.broker;
 
-import io.loglake.core.config.Settings;
-import io.loglake.ingest.SourceTopics;
 import static io.loglake.ingest.broker.KafkaTestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.loglake.catalog.LocalCatalog;
+import io.loglake.core.config.Settings;
 import io.loglake.ingest.KafkaRegistry;
+import io.loglake.ingest.SourceTopics;
 import io.loglake.ingest.VersionedProperty;
 import java.io.IOException;
 import java.nio.file.Files;

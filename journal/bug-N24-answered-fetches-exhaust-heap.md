@@ -1,0 +1,15 @@
+# N24: answered fetches exhausted a Kafka node's heap
+
+**Found by** a model helper who ran the whole test suite.
+
+**Symptom.** A broker with 4,500 idle partitions and a 384 MiB heap ended with `OutOfMemoryError` after three minutes.
+
+**Cause.** A fetch that times out stays in the watcher list of each of its partitions until 1,000 such fetches have accumulated. A
+writer's fetch lists all its partitions. A heap histogram showed 212,937 partition entries after a minute. The test usually ends
+before the heap is full; in that run a producer was stuck.
+
+**Fix.** Kafka purges answered fetch and produce requests after 10.
+
+**Test.** `BrokerMemoryTest`.
+
+**Cost.** Up to five scans of the watcher lists a second.
