@@ -22,3 +22,8 @@ the other list alone, the restore would be stale.
 only: it would stop backups during a zone outage.
 
 **Limit.** A disk that is rolled back after it acknowledged a marker still counts, until it has fetched from a peer.
+
+**Mistake in the first fix.** `nodeThatWasDownLearnsOfRemovedMembers` failed once on a busy machine. Removing two nodes had left
+one replica, and the listing did not wait for its node. Removals could likewise leave a marker on a minority. Now only listings
+of catalog objects return early, and a removal first copies the markers to all live nodes
+(`keepsMarkersOnAMajorityWhenTheirNodesAreRemoved`).

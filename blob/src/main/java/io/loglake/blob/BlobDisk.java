@@ -16,7 +16,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -81,10 +80,13 @@ public final class BlobDisk {
     return state;
   }
 
-  /** Adds the registered {@code nodes}. A removed member is added again only if it is live. */
-  synchronized void addMembers(List<NodeInfo> nodes) {
+  /**
+   * Adds the registered nodes. A removed member is added again only if it is live. They are read
+   * under the lock, so that an older view cannot undo a removal.
+   */
+  synchronized void addMembers(Placement placement) {
     Map<String, Member> added = new HashMap<>();
-    for (NodeInfo node : nodes) {
+    for (NodeInfo node : placement.getNodes()) {
       Member member = state.members().get(node.nodeId());
       if (member == null || (member.isRemoved() && node.state() != NodeInfo.State.DOWN)) {
         added.put(

@@ -276,14 +276,16 @@ public final class BlobObjectStore implements ObjectStore {
    */
   public CompletableFuture<Boolean> removeMember(String nodeId) {
     return runBlocking(
-        () ->
-            NodeResponses.collect(
-                    placement.getLiveNodes(),
-                    node ->
-                        BlobProtocol.callJson(
-                            client, node, BlobProtocol.REMOVE_MEMBER, nodeId, Boolean.class))
-                .values()
-                .containsValue(true));
+        () -> {
+          listing.replicateMarkers();
+          return NodeResponses.collect(
+                  placement.getLiveNodes(),
+                  node ->
+                      BlobProtocol.callJson(
+                          client, node, BlobProtocol.REMOVE_MEMBER, nodeId, Boolean.class))
+              .values()
+              .containsValue(true);
+        });
   }
 
   /** Completes with whether the nodes that answer hold a replica of every stored object. */

@@ -241,8 +241,9 @@ public final class BlobService implements AutoCloseable {
   }
 
   private byte[] handleListShare(NodeInfo caller) throws IOException {
-    disk.addMembers(placement.getNodes());
-    disk.addMembers(List.of(caller));
+    disk.addMembers(placement);
+    disk.mergeMembers(
+        Map.of(caller.nodeId(), new DiskState.Member(caller.getBlobDiskId(), false, 0)));
     DiskState state = disk.getState();
     return Json.encode(new ObjectList(repair.listShare(caller), state));
   }

@@ -123,7 +123,7 @@ final class CatchUp implements AutoCloseable {
       waitReason = null;
       return;
     }
-    disk.addMembers(placement.getNodes());
+    disk.addMembers(placement);
     Map<String, ObjectList> lists = fetchShares(Integer.MAX_VALUE).values();
     List<DiskState> peerStates = getDiskStates(lists);
     peerStates.forEach(state -> disk.mergeMembers(state.members()));

@@ -178,7 +178,7 @@ final class RepairCoordinator implements AutoCloseable {
   private void runPassIfDue() throws IOException {
     store.abortExpiredUploads();
     refreshMembership();
-    disk.addMembers(placement.getNodes());
+    disk.addMembers(placement);
     long startNanos = System.nanoTime();
     Set<String> corruptPaths = store.getCorruptPaths();
     if (startNanos - earliestPassNanos < 0 || lastNodes.isEmpty()) {

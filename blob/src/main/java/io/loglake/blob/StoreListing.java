@@ -41,7 +41,7 @@ final class StoreListing {
   /** Blocks until a majority of the nodes has the marker of the durable object {@code path}. */
   void writeMarkers(String path) throws InterruptedException {
     List<NodeInfo> nodes = placement.getNodes();
-    String markerPath = path + BlobProtocol.MARKER_SUFFIX;
+
     Predicate<Map<String, WriteResponse>> isMajority =
         values ->
             2 * values.size()
@@ -49,24 +49,41 @@ final class StoreListing {
                     .mapToInt(WriteResponse::memberCount)
                     .reduce(nodes.size(), Math::max);
     NodeResponses<WriteResponse> responses =
-        NodeResponses.collect(
-            nodes,
-            node ->
-                client
-                    .call(
-                        node.rpcAddress(),
-                        BlobProtocol.WRITE,
-                        WritePart.createEmpty(markerPath).encode(),
-                        BlobProtocol.CALL_TIMEOUT)
-                    .thenApply(response -> WriteResponse.decode(node, response)),
-            isMajority,
-            GRACE_TIMEOUT);
+        NodeResponses.collect(nodes, node -> writeMarker(node, path), isMajority, GRACE_TIMEOUT);
     if (!isMajority.test(responses.values())) {
       throw BlobProtocol.createCallError(
           "A majority of the blob nodes must record a catalog object: path=%s, writtenCount=%d"
               .formatted(path, responses.values().size()),
           responses.failures());
     }
+  }
+
+  /**
+   * Gives every live node the markers of the reachable catalog objects. Otherwise the nodes without
+   * a marker could become a majority as others are removed.
+   */
+  void replicateMarkers() throws InterruptedException {
+    List<NodeInfo> nodes = placement.getLiveNodes();
+    Map<String, ObjectList> lists =
+        NodeResponses.collect(nodes, node -> fetchList(node, ObjectStore.CATALOG_PREFIX)).values();
+    List<NodeInfo> listedNodes =
+        nodes.stream().filter(node -> lists.containsKey(node.nodeId())).toList();
+    List<ObjectInfo> objects = mergeLists(lists, true);
+    var _ =
+        NodeResponses.collect(
+            listedNodes,
+            node ->
+                CompletableFuture.allOf(
+                    objects.stream()
+                        .map(object -> writeMarker(node, object.path()))
+                        .toArray(CompletableFuture<?>[]::new)));
+  }
+
+  private CompletableFuture<WriteResponse> writeMarker(NodeInfo node, String path) {
+    byte[] request = WritePart.createEmpty(path + BlobProtocol.MARKER_SUFFIX).encode();
+    return client
+        .call(node.rpcAddress(), BlobProtocol.WRITE, request, BlobProtocol.CALL_TIMEOUT)
+        .thenApply(response -> WriteResponse.decode(node, response));
   }
 
   /** Returns the objects of the nodes that answer; throws {@code UNAVAILABLE} if none does. */
@@ -86,7 +103,11 @@ final class StoreListing {
         NodeResponses.collect(
             placement.getLiveNodes(),
             node -> fetchList(node, prefix),
-            lists -> findBlockingNodeIds(prefix, lists).isEmpty() && !lists.isEmpty(),
+            // Other objects have no markers, and can have one replica after the loss of a node.
+            lists ->
+                prefix.startsWith(ObjectStore.CATALOG_PREFIX)
+                    && findBlockingNodeIds(prefix, lists).isEmpty()
+                    && !lists.isEmpty(),
             GRACE_TIMEOUT);
     Set<String> blockingNodeIds = findBlockingNodeIds(prefix, responses.values());
     if (!blockingNodeIds.isEmpty() || responses.values().isEmpty()) {

@@ -195,6 +195,33 @@ class BlobRecoveryTest {
   }
 
   @Test
+  void keepsMarkersOnAMajorityWhenTheirNodesAreRemoved() throws Exception {
+    cluster.settings.put("blob.repair_delay", "1h");
+    startNodes(5);
+    String path =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "catalog-backups/" + index)
+            .filter(
+                candidate ->
+                    cluster.store.listTargetNodes(candidate).stream()
+                        .noneMatch(node -> Set.of("blob-0", "blob-1").contains(node.nodeId())))
+            .findFirst()
+            .orElseThrow();
+    stopNodes(0, 1);
+    writeObject(path);
+    stopNodes(3, 4);
+    cluster.startNode(0);
+    cluster.startNode(1);
+    for (int node : new int[] {3, 4}) {
+      Futures.await(cluster.store.removeMember("blob-" + node));
+    }
+    stopNodes(2);
+    cluster.deregisterNode(3);
+    cluster.deregisterNode(4);
+    assertThat(listFromQuorum("catalog-backups/")).containsExactly(path);
+  }
+
+  @Test
   void countsRenamedNodeOnce() throws Exception {
     startNodes(3);
     writeObject("a");
@@ -216,7 +243,8 @@ class BlobRecoveryTest {
     }
     assertThat(CompletableFuture.runAsync(() -> writeObjects(15)))
         .succeedsWithin(OPERATION_TIMEOUT);
-    assertThat(cluster.store.listObjectsFromQuorum("t/")).succeedsWithin(OPERATION_TIMEOUT);
+    assertThat(cluster.store.listObjectsFromQuorum("catalog-backups/"))
+        .succeedsWithin(OPERATION_TIMEOUT);
     assertThat(cluster.store.deleteObject("t/0")).succeedsWithin(OPERATION_TIMEOUT);
   }
 
