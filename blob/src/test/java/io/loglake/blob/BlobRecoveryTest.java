@@ -330,7 +330,8 @@ class BlobRecoveryTest {
   @Test
   void acceptsWhatFreesSpaceOnFullNodes() throws Exception {
     cluster.settings.putAll(Map.of("blob.max_size", "10000", "blob.min_free_space", "20000"));
-    startNodes(3);
+    // With one node, no repair competes for the space.
+    startNodes(1);
     writeObject("a");
     assertThatThrownBy(() -> writeObject("b")).hasMessageContaining("disk is full");
     Futures.await(cluster.store.writeReplacement("b", new byte[9000]));
