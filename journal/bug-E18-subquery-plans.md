@@ -6,4 +6,4 @@
 - **Fix:** `LateralDomains` filters each copy. Only rows with a NULL field are compared with all others. Maps are join keys. A large copy is replaced by a smaller superset. `CommonTables` stores a `WITH` query of up to 1,000 rows for all its readers.
 - **Test:** `SubqueryCostTest`, `LateralDomainsTest`, `StatementComparisonTest`.
 - **Cost:** None measured.
-- **Failures and limits:** `NOT IN` over rows stays quadratic in the rows that have a NULL field. A WHERE condition that has a subquery does not restrict a LATERAL input.
+- **Failures and limits:** `NOT IN` over rows stays quadratic in the rows that have a NULL field. A WHERE condition that has a subquery does not restrict a LATERAL input. Of 4,000 generated queries, 2 with correlated subqueries on three nested levels still reach the limit of 2,000 operators.

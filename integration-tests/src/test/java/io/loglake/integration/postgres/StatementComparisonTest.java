@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -85,5 +86,12 @@ RETURNING row_to_json(day_sales)""")
     if (!StatementResult.executeStatement(comparison.logLake(), sql).isUnsupported()) {
       comparison.assertSameResults(sql);
     }
+  }
+
+  @Test
+  @ExpectedFailure("C17")
+  void distinguishesAGroupKeyFromAnEquivalentExpression() {
+    comparison.assertSameResults(
+        "SELECT day = 1, count(*) FROM day_sales GROUP BY GROUPING SETS (1 = day, day) ORDER BY 1, 2");
   }
 }
