@@ -18,3 +18,8 @@ CREATE TABLE stores the earliest offsets of a user's topic, so an expiry before 
 **Cost.** A flag in each logged range: old log entries lack it and replay as before, and writers of the earlier version
 stay unchecked. If a partition of a user's topic has no leader at CREATE TABLE,
 the table starts only once all have one.
+
+**A failure that the fix caused.** `SmallFilesTest` once got 239,961 of 240,000 rows. Positions now appeared before a broker
+had created the partitions, so the producer started early, and its first batch failed for good with an out-of-order sequence.
+CREATE TABLE, added partitions and start positions now wait for each leader
+(`SourceTopicsTest.returnsOnlyAfterTheBrokerHasCreatedEveryNewPartition`).

@@ -68,6 +68,7 @@ public final class SourceTopics implements AutoCloseable {
   private static final int MAX_VISIBILITY_ATTEMPTS = 100;
   private static final Duration VISIBILITY_DELAY = Duration.ofMillis(20);
   private static final Duration AUTHENTICATION_RETRY_DELAY = Duration.ofSeconds(5);
+  private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(30);
   private static final int CALL_TIMEOUT_MILLIS = 15_000;
 
   private final Settings settings;
@@ -175,6 +176,7 @@ public final class SourceTopics implements AutoCloseable {
       }
     }
     waitForPartitions(name, 1);
+    findTopic(name).ifPresent(this::waitForLeaders);
   }
 
   /**
@@ -206,6 +208,20 @@ public final class SourceTopics implements AutoCloseable {
             .createPartitions(Map.of(topic.name(), NewPartitions.increaseTo(partitionCount)))
             .all());
     waitForPartitions(topic.name(), partitionCount);
+    findTopic(topic.name()).ifPresent(this::waitForLeaders);
+  }
+
+  /**
+   * A broker that is still creating a partition can refuse an idempotent producer's first batch and
+   * accept its second; the first then fails for good. The wait ends at {@link #LEADER_TIMEOUT}.
+   */
+  private void waitForLeaders(Topic topic) {
+    long deadlineNanos = System.nanoTime() + LEADER_TIMEOUT.toNanos();
+    while (listOffsets(topic, OffsetSpec.latest(), LEADER_TIMEOUT.dividedBy(6)).size()
+            < topic.partitionCount()
+        && System.nanoTime() - deadlineNanos < 0) {
+      Uninterruptibles.sleepUninterruptibly(VISIBILITY_DELAY);
+    }
   }
 
   /** Brokers learn of partitions shortly after the controller has created them. */

@@ -10,6 +10,7 @@ import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -110,8 +111,9 @@ public final class TopicLifecycle {
 
   /**
    * Commits the start offset of each partition that has no position, unless another node does so
-   * first. Returns false if Kafka did not tell the offsets. A table's first positions cover all
-   * partitions, so any later one was added after the table started and is read from offset 0.
+   * first. Returns false if Kafka did not tell the offsets. On a user's topic, the first positions
+   * cover all partitions, so any later one was added after the table started and is read from
+   * offset 0.
    */
   public boolean commitStartOffsets(TableSnapshot table, SourceTopics.Topic topic) {
     Map<Integer, SourcePosition> positions = table.getSourcePositions();
@@ -132,10 +134,25 @@ public final class TopicLifecycle {
             new SourcePosition(topic.topicId(), offsets.getOrDefault(partition, 0L), -1));
       }
     }
+    boolean hasUnreachablePartition = false;
+    if (requiredOffsets.isPresent() || !positions.isEmpty()) {
+      // A position tells clients that a new partition accepts records.
+      hasUnreachablePartition =
+          startPositions
+              .keySet()
+              .retainAll(
+                  topics
+                      .listOffsets(
+                          topic.name(),
+                          List.copyOf(startPositions.keySet()),
+                          OffsetSpec.latest(),
+                          OFFSET_TIMEOUT)
+                      .keySet());
+    }
     if (!startPositions.isEmpty()) {
       catalog.resetSourcePositions(table.getDefinition().tableId(), Map.of(), startPositions);
     }
-    return true;
+    return !hasUnreachablePartition;
   }
 
   /** Returns null if a partition has no reachable leader. */

@@ -37,10 +37,12 @@ import org.junit.jupiter.api.io.TempDir;
 /** Topics and Kafka connections after failures. */
 class SourceTopicsTest {
   private static TestCluster cluster;
+  private static Path logDirectory;
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) {
     cluster = new TestCluster(directory, Map.of());
+    logDirectory = directory.resolve("kafka/log");
   }
 
   @AfterAll
@@ -196,6 +198,15 @@ class SourceTopicsTest {
   }
 
   @Test
+  void returnsOnlyAfterTheBrokerHasCreatedEveryNewPartition() {
+    cluster.createTable("wide", 200);
+    assertThat(countPartitionDirectories("wide")).isEqualTo(200);
+
+    cluster.topics.increasePartitionCount(waitForTopic("wide"), 300);
+    assertThat(countPartitionDirectories("wide")).isEqualTo(300);
+  }
+
+  @Test
   void followsTheOnlyBrokerToAnotherPort() {
     cluster.createTable("moved", 2);
     cluster.startWriter("a");
@@ -257,6 +268,10 @@ class SourceTopicsTest {
         name,
         List.of(new Catalog.ColumnDefinition("id", DataType.BIGINT, false)),
         Map.of("kafka_partitions", "1"));
+  }
+
+  private static int countPartitionDirectories(String topicName) {
+    return logDirectory.toFile().list((_, name) -> name.startsWith(topicName + "-")).length;
   }
 
   private static SourceTopics.Topic waitForTopic(String name) {
