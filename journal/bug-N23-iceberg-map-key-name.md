@@ -6,8 +6,10 @@
 
 **Cause.** Iceberg indexes fields by dotted name, and the map's key has the same one.
 
-**Fix.** The Iceberg schema appends underscores to the column until its name is unique. Readers match by field id.
+**Fix.** The Iceberg schema appends underscores to the column until its name is unique. Readers match by field id. That
+alone failed with pyiceberg, which indexes the Parquet schema in the same way, so the served footer renames the column
+too.
 
-**Test.** `EndpointTest.renamesAColumnThatHasTheNameOfAMapKey`.
+**Test.** `EndpointTest.renamesAColumnThatHasTheNameOfAMapKey`; `OpenTableTest`, with pyiceberg.
 
 **Cost.** The column has another name in Iceberg than in SQL.

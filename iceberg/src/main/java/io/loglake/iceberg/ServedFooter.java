@@ -6,9 +6,14 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
@@ -51,6 +56,7 @@ record ServedFooter(long offset, ByteBuffer bytes) {
         Util.readFileMetaData(
             new ByteArrayInputStream(reader.apply(new ByteRange(offset, storedLength))));
     rewriteTimestampColumns(metadata, zonedFieldIds);
+    renameAmbiguousColumns(metadata);
     ByteArrayOutputStream footer = new ByteArrayOutputStream();
     Util.writeFileMetaData(metadata, footer);
     return new ServedFooter(
@@ -79,6 +85,35 @@ record ServedFooter(long offset, ByteBuffer bytes) {
           chunk.unsetColumn_index_length();
         }
       }
+    }
+  }
+
+  /**
+   * pyiceberg refuses a file with a column "m.key" beside a map "m". Readers match columns by field
+   * id, so that column is named by an unused number, which is never longer.
+   */
+  private static void renameAmbiguousColumns(FileMetaData metadata) {
+    List<List<String>> paths =
+        metadata.getRow_groups().stream()
+            .flatMap(rowGroup -> rowGroup.getColumns().stream())
+            .map(chunk -> chunk.getMeta_data().getPath_in_schema())
+            .toList();
+    Set<String> columnNames = paths.stream().map(List::getFirst).collect(Collectors.toSet());
+    Iterator<String> unusedNames =
+        Stream.iterate(0, number -> number + 1)
+            .map(Object::toString)
+            .filter(name -> !columnNames.contains(name))
+            .iterator();
+    Map<String, String> newNames = new HashMap<>();
+    for (List<String> path : paths) {
+      String nestedName = path.getFirst() + "." + path.getLast();
+      if (path.size() > 1 && columnNames.contains(nestedName)) {
+        newNames.computeIfAbsent(nestedName, _ -> unusedNames.next());
+      }
+    }
+    paths.forEach(path -> path.set(0, newNames.getOrDefault(path.getFirst(), path.getFirst())));
+    for (SchemaElement element : metadata.getSchema()) {
+      element.setName(newNames.getOrDefault(element.getName(), element.getName()));
     }
   }
 

@@ -105,6 +105,23 @@ class OpenTableTest {
   }
 
   @Test
+  void readsAColumnThatHasTheNameOfAMapKey() throws SQLException {
+    cluster.execute(
+        """
+        CREATE TABLE open_dotted ("m.key" VARCHAR, m MAP<VARCHAR, VARCHAR>, "0" BIGINT)
+        WITH (kafka_partitions = '1')""");
+    cluster.produce(
+        "open_dotted", List.of("{\"m.key\": \"text\", \"m\": {\"a\": \"b\"}, \"0\": 7}"));
+    cluster.waitForRowCount("open_dotted", 1);
+
+    runScript(
+        """
+        rows = catalog.load_table("public.open_dotted").scan().to_arrow().to_pylist()
+        assert rows == [{"m.key_": "text", "m": [("a", "b")], "0": 7}], rows
+        """);
+  }
+
+  @Test
   void servesOnlyReadsOfAuthenticatedUsers() {
     runScript(
         """
