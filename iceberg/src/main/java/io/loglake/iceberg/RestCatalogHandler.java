@@ -110,7 +110,8 @@ public final class RestCatalogHandler implements HttpHandler {
     if (path.size() > 2 && !path.get(2).equals(NAMESPACE)) {
       throw new HttpFailure(
           404,
-          "NoSuchNamespaceException",
+          // The Java client looks for a metadata table only after NoSuchTableException.
+          path.size() == 5 ? "NoSuchTableException" : "NoSuchNamespaceException",
           "Namespace \"%s\" does not exist; all tables are in \"%s\""
               .formatted(path.get(2), NAMESPACE));
     }

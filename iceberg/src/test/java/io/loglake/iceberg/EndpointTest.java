@@ -316,6 +316,14 @@ class EndpointTest {
   }
 
   @Test
+  void loadsAMetadataTable() throws IOException {
+    try (RESTCatalog rest = openRestCatalog(startServer(Duration.ZERO))) {
+      assertThat(rest.loadTable(TableIdentifier.of("public", "events", "snapshots")).name())
+          .endsWith("events.snapshots");
+    }
+  }
+
+  @Test
   void renamesAColumnThatHasTheNameOfAMapKey() throws IOException {
     String url = startServer(Duration.ZERO);
     for (String name : List.of("tags.key", "tags.key_", "tags.value", "name.key")) {
