@@ -25,29 +25,34 @@ public final class CatalogSettings {
           "How long a snapshot stays readable after the next commit. Replaced files occupy disk until then.");
   public static final Setting<Duration> COMMIT_INTERVAL =
       Setting.ofDuration(
-          "catalog.commit_interval",
-          "250ms",
-          "The shortest time between two snapshots that append checkpoints. Checkpoints that wait share one. It counts once per 256 nodes, up to four times.");
+              "catalog.commit_interval",
+              "250ms",
+              "The shortest time between two snapshots that append checkpoints. Checkpoints that wait share one. It counts once per 256 nodes, up to four times.")
+          .requireRange("0s", "1m");
   public static final Setting<Duration> NODE_TIMEOUT =
       Setting.ofDuration(
-          "catalog.node_timeout",
-          "6s",
-          "A node is DOWN after this long without a heartbeat. It sends six in that time.");
+              "catalog.node_timeout",
+              "6s",
+              "A node is DOWN after this long without a heartbeat. It sends six in that time.")
+          .requireRange("1s", "365d");
   public static final Setting<Duration> ELECTION_TIMEOUT =
       Setting.ofDuration(
-          "catalog.election_timeout",
-          "1s",
-          "A member starts an election after one to two times this long without a leader.");
+              "catalog.election_timeout",
+              "1s",
+              "A member starts an election after one to two times this long without a leader.")
+          .requireRange("50ms", "1h");
   public static final Setting<Duration> REQUEST_TIMEOUT =
       Setting.ofDuration(
-          "catalog.request_timeout",
-          "15s",
-          "How long a catalog call is retried before it fails with 58030.");
+              "catalog.request_timeout",
+              "15s",
+              "How long a catalog call is retried before it fails with 58030.")
+          .requireRange("1s", "365d");
   public static final Setting<Duration> UPLOAD_TIMEOUT =
       Setting.ofDuration(
-          "catalog.upload_timeout",
-          "20m",
-          "How long a new file can wait for its commit. After that it is refused and collected as an orphan.");
+              "catalog.upload_timeout",
+              "20m",
+              "How long a new file can wait for its commit. After that it is refused and collected as an orphan.")
+          .requireRange("1s", "365d");
   public static final Setting<Duration> BACKUP_INTERVAL =
       Setting.ofDuration(
           "catalog.backup_interval",
@@ -55,19 +60,22 @@ public final class CatalogSettings {
           "The longest time between a change and its backup in the object store.");
   public static final Setting<Duration> CLAIM_INTERVAL =
       Setting.ofDuration(
-          "catalog.claim_interval",
-          "5s",
-          "How often the leader checks and renews its ownership of the object store. A restore waits three times this long for a running owner.");
+              "catalog.claim_interval",
+              "5s",
+              "How often the leader checks and renews its ownership of the object store. A restore waits three times this long for a running owner.")
+          .requireRange("100ms", "1h");
   public static final Setting<Integer> INLINE_FILE_LIMIT =
       Setting.ofInteger(
-          "catalog.inline_file_limit",
-          "32768",
-          "When a table has this many files outside manifests, the older half moves into manifests.");
+              "catalog.inline_file_limit",
+              "32768",
+              "When a table has this many files outside manifests, the older half moves into manifests.")
+          .requirePositive();
   public static final Setting<Integer> LOG_SNAPSHOT_ENTRIES =
       Setting.ofInteger(
-          "catalog.log_snapshot_entries",
-          "10000",
-          "The number of Raft log entries between two images of the state.");
+              "catalog.log_snapshot_entries",
+              "10000",
+              "The number of Raft log entries between two images of the state.")
+          .requirePositive();
   public static final Setting<String> WITNESS_DIRECTORY =
       Setting.ofString(
           "catalog.witness_directory",

@@ -45,9 +45,9 @@ public final class IngestSettings {
           "",
           "File of further Kafka client properties, such as those for mutual TLS or OAuth.");
   public static final Setting<Integer> PORT =
-      Setting.ofInteger("kafka.port", "9092", "Port of the bundled Kafka broker.");
+      Setting.ofPort("kafka.port", "9092", "Port of the bundled Kafka broker.");
   public static final Setting<Integer> CONTROLLER_PORT =
-      Setting.ofInteger("kafka.controller_port", "9093", "Port of the bundled Kafka controller.");
+      Setting.ofPort("kafka.controller_port", "9093", "Port of the bundled Kafka controller.");
   public static final Setting<Integer> CONTROLLER_COUNT =
       Setting.ofInteger(
           "kafka.controller_count",
@@ -61,22 +61,22 @@ public final class IngestSettings {
       Setting.ofDuration(
           "kafka.trim_delay",
           "2m",
-          "Time for which records stay in a topic that LogLake created after a catalog backup covers them.");
+          "Time for which records stay in a topic that LogLake created after a catalog backup covers them.").requireRange("0s", "36500d");
   public static final Setting<Duration> CHECKPOINT_INTERVAL =
       Setting.ofDuration(
           "writer.checkpoint_interval",
           "10s",
-          "Longest time between two checkpoints of a table on one writer.");
+          "Longest time between two checkpoints of a table on one writer.").requireRange("10ms", "1d");
   public static final Setting<Long> CHECKPOINT_SIZE =
       Setting.ofBytes(
           "writer.checkpoint_size",
           "512MiB",
-          "In-memory size of rows that triggers a checkpoint. Lowered to fit the heap.");
+          "In-memory size of rows that triggers a checkpoint. Lowered to fit the heap.").requirePositive();
   public static final Setting<Integer> SPLIT_RATE =
       Setting.ofInteger(
           "writer.split_rate",
           "10000",
-          "Records a second below which a source partition is never divided among writers.");
+          "Records a second below which a source partition is never divided among writers.").requirePositive();
   public static final List<Setting<?>> SETTINGS =
       List.of(
           BOOTSTRAP_SERVERS,

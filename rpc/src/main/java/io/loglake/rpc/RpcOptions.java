@@ -25,9 +25,9 @@ public record RpcOptions(
       Setting.ofDuration(
           "rpc.silence_timeout",
           "3s",
-          "Pending calls fail when their server sends nothing, not even a keep-alive, for this long.");
+          "Pending calls fail when their server sends nothing, not even a keep-alive, for this long.").requireRange("100ms", "365d");
   public static final Setting<Integer> PORT =
-      Setting.ofInteger("rpc.port", "7400", "Port of the listener for calls between nodes.");
+      Setting.ofPort("rpc.port", "7400", "Port of the listener for calls between nodes.");
   public static final List<Setting<?>> SETTINGS = List.of(PORT, SILENCE_TIMEOUT);
 
   public RpcOptions {

@@ -27,7 +27,7 @@ public final class SqlService {
       Setting.ofInteger(
           "sql.query_history_size",
           "10000",
-          "The number of finished queries that system.queries keeps on each query node.");
+          "The number of finished queries that system.queries keeps on each query node.").requireRange("0", "2147483647");
   public static final List<Setting<?>> SETTINGS = List.of(STATEMENT_TIMEOUT, QUERY_HISTORY_SIZE);
 
   /** How long an idle session may hold partly read results and a snapshot. */

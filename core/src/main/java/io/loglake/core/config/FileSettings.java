@@ -6,7 +6,7 @@ public final class FileSettings {
       Setting.ofBytes(
           "compaction.target_file_size",
           "128MiB",
-          "Size of compacted files; at most 512MiB. A writer with little heap lowers it.");
+          "Size of compacted files; at most 512MiB. A writer with little heap lowers it.").requireRange("16KiB", "512MiB");
 
   private FileSettings() {}
 }

@@ -16,13 +16,37 @@ public record Setting<T>(
         defaultText,
         text -> {
           T value = parser.apply(text);
-          if ((value instanceof Duration duration && duration.toMillis() <= 0)
-              || (value instanceof Number number && number.longValue() <= 0)) {
+          if (toLong(value) <= 0) {
             throw new IllegalArgumentException("expected a value above zero, got " + text);
           }
           return value;
         },
         description);
+  }
+
+  /** Returns this setting of a number, size or duration, restricted to an inclusive range. */
+  public Setting<T> requireRange(String minText, String maxText) {
+    long min = toLong(parser.apply(minText));
+    long max = toLong(parser.apply(maxText));
+    return new Setting<>(
+        key,
+        defaultText,
+        text -> {
+          T value = parser.apply(text);
+          if (toLong(value) < min || toLong(value) > max) {
+            throw new IllegalArgumentException("expected a value from %s to %s, got %s".formatted(minText, maxText, text));
+          }
+          return value;
+        },
+        description);
+  }
+
+  private static long toLong(Object value) {
+    return value instanceof Duration duration ? duration.toMillis() : ((Number) value).longValue();
+  }
+
+  public static Setting<Integer> ofPort(String key, String defaultText, String description) {
+    return ofInteger(key, defaultText, description).requireRange("0", "65535");
   }
 
   public static Setting<String> ofString(String key, String defaultText, String description) {

@@ -21,9 +21,10 @@ public final class ServerSettings {
           "Directory of the node's data. Each role has a subdirectory.");
   public static final Setting<Integer> CORES =
       Setting.ofInteger(
-          "node.cores",
-          "0",
-          "Cores that the process may keep busy. 0: all of the machine or container.");
+              "node.cores",
+              "0",
+              "Cores that the process may keep busy. 0: all of the machine or container.")
+          .requireRange("0", "4096");
   public static final Setting<Long> MEMORY =
       Setting.ofBytes(
           "node.memory",
@@ -35,31 +36,36 @@ public final class ServerSettings {
           "",
           "Password of the built-in user `admin`. Required; at least 8 characters.");
   public static final Setting<Integer> SQL_PORT =
-      Setting.ofInteger(
-          "sql.port", "5432", "Port of the PostgreSQL wire protocol on a query node.");
+      Setting.ofPort("sql.port", "5432", "Port of the PostgreSQL wire protocol on a query node.");
   public static final Setting<Integer> HTTP_PORT =
-      Setting.ofInteger(
+      Setting.ofPort(
           "http.port",
           "8080",
           "Port of health, readiness and metrics; on a query node also of the HTTP API and the console.");
   public static final Setting<Long> MAX_HTTP_RESULT_SIZE =
       Setting.ofBytes(
-          "http.max_result_size",
-          "32MiB",
-          "Largest response of `POST /v1/query`. The wire protocol streams results of any size.");
+              "http.max_result_size",
+              "32MiB",
+              "Largest response of `POST /v1/query`. The wire protocol streams results of any size.")
+          .requireRange("1KiB", "1TiB");
   public static final Setting<Integer> MAX_CONNECTIONS =
       Setting.ofInteger(
-          "server.max_connections",
-          "5000",
-          "Most open connections on each of the SQL and HTTP listeners.");
+              "server.max_connections",
+              "5000",
+              "Most open connections on each of the SQL and HTTP listeners.")
+          .requirePositive();
   public static final Setting<Long> MAX_REQUEST_SIZE =
       Setting.ofBytes(
-          "server.max_request_size", "2MiB", "Largest wire protocol message or HTTP request body.");
+              "server.max_request_size",
+              "2MiB",
+              "Largest wire protocol message or HTTP request body.")
+          .requireRange("1KiB", "1GiB");
   public static final Setting<Duration> SHUTDOWN_TIMEOUT =
       Setting.ofDuration(
-          "server.shutdown_timeout",
-          "30s",
-          "Time that running statements get to finish after SIGTERM.");
+              "server.shutdown_timeout",
+              "30s",
+              "Time that running statements get to finish after SIGTERM.")
+          .requireRange("0s", "365d");
   public static final Setting<String> LOG_FORMAT =
       ofChoice("log.format", List.of("json", "text"), "`json` (one object a line) or `text`.");
   public static final Setting<String> LOG_FILE =

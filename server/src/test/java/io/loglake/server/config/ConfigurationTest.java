@@ -16,6 +16,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ConfigurationTest {
   @TempDir Path directory;
@@ -56,6 +58,31 @@ class ConfigurationTest {
         .hasMessageContaining("4GiB");
     assertThatThrownBy(() -> Configuration.load(directory.resolve("absent"), Map.of(), Map.of()))
         .hasMessageEndingWith("no such file");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "catalog.request_timeout,0s",
+    "catalog.node_timeout,5ms",
+    "catalog.election_timeout,0s",
+    "catalog.upload_timeout,0s",
+    "catalog.claim_interval,0s",
+    "catalog.commit_interval,999999d",
+    "catalog.log_snapshot_entries,-1",
+    "compaction.target_file_size,0",
+    "writer.checkpoint_interval,0s",
+    "writer.checkpoint_size,0",
+    "query.max_concurrency,0",
+    "rpc.silence_timeout,0s",
+    "server.max_connections,0",
+    "server.max_request_size,4GiB",
+    "http.max_result_size,0",
+    "sql.query_history_size,-1",
+    "sql.port,65536"
+  })
+  void rejectsValueOutsideItsRange(String key, String value) {
+    assertThatThrownBy(() -> Configuration.validate(Map.of(key, value)))
+        .hasMessageContainingAll(key, "expected a value", value);
   }
 
   @Test
