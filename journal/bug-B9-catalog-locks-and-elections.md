@@ -7,4 +7,4 @@
 - **Test:** `CatalogRecoveryTest.electsLeaderWhenVotesAreSlowerThanElectionTimeout`, `ReplicatedCatalogTest.readsEveryCommitOfAnotherClient`.
 - **Cost:** Failover is up to eight times slower after such elections, until the member restarts. A statement may see a change before the listeners do.
 
-Slow flushes reproduce the symptom, but we cannot show that they caused the CI failures.
+Slow flushes reproduce the symptom, but we cannot show that they caused the CI failures. [Too many concurrent tests](bug-G4-lengthened-timeouts.md#elections-that-did-not-end) reproduce it too.

@@ -116,6 +116,11 @@ public final class CatalogService implements AutoCloseable {
     return member.hasRecovered();
   }
 
+  /** See {@link RaftMember#findWaitReason}. */
+  public Optional<String> findWaitReason() {
+    return member.findWaitReason();
+  }
+
   @Override
   public void close() {
     tasks.close();

@@ -108,7 +108,7 @@ class CatalogDiskFaultTest {
         waitUntil(
             () -> {
               redirectNextSnapshots(snapshotDirectory, pipe, links);
-              return !cluster.hasRecovered(leader);
+              return cluster.findWaitReason(leader).orElse("").contains("disk makes no progress");
             });
 
         appendRows(client, tableId, 5, 6);

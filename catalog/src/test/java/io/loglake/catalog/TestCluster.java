@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -206,6 +207,10 @@ final class TestCluster implements AutoCloseable {
           return leader.get() >= 0;
         });
     return leader.get();
+  }
+
+  Optional<String> findWaitReason(int index) {
+    return members.get(index).findWaitReason();
   }
 
   boolean hasRecovered(int index) {

@@ -59,24 +59,28 @@ public final class IngestSettings {
           "For one start only: start a `kafka` node with an emptied or rolled-back disk without waiting for the others. Only for when a majority is gone for good.");
   public static final Setting<Duration> TRIM_DELAY =
       Setting.ofDuration(
-          "kafka.trim_delay",
-          "2m",
-          "Time for which records stay in a topic that LogLake created after a catalog backup covers them.").requireRange("0s", "36500d");
+              "kafka.trim_delay",
+              "2m",
+              "Time for which records stay in a topic that LogLake created after a catalog backup covers them.")
+          .requireRange("0s", "36500d");
   public static final Setting<Duration> CHECKPOINT_INTERVAL =
       Setting.ofDuration(
-          "writer.checkpoint_interval",
-          "10s",
-          "Longest time between two checkpoints of a table on one writer.").requireRange("10ms", "1d");
+              "writer.checkpoint_interval",
+              "10s",
+              "Longest time between two checkpoints of a table on one writer.")
+          .requireRange("10ms", "1d");
   public static final Setting<Long> CHECKPOINT_SIZE =
       Setting.ofBytes(
-          "writer.checkpoint_size",
-          "512MiB",
-          "In-memory size of rows that triggers a checkpoint. Lowered to fit the heap.").requirePositive();
+              "writer.checkpoint_size",
+              "512MiB",
+              "In-memory size of rows that triggers a checkpoint. Lowered to fit the heap.")
+          .requirePositive();
   public static final Setting<Integer> SPLIT_RATE =
       Setting.ofInteger(
-          "writer.split_rate",
-          "10000",
-          "Records a second below which a source partition is never divided among writers.").requirePositive();
+              "writer.split_rate",
+              "10000",
+              "Records a second below which a source partition is never divided among writers.")
+          .requirePositive();
   public static final List<Setting<?>> SETTINGS =
       List.of(
           BOOTSTRAP_SERVERS,

@@ -43,9 +43,10 @@ import org.slf4j.LoggerFactory;
 public final class QueryService implements PlanExecutor, AutoCloseable {
   static final Setting<Integer> MAX_CONCURRENCY =
       Setting.ofInteger(
-          "query.max_concurrency",
-          "512",
-          "Scans, and separately lookups, that one node coordinates at a time. A further one waits 1 s, then fails with SQLSTATE 53000.").requirePositive();
+              "query.max_concurrency",
+              "512",
+              "Scans, and separately lookups, that one node coordinates at a time. A further one waits 1 s, then fails with SQLSTATE 53000.")
+          .requirePositive();
   static final Setting<Long> MAX_MEMORY =
       Setting.ofBytes(
           "query.max_memory",

@@ -23,9 +23,10 @@ public record RpcOptions(
     MeterRegistry meterRegistry) {
   public static final Setting<Duration> SILENCE_TIMEOUT =
       Setting.ofDuration(
-          "rpc.silence_timeout",
-          "3s",
-          "Pending calls fail when their server sends nothing, not even a keep-alive, for this long.").requireRange("100ms", "365d");
+              "rpc.silence_timeout",
+              "3s",
+              "Pending calls fail when their server sends nothing, not even a keep-alive, for this long.")
+          .requireRange("100ms", "365d");
   public static final Setting<Integer> PORT =
       Setting.ofPort("rpc.port", "7400", "Port of the listener for calls between nodes.");
   public static final List<Setting<?>> SETTINGS = List.of(PORT, SILENCE_TIMEOUT);

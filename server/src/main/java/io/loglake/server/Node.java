@@ -329,7 +329,8 @@ public final class Node implements AutoCloseable {
     return Optional.ofNullable(blobService)
         .flatMap(BlobService::findWaitReason)
         .map(reason -> reason.split(": ", 2)[0])
-        .or(() -> Optional.ofNullable(kafka).flatMap(KafkaService::findWaitReason));
+        .or(() -> Optional.ofNullable(kafka).flatMap(KafkaService::findWaitReason))
+        .or(() -> Optional.ofNullable(catalogMember).flatMap(CatalogService::findWaitReason));
   }
 
   private boolean needsCatalogRestore() {

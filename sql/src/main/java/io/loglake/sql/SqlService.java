@@ -25,9 +25,10 @@ public final class SqlService {
           "The default statement_timeout of a session; 0s disables it.");
   public static final Setting<Integer> QUERY_HISTORY_SIZE =
       Setting.ofInteger(
-          "sql.query_history_size",
-          "10000",
-          "The number of finished queries that system.queries keeps on each query node.").requireRange("0", "2147483647");
+              "sql.query_history_size",
+              "10000",
+              "The number of finished queries that system.queries keeps on each query node.")
+          .requireRange("0", "2147483647");
   public static final List<Setting<?>> SETTINGS = List.of(STATEMENT_TIMEOUT, QUERY_HISTORY_SIZE);
 
   /** How long an idle session may hold partly read results and a snapshot. */

@@ -107,8 +107,21 @@ public final class RaftMember implements AutoCloseable {
    * loaded. The same holds while its disk is full or stalled.
    */
   public boolean hasRecovered() {
+    return findWaitReason().isEmpty();
+  }
+
+  /** Returns why {@link #hasRecovered} is false. */
+  public Optional<String> findWaitReason() {
     RatisInstance running = instance;
-    return hasRecovered && running != null && !running.isStalled();
+    if (running == null) {
+      return Optional.of("The catalog member has not opened its directory");
+    }
+    if (running.isStalled()) {
+      return Optional.of("The catalog member's disk makes no progress");
+    }
+    return hasRecovered
+        ? Optional.empty()
+        : Optional.of("The catalog member waits for the other members");
   }
 
   /** Returns the term if this member leads and has applied every entry of earlier terms. */

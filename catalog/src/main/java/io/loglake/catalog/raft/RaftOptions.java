@@ -88,8 +88,11 @@ public record RaftOptions(
     RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(365, TimeUnit.DAYS));
     RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toDuration(timeoutMillis));
     RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toDuration(2 * timeoutMillis));
-    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, toDuration(timeoutMillis / 2));
-    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, toDuration(timeoutMillis));
+    // Ratis also waits this long for votes, in every round until it first sees a leader.
+    long firstTimeoutMillis = addresses.size() == 1 ? timeoutMillis / 2 : timeoutMillis;
+    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, toDuration(firstTimeoutMillis));
+    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(
+        properties, toDuration(2 * firstTimeoutMillis));
     RaftServerConfigKeys.Rpc.setSleepTime(properties, toDuration(timeoutMillis / 4));
     RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
         properties, toDuration(3 * timeoutMillis));

@@ -34,7 +34,8 @@ public record Setting<T>(
         text -> {
           T value = parser.apply(text);
           if (toLong(value) < min || toLong(value) > max) {
-            throw new IllegalArgumentException("expected a value from %s to %s, got %s".formatted(minText, maxText, text));
+            throw new IllegalArgumentException(
+                "expected a value from %s to %s, got %s".formatted(minText, maxText, text));
           }
           return value;
         },
