@@ -9,7 +9,8 @@
 **Fix.** `queued.max.request.bytes` is an eighth of the role's heap, and at least 32 MiB. Kafka may exceed it by one request, so the
 largest request is bounded by the same value.
 
-**Test.** `KafkaOverloadTest`.
+**Test.** `KafkaOverloadTest`, `BrokerMemoryTest.recoversFromClientsThatStopWithinARequest`.
 
-**Cost.** Producers wait under such load. Below an 800 MiB heap, the largest request is smaller than Kafka's 100 MiB. A producer that
-stops in the middle of a request holds its share until Kafka closes the idle connection after ten minutes.
+**Cost.** Producers wait under such load. Below an 800 MiB heap, the largest request is smaller than Kafka's 100 MiB. The bound alone
+caused a new stall: clients that stop within a request held all that memory for Kafka's ten-minute idle timeout. A shorter timeout
+would disconnect idle producers, so a node now restarts Kafka after 60 s in that state.

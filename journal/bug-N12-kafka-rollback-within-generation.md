@@ -12,5 +12,8 @@ deadlock. After any crash, `LogTailRecovery` appends the batches with which a pe
 
 **Test.** `ReplicaRecoveryTest.keepsRecordsAfterARollbackThatTheGenerationDoesNotShow`.
 
-**Cost.** After a crash, a node reads the last segment's batch headers of each partition, and waits up to 5 s for an absent peer. The
-records are still lost if their only other holder is absent then, or if the topic was created after the copy.
+**Cost.** After a crash, a node reads the last segment's batch headers of each partition, and waits 5 to 15 s for an absent peer.
+
+**Open.** The records are still lost if their only other holder is absent then, or if the topic was created after the copy. The two
+running nodes then look exactly as if the records had never been written. Waiting for the third would end the promise that two nodes
+of three suffice. `keepsRecordsAfterSuchARollbackWhileTheirOnlyOtherHolderIsDown` is expected to fail.

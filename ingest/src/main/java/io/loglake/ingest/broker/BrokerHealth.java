@@ -33,6 +33,7 @@ final class BrokerHealth {
     DISK_STALLED(30, "no write to its disk completes"),
     METADATA_STALLED(30, "it receives no metadata from a controller majority"),
     UNREACHABLE(20, "the other Kafka nodes cannot connect to its kafka.port"),
+    REQUESTS_STALLED(60, "requests that clients do not finish sending hold all request memory"),
     DISK_FULL(5, "its disk is full");
 
     private final int checkCount;
@@ -94,12 +95,14 @@ final class BrokerHealth {
   }
 
   /** Runs one check of a running broker. */
-  Optional<Fault> findFault(KafkaRegistry registry, long metadataOffset) {
+  Optional<Fault> findFault(
+      KafkaRegistry registry, long metadataOffset, boolean areRequestsStalled) {
     boolean isRedundant = isRedundant(registry);
     countCheck(Fault.DISK_STALLED, !hasDiskProgress.getAndSet(false) && isRedundant);
     // An idle controller appends a record twice a second.
     countCheck(Fault.METADATA_STALLED, metadataOffset == lastMetadataOffset && isRedundant);
     countCheck(Fault.UNREACHABLE, isUnreachable() && isRedundant);
+    countCheck(Fault.REQUESTS_STALLED, areRequestsStalled);
     countCheck(Fault.DISK_FULL, isFull && canPeersTakeOver(registry));
     lastMetadataOffset = metadataOffset;
     return Stream.of(Fault.values())

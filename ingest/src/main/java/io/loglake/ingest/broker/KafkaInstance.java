@@ -35,6 +35,7 @@ final class KafkaInstance implements AutoCloseable {
   private final @Nullable ControllerServer controller;
   private volatile boolean isControllerRunning;
   private volatile boolean isBrokerRunning;
+  private long endOffsetSum;
 
   KafkaInstance(KafkaConfig configuration) {
     var storage =
@@ -95,6 +96,13 @@ final class KafkaInstance implements AutoCloseable {
   Optional<ControllerServer> findActiveController() {
     return Optional.ofNullable(controller)
         .filter(server -> isControllerRunning && server.controller().isActive());
+  }
+
+  /** Returns whether requests hold all their memory, and no log grew since the previous call. */
+  boolean areRequestsStalled() {
+    long previousSum = endOffsetSum;
+    endOffsetSum = getLogs().stream().mapToLong(UnifiedLog::logEndOffset).sum();
+    return endOffsetSum == previousSum && broker.socketServer().memoryPool().isOutOfMemory();
   }
 
   Set<UnifiedLog> getLogs() {

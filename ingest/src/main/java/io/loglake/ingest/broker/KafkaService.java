@@ -276,7 +276,9 @@ public final class KafkaService implements AutoCloseable {
   private void waitForFault(Run current) throws InterruptedException {
     while (!current.stopRequest().await(checkInterval.toMillis(), TimeUnit.MILLISECONDS)) {
       long metadataOffset = current.kafka().findBrokerMetadata().orElseThrow().image().offset();
-      Optional<BrokerHealth.Fault> fault = health.findFault(current.registry(), metadataOffset);
+      Optional<BrokerHealth.Fault> fault =
+          health.findFault(
+              current.registry(), metadataOffset, current.kafka().areRequestsStalled());
       if (fault.isPresent()) {
         LOG.warn("Stopping Kafka on this node, because {}", fault.get().getDescription());
         return;

@@ -2,11 +2,17 @@ package io.loglake.ingest.broker;
 
 import static io.loglake.ingest.broker.KafkaTestCluster.TOPIC;
 import static io.loglake.ingest.broker.KafkaTestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.Closer;
+import com.google.common.net.HostAndPort;
+import com.google.common.primitives.Ints;
 import com.yammer.metrics.core.Gauge;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -16,7 +22,7 @@ import org.apache.kafka.server.metrics.KafkaYammerMetrics;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What a broker retains of requests that it has answered. */
+/** The memory that requests hold in a broker. */
 class BrokerMemoryTest {
   @Test
   void releasesTheFetchesOfIdlePartitions(@TempDir Path directory) throws IOException {
@@ -46,6 +52,29 @@ class BrokerMemoryTest {
       }
 
       waitUntil("the release", () -> getRetainedFetchCount() <= 20);
+    }
+  }
+
+  @Test
+  void recoversFromClientsThatStopWithinARequest(@TempDir Path directory) throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 1);
+        Closer sockets = Closer.create()) {
+      cluster.checkInterval = Duration.ofMillis(100);
+      cluster.startControllers();
+      cluster.createTopic(List.of(List.of(1)));
+      HostAndPort address =
+          HostAndPort.fromString(cluster.getRegistry().getBroker(1).clientAddress());
+      List<Socket> clients = new ArrayList<>();
+      for (int index = 0; index < 2; index++) {
+        clients.add(sockets.register(new Socket(address.getHost(), address.getPort())));
+        clients.getLast().getOutputStream().write(Ints.toByteArray(30 << 20));
+      }
+      clients.getFirst().setSoTimeout(120_000);
+
+      assertThat(clients.getFirst().getInputStream().read()).isEqualTo(-1);
+
+      cluster.produceRecords(0, 1, 100);
+      cluster.waitForRecordCount(0, 1);
     }
   }
 

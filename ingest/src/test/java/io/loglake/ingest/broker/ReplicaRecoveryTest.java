@@ -5,7 +5,9 @@ import static io.loglake.ingest.broker.KafkaTestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Stopwatch;
 import io.loglake.core.Futures;
+import io.loglake.testing.ExpectedFailure;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -23,6 +25,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -90,6 +93,30 @@ class ReplicaRecoveryTest {
 
       cluster.waitForInSyncReplicas(1, 2, 3);
       IntStream.range(0, 3).forEach(partition -> cluster.waitForRecordCount(partition, 10));
+    }
+  }
+
+  @Test
+  @ExpectedFailure("N12")
+  void keepsRecordsAfterSuchARollbackWhileTheirOnlyOtherHolderIsDown() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
+      cluster.startControllers();
+      cluster.createTopic(List.of(List.of(1, 2, 3)));
+      cluster.stopNodes(3);
+      cluster.produceRecords(0, 10, 100);
+      cluster.stopNodes(1, 2);
+      Files.delete(cluster.getDataDirectory(2).resolve("log/.kafka_cleanshutdown"));
+      Files.write(getFirstSegment(cluster, 2, 0), new byte[0]);
+
+      cluster.startNodes(2, 3);
+
+      try (var producer = cluster.createProducer()) {
+        var result = producer.send(new ProducerRecord<>(TOPIC, new byte[1]));
+        Stopwatch outage = Stopwatch.createStarted();
+        waitUntil("an election", () -> result.isDone() || outage.elapsed().toMinutes() >= 2);
+        cluster.startNodes(1);
+        assertThat(Futures.await(result).offset()).isEqualTo(10);
+      }
     }
   }
 
