@@ -1,0 +1,10 @@
+# C20: clients lost text, columns and parameter values
+
+- **Found by:** independent model tester, clients.
+- **How it showed:** `sql -c` with non-ASCII text under cron found no rows; `--format json` lost one of two `sum` columns; a list of UUIDs and a `float4` cast to `numeric` matched nothing.
+- **Cause:** The JVM decoded arguments as ASCII. JSON keys repeated. `uuid` and `float4` parameters became text and `float8` without their types' rules.
+- **Fix:** The launcher replaces an ASCII locale with `C.UTF-8`, and `-c` refuses undecodable bytes. Repeated keys get a number. UUIDs are normalized. A `float4` is rounded to single precision, casts to `numeric` with six digits, and refuses a cast to text. `$1 * interval` infers `float8` since the [time types](time-types.md) changed.
+- **Test:** `SqlCommandTest`, `ParameterTypeTest`.
+- **Cost:** `-c` also refuses a real U+FFFD; standard input accepts it.
+
+Open: the engine has no single-precision type, so a `float4` parameter that passes through arithmetic or a subquery behaves as `float8`. Test: `ParameterTypeTest.keepsSinglePrecisionThroughSubquery`.

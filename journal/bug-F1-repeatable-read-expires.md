@@ -1,0 +1,8 @@
+# F1: an active transaction's snapshot expired
+
+- **Found by:** independent model tester.
+- **How it showed:** `72000` in a `REPEATABLE READ` transaction after the snapshot retention.
+- **Cause:** The transaction kept only the snapshot's id.
+- **Fix:** It keeps the snapshot open. After 5 idle minutes it releases it, and its next query opens it again if it is still retained.
+- **Test:** `StatementLifecycleTest.holdsSnapshotFromFirstQueryToEndOfTransaction`.
+- **Cost:** An active transaction delays garbage collection.

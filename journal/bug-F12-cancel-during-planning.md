@@ -1,0 +1,8 @@
+# F12: a cancel during planning was lost
+
+- **Found by:** independent model tester, console.
+- **How it showed:** The query ran on after Cancel.
+- **Cause:** A cancel reached only a query that had started to run.
+- **Fix:** It stays pending until the request's next check: after binding, at a query's start, or before a DDL commit. The next request discards it.
+- **Test:** `StatementLifecycleTest.cancelsStatementDuringPlanning`.
+- **Cost:** None. The cancel does not interrupt a wait for the catalog.
