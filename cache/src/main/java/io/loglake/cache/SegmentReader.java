@@ -35,6 +35,8 @@ public final class SegmentReader implements AutoCloseable {
   /** Keeps a derived block until its second use has a chance to come. */
   private static final float DERIVED_BLOCK_SCORE = 1.95f;
 
+  private static final long MAX_BATCH_TEXT_BYTES = 6 << 20;
+
   private final Segment segment;
   private final TableCache table;
   private final ReadContext context;
@@ -92,6 +94,22 @@ public final class SegmentReader implements AutoCloseable {
       return structure == Structure.TIMES ? getTimes() : getKeys();
     }
     return table.getCodec(column).openColumn(getBlock(name, column), getRuns()::getStart);
+  }
+
+  /** Divides {@code ranges}, in order, into parts whose text in {@code columns} fits one batch. */
+  public List<RowRanges> splitByTextBytes(RowRanges ranges, List<Column> columns) {
+    long sizeBytes = 0;
+    for (Column column : columns) {
+      sizeBytes += column.type().isLongBacked() ? 0 : getColumn(column).measureTextBytes(ranges);
+    }
+    int rowCount = ranges.getRowCount();
+    if (sizeBytes <= MAX_BATCH_TEXT_BYTES || rowCount == 1) {
+      return List.of(ranges);
+    }
+    return Stream.of(IntStream.range(0, rowCount / 2), IntStream.range(rowCount / 2, rowCount))
+        .map(IntStream::toArray)
+        .flatMap(half -> splitByTextBytes(ranges.selectRows(half, half.length), columns).stream())
+        .toList();
   }
 
   /** Returns whether {@code column} can be read without a remote request. */

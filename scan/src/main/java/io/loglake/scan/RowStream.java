@@ -224,6 +224,9 @@ final class RowStream implements BatchStream {
     private int nextRun;
     private int rowWeight = 1;
 
+    /** The parts of the collected rows that have yet to be read. */
+    private final Deque<RowRanges> unreadParts = new ArrayDeque<>();
+
     ShardCursor(Shard shard) {
       this.shard = task.openShard(shard, expectsFewRows ? List.of() : allColumns);
       filter = task.createFilter(shard);
@@ -243,18 +246,27 @@ final class RowStream implements BatchStream {
         nextRun = 0;
         rowWeight = Math.clamp(reader.getWidestColumnBytes() / ROW_BYTES, 1, BATCH_ROWS);
       }
-      RowRanges ranges = new RowRanges();
-      nextRun = selection.collectRanges(nextRun, BATCH_ROWS / rowWeight, ranges);
-      boolean isLastBatch = nextRun == reader.getRuns().getRunCount();
-      if (ranges.getCount() > 0) {
-        readRows(
-            new Rows(reader, ranges),
-            remainingConditions,
-            isFirstBatch
-                && isLastBatch
-                && (expectsFewRows || ranges.getCount() <= MAX_PAGE_READ_RANGES));
+      if (unreadParts.isEmpty()) {
+        RowRanges ranges = new RowRanges();
+        nextRun = selection.collectRanges(nextRun, BATCH_ROWS / rowWeight, ranges);
+        if (ranges.getCount() > 0) {
+          requestRows(
+              new Rows(reader, ranges),
+              remainingConditions,
+              isFirstBatch
+                  && nextRun == reader.getRuns().getRunCount()
+                  && ranges.getRowCount() * rowWeight <= 2 * BATCH_ROWS
+                  && (expectsFewRows || ranges.getCount() <= MAX_PAGE_READ_RANGES));
+        }
       }
-      if (isLastBatch) {
+      if (!unreadParts.isEmpty()) {
+        Rows rows = new Rows(reader, unreadParts.remove());
+        addBatch(
+            filterRows(
+                skipsDuplicates && remainingConditions.isEmpty() ? skipConstantRows(rows) : rows,
+                remainingConditions));
+      }
+      if (unreadParts.isEmpty() && nextRun == reader.getRuns().getRunCount()) {
         reader.close();
         selection = null;
         segmentIndex++;
@@ -285,16 +297,13 @@ final class RowStream implements BatchStream {
       return new Rows(rows.reader, ranges);
     }
 
-    private void readRows(Rows rows, List<Condition> conditions, boolean mayReadPages) {
+    private void requestRows(Rows rows, List<Condition> conditions, boolean mayReadPages) {
       List<Column> missing =
           mayReadPages
               ? allColumns.stream().filter(column -> !rows.reader.isQuickToRead(column)).toList()
               : List.of();
       if (missing.isEmpty()) {
-        addBatch(
-            filterRows(
-                skipsDuplicates && conditions.isEmpty() ? skipConstantRows(rows) : rows,
-                conditions));
+        unreadParts.addAll(rows.reader.splitByTextBytes(rows.ranges, allColumns));
         return;
       }
       Supplier<List<ColumnVector>> pages = rows.reader.fetchValues(missing, rows.ranges);

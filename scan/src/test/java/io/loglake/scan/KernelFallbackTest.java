@@ -178,6 +178,31 @@ class KernelFallbackTest {
     assertThat(batches).allSatisfy(batch -> assertThat(batch.getSizeBytes()).isLessThan(8 << 20));
   }
 
+  @Test
+  void boundsTheBytesOfBatchesWithinOneRunOfWideText() {
+    String padding = "x".repeat(100_000);
+    IntStream.range(0, 500).forEach(row -> addRow(1, row, row + padding, row));
+    Expression hasPrefix = plans.compare("kind", ">=", "7");
+    assertThat(
+            execute(
+                Plans.aggregate(
+                    plans.scan(List.of(hasPrefix)),
+                    List.of(),
+                    List.of(Measure.of("max", plans.column("number")), Measure.of("count")))))
+        .containsExactly(List.of(99L, 33L));
+
+    List<Batch> batches =
+        Objects.requireNonNull(
+                table
+                    .service
+                    .createSource(table.getSnapshot(), SHARDS, new SimpleQueryContext())
+                    .tryOpen(plans.scan(List.of())))
+            .readAll();
+
+    assertThat(batches.stream().mapToInt(Batch::rowCount).sum()).isEqualTo(500);
+    assertThat(batches).allSatisfy(batch -> assertThat(batch.getSizeBytes()).isLessThan(8 << 20));
+  }
+
   private void addRow(long key, long timeMillis, String kind, long number) {
     rows.add(List.of(key, timeMillis, kind, number, 0L, (long) rows.size(), 0L));
   }

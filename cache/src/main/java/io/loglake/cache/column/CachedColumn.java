@@ -6,4 +6,9 @@ import io.loglake.core.vector.ColumnVector;
 public interface CachedColumn {
   /** Copies the values of {@code ranges} to the heap. */
   ColumnVector readValues(RowRanges ranges);
+
+  /** Returns the bytes of text that {@link #readValues} would copy. */
+  default long measureTextBytes(RowRanges ranges) {
+    return 0;
+  }
 }

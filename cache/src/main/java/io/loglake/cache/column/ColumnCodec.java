@@ -81,13 +81,28 @@ public final class ColumnCodec {
    * @param runStarts maps a run to its first row
    */
   public CachedColumn openColumn(Block block, IntUnaryOperator runStarts) {
-    return switch ((int) block.getHeader(0)) {
-      case FIXED -> new FixedColumn(block, type, dictionary);
-      case TEXT -> ranges -> VariableColumn.readText(block, listRows(ranges, runStarts));
-      default ->
-          ranges ->
-              VariableColumn.readMaps(
-                  block, listRows(ranges, runStarts), mapKeyDictionary, dictionary);
+    if (block.getHeader(0) == FIXED) {
+      return new FixedColumn(block, type, dictionary);
+    }
+    return new CachedColumn() {
+      @Override
+      public ColumnVector readValues(RowRanges ranges) {
+        int[] rows = listRows(ranges, runStarts);
+        return block.getHeader(0) == TEXT
+            ? VariableColumn.readText(block, rows)
+            : VariableColumn.readMaps(block, rows, mapKeyDictionary, dictionary);
+      }
+
+      @Override
+      public long measureTextBytes(RowRanges ranges) {
+        long sizeBytes = 0;
+        for (int range = 0; range < ranges.getCount(); range++) {
+          int start = runStarts.applyAsInt(ranges.getRun(range)) + ranges.getOffset(range);
+          sizeBytes +=
+              VariableColumn.measureTextBytes(block, start, start + ranges.getLength(range));
+        }
+        return sizeBytes;
+      }
     };
   }
 

@@ -41,6 +41,28 @@ final class VariableColumn {
         rows.length);
   }
 
+  /** Returns the bytes of the text without codes in the rows {@code [start..end)}. */
+  static long measureTextBytes(Block block, int start, int end) {
+    if (block.getHeader(0) == ColumnCodec.TEXT) {
+      return measureSequence(block, 0, start, end);
+    }
+    int startEntry = NativeMemory.getInt(block.getSection(1), start);
+    int endEntry = NativeMemory.getInt(block.getSection(1), end);
+    long sizeBytes = 0;
+    for (int sequence = 0; sequence < 2; sequence++) {
+      if (block.getHeader(1 + sequence) == 0) {
+        sizeBytes +=
+            measureSequence(block, 2 + SEQUENCE_SECTION_COUNT * sequence, startEntry, endEntry);
+      }
+    }
+    return sizeBytes;
+  }
+
+  private static int measureSequence(Block block, int firstSection, int start, int end) {
+    long offsets = block.getSection(firstSection + 1);
+    return NativeMemory.getInt(offsets, end) - NativeMemory.getInt(offsets, start);
+  }
+
   private static ColumnVector readSequence(
       Block block, int sequence, int[] entries, ValueDictionary dictionary) {
     int firstSection = 2 + SEQUENCE_SECTION_COUNT * sequence;

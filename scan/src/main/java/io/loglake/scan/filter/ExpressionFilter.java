@@ -51,16 +51,7 @@ final class ExpressionFilter implements RowFilter {
 
   private void evaluateRuns(RowRanges ranges, long[] anyRuns, long[] allRuns) {
     int[] positions = new int[ranges.getRowCount()];
-    int matchCount =
-        condition
-            .getEvaluator()
-            .selectRows(
-                new Batch(
-                    condition.getColumns().stream()
-                        .map(column -> reader.getColumn(column).readValues(ranges))
-                        .toList(),
-                    positions.length),
-                positions);
+    int matchCount = selectRows(ranges, positions);
     for (int range = 0, rangeStart = 0, index = 0;
         index < matchCount;
         rangeStart += ranges.getLength(range++)) {
@@ -78,5 +69,27 @@ final class ExpressionFilter implements RowFilter {
         Bitmaps.setBit(allRuns, run);
       }
     }
+  }
+
+  /** Writes the positions of the matching rows among {@code ranges}, and returns their count. */
+  private int selectRows(RowRanges ranges, int[] positions) {
+    int matchCount = 0;
+    int partStart = 0;
+    for (RowRanges part : reader.splitByTextBytes(ranges, condition.getColumns())) {
+      int[] matches = new int[part.getRowCount()];
+      Batch batch =
+          new Batch(
+              condition.getColumns().stream()
+                  .map(column -> reader.getColumn(column).readValues(part))
+                  .toList(),
+              matches.length);
+      for (int index = 0, count = condition.getEvaluator().selectRows(batch, matches);
+          index < count;
+          index++) {
+        positions[matchCount++] = partStart + matches[index];
+      }
+      partStart += matches.length;
+    }
+    return matchCount;
   }
 }
