@@ -143,7 +143,8 @@ public final class AggregateSplitter {
                     call.type())));
       } else {
         results.add(splitCall(call));
-        if (call.function().equals("count") || call.function().equals("sum")) {
+        if (call.function().equals("count")
+            || (call.function().equals("sum") && !call.type().equals(DataType.INTERVAL))) {
           int partialIndex =
               partialCalls.indexOf(
                   deriveCall(call, call.function(), call.constants(), call.type()));

@@ -45,6 +45,19 @@ class AggregateSplitterTest {
         type);
   }
 
+  @Test
+  void ranksOnlyBySumsOfNumbers() {
+    List<DataType> types = List.of(BIGINT, DataType.INTERVAL, INTEGER);
+    PlanNode.Aggregate aggregate =
+        new PlanNode.Aggregate(
+            plans.addInput(types, List.of(), new Random(0)),
+            List.of(0),
+            List.of(Plans.createCall("sum", types, 1), Plans.createCall("sum", types, 2)));
+    AggregateSplit split = AggregateSplitter.split(aggregate, Set.of()).orElseThrow();
+    assertThat(split.findMeasure(1)).isEmpty();
+    assertThat(split.findMeasure(2)).isPresent();
+  }
+
   @ParameterizedTest
   @MethodSource("listSeeds")
   void givesTheUnsplitResult(int seed) {
