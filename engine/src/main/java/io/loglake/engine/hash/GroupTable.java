@@ -5,9 +5,12 @@ import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.engine.memory.Batches;
 import io.loglake.engine.memory.MemoryAccount;
+import io.loglake.engine.value.ValueOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class GroupTable {
   private final List<KeyCodec> codecs;
   private final TupleTable tuples;
+  private final Map<Integer, KeyVariants> variantsByColumn = new HashMap<>();
 
   /** Whether the only key's codes are the group ids, which makes {@code tuples} unnecessary. */
   private final boolean usesCodesAsIds;
@@ -32,6 +36,12 @@ public final class GroupTable {
     tuples = new TupleTable(codecs.size(), memory);
     usesCodesAsIds = codecs.size() == 1 && codecs.getFirst().getDenseCodeCount() >= 0;
     inserter = new Finder(true);
+    for (int column = 0; !usesCodesAsIds && column < codecs.size(); column++) {
+      if (codecs.get(column) instanceof ObjectKeyCodec codec
+          && ValueOrder.hasEqualVariants(codec.getType())) {
+        variantsByColumn.put(column, new KeyVariants(codec, memory));
+      }
+    }
   }
 
   public int getGroupCount() {
@@ -44,7 +54,17 @@ public final class GroupTable {
    * Returns the group id of each row, adding groups as needed. The next call overwrites the array.
    */
   public int[] insertRows(Batch keys) {
-    return inserter.findGroups(keys);
+    int firstGroup = getGroupCount();
+    int[] groups = inserter.findGroups(keys);
+    variantsByColumn.forEach(
+        (column, variants) ->
+            variants.addGroups(
+                keys.getColumn(column),
+                inserter.codes[column],
+                groups,
+                keys.rowCount(),
+                firstGroup));
+    return groups;
   }
 
   /**
@@ -112,7 +132,11 @@ public final class GroupTable {
       for (int index = 0; index < groups.length; index++) {
         codes[index] = usesCodesAsIds ? groups[index] : tuples.getValue(groups[index], column);
       }
-      columns.add(codecs.get(column).decode(codes, groups.length));
+      KeyVariants variants = variantsByColumn.get(column);
+      columns.add(
+          variants == null
+              ? codecs.get(column).decode(codes, groups.length)
+              : variants.decodeGroups(groups, codes));
     }
     return columns;
   }

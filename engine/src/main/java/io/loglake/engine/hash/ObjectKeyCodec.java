@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Interns NUMERIC, INTERVAL, MAP and ARRAY values. */
 final class ObjectKeyCodec implements KeyCodec {
-  private static final int ENTRY_OVERHEAD_BYTES = 64;
+  static final int ENTRY_OVERHEAD_BYTES = 64;
   private final DataType type;
   private final MemoryAccount memory;
   private final Map<@Nullable Object, Integer> idByValue = new HashMap<>();
@@ -24,6 +24,15 @@ final class ObjectKeyCodec implements KeyCodec {
   ObjectKeyCodec(DataType type, MemoryAccount memory) {
     this.type = type;
     this.memory = memory;
+  }
+
+  DataType getType() {
+    return type;
+  }
+
+  /** Returns the first inserted value that has {@code code}. */
+  @Nullable Object getValue(long code) {
+    return values.get((int) code);
   }
 
   @Override
@@ -51,7 +60,7 @@ final class ObjectKeyCodec implements KeyCodec {
   public ColumnVector decode(long[] codes, int count) {
     VectorBuilder builder = new VectorBuilder(type);
     for (int row = 0; row < count; row++) {
-      builder.appendValue(values.get((int) codes[row]));
+      builder.appendValue(getValue(codes[row]));
     }
     return builder.build();
   }

@@ -105,6 +105,14 @@ public final class ValueOrder {
     };
   }
 
+  /** Returns whether equal objects of {@code type} can differ, as 1 month and 30 days do. */
+  public static boolean hasEqualVariants(DataType type) {
+    DataType elementType = type.elementType();
+    return elementType == null
+        ? type.equals(DataType.INTERVAL) || type.equals(DataType.NUMERIC)
+        : elementType.equals(DataType.DOUBLE) || hasEqualVariants(elementType);
+  }
+
   static List<List<?>> listEntries(Map<?, ?> entries) {
     return entries.entrySet().stream()
         .<List<?>>map(entry -> Arrays.asList(entry.getKey(), entry.getValue()))

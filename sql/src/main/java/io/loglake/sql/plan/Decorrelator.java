@@ -8,6 +8,7 @@ import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.engine.plan.PlanNode.JoinType;
+import io.loglake.engine.value.ValueOrder;
 import io.loglake.sql.plan.Relation.Aggregate;
 import io.loglake.sql.plan.Relation.Extend;
 import io.loglake.sql.plan.Relation.Filter;
@@ -54,9 +55,24 @@ public final class Decorrelator {
     this.guards = guards;
     this.allocator = allocator;
     this.outer = outer;
-    this.subquery = subquery;
-    parameters = List.copyOf(subquery.arguments().keySet());
+    this.subquery = addTextArguments(allocator, subquery);
+    parameters = List.copyOf(this.subquery.arguments().keySet());
     parameterIds = ScalarExpressions.findColumns(parameters);
+  }
+
+  /**
+   * Adds the text of each argument whose equal values can give different results, such as 1 month
+   * and 30 days, so that the domain has a row for each.
+   */
+  private static Subquery addTextArguments(ColumnAllocator allocator, Subquery subquery) {
+    Map<ColumnReference, Expression> arguments = new LinkedHashMap<>(subquery.arguments());
+    for (Expression argument : subquery.arguments().values()) {
+      Expression text = new Call("cast", List.of(argument), DataType.VARCHAR);
+      if (ValueOrder.hasEqualVariants(argument.type()) && !arguments.containsValue(text)) {
+        allocator.defineColumn(arguments, text, DataType.VARCHAR);
+      }
+    }
+    return new Subquery(subquery.relation(), arguments);
   }
 
   /**

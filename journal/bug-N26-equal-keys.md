@@ -1,0 +1,9 @@
+# N26: equal intervals replaced each other in keys
+
+- **Found by:** independent model tester, SQL, who compared the fix of A12 with PostgreSQL 15.
+- **How it showed:** `SELECT 'a', interval '1 month' UNION SELECT 'b', interval '30 days'` returned `1 mon` for `b`. A correlated subquery gave both rows the result for one of the values. `1.0` and `1.000` behaved alike.
+- **Cause:** Each column of a composite key was decoded to the first equal value of any group. The domain of a correlated subquery was grouped and joined by SQL equality.
+- **Fix:** `KeyVariants` keeps a group's own value where it differs from the interned one. The text of an `INTERVAL` or `NUMERIC` argument, or of an array of those or of doubles, is a further key of the domain.
+- **Test:** `EqualKeysTest`.
+- **Cost:** One comparison per new group and one cast to text per outer row, for these types only. Not measured.
+- **Open:** A `DOUBLE PRECISION` key of `-0` becomes `0`, in a group and in the domain of a subquery. Numbers are their own key codes, and the code of `-0` is that of `0`; no fix was tried. `EqualKeysTest.keepsNegativeZero` is an expected failure.

@@ -1,0 +1,58 @@
+package io.loglake.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.loglake.testing.ExpectedFailure;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Values that are equal but not identical must not replace each other in different rows. */
+final class EqualKeysTest {
+  private static final List<String> QUERIES =
+      List.of(
+          "SELECT id, v::text FROM p GROUP BY id, v",
+          "SELECT id, v::text FROM (SELECT DISTINCT v, id FROM p) d",
+          "SELECT id, v::text FROM (SELECT * FROM p UNION SELECT * FROM p) d",
+          "SELECT id, v::text FROM (SELECT * FROM p INTERSECT SELECT * FROM p) d",
+          "SELECT id, (SELECT v::text FROM events LIMIT 1) FROM p",
+          "SELECT id, (SELECT max(v::text || left(event_type, 0)) FROM events) FROM p",
+          "SELECT id, (SELECT (SELECT v::text FROM events LIMIT 1) FROM events LIMIT 1) FROM p",
+          "SELECT id, t FROM p, LATERAL (SELECT DISTINCT v::text AS t FROM events) l");
+
+  private final SqlFixture fixture = new SqlFixture();
+
+  @Test
+  @ExpectedFailure("N26")
+  void keepsNegativeZero() {
+    keepsTheValueOfEachRow("'0'::float8", "'-0'::float8");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          interval '1 month'; interval '30 days'
+          interval '1 day'; interval '24 hours'
+          '1.0'::numeric; '1.000'::numeric
+          ARRAY[interval '1 year']; ARRAY[interval '360 days']
+          ARRAY['0'::float8]; ARRAY['-0'::float8]
+          """)
+  void keepsTheValueOfEachRow(String first, String second) {
+    String prefix =
+        "WITH p (id, v) AS (VALUES (1, %1$s), (2, %2$s), (3, NULL), (4, %1$s)) "
+            .formatted(first, second);
+    List<String> expected = fixture.queryRows(prefix + "SELECT id, v::text FROM p");
+    assertThat(
+            fixture.queryRows(prefix + "SELECT count(DISTINCT v), count(DISTINCT v::text) FROM p"))
+        .containsExactly("1|2");
+    for (String query : QUERIES) {
+      assertThat(fixture.queryRows(prefix + query))
+          .as(query)
+          .containsExactlyInAnyOrderElementsOf(expected);
+    }
+  }
+}
