@@ -184,6 +184,17 @@ final class PlanRunner implements QueryContext, AutoCloseable {
         reserveMemory(batch.getSizeBytes() + Long.SIZE);
         batches.add(batch);
       }
+    } catch (LogLakeException failure) {
+      // The pool takes the stored rows and their producer for two statements.
+      if (failure.getErrorCode() == ErrorCode.OVERLOADED
+          && reservedBytes.get() > memory.getLimitBytes() / 2) {
+        throw new LogLakeException(
+            ErrorCode.OUT_OF_MEMORY,
+            "An intermediate result does not fit in the coordinator's query memory: storedBytes="
+                + reservedBytes.get(),
+            failure);
+      }
+      throw failure;
     }
     loadedInputs.put(inputId, batches);
     return batches;

@@ -84,7 +84,7 @@ public final class SqlService {
 
   /** Shares the memory of a node, and makes the sessions of the other nodes visible. */
   public void attachNode(String nodeId, MemoryPool nodeMemory, RpcServer server, RpcClient rpc) {
-    memory = nodeMemory;
+    setMemory(nodeMemory);
     sessions.connectNodes(nodeId, server, rpc);
   }
 
@@ -139,6 +139,10 @@ public final class SqlService {
 
   DefinitionExecutor getDefinitions() {
     return definitions;
+  }
+
+  void setMemory(MemoryPool memory) {
+    this.memory = memory;
   }
 
   MemoryPool getMemory() {

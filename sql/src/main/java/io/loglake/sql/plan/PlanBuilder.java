@@ -27,6 +27,7 @@ public final class PlanBuilder {
   private static final int MAX_INLINED_NODE_COUNT = 200;
 
   private final List<QueryPlan.Input> inputs = new ArrayList<>();
+  private final PredicatePushdown pushdown = new PredicatePushdown();
   private final Map<Integer, Integer> inputIdBySharedId = new HashMap<>();
 
   private PlanBuilder() {}
@@ -93,9 +94,7 @@ public final class PlanBuilder {
     PlanBuilder builder = new PlanBuilder();
     PlanNode root =
         builder.buildProjection(
-            new PredicatePushdown()
-                .pushPredicates(
-                    SharedRelations.shareRepeatedRelations(relation, outputs), List.of()),
+            builder.pushdown.rewritePlan(SharedRelations.shareRepeatedRelations(relation, outputs)),
             outputs);
     return new QueryPlan(root, builder.inputs);
   }
@@ -126,7 +125,9 @@ public final class PlanBuilder {
       }
       case Relation.Shared shared -> {
         if (!inputIdBySharedId.containsKey(shared.id())) {
-          inputs.add(new QueryPlan.Subplan(buildProjection(shared.input(), shared.outputs())));
+          inputs.add(
+              new QueryPlan.Subplan(
+                  buildProjection(pushdown.getSharedInput(shared), shared.outputs())));
           inputIdBySharedId.put(shared.id(), inputs.size() - 1);
         }
         yield createInput(inputIdBySharedId.getOrDefault(shared.id(), -1), shared.outputs());

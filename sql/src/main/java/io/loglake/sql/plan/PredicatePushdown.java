@@ -16,11 +16,15 @@ import io.loglake.sql.plan.Relation.Window;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -33,8 +37,28 @@ import org.jspecify.annotations.Nullable;
 final class PredicatePushdown {
   private static final int MAX_INLINED_NODE_COUNT = 200;
 
+  private final NavigableMap<Integer, SharedFilters> filtersBySharedId = new TreeMap<>();
+  private final Map<Integer, Relation> inputBySharedId = new HashMap<>();
+
+  /** Rewrites {@code root}, and the inputs that {@link #getSharedInput} returns. */
+  Relation rewritePlan(Relation root) {
+    Relation result = pushPredicates(root, List.of());
+    // A shared result reads only those with lower ids, so all readers of the last are known.
+    while (!filtersBySharedId.isEmpty()) {
+      SharedFilters filters = filtersBySharedId.pollLastEntry().getValue();
+      Relation.Shared shared = filters.getShared();
+      inputBySharedId.put(shared.id(), pushPredicates(shared.input(), filters.deriveConjuncts()));
+    }
+    return result;
+  }
+
+  /** Returns the input of {@code shared} without rows that all its readers reject. */
+  Relation getSharedInput(Relation.Shared shared) {
+    return Objects.requireNonNull(inputBySharedId.get(shared.id()));
+  }
+
   /** Returns {@code relation} filtered by {@code conjuncts}. */
-  Relation pushPredicates(Relation relation, List<Expression> conjuncts) {
+  private Relation pushPredicates(Relation relation, List<Expression> conjuncts) {
     if (conjuncts.stream().anyMatch(Predicates::isNeverTrue)) {
       return Relation.createValues(relation.listOutputs(), List.of());
     }
@@ -84,6 +108,12 @@ final class PredicatePushdown {
       }
       case Union union -> pushIntoUnion(union, conjuncts);
       case Join join -> pushIntoJoin(join, conjuncts);
+      case Relation.Shared shared -> {
+        filtersBySharedId
+            .computeIfAbsent(shared.id(), _ -> new SharedFilters(shared))
+            .addReader(conjuncts);
+        yield shared.applyFilter(conjuncts);
+      }
       default -> pushThrough(relation, conjuncts, _ -> null);
     };
   }
