@@ -46,12 +46,10 @@ final class TopicTrimmer {
   }
 
   void trimTopics() {
-    Settings settings = context.node().settings();
-    if (!settings.get(IngestSettings.BOOTSTRAP_SERVERS).isEmpty()
-        && !TrimOwnership.tryAcquire(context.catalog(), settings)) {
+    if (!TrimOwnership.tryAcquire(context.catalog(), context.node().settings())) {
       if (warningLimiter.tryAcquire()) {
         LOG.warn(
-            "Topics are not trimmed, because this catalog was restored from a copy of the object store. If the original cluster is gone, set retention.ms on them");
+            "Topics are not trimmed, because this catalog may have been restored from a copy of the object store. If the original cluster is gone, set retention.ms on them");
       }
       return;
     }

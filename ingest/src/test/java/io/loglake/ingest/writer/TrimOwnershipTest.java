@@ -15,9 +15,7 @@ class TrimOwnershipTest {
       Reflection.newProxy(
           Catalog.class,
           (_, method, arguments) ->
-              method.getName().equals("getIncarnationId")
-                  ? "restored"
-                  : method.invoke(original, arguments));
+              switch (method.getName()) { case "getIncarnationId" -> "restored"; case "isRestored" -> true; default -> method.invoke(original, arguments); });
 
   @Test
   void passesToRestoredCatalogOnlyOnSameBucket() {
@@ -33,7 +31,15 @@ class TrimOwnershipTest {
     assertThat(tryAcquire(restored, "moved")).isTrue();
   }
 
-  private static boolean tryAcquire(Catalog catalog, String bucket) {
-    return TrimOwnership.tryAcquire(catalog, new Settings(Map.of("s3.bucket", bucket)));
+  @Test void refusesRestoredCatalogWhoseBackupNamesNoOwner() { assertThat(tryAcquire(restored, "logs")).isFalse(); }
+
+@Test void recordsOwnerOfBundledKafkaAndPassesItOn() {
+assertThat(TrimOwnership.tryAcquire(original, new Settings(Map.of("s3.bucket", "logs")))).isTrue();
+
+assertThat(tryAcquire(restored, "copy")).isFalse();
+assertThat(TrimOwnership.tryAcquire(restored, new Settings(Map.of("s3.bucket", "copy")))).isTrue(); }
+
+private static boolean tryAcquire(Catalog catalog, String bucket) {
+    return TrimOwnership.tryAcquire(catalog, new Settings(Map.of("s3.bucket", bucket, "kafka.bootstrap_servers", "kafka:9092")));
   }
 }
