@@ -246,9 +246,13 @@ abstract class AbstractCatalog implements Catalog {
     return incarnation.storageId() + "/" + incarnation.number();
   }
 
-  @Override public boolean isRestored() { return state.getIncarnation().number() > 0; }
+  @Override
+  public boolean isRestored() {
+    return state.getIncarnation().number() > 0;
+  }
 
-@Override public Optional<String> findBackupPath() {
+  @Override
+  public Optional<String> findBackupPath() {
     return Optional.ofNullable(state.getHeader().backupPath());
   }
 

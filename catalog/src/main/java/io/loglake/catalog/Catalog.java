@@ -132,8 +132,8 @@ public interface Catalog extends Membership {
   /** Returns a value that changes when the catalog is emptied or restored. Never blocks. */
   String getIncarnationId();
 
-/** Returns whether this catalog was ever restored from a backup. Never blocks. */
-boolean isRestored();
+  /** Returns whether this catalog was ever restored from a backup. Never blocks. */
+  boolean isRestored();
 
   /** Sets or clears a node's DRAINING state, which persists across restarts. */
   void setNodeDraining(String nodeId, boolean isDraining);

@@ -69,6 +69,9 @@ final class CompactionHarness implements AutoCloseable {
   volatile BiFunction<String, Supplier<CompletableFuture<byte[]>>, CompletableFuture<byte[]>>
       network = (_, call) -> call.get();
 
+  /** The arrival time of the rows that are committed next. */
+  long arrivalMillis = NOW_MILLIS;
+
   volatile Consumer<MergeTask> requestListener = _ -> {};
 
   private final NodeContext context =
@@ -171,7 +174,7 @@ final class CompactionHarness implements AutoCloseable {
       while (row.size() < schema.columns().size() - Column.HIDDEN_COLUMNS.size()) {
         row.add(nextOffset);
       }
-      row.addAll(List.of(0L, nextOffset++, NOW_MILLIS));
+      row.addAll(List.of(0L, nextOffset++, arrivalMillis));
       rows.add(row);
     }
     EncodedFile encoded =

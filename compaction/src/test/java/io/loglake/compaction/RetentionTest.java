@@ -18,6 +18,7 @@ import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DictionaryVector;
 import io.loglake.core.vector.MapVector;
 import io.loglake.core.vector.Vectors;
+import io.loglake.testing.ExpectedFailure;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
@@ -123,6 +124,17 @@ class RetentionTest {
       assertThat(harness.readRows())
           .isNotEmpty()
           .allMatch(row -> (Long) row.get(1) >= EXPIRY_MILLIS);
+    }
+  }
+
+  @Test
+  @ExpectedFailure("N33")
+  void keepsNewRecordsThatABrokerStampedWithASlowClock() {
+    try (CompactionHarness harness = new CompactionHarness(Map.of("retention", "3d"))) {
+      harness.arrivalMillis = NOW_MILLIS - 30 * DAY_MILLIS;
+      harness.appendRejectedRecord();
+      harness.runJobs(Duration.ofMinutes(1));
+      assertThat(harness.getTable().getRejectedFiles()).hasSize(1);
     }
   }
 

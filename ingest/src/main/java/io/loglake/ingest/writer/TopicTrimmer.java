@@ -3,7 +3,6 @@ package io.loglake.ingest.writer;
 import com.google.common.util.concurrent.RateLimiter;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.LogLakeException;
-import io.loglake.core.config.Settings;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.ingest.IngestSettings;

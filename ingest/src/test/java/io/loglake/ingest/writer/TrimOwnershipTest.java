@@ -15,7 +15,11 @@ class TrimOwnershipTest {
       Reflection.newProxy(
           Catalog.class,
           (_, method, arguments) ->
-              switch (method.getName()) { case "getIncarnationId" -> "restored"; case "isRestored" -> true; default -> method.invoke(original, arguments); });
+              switch (method.getName()) {
+                case "getIncarnationId" -> "restored";
+                case "isRestored" -> true;
+                default -> method.invoke(original, arguments);
+              });
 
   @Test
   void passesToRestoredCatalogOnlyOnSameBucket() {
@@ -31,15 +35,24 @@ class TrimOwnershipTest {
     assertThat(tryAcquire(restored, "moved")).isTrue();
   }
 
-  @Test void refusesRestoredCatalogWhoseBackupNamesNoOwner() { assertThat(tryAcquire(restored, "logs")).isFalse(); }
+  @Test
+  void refusesRestoredCatalogWhoseBackupNamesNoOwner() {
+    assertThat(tryAcquire(restored, "logs")).isFalse();
+  }
 
-@Test void recordsOwnerOfBundledKafkaAndPassesItOn() {
-assertThat(TrimOwnership.tryAcquire(original, new Settings(Map.of("s3.bucket", "logs")))).isTrue();
+  @Test
+  void recordsOwnerOfBundledKafkaAndPassesItOn() {
+    assertThat(TrimOwnership.tryAcquire(original, new Settings(Map.of("s3.bucket", "logs"))))
+        .isTrue();
 
-assertThat(tryAcquire(restored, "copy")).isFalse();
-assertThat(TrimOwnership.tryAcquire(restored, new Settings(Map.of("s3.bucket", "copy")))).isTrue(); }
+    assertThat(tryAcquire(restored, "copy")).isFalse();
+    assertThat(TrimOwnership.tryAcquire(restored, new Settings(Map.of("s3.bucket", "copy"))))
+        .isTrue();
+  }
 
-private static boolean tryAcquire(Catalog catalog, String bucket) {
-    return TrimOwnership.tryAcquire(catalog, new Settings(Map.of("s3.bucket", bucket, "kafka.bootstrap_servers", "kafka:9092")));
+  private static boolean tryAcquire(Catalog catalog, String bucket) {
+    return TrimOwnership.tryAcquire(
+        catalog,
+        new Settings(Map.of("s3.bucket", bucket, "kafka.bootstrap_servers", "kafka:9092")));
   }
 }
