@@ -2,12 +2,16 @@ package io.loglake.blob;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
+import io.loglake.blob.BlobProtocol.ObjectList;
+import io.loglake.blob.BlobProtocol.ReplicaState;
+import io.loglake.blob.BlobProtocol.WritePart;
 import io.loglake.blob.DiskState.Member;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.storage.ObjectStore.ObjectInfo;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -15,7 +19,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -47,6 +53,7 @@ public final class BlobDisk {
             state.diskId(),
             context.nodeId(),
             state.isCaughtUp() && previousNodeId.equals(context.nodeId()),
+            state.hasMarkers() && previousNodeId.equals(context.nodeId()),
             state.members());
     saveState();
   }
@@ -111,8 +118,29 @@ public final class BlobDisk {
     updateState(state.mergeMembers(members));
   }
 
+  void copyMarkers(Collection<ObjectList> lists) throws IOException {
+    for (ObjectInfo marker : listMissingObjects(lists, true)) {
+      store.writePart(WritePart.createEmpty(marker.path()));
+    }
+  }
+
+  /** Returns the markers, or the other objects, of {@code lists} that this disk lacks. */
+  List<ObjectInfo> listMissingObjects(Collection<ObjectList> lists, boolean isMarker) {
+    return lists.stream()
+        .flatMap(list -> list.objects().stream())
+        .filter(object -> BlobProtocol.isMarker(object.path()) == isMarker)
+        .distinct()
+        .filter(object -> store.getState(object.path()) == ReplicaState.MISSING)
+        .toList();
+  }
+
   synchronized void markCaughtUp() {
-    updateState(new DiskState(state.diskId(), state.nodeId(), true, state.members()));
+    updateState(new DiskState(state.diskId(), state.nodeId(), true, true, state.members()));
+  }
+
+  synchronized void recordMarkersCopied() {
+    updateState(
+        new DiskState(state.diskId(), state.nodeId(), state.isCaughtUp(), true, state.members()));
   }
 
   private void updateState(DiskState updated) {
@@ -161,6 +189,6 @@ public final class BlobDisk {
     } catch (IOException exception) {
       LOGGER.warn("Cannot read {}: {}", stateFile, exception.toString());
     }
-    return new DiskState(UUID.randomUUID().toString(), nodeId, isCaughtUp, Map.of());
+    return new DiskState(UUID.randomUUID().toString(), nodeId, isCaughtUp, false, Map.of());
   }
 }

@@ -267,7 +267,13 @@ public final class BlobObjectStore implements ObjectStore {
   /** The size of an object whose replicas are all unreachable is 0. */
   @Override
   public CompletableFuture<List<ObjectInfo>> listObjectsFromQuorum(String prefix) {
-    return runBlocking(() -> listing.listAllObjects(prefix));
+    return listObjectsFromQuorum(prefix, Set.of());
+  }
+
+  @Override
+  public CompletableFuture<List<ObjectInfo>> listObjectsFromQuorum(
+      String prefix, Set<String> expectedNodeIds) {
+    return runBlocking(() -> listing.listAllObjects(prefix, expectedNodeIds));
   }
 
   /**

@@ -97,6 +97,11 @@ final class BlobProtocol {
     public @Nullable String nodeId() {
       return disk == null ? null : disk.nodeId();
     }
+
+    /** A node of an earlier version counts as caught up, and records no members. */
+    DiskState getDiskState() {
+      return disk == null ? new DiskState("", "", true, true, Map.of()) : disk;
+    }
   }
 
   /** {@code memberCount} is the number of blob nodes that the sender's disk knows. */

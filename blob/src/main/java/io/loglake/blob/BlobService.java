@@ -88,6 +88,7 @@ public final class BlobService implements AutoCloseable {
   private final BlobDisk disk;
   private final Placement placement;
   private final CatchUp catchUp;
+  private final QuorumSynchronizer quorumSynchronizer;
   private final ReplicaStore store;
   private final ReplicaFetcher fetcher;
   private final RepairCoordinator repair;
@@ -122,6 +123,7 @@ public final class BlobService implements AutoCloseable {
             new BlobObjectStore(
                 membership, client, server.getAddress(), context.meterRegistry(), "repair"));
     repair = new RepairCoordinator(context, placement, disk, fetcher, client);
+    quorumSynchronizer = new QuorumSynchronizer(disk, placement, client);
     catchUp = new CatchUp(disk, server.getAddress(), placement, fetcher, client);
     context.meterRegistry().gauge("loglake.blob.objects", store, ReplicaStore::getObjectCount);
     context.meterRegistry().gauge("loglake.blob.stored.bytes", store, ReplicaStore::getUsedBytes);
@@ -150,6 +152,7 @@ public final class BlobService implements AutoCloseable {
     service.registerHandlers();
     service.repair.start();
     service.catchUp.start();
+    service.quorumSynchronizer.start(() -> service.catchUp.findRegistration().isPresent());
     return service;
   }
 
@@ -237,7 +240,8 @@ public final class BlobService implements AutoCloseable {
     return Json.encode(
         new ObjectList(
             store.listObjects(prefix),
-            new DiskState(state.diskId(), state.nodeId(), state.isCaughtUp(), members)));
+            new DiskState(
+                state.diskId(), state.nodeId(), state.isCaughtUp(), state.hasMarkers(), members)));
   }
 
   private byte[] handleListShare(NodeInfo caller) throws IOException {
@@ -372,6 +376,7 @@ public final class BlobService implements AutoCloseable {
   /** Stops repair and finishes the queued calls. */
   @Override
   public void close() {
+    quorumSynchronizer.close();
     catchUp.close();
     repair.close();
     fetcher.close();

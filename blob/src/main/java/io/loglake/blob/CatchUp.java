@@ -1,10 +1,7 @@
 package io.loglake.blob;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Sets;
 import io.loglake.blob.BlobProtocol.ObjectList;
-import io.loglake.blob.BlobProtocol.ReplicaState;
-import io.loglake.blob.BlobProtocol.WritePart;
 import io.loglake.core.BackgroundThreads;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
@@ -17,7 +14,6 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -105,7 +101,7 @@ final class CatchUp implements AutoCloseable {
     }
   }
 
-  private Optional<NodeInfo> findRegistration() {
+  Optional<NodeInfo> findRegistration() {
     return placement.getLiveNodes().stream()
         .filter(
             node ->
@@ -127,14 +123,13 @@ final class CatchUp implements AutoCloseable {
     Map<String, ObjectList> lists = fetchShares(Integer.MAX_VALUE).values();
     List<DiskState> peerStates = getDiskStates(lists);
     peerStates.forEach(state -> disk.mergeMembers(state.members()));
-    Set<String> silentNodeIds =
-        Sets.difference(disk.getState().getMemberIds(), Sets.union(lists.keySet(), Set.of(nodeId)));
+    Set<String> silentNodeIds = disk.getState().findMissingPeerIds(lists.keySet());
     List<DiskState> caughtUpPeers = peerStates.stream().filter(DiskState::isCaughtUp).toList();
-    boolean hasLostNothing = wasCaughtUp || isFirstDiskOfNode(caughtUpPeers);
+    boolean hasLostNothing = wasCaughtUp || disk.getState().isFirstDiskOfNode(caughtUpPeers);
     try {
       copyReplicas(lists.values());
       if (!wasCaughtUp) {
-        copyMarkers(lists.values());
+        disk.copyMarkers(lists.values());
       }
     } catch (LogLakeException failure) {
       // Repair places the replicas of a full node elsewhere.
@@ -171,30 +166,39 @@ final class CatchUp implements AutoCloseable {
             nodeId,
             maxPeerCount,
             node -> node.state() != NodeInfo.State.DOWN && !node.nodeId().equals(nodeId)),
-        node ->
-            BlobProtocol.callJson(client, node, BlobProtocol.LIST_SHARE, self, ObjectList.class),
+        node -> fetchShare(node, self),
         _ -> disk.getState().isCaughtUp(),
         PEER_TIMEOUT);
   }
 
+  /** A {@code peer} without a disk id runs an earlier version, which can only list all objects. */
+  private CompletableFuture<ObjectList> fetchShare(NodeInfo peer, NodeInfo self) {
+    if (!peer.getBlobDiskId().isEmpty()) {
+      return BlobProtocol.callJson(client, peer, BlobProtocol.LIST_SHARE, self, ObjectList.class);
+    }
+    return BlobProtocol.callJson(client, peer, BlobProtocol.LIST, "", ObjectList.class)
+        .thenApply(
+            list ->
+                new ObjectList(
+                    list.objects().stream().filter(this::isInShare).toList(), list.disk()));
+  }
+
+  private boolean isInShare(ObjectInfo object) {
+    return BlobProtocol.isMarker(object.path()) || placement.isPrimaryTarget(object.path(), nodeId);
+  }
+
   private boolean isFirstDiskInSample() throws InterruptedException {
-    return isFirstDiskOfNode(getDiskStates(fetchShares(SAMPLED_PEER_COUNT).values()));
+    return disk.getState()
+        .isFirstDiskOfNode(getDiskStates(fetchShares(SAMPLED_PEER_COUNT).values()));
   }
 
   private static List<DiskState> getDiskStates(Map<String, ObjectList> lists) {
-    return lists.values().stream().map(list -> Objects.requireNonNull(list.disk())).toList();
-  }
-
-  private boolean isFirstDiskOfNode(List<DiskState> peerStates) {
-    return !peerStates.isEmpty()
-        && peerStates.stream()
-            .map(state -> state.members().get(nodeId))
-            .allMatch(member -> member != null && member.firstDiskId().equals(disk.getDiskId()));
+    return lists.values().stream().map(ObjectList::getDiskState).toList();
   }
 
   /** Tries every replica, and then throws the last failure. */
   private void copyReplicas(Collection<ObjectList> lists) {
-    List<ObjectInfo> missingObjects = listMissingObjects(lists, false);
+    List<ObjectInfo> missingObjects = disk.listMissingObjects(lists, false);
     if (!missingObjects.isEmpty()) {
       reportWaitReason(
           "it copies its replicas: objectCount=%d, sizeBytes=%d"
@@ -220,21 +224,6 @@ final class CatchUp implements AutoCloseable {
   private CompletableFuture<Void> fetchReplica(ObjectInfo object) {
     disk.getStore().checkSpace(object.path(), object.sizeBytes());
     return fetcher.fetchReplica(object.path(), true);
-  }
-
-  private void copyMarkers(Collection<ObjectList> lists) throws IOException {
-    for (ObjectInfo marker : listMissingObjects(lists, true)) {
-      disk.getStore().writePart(WritePart.createEmpty(marker.path()));
-    }
-  }
-
-  private List<ObjectInfo> listMissingObjects(Collection<ObjectList> lists, boolean isMarker) {
-    return lists.stream()
-        .flatMap(list -> list.objects().stream())
-        .filter(object -> BlobProtocol.isMarker(object.path()) == isMarker)
-        .distinct()
-        .filter(object -> disk.getStore().getState(object.path()) == ReplicaState.MISSING)
-        .toList();
   }
 
   /** A node that is ready stays ready. */

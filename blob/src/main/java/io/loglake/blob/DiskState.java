@@ -1,6 +1,8 @@
 package io.loglake.blob;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -10,9 +12,19 @@ import java.util.TreeMap;
  * the blob nodes at a restore.
  *
  * @param isCaughtUp whether the disk has copied its share of the objects that are older than it
+ * @param hasMarkers whether it has copied the markers that are older than it, which takes less time
  * @param members every node that the disk has seen in the store, by node id
  */
-record DiskState(String diskId, String nodeId, boolean isCaughtUp, Map<String, Member> members) {
+record DiskState(
+    String diskId,
+    String nodeId,
+    boolean isCaughtUp,
+    boolean hasMarkers,
+    Map<String, Member> members) {
+  DiskState {
+    hasMarkers |= isCaughtUp;
+  }
+
   /**
    * One node of the store.
    *
@@ -26,6 +38,19 @@ record DiskState(String diskId, String nodeId, boolean isCaughtUp, Map<String, M
     return Maps.filterValues(members, member -> !member.isRemoved()).keySet();
   }
 
+  /** Returns whether {@code peerStates} agree that this disk replaces no other. */
+  boolean isFirstDiskOfNode(List<DiskState> peerStates) {
+    return !peerStates.isEmpty()
+        && peerStates.stream()
+            .map(state -> state.members().get(nodeId))
+            .allMatch(member -> member != null && member.firstDiskId().equals(diskId));
+  }
+
+  /** Returns the other members that are not among {@code peerIds}. */
+  Set<String> findMissingPeerIds(Set<String> peerIds) {
+    return Sets.difference(getMemberIds(), Sets.union(peerIds, Set.of(nodeId)));
+  }
+
   /** Returns this state with the entries of {@code otherMembers} that have a higher version. */
   DiskState mergeMembers(Map<String, Member> otherMembers) {
     Map<String, Member> merged = new TreeMap<>(members);
@@ -33,6 +58,6 @@ record DiskState(String diskId, String nodeId, boolean isCaughtUp, Map<String, M
         (memberId, member) ->
             merged.merge(
                 memberId, member, (own, other) -> other.version() > own.version() ? other : own));
-    return new DiskState(diskId, nodeId, isCaughtUp, merged);
+    return new DiskState(diskId, nodeId, isCaughtUp, hasMarkers, merged);
   }
 }

@@ -1,6 +1,7 @@
 package io.loglake.blob;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import io.loglake.blob.BlobProtocol.ObjectList;
 import io.loglake.blob.BlobProtocol.WritePart;
 import io.loglake.blob.BlobProtocol.WriteResponse;
@@ -24,7 +25,8 @@ import java.util.function.Predicate;
  *
  * <p>An object is on at least two disks, so a listing may lack one node. A catalog object also has
  * an empty marker on a majority of the nodes, so a listing of those may lack any minority. A disk
- * that has not caught up counts as lacking, unless every node answers.
+ * that has not yet copied the markers, or for other objects its replicas, counts as lacking, unless
+ * every node answers.
  */
 final class StoreListing {
   /** A further response can still name members that the earlier ones do not know. */
@@ -98,7 +100,8 @@ final class StoreListing {
   }
 
   /** Returns every object; throws {@code UNAVAILABLE} if one may be missing. */
-  List<ObjectInfo> listAllObjects(String prefix) throws InterruptedException {
+  List<ObjectInfo> listAllObjects(String prefix, Set<String> expectedNodeIds)
+      throws InterruptedException {
     NodeResponses<ObjectList> responses =
         NodeResponses.collect(
             placement.getLiveNodes(),
@@ -106,10 +109,10 @@ final class StoreListing {
             // Other objects have no markers, and can have one replica after the loss of a node.
             lists ->
                 prefix.startsWith(ObjectStore.CATALOG_PREFIX)
-                    && findBlockingNodeIds(prefix, lists).isEmpty()
+                    && findBlockingNodeIds(prefix, expectedNodeIds, lists).isEmpty()
                     && !lists.isEmpty(),
             GRACE_TIMEOUT);
-    Set<String> blockingNodeIds = findBlockingNodeIds(prefix, responses.values());
+    Set<String> blockingNodeIds = findBlockingNodeIds(prefix, expectedNodeIds, responses.values());
     if (!blockingNodeIds.isEmpty() || responses.values().isEmpty()) {
       throw new LogLakeException(
           ErrorCode.UNAVAILABLE,
@@ -125,31 +128,34 @@ final class StoreListing {
   }
 
   /** Returns the nodes that {@code lists} lack, or none if the lists are complete without them. */
-  private Set<String> findBlockingNodeIds(String prefix, Map<String, ObjectList> lists) {
-    Set<String> nodeIds = new TreeSet<>(mergeMemberIds(lists));
+  private Set<String> findBlockingNodeIds(
+      String prefix, Set<String> expectedNodeIds, Map<String, ObjectList> lists) {
+    Set<String> nodeIds = new TreeSet<>(mergeMemberIds(expectedNodeIds, lists));
     placement.getNodes().forEach(node -> nodeIds.add(node.nodeId()));
     Set<String> lackingNodeIds = new TreeSet<>(nodeIds);
+    boolean usesMarkers = areMarkersInUse(prefix, lists);
     lists.forEach(
         (nodeId, list) -> {
-          if (list.disk() == null || list.disk().isCaughtUp()) {
+          DiskState state = list.getDiskState();
+          if (usesMarkers ? state.hasMarkers() : state.isCaughtUp()) {
             lackingNodeIds.remove(nodeId);
           }
         });
     boolean isComplete =
         lists.keySet().containsAll(nodeIds)
             || lackingNodeIds.size() <= 1
-            || (2 * lackingNodeIds.size() < nodeIds.size() && areMarkersInUse(prefix, lists));
+            || (2 * lackingNodeIds.size() < nodeIds.size() && usesMarkers);
     return isComplete && !lists.isEmpty() ? Set.of() : lackingNodeIds;
   }
 
-  private static Set<String> mergeMemberIds(Map<String, ObjectList> lists) {
-    DiskState merged = new DiskState("", "", false, Map.of());
+  private static Set<String> mergeMemberIds(
+      Set<String> expectedNodeIds, Map<String, ObjectList> lists) {
+    DiskState merged = new DiskState("", "", false, false, Map.of());
     for (ObjectList list : lists.values()) {
-      if (list.disk() != null) {
-        merged = merged.mergeMembers(list.disk().members());
-      }
+      merged = merged.mergeMembers(list.getDiskState().members());
     }
-    return merged.getMemberIds();
+    return Sets.union(
+        merged.getMemberIds(), Sets.difference(expectedNodeIds, merged.members().keySet()));
   }
 
   /** If no listed object has a marker, they come from a version that wrote none. */

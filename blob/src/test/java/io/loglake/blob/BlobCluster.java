@@ -131,6 +131,12 @@ final class BlobCluster implements AutoCloseable {
   }
 
   void registerNode(int index, String address, NodeInfo.State state) {
+    registerNode(
+        index, address, state, Map.of(NodeInfo.BLOB_DISK_ID, disks.get(index).getDiskId()));
+  }
+
+  void registerNode(
+      int index, String address, NodeInfo.State state, Map<String, String> attributes) {
     registeredNodes.put(
         index,
         new NodeInfo(
@@ -140,7 +146,7 @@ final class BlobCluster implements AutoCloseable {
             address,
             1,
             state,
-            Map.of(NodeInfo.BLOB_DISK_ID, disks.get(index).getDiskId())));
+            attributes));
     nodes = List.copyOf(registeredNodes.values());
   }
 

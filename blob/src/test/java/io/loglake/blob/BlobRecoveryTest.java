@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import io.loglake.core.Futures;
+import io.loglake.core.Json;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.config.Setting;
 import io.loglake.core.config.Settings;
@@ -219,6 +220,86 @@ class BlobRecoveryTest {
     cluster.deregisterNode(3);
     cluster.deregisterNode(4);
     assertThat(listFromQuorum("catalog-backups/")).containsExactly(path);
+  }
+
+  @Test
+  void countsExpectedNodesThatNoDiskRecords() throws Exception {
+    startNodes(3);
+    writeObject("catalog-backups/1");
+    waitUntilReplicated("catalog-backups/1");
+    stopNodes(0);
+    writeObject("catalog-backups/2");
+    stopNodes(1, 2);
+    for (int node = 0; node < 3; node++) {
+      cluster.deregisterNode(node);
+      Files.delete(cluster.getReplicaFile(node, ".disk-state"));
+    }
+    Set<String> nodeIds = Set.of("blob-0", "blob-1", "blob-2");
+
+    cluster.startNode(0);
+    assertThatThrownBy(
+            () -> Futures.await(cluster.store.listObjectsFromQuorum("catalog-backups/", nodeIds)))
+        .hasMessageContaining("[blob-1, blob-2]");
+
+    cluster.startNode(1);
+    assertThat(Futures.await(cluster.store.listObjectsFromQuorum("catalog-backups/", nodeIds)))
+        .hasSize(2);
+  }
+
+  @Test
+  void addedNodeCountsForCatalogObjectsBeforeItHasItsReplicas() throws Exception {
+    startNodes(3);
+    writeObjects(20);
+    writeObject("catalog-backups/1");
+    stopNodes(2);
+    cluster.settings.put("blob.max_size", "1");
+    cluster.startNode(3);
+
+    waitUntil(() -> isSuccessful(cluster.store.listObjectsFromQuorum("catalog-backups/")));
+    assertThat(cluster.listHolders("catalog-backups/1.marker")).contains(3);
+    assertThat(listFromQuorum("catalog-backups/")).containsExactly("catalog-backups/1");
+    assertThatThrownBy(() -> listFromQuorum("t/")).hasMessageContaining("[blob-2, blob-3]");
+  }
+
+  @Test
+  void runningNodeLearnsOfRemovalsThatItMissed() throws Exception {
+    startNodes(5);
+    cluster.waitUntilReady();
+    cluster.setState(0, NodeInfo.State.DOWN);
+    stopNodes(3, 4);
+    for (int node : new int[] {3, 4}) {
+      Futures.await(cluster.store.removeMember("blob-" + node));
+      cluster.deregisterNode(node);
+    }
+    cluster.setState(0, NodeInfo.State.UP);
+    stopNodes(2);
+
+    waitUntil(() -> isSuccessful(cluster.store.writeObject("catalog-backups/1", new byte[1])));
+    assertThat(listFromQuorum("catalog-backups/")).containsExactly("catalog-backups/1");
+  }
+
+  @Test
+  void emptyDiskCatchesUpFromNodesOfTheEarlierVersion() throws Exception {
+    cluster.settings.put("blob.repair_interval", "1h");
+    startNodes(2);
+    writeObject("a");
+    byte[] listing = Json.encode(Map.of("objects", List.of(new ObjectInfo("a", 10_000))));
+    for (int node = 0; node < 2; node++) {
+      var server = cluster.getServer(node);
+      server.registerHandler(
+          BlobProtocol.LIST_SHARE,
+          _ -> CompletableFuture.failedFuture(new UnsupportedOperationException()));
+      server.registerHandler(BlobProtocol.LIST, _ -> CompletableFuture.completedFuture(listing));
+      cluster.registerNode(node, server.getAddress(), NodeInfo.State.UP, Map.of());
+    }
+
+    cluster.startNode(2);
+    cluster.waitUntilReady();
+    assertThat(cluster.listHolders("a")).contains(2);
+  }
+
+  private static boolean isSuccessful(CompletableFuture<?> operation) {
+    return operation.handle((_, failure) -> failure == null).join();
   }
 
   @Test

@@ -3,6 +3,8 @@ package io.loglake.catalog;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.cluster.Role;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
@@ -111,9 +113,47 @@ final class CatalogBackups {
     return ObjectPaths.BACKUP_PREFIX + storageId + "/";
   }
 
-  /** Returns paths in ascending order of storage id and sequence. */
+  /**
+   * Throws {@code UNAVAILABLE} unless the blob nodes in {@code image}, the content of {@code path},
+   * confirm that no backup is newer. Neither an empty catalog nor the disks of an earlier version
+   * record which blob nodes exist.
+   */
+  void checkNewestBackup(String path, CatalogState.Image image) {
+    Set<String> blobNodeIds =
+        image.nodes().stream()
+            .filter(node -> node.roles().contains(Role.BLOB))
+            .map(NodeInfo::nodeId)
+            .collect(Collectors.toSet());
+    if (blobNodeIds.isEmpty()) {
+      return;
+    }
+    List<ObjectStore.ObjectInfo> objects;
+    try {
+      objects =
+          Futures.await(
+              objectStore.listObjectsFromQuorum(getPrefix(parseStorageId(path)), blobNodeIds));
+    } catch (LogLakeException failure) {
+      throw new LogLakeException(
+          failure.getErrorCode(),
+          ("A newer backup may exist; start all blob nodes and retry. If their disks are lost or have other node ids,"
+                  + " add --backup %s (%s)")
+              .formatted(path, failure.getMessage()),
+          failure);
+    }
+    if (sortBackupPaths(objects).stream().anyMatch(other -> other.compareTo(path) > 0)) {
+      throw new LogLakeException(
+          ErrorCode.UNAVAILABLE,
+          "A newer backup became reachable during the restore; retry: path=" + path);
+    }
+  }
+
   private List<String> listBackups(String prefix) {
-    return Futures.await(objectStore.listObjectsFromQuorum(prefix)).stream()
+    return sortBackupPaths(Futures.await(objectStore.listObjectsFromQuorum(prefix)));
+  }
+
+  /** Returns the paths of the backups in ascending order of storage id and sequence. */
+  private static List<String> sortBackupPaths(List<ObjectStore.ObjectInfo> objects) {
+    return objects.stream()
         .map(ObjectStore.ObjectInfo::path)
         .filter(PATH.asMatchPredicate())
         .sorted()

@@ -69,6 +69,9 @@ final class CatalogRestorer {
           "A running cluster owns the files of this backup; stop it, or restore from a copy of the object store: storageId="
               + storageId);
     }
+    if (requestedPath == null && path.isPresent()) {
+      backups.checkNewestBackup(path.get(), image);
+    }
     Claim claim =
         createClaim(
             Longs.max(
@@ -81,8 +84,13 @@ final class CatalogRestorer {
     String replacedStorageId = state.getHeader().storageId();
     List<String> obsoletePaths =
         replacedStorageId.equals(storageId) ? List.of() : backups.listBackupsOf(replacedStorageId);
-    submitImage(
-        requestedPath == null && finalPath.equals(path) ? image : readImage(finalPath), claim);
+    if (requestedPath != null || !finalPath.equals(path)) {
+      image = readImage(finalPath);
+      if (requestedPath == null && finalPath.isPresent()) {
+        backups.checkNewestBackup(finalPath.get(), image);
+      }
+    }
+    submitImage(image, claim);
     // The replaced catalog had no tables. Its backups would make the next restore ambiguous.
     backups.deleteBackups(obsoletePaths);
     return finalPath;

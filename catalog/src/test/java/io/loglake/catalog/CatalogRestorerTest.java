@@ -4,8 +4,16 @@ import static io.loglake.catalog.TestTables.appendRows;
 import static io.loglake.catalog.TestTables.createTable;
 import static io.loglake.catalog.TestTables.readTable;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.loglake.catalog.Catalog.ColumnDefinition;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.cluster.Role;
+import io.loglake.core.storage.ForwardingObjectStore;
+import io.loglake.core.storage.MemoryObjectStore;
+import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
@@ -14,6 +22,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -111,8 +122,42 @@ class CatalogRestorerTest {
     }
   }
 
+  @Test
+  void restoresOnlyNamedBackupWhileItsBlobNodesAreMissing() throws IOException {
+    ObjectStore store =
+        new ForwardingObjectStore(new MemoryObjectStore()) {
+          @Override
+          public CompletableFuture<List<ObjectInfo>> listObjectsFromQuorum(
+              String prefix, Set<String> expectedNodeIds) {
+            return CompletableFuture.failedFuture(
+                new LogLakeException(ErrorCode.UNAVAILABLE, "nodeIds=" + expectedNodeIds));
+          }
+        };
+    try (var cluster = startCluster(store)) {
+      CatalogClient client = cluster.startClient("client");
+      var blobNode =
+          new NodeInfo(
+              "blob-1", Set.of(Role.BLOB), "zone", "127.0.0.1:1", 1, NodeInfo.State.UP, Map.of());
+      client.submitCommand(new Command.UpdateNodes(List.of(blobNode)));
+      long tableId = createTable(client, "events");
+      String storageId = client.state.getHeader().storageId();
+      emptyCatalog(cluster);
+      String path = new CatalogBackups(store).findNewestBackup(storageId).orElseThrow();
+
+      assertThatThrownBy(() -> client.restoreBackup(null))
+          .hasMessageContainingAll("nodeIds=[blob-1]", "--backup " + path);
+
+      client.restoreBackup(path);
+      assertThat(readTable(client, tableId).getDefinition().name()).isEqualTo("events");
+    }
+  }
+
   private TestCluster startCluster() {
-    var cluster = new TestCluster(directory, 1);
+    return startCluster(new MemoryObjectStore());
+  }
+
+  private TestCluster startCluster(ObjectStore store) {
+    var cluster = new TestCluster(directory, 1, store);
     cluster.settings.put("catalog.claim_interval", "200ms");
     return cluster.startAll();
   }

@@ -1,6 +1,7 @@
 package io.loglake.core.storage;
 
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Forwards every call to {@code delegate}. A decorator overrides the calls that it changes. */
@@ -40,6 +41,12 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   @Override
   public CompletableFuture<List<ObjectInfo>> listObjectsFromQuorum(String prefix) {
     return delegate.listObjectsFromQuorum(prefix);
+  }
+
+  @Override
+  public CompletableFuture<List<ObjectInfo>> listObjectsFromQuorum(
+      String prefix, Set<String> expectedNodeIds) {
+    return delegate.listObjectsFromQuorum(prefix, expectedNodeIds);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.loglake.core.storage;
 
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -40,6 +41,15 @@ public interface ObjectStore {
   /** As {@link #listObjects}, but fails if more than a minority of the store does not answer. */
   default CompletableFuture<List<ObjectInfo>> listObjectsFromQuorum(String prefix) {
     return listObjects(prefix);
+  }
+
+  /**
+   * As {@link #listObjectsFromQuorum(String)}. A store of blob nodes also counts {@code
+   * expectedNodeIds} among its nodes, except those that it knows to be decommissioned.
+   */
+  default CompletableFuture<List<ObjectInfo>> listObjectsFromQuorum(
+      String prefix, Set<String> expectedNodeIds) {
+    return listObjectsFromQuorum(prefix);
   }
 
   /** The order in which queued reads are served, most urgent first. */

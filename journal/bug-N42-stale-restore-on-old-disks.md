@@ -1,0 +1,9 @@
+# N42: a restore selects a stale backup on disks of the previous version
+
+- **Found by:** an independent model tester, catalog. It is a gap in the fix of C2.
+- **Symptom:** With only a stale blob node started, the restore succeeded with 1,000 of 4,000 rows, and the newer backups were deleted.
+- **Cause:** Those disks record no members and the emptied catalog knew one node, so one answer counted as a complete listing.
+- **Fix:** The blob nodes that the selected backup names count as members for a second listing, unless a disk records their removal. Naming a backup skips the check.
+- **Test:** `BlobRecoveryTest.countsExpectedNodesThatNoDiskRecords`, `CatalogRestorerTest.restoresOnlyNamedBackupWhileItsBlobNodesAreMissing`.
+- **Cost:** One more listing per restore. If several of those nodes are lost or renamed, the restore needs `--backup`.
+- **Limit:** Nothing on such a disk names the nodes that were added after its newest backup.
