@@ -7,4 +7,4 @@
 - **Test:** `StatementComparisonTest`.
 - **Cost:** None.
 - **Failures and limits:** PostgreSQL 15 does not sort by a constant key that a grouping set made NULL. LogLake does, so the tests sort in an outer query.
-- **Open:** In grouping sets over both `1 = day` and `day`, the select item `day = 1` is taken for the first key, because binding normalizes both. PostgreSQL computes it from `day`. `StatementComparisonTest.distinguishesAGroupKeyFromAnEquivalentExpression` is an expected failure.
+- **Second fix:** In grouping sets over both `1 = day` and `day`, the select item `day = 1` was taken for the first key, because binding normalizes both. PostgreSQL computes it from `day`. With several grouping sets, a boolean key that is written in two ways now fails with `0A000`.

@@ -7,4 +7,6 @@
 - **Test:** `SqlCommandTest`, `ParameterTypeTest`.
 - **Cost:** `-c` also refuses a real U+FFFD; standard input accepts it.
 
-Open: the engine has no single-precision type, so a `float4` parameter that passes through arithmetic or a subquery behaves as `float8`. Test: `ParameterTypeTest.keepsSinglePrecisionThroughSubquery`.
+A `float4` parameter that passes through a subquery in FROM or WITH refuses a cast to `numeric` or text (`DeclaredTypes`).
+
+Open: the engine has no single-precision type, so a `float4` parameter that passes through arithmetic, concatenation, a function or a scalar subquery behaves as `float8`. Test: `ParameterTypeTest.keepsSinglePrecisionInArithmetic`.

@@ -6,4 +6,5 @@
 - **Fix:** Both are `NUMERIC`, as is `generate_series` of decimals. Casts check `smallint` and apply `varchar(n)`; `real` is refused. The review also found that `::json ->>` rounded numbers through a double and that `::json` turned numbers into strings; `JsonObjects` keeps the text or refuses.
 - **Test:** `StatementComparisonTest`, `FunctionComparisonTest`.
 - **Cost:** `sum(CASE WHEN ... THEN price ELSE 0 END)` takes [two to three times as long](function-semantics.md); `FILTER` and `ELSE 0.00` do not.
-- **Failures and limits:** Columns declared `VARCHAR(n)` or `smallint` still accept values that PostgreSQL rejects, and store them unchanged: enforcing the limits would reject log records. The refusals for `smallint`, `char(n)` and `json` see only a cast that is the direct operand. Through a subquery such a value is an integer, text or a map, which `StatementComparisonTest.keepsNarrowTypesThroughASubquery` shows as an expected failure.
+- **Failures and limits:** Columns declared `VARCHAR(n)` or `smallint` still accept values that PostgreSQL rejects, and store them unchanged: enforcing the limits would reject log records. The refusals for `smallint`, `char(n)` and `json` at first saw only a cast that was the direct operand. `DeclaredTypes` now follows these types through subqueries in FROM, WITH and conditional expressions, for shifts, comparisons and casts.
+- **Open:** Arithmetic, aggregates and scalar subqueries lose the declared type. That needs these types in the engine. `StatementComparisonTest.keepsNarrowTypesThroughArithmeticAndAggregates` is an expected failure.

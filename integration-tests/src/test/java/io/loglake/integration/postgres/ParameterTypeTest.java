@@ -32,6 +32,8 @@ final class ParameterTypeTest {
       SELECT $1::numeric | 700 | 123456789
       SELECT $1::numeric(18, 9) | 700 | 0.1
       SELECT $1::float8 | 700 | 0.1
+      SELECT $1::float8::numeric | 700 | 0.1
+      SELECT x::float8::numeric FROM (SELECT $1 AS x) t | 700 | 0.1
       SELECT $1::float8 | 700 | 1e39
       SELECT $1::float8[] | 1021 | {0.1}
       SELECT 'JP'::text = $1 | 1042 | JP
@@ -51,6 +53,8 @@ final class ParameterTypeTest {
       SELECT 'JP'::text = $1 | 1042 | `JP `
       SELECT 'JP'::text = ANY($1) | 1014 | {"JP "}
       SELECT $1::text | 700 | 0.1
+      SELECT x::numeric FROM (SELECT $1 AS x) t | 700 | 0.1
+      SELECT x::text FROM (SELECT $1 AS x) t | 700 | 0.1
       """)
   void refusesValueThatWouldDiffer(String sql, String oid, String value) {
     assertThat(executeQuery(TestCluster.getShared().getSqlUrl(), sql, oid, value))
@@ -59,8 +63,8 @@ final class ParameterTypeTest {
 
   @Test
   @ExpectedFailure("C20")
-  void keepsSinglePrecisionThroughSubquery() {
-    convertsAsPostgresDoes("SELECT x::numeric FROM (SELECT $1 AS x) t", "700", "0.1");
+  void keepsSinglePrecisionInArithmetic() {
+    convertsAsPostgresDoes("SELECT ($1 + $1)::numeric", "700", "0.1");
   }
 
   private static String executeQuery(String url, String sql, String oid, String value) {

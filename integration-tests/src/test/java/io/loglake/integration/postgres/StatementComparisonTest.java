@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -78,20 +77,12 @@ RETURNING row_to_json(day_sales)""")
   @ExpectedFailure("C22")
   @ValueSource(
       strings = {
-        "SELECT x << 15 FROM (SELECT 1::smallint) t (x)",
-        "SELECT x = 'a ' FROM (SELECT 'a'::char) t (x)",
-        "SELECT x::text FROM (SELECT '{\"a\": \"b\"}'::jsonb) t (x)"
+        "SELECT (x + x) << 14 FROM (SELECT 1::smallint) t (x)",
+        "SELECT max(x) = 'a ' FROM (SELECT 'a'::char) t (x)"
       })
-  void keepsNarrowTypesThroughASubquery(String sql) {
+  void keepsNarrowTypesThroughArithmeticAndAggregates(String sql) {
     if (!StatementResult.executeStatement(comparison.logLake(), sql).isUnsupported()) {
       comparison.assertSameResults(sql);
     }
-  }
-
-  @Test
-  @ExpectedFailure("C17")
-  void distinguishesAGroupKeyFromAnEquivalentExpression() {
-    comparison.assertSameResults(
-        "SELECT day = 1, count(*) FROM day_sales GROUP BY GROUPING SETS (1 = day, day) ORDER BY 1, 2");
   }
 }

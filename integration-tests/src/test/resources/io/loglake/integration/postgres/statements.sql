@@ -106,6 +106,15 @@ SELECT count(*) OVER (ORDER BY coalesce(amount, 0) DESC RANGE BETWEEN 10.5 PRECE
 SELECT 'abcdef'::varchar(3), 12345::varchar(2), 1.5::smallint, '1.6 s'::interval(0), INTERVAL(0) '1.6 s', INTERVAL '1.55' SECOND(1)
 SELECT 40000::smallint -- error
 SELECT 1::smallint << 15 -- refused
+SELECT x << 15 FROM (SELECT 1::smallint) t (x) -- refused
+WITH t AS (SELECT n::smallint AS x FROM generate_series(1, 2) n) SELECT (SELECT x << 15) FROM t -- refused
+SELECT CASE WHEN n = 1 THEN n::smallint END << 15 FROM generate_series(1, 2) n -- refused
+SELECT x::int << 15, y << 15 FROM (SELECT 1::smallint, 1) t (x, y)
+SELECT x = 'a ' FROM (SELECT 'a'::char) t (x) -- refused
+SELECT x IN ('a ', 'b') FROM (VALUES ('a'::char)) t (x) -- refused
+SELECT x::text = 'a ', x = 'a', y = 'a ' FROM (SELECT 'a'::char, 'a') t (x, y)
+SELECT x::text FROM (SELECT '{"a": "b"}'::jsonb) t (x) -- refused
+SELECT (x ->> 'a')::text FROM (SELECT '{"a": "b"}'::jsonb) t (x)
 SELECT 0.1::real -- refused
 SELECT repeat('a', 64)::name -- refused
 SELECT (-1)::oid -- refused
@@ -134,3 +143,8 @@ WITH v AS (SELECT day, x FROM day_sales LEFT JOIN LATERAL (SELECT 8 / (day - 1))
 SELECT day, note, (day, note) NOT IN (SELECT day, note FROM day_sales WHERE day = 9), (day, note) IN (VALUES (1, 'b'), (2, 'b')), (day, note) NOT IN (SELECT 9, 'c') FROM day_sales ORDER BY 1, 2
 SELECT day, note FROM day_sales WHERE (day, note) NOT IN (SELECT day + 7, note FROM day_sales WHERE day < 3) ORDER BY 1, 2
 SELECT day, note, (day, note) < ANY (SELECT day, note FROM day_sales WHERE day = 9), (1, NULL) IN (SELECT day, note FROM day_sales b WHERE b.day = a.day) FROM day_sales a ORDER BY 1, 2
+
+-- Binding normalizes conditions, whereas PostgreSQL matches a group key by its syntax.
+SELECT day = 1, count(*) FROM day_sales GROUP BY GROUPING SETS (1 = day, day) ORDER BY 1, 2 -- refused
+SELECT day <= 1, count(*) FROM day_sales GROUP BY GROUPING SETS (NOT day > 1, day) ORDER BY 1, 2 -- refused
+SELECT s.day = 1, count(*) FILTER (WHERE 1 = day) FROM day_sales s GROUP BY GROUPING SETS (day = 1, day) ORDER BY 1, 2

@@ -35,7 +35,9 @@ public final class Binder {
       @Nullable List<@Nullable Object> parameterValues) {
     this.environment = environment;
     commonTables = new CommonTables(environment);
-    coercion = new TypeCoercion(parameterTypes, parameterValues, environment);
+    coercion =
+        new TypeCoercion(
+            parameterTypes, parameterValues, environment, allocator.getDeclaredTypes());
   }
 
   public BoundQuery bindStatement(SqlNode query) {

@@ -7,6 +7,7 @@ import io.loglake.core.type.TypeKind;
 import io.loglake.engine.plan.Expression;
 import io.loglake.sql.parser.PostgresOperators;
 import io.loglake.sql.parser.TypeNames;
+import io.loglake.sql.plan.DeclaredTypes;
 import io.loglake.sql.plan.Predicates;
 import java.util.List;
 import org.apache.calcite.sql.SqlCall;
@@ -48,6 +49,18 @@ final class CastBinder {
   }
 
   Expression bindCast(SqlCall call) {
+    Expression value = bindConversion(call);
+    DeclaredTypes.Type type =
+        switch (getTypeName(call)) {
+          case "int2" -> DeclaredTypes.Type.SMALLINT;
+          case "json", "jsonb" -> DeclaredTypes.Type.JSON;
+          case String name when name.startsWith("bpchar") -> DeclaredTypes.Type.CHAR;
+          default -> DeclaredTypes.Type.OTHER;
+        };
+    return coercion.getDeclaredTypes().declareType(value, type);
+  }
+
+  private Expression bindConversion(SqlCall call) {
     String typeName = getTypeName(call);
     if (typeName.matches("jsonb?")) {
       return bindJsonCast(call, true);
@@ -61,6 +74,10 @@ final class CastBinder {
           getTypeName(call.operand(0)), expressions.bindExpression(call.operand(0)));
     }
     Expression value = expressions.bindExpression(call.operand(0));
+    if (!type.equals(DataType.MAP)
+        && coercion.getDeclaredTypes().hasType(value, DeclaredTypes.Type.JSON)) {
+      throw BindErrors.createUnsupportedError(call, "a cast of a JSON value to " + typeName);
+    }
     if (type.equals(DataType.INTERVAL) || type.kind() == TypeKind.TIMESTAMP) {
       return new TemporalBinder(expressions).bindCast(value, typeName);
     }

@@ -6,6 +6,7 @@ import io.loglake.engine.function.TypeRules;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.sql.parser.PostgresOperators;
+import io.loglake.sql.plan.DeclaredTypes;
 import io.loglake.sql.plan.Ordering;
 import io.loglake.sql.plan.Predicates;
 import io.loglake.sql.plan.ScalarExpressions;
@@ -72,7 +73,7 @@ record ExpressionBinder(
               case SqlCase caseNode -> bindCase(caseNode);
               case SqlCall call when call.isA(SqlKind.QUERY) ->
                   new SubqueryBinder(this).bindScalar(call);
-              case SqlCall call -> deferred.getKeyMarkers().markKey(bindCall(call), clause);
+              case SqlCall call -> deferred.getKeyMarkers().markCall(call, bindCall(call), clause);
               default -> throw BindErrors.createUnsupportedError(node, "this expression");
             });
   }
@@ -240,9 +241,15 @@ record ExpressionBinder(
                   call.getOperator().getName().replace("->>", "element_at"),
                   new CastBinder(this).bindEntrySource(call.operand(0)),
                   bindExpression(call.operand(1)));
-      case String name
-          when name.equals("<<") && CastBinder.getTypeName(call.operand(0)).equals("int2") ->
+      case "<<" -> {
+        List<Expression> operands = bindExpressions(call.getOperandList());
+        if (getCoercion()
+            .getDeclaredTypes()
+            .hasType(operands.getFirst(), DeclaredTypes.Type.SMALLINT)) {
           throw BindErrors.createUnsupportedError(call, "a left shift of a smallint");
+        }
+        yield getCoercion().createCall("<<", operands);
+      }
       case "->", "#>", "#>>" ->
           throw BindErrors.createError(
               ErrorCode.FEATURE_NOT_SUPPORTED,

@@ -1,5 +1,6 @@
 package io.loglake.sql.binder;
 
+import io.loglake.core.type.DataType;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.sql.plan.ScalarExpressions;
@@ -33,6 +34,8 @@ final class GroupKeyMarkers {
 
   private final Set<Expression> keys = new HashSet<>();
   private final Map<SqlNode, Map<List<?>, Expression>> subqueries = new LinkedHashMap<>();
+  private final Map<Expression, List<Object>> syntaxByCondition = new HashMap<>();
+  private boolean hasRewrittenCondition;
   private boolean isBindingKey;
 
   /** Adds the computed keys among the GROUP BY {@code elements}. */
@@ -42,7 +45,9 @@ final class GroupKeyMarkers {
         addKeys(((SqlCall) element).getOperandList(), selectItems, expressions);
       } else if (resolveOutputReference(element, selectItems, expressions.scope())
           instanceof SqlCall key) {
-        keys.add(bindKey(key, expressions));
+        Expression bound = bindKey(key, expressions);
+        keys.add(bound);
+        recordSyntax(key, bound);
       }
     }
   }
@@ -84,7 +89,31 @@ final class GroupKeyMarkers {
     return markKey(bound, clause);
   }
 
-  Expression markKey(Expression expression, Clause clause) {
+  /** Returns whether a boolean key is written in two ways, as {@code 1 = x} and {@code x = 1}. */
+  boolean hasRewrittenCondition() {
+    return hasRewrittenCondition;
+  }
+
+  Expression markCall(SqlCall call, Expression expression, Clause clause) {
+    if (clause != Clause.AGGREGATE && !keys.isEmpty() && keys.contains(expression)) {
+      recordSyntax(call, expression);
+    }
+    return markKey(expression, clause);
+  }
+
+  private void recordSyntax(SqlCall call, Expression key) {
+    if (key instanceof Call && key.type().equals(DataType.BOOLEAN)) {
+      List<Object> syntax =
+          SyntaxTrees.streamNodes(call)
+              .<Object>map(
+                  node ->
+                      node instanceof SqlIdentifier name ? name.names.getLast() : node.getKind())
+              .toList();
+      hasRewrittenCondition |= !syntaxByCondition.computeIfAbsent(key, _ -> syntax).equals(syntax);
+    }
+  }
+
+  private Expression markKey(Expression expression, Clause clause) {
     return clause != Clause.AGGREGATE
             && !keys.isEmpty()
             && expression instanceof Call

@@ -7,6 +7,7 @@ import io.loglake.core.type.TypeKind;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.Literal;
+import io.loglake.sql.plan.DeclaredTypes;
 import io.loglake.sql.plan.Predicates;
 import io.loglake.sql.plan.ScalarExpressions;
 import java.util.List;
@@ -36,15 +37,16 @@ final class PredicateBinder {
   }
 
   Expression bindComparison(SqlCall call) {
-    rejectPaddedLiteral(call);
-    return compareRows(
-        call.getOperator().getName(), bindRow(call.operand(0)), bindRow(call.operand(1)));
+    List<Expression> left = bindRow(call.operand(0));
+    List<Expression> right = bindRow(call.operand(1));
+    rejectPaddedLiteral(call, Stream.concat(left.stream(), right.stream()).toList());
+    return compareRows(call.getOperator().getName(), left, right);
   }
 
   /** PostgreSQL compares CHAR(n) without trailing spaces, and no type here does. */
-  private static void rejectPaddedLiteral(SqlCall call) {
-    if (call.getOperandList().stream()
-            .anyMatch(operand -> CastBinder.getTypeName(operand).startsWith("bpchar"))
+  private void rejectPaddedLiteral(SqlCall call, List<Expression> values) {
+    if (values.stream()
+            .anyMatch(value -> coercion.getDeclaredTypes().hasType(value, DeclaredTypes.Type.CHAR))
         && call.getOperandList().stream()
             .flatMap(
                 operand -> operand instanceof SqlNodeList list ? list.stream() : Stream.of(operand))
@@ -58,9 +60,9 @@ final class PredicateBinder {
   }
 
   Expression bindBetween(SqlCall call) {
-    rejectPaddedLiteral(call);
     SqlBetweenOperator operator = (SqlBetweenOperator) call.getOperator();
     List<Expression> operands = expressions.bindExpressions(call.getOperandList());
+    rejectPaddedLiteral(call, operands);
     Expression value = requireStable(operands.getFirst());
     Expression predicate = createRange(value, operands.get(1), operands.get(2));
     if (operator.flag == SqlBetweenOperator.Flag.SYMMETRIC) {
@@ -80,8 +82,8 @@ final class PredicateBinder {
   }
 
   Expression bindIn(SqlCall call) {
-    rejectPaddedLiteral(call);
     List<Expression> row = bindRow(call.operand(0));
+    rejectPaddedLiteral(call, row);
     if (!(call.operand(1) instanceof SqlNodeList candidates)) {
       return new SubqueryBinder(expressions).bindAny("=", row, call.operand(1));
     }

@@ -43,8 +43,7 @@ record Scope(
     Expression bindArgument(Expression argument) {
       return argument instanceof Literal
           ? argument
-          : parameterByArgument.computeIfAbsent(
-              argument, _ -> allocator.createColumn(argument.type()));
+          : parameterByArgument.computeIfAbsent(argument, _ -> allocator.createColumnFor(argument));
     }
 
     Subquery createSubquery(Relation relation) {

@@ -249,6 +249,10 @@ final class SelectBinder {
 
   /** Keys are matched by expression, whereas PostgreSQL tells equal select items apart. */
   private void checkRepeatedKeys(SqlSelect select, boolean hasSeveralSets) {
+    if (hasSeveralSets && deferred.getKeyMarkers().hasRewrittenCondition()) {
+      throw BindErrors.createUnsupportedError(
+          select, "writing a condition of a grouping set in two different ways");
+    }
     List<Expression> keys = groupedItemIndexes.stream().mapToObj(items::get).toList();
     for (Expression key : keys) {
       if ((hasSeveralSets || ScalarExpressions.isVolatile(key))

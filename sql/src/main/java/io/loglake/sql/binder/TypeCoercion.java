@@ -12,6 +12,7 @@ import io.loglake.engine.ValueText;
 import io.loglake.engine.function.TypeRules;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Literal;
+import io.loglake.sql.plan.DeclaredTypes;
 import io.loglake.sql.plan.ScalarExpressions;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -23,7 +24,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +38,7 @@ final class TypeCoercion {
   private final IdentityHashMap<Expression, Integer> parameterIndexByUntypedLiteral =
       new IdentityHashMap<>();
 
-  private final Set<Expression> realParameters = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final DeclaredTypes declaredTypes;
   private final Literal currentTime;
   private final ZoneId zone;
   private boolean hasSkippedValue;
@@ -46,7 +46,9 @@ final class TypeCoercion {
   TypeCoercion(
       List<@Nullable DataType> parameterTypes,
       @Nullable List<@Nullable Object> parameterValues,
-      BindEnvironment environment) {
+      BindEnvironment environment,
+      DeclaredTypes declaredTypes) {
+    this.declaredTypes = declaredTypes;
     currentTime = new Literal(environment.getTransactionTimeMillis(), DataType.TIMESTAMPTZ);
     zone = environment.getTimeZone();
     this.parameterTypes = new ArrayList<>(parameterTypes);
@@ -65,6 +67,10 @@ final class TypeCoercion {
   /** Returns the value of {@code now()}. */
   Literal getCurrentTime() {
     return currentTime;
+  }
+
+  DeclaredTypes getDeclaredTypes() {
+    return declaredTypes;
   }
 
   boolean hasSkippedValue() {
@@ -106,7 +112,7 @@ final class TypeCoercion {
     if (type == null) {
       parameterIndexByUntypedLiteral.put(literal, index);
     } else if (!type.equals(declaredType)) {
-      realParameters.add(literal);
+      declaredTypes.setType(literal, DeclaredTypes.Type.REAL);
     }
     return literal;
   }
@@ -123,8 +129,8 @@ final class TypeCoercion {
   }
 
   Expression castExpression(Expression expression, DataType type) {
-    if (realParameters.contains(expression)) {
-      return castRealParameter((Literal) expression, type);
+    if (declaredTypes.hasType(expression, DeclaredTypes.Type.REAL)) {
+      return castRealParameter(expression, type);
     }
     return FunctionCatalog.createCast(assignType(expression, type), type, zone);
   }
@@ -151,17 +157,21 @@ final class TypeCoercion {
   }
 
   /** A real has six decimal digits, which its value as a double does not show. */
-  private Expression castRealParameter(Literal parameter, DataType type) {
+  private Expression castRealParameter(Expression parameter, DataType type) {
     TypeKind kind = Objects.requireNonNullElse(type.elementType(), type).kind();
     boolean isDecimal = kind == TypeKind.NUMERIC || kind == TypeKind.DECIMAL;
-    if (kind == TypeKind.VARCHAR || (isDecimal && type.elementType() != null)) {
+    if (kind == TypeKind.VARCHAR
+        || (isDecimal && (type.elementType() != null || !(parameter instanceof Literal)))) {
       throw new LogLakeException(
           ErrorCode.FEATURE_NOT_SUPPORTED,
           "a cast of a real parameter to %s is not supported; send double precision"
               .formatted(type));
     }
     return FunctionCatalog.createCast(
-        isDecimal && parameter.value() instanceof Double value && Double.isFinite(value)
+        isDecimal
+                && parameter instanceof Literal literal
+                && literal.value() instanceof Double value
+                && Double.isFinite(value)
             ? new Literal(
                 parseText(
                     new BigDecimal(value, REAL_PRECISION).stripTrailingZeros().toPlainString(),

@@ -13,7 +13,19 @@ import java.util.Map;
 /** Creates the column ids of one statement. */
 public final class ColumnAllocator {
   private static final int MAX_COLUMN_COUNT = 100_000;
+  private final DeclaredTypes declaredTypes = new DeclaredTypes();
   private int nextId;
+
+  public DeclaredTypes getDeclaredTypes() {
+    return declaredTypes;
+  }
+
+  /** Returns a new column for the values of {@code source}. */
+  public ColumnReference createColumnFor(Expression source) {
+    ColumnReference column = createColumn(source.type());
+    declaredTypes.copyType(source, column);
+    return column;
+  }
 
   public ColumnReference createColumn(DataType type) {
     if (nextId >= MAX_COLUMN_COUNT) {
@@ -26,7 +38,7 @@ public final class ColumnAllocator {
 
   /** Returns one new column of the type of each expression. */
   public List<ColumnReference> createColumns(List<? extends Expression> expressions) {
-    return expressions.stream().map(expression -> createColumn(expression.type())).toList();
+    return expressions.stream().map(this::createColumnFor).toList();
   }
 
   /** Returns a new column and adds its definition to {@code definitions}. */
@@ -34,6 +46,9 @@ public final class ColumnAllocator {
       Map<ColumnReference, T> definitions, T definition, DataType type) {
     ColumnReference column = createColumn(type);
     definitions.put(column, definition);
+    if (definition instanceof Expression source) {
+      declaredTypes.copyType(source, column);
+    }
     return column;
   }
 
