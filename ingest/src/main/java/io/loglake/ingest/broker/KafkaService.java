@@ -25,6 +25,7 @@ import java.util.concurrent.TimeUnit;
 import kafka.server.KafkaConfig;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.utils.internals.Exit;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,7 +42,7 @@ public final class KafkaService implements AutoCloseable {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(50);
 
   /** One thread per task, because a task may block on the disk, the catalog or a peer. */
-  private static final int TASK_COUNT = 6;
+  private static final int TASK_COUNT = 7;
 
   private final NodeContext context;
   private final Duration checkInterval;
@@ -54,6 +55,7 @@ public final class KafkaService implements AutoCloseable {
   private final DiskGeneration generation;
   private final ReplicaRecovery recovery;
   private final LogTailRecovery tailRecovery;
+  private final LogRepair repair;
   private final BrokerHealth health;
   private final ScheduledExecutorService executor =
       Executors.newScheduledThreadPool(
@@ -99,6 +101,7 @@ public final class KafkaService implements AutoCloseable {
     generation = new DiskGeneration(context, catalog);
     recovery = new ReplicaRecovery(context, topics, catalog, logDirectory);
     tailRecovery = new LogTailRecovery(logDirectory, this::isInSync, rpcServer, rpcClient);
+    repair = new LogRepair(logDirectory, recovery, this::getOpenLogs, rpcServer, rpcClient);
     KafkaPeers peers = new KafkaPeers(context.nodeId(), catalog, rpcClient);
     health = new BrokerHealth(context, disk, peers, checkInterval);
     KafkaPeers.registerHandler(rpcServer, () -> health.getStatus(isBrokerRunning()));
@@ -106,9 +109,8 @@ public final class KafkaService implements AutoCloseable {
     scheduleRepeatedly(checkInterval.dividedBy(2), peers::pollPeers);
     scheduleRepeatedly(checkInterval.dividedBy(2), health::probeDisk);
     scheduleRepeatedly(checkInterval.dividedBy(2), this::updateReplication);
-    scheduleRepeatedly(
-        POLL_INTERVAL,
-        () -> disk.rollLargeSegments(findKafka().map(KafkaInstance::getLogs).orElse(Set.of())));
+    scheduleRepeatedly(POLL_INTERVAL, () -> disk.rollLargeSegments(getOpenLogs()));
+    scheduleRepeatedly(MAINTENANCE_INTERVAL, this::repairLogs);
     scheduleRepeatedly(MAINTENANCE_INTERVAL, this::updateCatalog);
     scheduleRepeatedly(
         MAINTENANCE_INTERVAL,
@@ -233,9 +235,12 @@ public final class KafkaService implements AutoCloseable {
       catchUp.markAllIncomplete();
       recovery.recoverMetadataLog(registry, acceptsDataLoss);
       logDirectory.requireLogRecovery();
-    } else if (logDirectory.hasCrashed()) {
-      for (KafkaRegistry.Broker peer : recovery.waitForPeers(registry)) {
-        tailRecovery.copyTails(peer, disk::isFull);
+    } else {
+      Set<KafkaRegistry.Broker> peers = repair.repairBeforeStart(registry, acceptsDataLoss);
+      if (logDirectory.hasCrashed()) {
+        for (KafkaRegistry.Broker peer : peers) {
+          tailRecovery.copyTails(peer, disk::isFull);
+        }
       }
     }
     // The other nodes elect no leaders without the only controller.
@@ -315,6 +320,19 @@ public final class KafkaService implements AutoCloseable {
     if (hasOneController) {
       ReplicationIncrease.increaseReplication(metadata, topics);
     }
+  }
+
+  private void repairLogs() throws IOException {
+    if (isBrokerRunning() && registryProperty.read().value() instanceof KafkaRegistry registry) {
+      repair.repairForStalledReplicas(
+          registry.brokers().stream()
+              .filter(broker -> !broker.nodeId().equals(context.nodeId()))
+              .toList());
+    }
+  }
+
+  private Set<UnifiedLog> getOpenLogs() {
+    return findKafka().map(KafkaInstance::getLogs).orElse(Set.of());
   }
 
   private Optional<KafkaInstance> findKafka() {

@@ -38,6 +38,8 @@ import org.apache.kafka.metadata.properties.MetaProperties;
 
 /** Kafka's log directory, and the calls with which other nodes read it during recovery. */
 final class LogDirectory {
+  static final String RECOVERY_POINT_FILE = "recovery-point-offset-checkpoint";
+
   private static final RpcMethod GET_LOG_END = new RpcMethod("kafka.get_log_end", false);
   private static final RpcMethod READ_METADATA_LOG = new RpcMethod("kafka.read_metadata_log", true);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
@@ -202,7 +204,7 @@ final class LogDirectory {
    */
   void requireLogRecovery() throws IOException {
     markAsCrashed();
-    Files.deleteIfExists(path.resolve("recovery-point-offset-checkpoint"));
+    Files.deleteIfExists(path.resolve(RECOVERY_POINT_FILE));
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.loglake.ingest.broker;
 
-import com.google.common.collect.Maps;
 import io.loglake.core.Futures;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
@@ -13,12 +12,11 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.apache.kafka.common.TopicPartition;
@@ -90,7 +88,7 @@ final class LogTailRecovery {
         new TailRequest(
             partition.topic(),
             partition.partition(),
-            readPartitionMetadata(directory),
+            SegmentFiles.readPartitionMetadata(directory),
             end.leaderEpoch(),
             end.nextOffset());
     byte[] batches =
@@ -101,51 +99,52 @@ final class LogTailRecovery {
     }
     if (!segments.isEmpty()) {
       // Kafka would discard everything after a batch that was written in part.
-      try (FileChannel channel = FileChannel.open(segments.getLast(), StandardOpenOption.WRITE)) {
-        channel.truncate(end.position()).force(true);
+      SegmentFiles.truncateLog(segments.getLast(), end.position());
+    }
+    long baseOffset = ByteBuffer.wrap(batches).getLong();
+    DurableFiles.writeFile(LogFileUtils.logFile(directory.toFile(), baseOffset).toPath(), batches);
+    if (baseOffset > end.nextOffset()) {
+      // The offsets below baseOffset were trimmed.
+      for (Path segment : SegmentFiles.indexSegments(directory).headMap(baseOffset).values()) {
+        Files.delete(segment);
       }
     }
-    DurableFiles.writeFile(
-        LogFileUtils.logFile(directory.toFile(), end.nextOffset()).toPath(), batches);
     return true;
   }
 
   /**
-   * Returns the batches after the requester's last one, or none if this log does not contain it.
+   * Returns the batches after the requester's last one, or none if this log has another batch in
+   * its place. If it was trimmed here, returns the first batches.
    */
   private static byte[] readTail(Path directory, TailRequest request) throws IOException {
-    if (!readPartitionMetadata(directory).equals(request.partitionMetadata())) {
+    if (!SegmentFiles.readPartitionMetadata(directory).equals(request.partitionMetadata())) {
       return new byte[0];
     }
-    TreeMap<Long, Path> segments =
-        new TreeMap<>(
-            Maps.uniqueIndex(SegmentFiles.listSegments(directory), SegmentFiles::getBaseOffset));
-    Path segment = segments.get(request.nextOffset());
-    long position = 0;
-    if (request.leaderEpoch() >= 0) {
-      Map.Entry<Long, Path> previous = segments.lowerEntry(request.nextOffset());
-      if (previous == null) {
-        return new byte[0];
-      }
-      Optional<SegmentFiles.BatchEnd> commonEnd =
-          SegmentFiles.findBatchEnd(
-                  previous.getValue(), 0, end -> end.nextOffset() >= request.nextOffset())
-              .filter(
-                  end ->
-                      end.nextOffset() == request.nextOffset()
-                          && end.leaderEpoch() == request.leaderEpoch());
-      if (commonEnd.isEmpty()) {
-        return new byte[0];
-      }
-      if (segment == null) {
-        segment = previous.getValue();
-        position = commonEnd.get().position();
-      }
+    NavigableMap<Long, Path> segments = SegmentFiles.indexSegments(directory);
+    Map.Entry<Long, Path> previous = segments.lowerEntry(request.nextOffset());
+    if (previous == null) {
+      Map.Entry<Long, Path> first = segments.firstEntry();
+      return first == null ? new byte[0] : readBatches(first.getValue(), 0, first.getKey());
     }
-    return segment == null ? new byte[0] : readBatches(segment, position);
+    Optional<SegmentFiles.BatchEnd> commonEnd =
+        SegmentFiles.findBatchEnd(
+                previous.getValue(), 0, end -> end.nextOffset() >= request.nextOffset())
+            .filter(
+                end ->
+                    end.nextOffset() == request.nextOffset()
+                        && (request.leaderEpoch() < 0
+                            || end.leaderEpoch() == request.leaderEpoch()));
+    if (commonEnd.isEmpty()) {
+      return new byte[0];
+    }
+    return segments.get(request.nextOffset()) instanceof Path segment
+        ? readBatches(segment, 0, request.nextOffset())
+        : readBatches(previous.getValue(), commonEnd.get().position(), request.nextOffset());
   }
 
-  private static byte[] readBatches(Path segment, long startPosition) throws IOException {
+  /** Stops before a corrupt batch, which the requester then gets from another node. */
+  private static byte[] readBatches(Path segment, long startPosition, long startOffset)
+      throws IOException {
     long endPosition =
         SegmentFiles.findBatchEnd(
                 segment, startPosition, end -> end.position() - startPosition >= RESPONSE_BYTES)
@@ -155,11 +154,6 @@ final class LogTailRecovery {
     try (FileChannel channel = FileChannel.open(segment)) {
       Utils.readFullyOrFail(channel, batches, startPosition, "record batches");
     }
-    return batches.array();
-  }
-
-  private static String readPartitionMetadata(Path directory) throws IOException {
-    Path file = directory.resolve("partition.metadata");
-    return Files.exists(file) ? Files.readString(file) : "";
+    return Utils.toArray(batches.flip(), SegmentValidator.countValidBytes(batches, startOffset));
   }
 }

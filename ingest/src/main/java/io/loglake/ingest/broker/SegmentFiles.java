@@ -1,18 +1,24 @@
 package io.loglake.ingest.broker;
 
+import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /** Reads a partition's segment files without Kafka, which may be stopped. */
@@ -41,6 +47,37 @@ final class SegmentFiles {
 
   static List<Path> listSegments(Path partitionDirectory) throws IOException {
     return listFiles(partitionDirectory, "\\d+\\.log");
+  }
+
+  /** Returns the segments by base offset. */
+  static NavigableMap<Long, Path> indexSegments(Path partitionDirectory) throws IOException {
+    return new TreeMap<>(
+        Maps.uniqueIndex(listSegments(partitionDirectory), SegmentFiles::getBaseOffset));
+  }
+
+  static Path getIndexFile(Path segment) {
+    return segment.resolveSibling(MoreFiles.getNameWithoutExtension(segment) + ".index");
+  }
+
+  /** Returns the content of the file that holds the topic id. */
+  static String readPartitionMetadata(Path partitionDirectory) throws IOException {
+    Path file = partitionDirectory.resolve("partition.metadata");
+    return Files.exists(file) ? Files.readString(file) : "";
+  }
+
+  /** Ends the log at {@code position} of {@code segment}, whose indexes Kafka then rebuilds. */
+  static void truncateLog(Path segment, long position) throws IOException {
+    Path directory = Objects.requireNonNull(segment.getParent());
+    for (Path later :
+        indexSegments(directory).tailMap(getBaseOffset(segment), false).descendingMap().values()) {
+      Files.deleteIfExists(getIndexFile(later));
+      Files.delete(later);
+    }
+    Files.deleteIfExists(getIndexFile(segment));
+    Utils.flushDir(directory);
+    try (FileChannel channel = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+      channel.truncate(position).force(true);
+    }
   }
 
   static long getBaseOffset(Path segment) {

@@ -27,6 +27,7 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
@@ -82,6 +83,7 @@ public final class BatchFetcher implements AutoCloseable {
 
   private static final class Cursor {
     final TopicPartition partition;
+    final HeaderConfirmation confirmation = new HeaderConfirmation();
     long offset;
     int lastEpoch;
     boolean isInFlight;
@@ -93,7 +95,10 @@ public final class BatchFetcher implements AutoCloseable {
     /** Consecutive responses that had room for the next batch and did not hold it. */
     int emptyResponseCount;
 
-    /** The failures at {@link #offset}. Each moves the next fetch to another replica. */
+    /**
+     * The failures and unconfirmed responses at {@link #offset}. Each moves the next fetch to
+     * another replica.
+     */
     int failureCount;
 
     Cursor(TopicPartition partition, long offset, int lastEpoch) {
@@ -284,13 +289,19 @@ public final class BatchFetcher implements AutoCloseable {
     if (cursor.failureCount == 0) {
       return leader;
     }
+    List<Node> replicas = listReplicas(cursor, leader);
+    return replicas.get(cursor.failureCount % replicas.size());
+  }
+
+  /** Returns {@code leader} and then the in-sync followers. */
+  private List<Node> listReplicas(Cursor cursor, Node leader) {
     List<Node> replicas = new ArrayList<>(List.of(leader));
     if (metadata.fetch().partition(cursor.partition) instanceof PartitionInfo partition) {
       Arrays.stream(partition.inSyncReplicas())
           .filter(node -> !node.isEmpty() && node.id() != leader.id())
           .forEach(replicas::add);
     }
-    return replicas.get(cursor.failureCount % replicas.size());
+    return replicas;
   }
 
   /**
@@ -352,8 +363,7 @@ public final class BatchFetcher implements AutoCloseable {
     }
     if (error == Errors.OFFSET_OUT_OF_RANGE
         || (error == Errors.NONE && FetchResponse.isDivergingEpoch(data))) {
-      if (cursor.failureCount > 0
-          && !metadata.currentLeader(cursor.partition).leader.equals(Optional.of(node))) {
+      if (isFallbackReplica(cursor, node)) {
         // A follower's short log proves nothing.
         switchReplica(cursor, node, "The replica lacks offset " + cursor.offset);
         return;
@@ -366,6 +376,9 @@ public final class BatchFetcher implements AutoCloseable {
     } else if (error == Errors.NONE) {
       handleRecords(cursor, node, data, hasRoom);
     } else if (error.exception() instanceof RetriableException && error != Errors.CORRUPT_MESSAGE) {
+      if (error == Errors.OFFSET_NOT_AVAILABLE) {
+        cursor.confirmation.recordLaggingReplica();
+      }
       retryLater(cursor, node, error.message());
     } else {
       switchReplica(cursor, node, error.message());
@@ -385,7 +398,23 @@ public final class BatchFetcher implements AutoCloseable {
             cursor.isAtBatchStart,
             allowsGaps);
     List<FetchResult.SourceBatch> batches = validated.batches();
+    if (requiresConfirmation(cursor, batches, data.lastStableOffset())) {
+      batches = cursor.confirmation.confirmBatches(node.id(), batches);
+      if (batches.isEmpty()) {
+        if (cursor.confirmation.getResponseCount() == 1) {
+          cursor.failureCount++;
+        } else {
+          String cause =
+              "The batch at offset %d is corrupt: its header differs between replicas"
+                  .formatted(cursor.offset);
+          LOG.warn("Cannot fetch {}: {}", cursor.partition, cause);
+          switchReplica(cursor, node, cause);
+        }
+        return;
+      }
+    }
     if (!batches.isEmpty()) {
+      cursor.confirmation.clearResponses();
       cursor.offset = batches.getLast().header().nextOffset();
       cursor.lastEpoch = batches.getLast().header().partitionLeaderEpoch();
       cursor.isAtBatchStart = true;
@@ -406,11 +435,45 @@ public final class BatchFetcher implements AutoCloseable {
             node,
             "The batch at offset %d is corrupt: it is incomplete".formatted(cursor.offset));
       }
+    } else if (isFallbackReplica(cursor, node)) {
+      // An empty response of a follower does not resolve the leader's failure.
+      cursor.confirmation.recordLaggingReplica();
+      cursor.failureCount++;
     } else if (!cursor.hasReportedSuccess) {
+      cursor.confirmation.clearResponses();
       cursor.hasReportedSuccess = true;
       cursor.failureCount = 0;
       results.add(new FetchResult.Idle(partition));
     }
+  }
+
+  /**
+   * Returns whether another replica can check a base offset or leader epoch in {@code batches} that
+   * does not follow from the preceding batch or the current leader.
+   */
+  private boolean requiresConfirmation(
+      Cursor cursor, List<FetchResult.SourceBatch> batches, long endOffset) {
+    Metadata.LeaderAndEpoch leader = metadata.currentLeader(cursor.partition);
+    long expectedOffset = cursor.isAtBatchStart || cursor.offset == 0 ? cursor.offset : -1;
+    int previousEpoch = cursor.lastEpoch;
+    for (FetchResult.SourceBatch batch : batches) {
+      RecordBatch header = batch.header();
+      int epoch = header.partitionLeaderEpoch();
+      boolean isEpochExpected =
+          epoch == leader.epoch.orElse(epoch)
+              || (epoch == previousEpoch && (epoch < 0 || header.nextOffset() < endOffset));
+      if (header.baseOffset() != expectedOffset || !isEpochExpected) {
+        return leader.leader.filter(node -> listReplicas(cursor, node).size() > 1).isPresent();
+      }
+      expectedOffset = header.nextOffset();
+      previousEpoch = epoch;
+    }
+    return false;
+  }
+
+  private boolean isFallbackReplica(Cursor cursor, Node node) {
+    return cursor.failureCount > 0
+        && !metadata.currentLeader(cursor.partition).leader.equals(Optional.of(node));
   }
 
   /** Handles an error that new metadata or time resolves. */

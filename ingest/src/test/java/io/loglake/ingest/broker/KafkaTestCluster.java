@@ -192,6 +192,10 @@ final class KafkaTestCluster implements AutoCloseable {
     return directory.resolve("kafka-" + number);
   }
 
+  Path getFirstSegment(int number, int partition) {
+    return getDataDirectory(number).resolve("log/%s-%d/%020d.log".formatted(TOPIC, partition, 0));
+  }
+
   void emptyDisk(int number) throws IOException {
     FileUtils.cleanDirectory(getDataDirectory(number).toFile());
   }
@@ -327,7 +331,7 @@ final class KafkaTestCluster implements AutoCloseable {
     return hostPrefix + (100 + number);
   }
 
-  private Map<String, Object> createClientProperties() {
+  Map<String, Object> createClientProperties() {
     return new HashMap<>(
         Map.of(
             "bootstrap.servers",

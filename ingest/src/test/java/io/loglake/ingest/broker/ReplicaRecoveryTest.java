@@ -70,7 +70,7 @@ class ReplicaRecoveryTest {
       long[] oldSizes = new long[3];
       for (int partition = 0; partition < 3; partition++) {
         cluster.produceRecords(partition, 1, 100);
-        File segment = getFirstSegment(cluster, partition + 1, partition).toFile();
+        File segment = cluster.getFirstSegment(partition + 1, partition).toFile();
         waitUntil("the first record", () -> segment.length() > 100);
         oldSizes[partition] = segment.length();
         cluster.produceRecords(partition, 9, 900_000);
@@ -84,7 +84,7 @@ class ReplicaRecoveryTest {
             cluster.getDataDirectory(number).resolve("log/recovery-point-offset-checkpoint"));
         try (FileChannel channel =
             FileChannel.open(
-                getFirstSegment(cluster, number, number - 1), StandardOpenOption.WRITE)) {
+                cluster.getFirstSegment(number, number - 1), StandardOpenOption.WRITE)) {
           channel.truncate(oldSizes[number - 1] + 1000);
         }
       }
@@ -106,7 +106,7 @@ class ReplicaRecoveryTest {
       cluster.produceRecords(0, 10, 100);
       cluster.stopNodes(1, 2);
       Files.delete(cluster.getDataDirectory(2).resolve("log/.kafka_cleanshutdown"));
-      Files.write(getFirstSegment(cluster, 2, 0), new byte[0]);
+      Files.write(cluster.getFirstSegment(2, 0), new byte[0]);
 
       cluster.startNodes(2, 3);
 
@@ -181,12 +181,6 @@ class ReplicaRecoveryTest {
       cluster.launchNode(1, Map.of("kafka.accept_data_loss", "true:second"));
       cluster.waitUntilReady();
     }
-  }
-
-  private static Path getFirstSegment(KafkaTestCluster cluster, int number, int partition) {
-    return cluster
-        .getDataDirectory(number)
-        .resolve("log/%s-%d/%020d.log".formatted(TOPIC, partition, 0));
   }
 
   /** A throttled replica that is not in sync copies one record from node 1 every 11 s. */

@@ -1,0 +1,309 @@
+package io.loglake.ingest.broker;
+
+import static io.loglake.ingest.broker.KafkaTestCluster.TOPIC;
+import static io.loglake.ingest.broker.KafkaTestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.loglake.core.Futures;
+import io.loglake.ingest.fetch.BatchFetcher;
+import io.loglake.ingest.fetch.FetchResult;
+import io.loglake.testing.ExpectedFailure;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A corrupt batch in one replica changes neither the other replicas nor what writers read. */
+class CorruptBatchTest {
+  private static final int BATCH_COUNT = 4;
+
+  /** The size of a batch with one record of 10 bytes. */
+  private static final int BATCH_BYTES = 78;
+
+  private static final int BASE_OFFSET_INDEX = 7;
+  private static final int LENGTH_INDEX = 9;
+  private static final int EPOCH_INDEX = 15;
+  private static final int MAGIC_INDEX = 16;
+  private static final int CHECKSUM_INDEX = 18;
+  private static final int PAYLOAD_INDEX = 70;
+
+  @TempDir private Path directory;
+
+  @Test
+  void keepsAllRecordsWhenAllNodesCrash() throws IOException {
+    List<List<Integer>> corruptions =
+        List.of(
+            List.of(PAYLOAD_INDEX),
+            List.of(BASE_OFFSET_INDEX),
+            List.of(LENGTH_INDEX),
+            List.of(MAGIC_INDEX),
+            List.of(CHECKSUM_INDEX),
+            List.of(EPOCH_INDEX, CHECKSUM_INDEX));
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
+      List<byte[]> expectedLogs = createLogs(cluster, 3 * corruptions.size());
+      crashNodes(cluster, 1, 2, 3);
+      // Whichever node led last has each kind of corruption in one partition.
+      for (int partition = 0; partition < expectedLogs.size(); partition++) {
+        for (int byteIndex : corruptions.get(partition / 3)) {
+          flipBit(cluster.getFirstSegment(partition % 3 + 1, partition), 1, byteIndex);
+        }
+      }
+
+      cluster.startNodes(1, 2, 3);
+
+      assertLogs(cluster, expectedLogs);
+    }
+  }
+
+  @Test
+  void keepsAllRecordsWhenAllNodesRestartCleanly() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
+      List<byte[]> expectedLogs = createLogs(cluster, 3);
+      cluster.stopNodes(1, 2, 3);
+      for (int partition = 0; partition < 3; partition++) {
+        flipBit(cluster.getFirstSegment(partition + 1, partition), 1, LENGTH_INDEX);
+      }
+
+      cluster.startNodes(1, 2, 3);
+
+      assertLogs(cluster, expectedLogs);
+    }
+  }
+
+  @Test
+  void keepsTheRecordsAfterACorruptBatchThatTheOtherNodesTrimmed() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
+      List<byte[]> logs = createLogs(cluster, 3);
+      crashNodes(cluster, 1, 2, 3);
+      for (int partition = 0; partition < 3; partition++) {
+        for (int number = 1; number <= 3; number++) {
+          Path segment = cluster.getFirstSegment(number, partition);
+          if (number == partition + 1) {
+            flipBit(segment, 1, PAYLOAD_INDEX);
+          } else {
+            Files.delete(segment);
+            Files.write(
+                segment.resolveSibling("%020d.log".formatted(2)),
+                Arrays.copyOfRange(
+                    logs.get(partition), 2 * BATCH_BYTES, BATCH_COUNT * BATCH_BYTES));
+          }
+        }
+      }
+
+      cluster.startNodes(1, 2, 3);
+
+      cluster.waitForInSyncReplicas(1, 2, 3);
+      for (int partition = 0; partition < 3; partition++) {
+        cluster.waitForRecordCount(partition, BATCH_COUNT);
+      }
+    }
+  }
+
+  @Test
+  void waitsForTheOnlyIntactCopy() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
+      createLogs(cluster, 1);
+      cluster.stopNodes(3);
+      produceBatches(cluster, 1);
+      crashNodes(cluster, 1, 2);
+      flipBit(cluster.getFirstSegment(2, 0), BATCH_COUNT, PAYLOAD_INDEX);
+
+      cluster.launchNodes(2, 3);
+
+      assertThatThrownBy(() -> cluster.getNode(2).start().get(15, TimeUnit.SECONDS))
+          .isInstanceOf(TimeoutException.class);
+      assertThat(cluster.getFirstSegment(2, 0)).hasSize(2L * BATCH_COUNT * BATCH_BYTES);
+      cluster.startNodes(1);
+      cluster.waitForRecordCount(0, 2L * BATCH_COUNT);
+    }
+  }
+
+  @Test
+  void fetchesAndReplicatesIntactBatchesDespiteACorruptHeader() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
+      List<byte[]> logs = createLogs(cluster, 3);
+      flipBit(cluster.getFirstSegment(1, 0), 1, LENGTH_INDEX);
+      flipBit(cluster.getFirstSegment(1, 1), 2, BASE_OFFSET_INDEX);
+      flipBit(cluster.getFirstSegment(1, 2), BATCH_COUNT - 1, EPOCH_INDEX);
+
+      for (int partition = 0; partition < 3; partition++) {
+        try (BatchFetcher fetcher = createFetcher(cluster)) {
+          fetcher.startPartition(partition, 0, -1);
+          assertThat(fetchBytes(fetcher, BATCH_COUNT * BATCH_BYTES)).isEqualTo(logs.get(partition));
+        }
+      }
+
+      produceBatches(cluster, 1);
+      waitForLogSize(cluster, 0, 2 * BATCH_COUNT * BATCH_BYTES);
+    }
+  }
+
+  @Test
+  void confirmsTheBaseOffsetOfTheFirstFetchedBatch() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
+      cluster.startControllers();
+      cluster.createTopic(List.of(List.of(1, 2, 3)));
+      byte[] expectedBatch = createBatchWithLowerBaseOffset(cluster);
+
+      try (BatchFetcher fetcher = createFetcher(cluster)) {
+        fetcher.startPartition(0, 1, -1);
+        assertThat(fetchBytes(fetcher, expectedBatch.length)).startsWith(expectedBatch);
+      }
+    }
+  }
+
+  @Test
+  @ExpectedFailure("N35")
+  void rejectsACorruptBaseOffsetOfTheOnlyReplica() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 1)) {
+      cluster.startControllers();
+      cluster.createTopic(List.of(List.of(1)));
+      createBatchWithLowerBaseOffset(cluster);
+
+      try (BatchFetcher fetcher = createFetcher(cluster)) {
+        fetcher.startPartition(0, 1, -1);
+        List<FetchResult> results = new ArrayList<>();
+        waitUntil("a result", () -> results.addAll(fetcher.pollResults(Duration.ZERO, () -> true)));
+        assertThat(results).hasOnlyElementsOfType(FetchResult.Failed.class);
+      }
+    }
+  }
+
+  @Test
+  @ExpectedFailure(value = "N37", isRace = true)
+  void replicatesARecordAfterACorruptLengthBeforeAcknowledgingIt() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
+      createLogs(cluster, 1);
+      flipBit(cluster.getFirstSegment(1, 0), 1, LENGTH_INDEX);
+
+      produceBatches(cluster, 1);
+
+      assertThat(List.of(cluster.getFirstSegment(2, 0), cluster.getFirstSegment(3, 0)))
+          .anySatisfy(segment -> assertThat(segment).hasSize(2L * BATCH_COUNT * BATCH_BYTES));
+    }
+  }
+
+  /** Changes the base offset of a batch on node 1 from 1 to 0, and returns the intact batch. */
+  private static byte[] createBatchWithLowerBaseOffset(KafkaTestCluster cluster)
+      throws IOException {
+    cluster.produceRecords(0, 1, 10);
+    var properties = cluster.createClientProperties();
+    properties.put("linger.ms", 60_000);
+    try (var producer =
+        new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer())) {
+      var results =
+          Stream.generate(() -> producer.send(new ProducerRecord<>(TOPIC, new byte[10])))
+              .limit(3)
+              .toList();
+      producer.flush();
+      results.forEach(Futures::await);
+    }
+    byte[] log = Files.readAllBytes(cluster.getFirstSegment(1, 0));
+    produceBatches(cluster, 1);
+    flipBit(cluster.getFirstSegment(1, 0), 1, BASE_OFFSET_INDEX);
+    return Arrays.copyOfRange(log, BATCH_BYTES, log.length);
+  }
+
+  /** Starts the cluster, and returns the content of each partition. */
+  private static List<byte[]> createLogs(KafkaTestCluster cluster, int partitionCount)
+      throws IOException {
+    cluster.startControllers();
+    cluster.createTopic(Collections.nCopies(partitionCount, List.of(1, 2, 3)));
+    produceBatches(cluster, partitionCount);
+    List<byte[]> logs = new ArrayList<>();
+    for (int partition = 0; partition < partitionCount; partition++) {
+      waitForLogSize(cluster, partition, BATCH_COUNT * BATCH_BYTES);
+      logs.add(Files.readAllBytes(cluster.getFirstSegment(1, partition)));
+    }
+    cluster.waitForInSyncReplicas(1, 2, 3);
+    return logs;
+  }
+
+  private static void produceBatches(KafkaTestCluster cluster, int partitionCount) {
+    try (var producer = cluster.createProducer()) {
+      for (int index = 0; index < partitionCount * BATCH_COUNT; index++) {
+        Futures.await(
+            producer.send(new ProducerRecord<>(TOPIC, index % partitionCount, null, new byte[10])));
+      }
+    }
+  }
+
+  private static void waitForLogSize(KafkaTestCluster cluster, int partition, int expectedBytes) {
+    for (int number = 1; number <= 3; number++) {
+      Path segment = cluster.getFirstSegment(number, partition);
+      waitUntil(expectedBytes + " bytes in " + segment, () -> Files.size(segment) == expectedBytes);
+    }
+  }
+
+  private static void assertLogs(KafkaTestCluster cluster, List<byte[]> expectedLogs) {
+    cluster.waitForInSyncReplicas(1, 2, 3);
+    for (int partition = 0; partition < expectedLogs.size(); partition++) {
+      byte[] expectedLog = expectedLogs.get(partition);
+      for (int number = 1; number <= 3; number++) {
+        Path partitionDirectory = cluster.getFirstSegment(number, partition).getParent();
+        waitUntil(
+            "the original batches in " + partitionDirectory,
+            () -> {
+              ByteArrayOutputStream log = new ByteArrayOutputStream();
+              for (Path segment : SegmentFiles.listSegments(partitionDirectory)) {
+                Files.copy(segment, log);
+              }
+              return Arrays.equals(log.toByteArray(), expectedLog);
+            });
+      }
+      cluster.waitForRecordCount(partition, BATCH_COUNT);
+    }
+  }
+
+  private static void crashNodes(KafkaTestCluster cluster, int... numbers) throws IOException {
+    cluster.stopNodes(numbers);
+    for (int number : numbers) {
+      Files.deleteIfExists(cluster.getDataDirectory(number).resolve("log/.kafka_cleanshutdown"));
+    }
+  }
+
+  private static BatchFetcher createFetcher(KafkaTestCluster cluster) {
+    return new BatchFetcher(cluster.createClientProperties(), TOPIC, true, _ -> {}, () -> {});
+  }
+
+  private static byte[] fetchBytes(BatchFetcher fetcher, int minBytes) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    waitUntil(
+        minBytes + " fetched bytes",
+        () -> {
+          for (FetchResult result : fetcher.pollResults(Duration.ZERO, () -> true)) {
+            if (result instanceof FetchResult.Batches fetched) {
+              fetched.batches().forEach(batch -> bytes.writeBytes(Utils.toArray(batch.bytes())));
+            }
+          }
+          return bytes.size() >= minBytes;
+        });
+    return bytes.toByteArray();
+  }
+
+  private static void flipBit(Path segment, int batchIndex, int byteIndex) throws IOException {
+    try (RandomAccessFile file = new RandomAccessFile(segment.toFile(), "rw")) {
+      long position = (long) batchIndex * BATCH_BYTES + byteIndex;
+      file.seek(position);
+      int value = file.readByte();
+      file.seek(position);
+      file.write(value ^ 1);
+    }
+  }
+}
