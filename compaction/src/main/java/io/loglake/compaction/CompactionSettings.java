@@ -29,7 +29,7 @@ public record CompactionSettings(
       Setting.ofInteger(
           "compaction.merge_factor",
           "32",
-          "A merge starts without delay once its input fills this many files of the target size; 2 to 256.");
+          "A merge starts without delay at this many level-1 files, or at level-0 files of this many times the target size; 2 to 256.");
   public static final List<Setting<?>> SETTINGS =
       List.of(ENABLED, FileSettings.TARGET_FILE_SIZE, LEVEL_0_DELAY, LEVEL_1_DELAY, MERGE_FACTOR);
 
