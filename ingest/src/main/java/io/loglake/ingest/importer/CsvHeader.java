@@ -40,15 +40,6 @@ record CsvHeader(
     return columns.stream().anyMatch(CsvHeader::isNonTextColumn);
   }
 
-  /** Returns whether both headers have the same non-text column at some index. */
-  boolean sharesNonTextColumn(CsvHeader other) {
-    return IntStream.range(0, Math.min(columns.size(), other.columns.size()))
-        .anyMatch(
-            index ->
-                isNonTextColumn(columns.get(index))
-                    && Objects.equals(columns.get(index), other.columns.get(index)));
-  }
-
   List<String> listUnknownNames() {
     return IntStream.range(0, names.size())
         .filter(index -> columns.get(index) == null)

@@ -106,17 +106,18 @@ final class CsvHeaderFinder {
     }
     boolean hasMostlyColumns =
         next.countKnownColumns() > Math.max(1, next.listUnknownNames().size());
-    if ((hasAllNames && currentNames.size() > 1)
+    boolean isInvalidRowWithNames =
+        (hasAllColumns || next.countKnownColumns() > 1) && !encoder.isValidRow(current, cells);
+    // A line that lacks a current column is a header only if its cell count rules out a row.
+    if ((hasAllNames && (currentNames.size() > 1 || isInvalidRowWithNames))
         || (hasAllColumns && current.countKnownColumns() > 1)
-        || next.sharesNonTextColumn(current)
-        || ((hasAllColumns || next.countKnownColumns() > 1)
-            && !encoder.isValidRow(current, cells))) {
+        || ((hasAllColumns || hasMostlyColumns) && !current.acceptsCellCount(cells))) {
       warningConsumer.accept("line %d is a header, not a row".formatted(lineNumber));
       return next.names().equals(current.names()) ? next : validateHeader(next);
     }
-    if (hasMostlyColumns && current.lineNumber() > 0) {
+    if ((hasMostlyColumns || isInvalidRowWithNames) && current.lineNumber() > 0) {
       throw file.createError(
-          "line %d may be a row or the header of another export; split the file there, or remove its header and pass --columns"
+          "line %d may be a row or the header of another export; remove the line, split the file there, or remove the first header and pass --columns"
               .formatted(lineNumber));
     }
     if (hasAllColumns || hasMostlyColumns) {

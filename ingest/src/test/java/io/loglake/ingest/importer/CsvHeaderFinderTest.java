@@ -45,7 +45,7 @@ class CsvHeaderFinderTest {
         "city,country,note/Lyon,FR,x/country,city,comment/JP,Osaka,x",
         "city,country,zip,clicks,2024/Lyon,FR,,1,1/country,city,zip,clicks,2025/JP,Osaka,,2,1",
         "city,country,clicks/Lyon,FR,1/clicks,country,city,7d_trend/2,JP,Osaka,x",
-        "city,country,clicks/Lyon,FR,1/country,city,comment/JP,Osaka,x",
+        "city,country,clicks/Lyon,FR,1/country,city/JP,Osaka",
         "city,country,note/Lyon,FR,city/Osaka,JP,zip"
       })
   void readsEachRowByItsOwnHeader(String text) throws IOException {
@@ -57,10 +57,20 @@ class CsvHeaderFinderTest {
       delimiter = '|',
       value = {
         "City,,/January,,/city,country,zip/Lyon,FR,1 | line 1 may be a header or a title",
+        "city,country,clicks/Lyon,FR,1/country,city,comment/JP,Osaka,x | line 3 may be a row or the header",
+        "clicks,city,country,zip/unknown,country,city,x/1,Lyon,FR,1 | line 2 may be a row or the header",
         "city,country,zip/Lyon,FR,1/country,city,comment/JP,Osaka,x | line 3 may be a row or the header"
       })
   void refusesAnAmbiguousHeader(String text, String expectedMessage) {
     assertThatThrownBy(() -> readCities(text)).hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"City name,Country code,Clicks", "Paris,FR,#CLICKS", ",,clicks"})
+  void keepsTheHeaderAfterAnInvalidCellThatEqualsItsColumnName(String line) throws IOException {
+    assertThat(readCities("city,country,clicks/" + line + "/Lyon,FR,1/Osaka,JP,2"))
+        .hasSize(3)
+        .endsWith("Lyon FR", "Osaka JP");
   }
 
   @Test
