@@ -38,7 +38,7 @@ public final class BatchDecoder implements AutoCloseable {
   private InputStream input = InputStream.nullInputStream();
   private int position;
   private int limit;
-  private long rejectingTableId;
+  private @Nullable RejectionKey rejectionKey;
 
   /** The offset in the decompressed batch of {@code buffer[0]}. */
   private long bufferOffset;
@@ -57,7 +57,7 @@ public final class BatchDecoder implements AutoCloseable {
    */
   public void decodeBatch(RecordBatch batch, ByteBuffer source, RecordConsumer consumer) {
     if (!(batch instanceof DefaultRecordBatch current)) {
-      rejectingTableId = RejectionKey.NO_TABLE_ID;
+      rejectionKey = null;
       decodeLegacyBatch(batch, consumer);
       return;
     }
@@ -81,9 +81,9 @@ public final class BatchDecoder implements AutoCloseable {
     }
   }
 
-  /** Returns the table in the {@link RejectionKey} of the record that is being consumed. */
-  public long getRejectingTableId() {
-    return rejectingTableId;
+  /** Returns the {@link RejectionKey} of the record that is being consumed. */
+  public @Nullable RejectionKey getRejectionKey() {
+    return rejectionKey;
   }
 
   @Override
@@ -149,10 +149,10 @@ public final class BatchDecoder implements AutoCloseable {
   }
 
   private void readKey(long length) throws IOException {
-    rejectingTableId = RejectionKey.NO_TABLE_ID;
+    rejectionKey = null;
     if (length == RejectionKey.LENGTH) {
       fillBuffer(RejectionKey.LENGTH);
-      rejectingTableId = RejectionKey.decodeTableId(buffer, position);
+      rejectionKey = RejectionKey.decodeKey(buffer, position);
     }
     skipBytes(length);
   }

@@ -1,5 +1,8 @@
 package io.loglake.ingest.importer;
 
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
@@ -8,12 +11,16 @@ import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.LongVector;
 import io.loglake.ingest.json.RecordConverter;
 import java.util.BitSet;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A file whose records were counted and checked with the writers' own converter. */
 final class CheckedFile {
+  private static final HashFunction LINE_NUMBER_HASH = Hashing.murmur3_128();
+
   private final InputFile input;
   private final BitSet rejectedIndexes = new BitSet();
   private int recordCount;
+  private long lineNumberHash;
 
   private CheckedFile(InputFile input) {
     this.input = input;
@@ -23,6 +30,7 @@ final class CheckedFile {
       InputFile input, TableDefinition table, RecordSizeLimit sizeLimit, ImportReporter reporter) {
     CheckedFile file = new CheckedFile(input);
     RecordConverter converter = new RecordConverter(table);
+    Hasher hasher = LINE_NUMBER_HASH.newHasher();
     input.readRecords(
         table,
         (record, lineNumber) -> {
@@ -34,6 +42,7 @@ final class CheckedFile {
                 "line %d is too long for the Kafka topic: recordBytes=%d, max.message.bytes=%d"
                     .formatted(lineNumber, record.length, sizeLimit.maxBatchBytes()));
           }
+          hasher.putLong(lineNumber);
           // The record index stands in for the partition, and the line number for the offset.
           converter.addRecord(record, 0, record.length, file.recordCount++, lineNumber, 0);
           if (converter.isFull()) {
@@ -44,6 +53,7 @@ final class CheckedFile {
         },
         warning -> reporter.reportMessage(input.getName() + ": " + warning));
     file.addRejections(converter.takeBatches().rejectedRows(), reporter);
+    file.lineNumberHash = hasher.hash().asLong();
     return file;
   }
 
@@ -53,6 +63,24 @@ final class CheckedFile {
 
   int getRecordCount() {
     return recordCount;
+  }
+
+  /** Hashes the line numbers of the first {@code count} records, which may read the file again. */
+  long hashLineNumbers(TableDefinition table, int count) {
+    if (count == recordCount) {
+      return lineNumberHash;
+    }
+    Hasher hasher = LINE_NUMBER_HASH.newHasher();
+    AtomicInteger nextIndex = new AtomicInteger();
+    input.readRecords(
+        table,
+        (_, lineNumber) -> {
+          if (nextIndex.getAndIncrement() < count) {
+            hasher.putLong(lineNumber);
+          }
+        },
+        _ -> {});
+    return hasher.hash().asLong();
   }
 
   boolean isRejected(int recordIndex) {

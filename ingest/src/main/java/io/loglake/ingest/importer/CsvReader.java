@@ -63,6 +63,7 @@ final class CsvReader {
         options.quoting() == null
             ? headerLine.contains("\"") || !isUnquotedTsv(header)
             : options.quoting() == ImportOptions.Quoting.CSV;
+    boolean isHeaderQuoted = headerLine.startsWith("\"");
     // As in PostgreSQL, "" is empty text, unless the header shows that every cell is quoted.
     CSVFormat format =
         CSVFormat.DEFAULT
@@ -71,16 +72,20 @@ final class CsvReader {
             .setQuote(hasQuoting ? Character.valueOf('"') : null)
             .setNullString("")
             .setQuoteMode(
-                headerLine.startsWith("\"") && options.nullText().isEmpty()
+                isHeaderQuoted && options.nullText().isEmpty()
                     ? QuoteMode.MINIMAL
                     : QuoteMode.ALL_NON_NULL)
             .setIgnoreEmptyLines(header.names().size() > 1)
             .setIgnoreSurroundingSpaces(hasPaddedCells(headerLine, header.separator()))
             .get();
-    readRows(header, format, consumer);
+    readRows(header, isHeaderQuoted, format, consumer);
   }
 
-  private void readRows(CsvHeader firstHeader, CSVFormat format, ObjLongConsumer<byte[]> consumer)
+  private void readRows(
+      CsvHeader firstHeader,
+      boolean isHeaderQuoted,
+      CSVFormat format,
+      ObjLongConsumer<byte[]> consumer)
       throws IOException {
     CsvHeader header = firstHeader;
     CsvNumbers numbers = new CsvNumbers(file, options.hasDecimalComma());
@@ -106,7 +111,7 @@ final class CsvReader {
           values.add(nullTextRow.get(index) == null ? null : row.get(index));
         }
         if (Iterables.all(cells, String::isBlank)
-            && !values.contains("")
+            && (isHeaderQuoted || !values.contains(""))
             && !(header.acceptsCellCount(cells) && hasTextValue(header, values))) {
           emptyRowCount++;
         } else if (headerFinder.findNextHeader(header, cells, lineNumber)

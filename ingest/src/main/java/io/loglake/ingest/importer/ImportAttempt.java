@@ -121,8 +121,10 @@ final class ImportAttempt {
       commitIfDue();
       return;
     }
+    boolean needsKey = isRejected || rejectedIndexes.get(index);
     rejectedIndexes.set(index, isRejected);
-    producer.sendRecord(isRejected ? RejectionKey.encodeKey(tableId) : null, record);
+    producer.sendRecord(
+        needsKey ? new RejectionKey(tableId, !isRejected).encodeKey() : null, record);
     uncommittedValidCount += isRejected ? 0 : 1;
     if (uncommittedCount++ == 0) {
       commitDeadlineNanos = System.nanoTime() + COMMIT_INTERVAL.toNanos();

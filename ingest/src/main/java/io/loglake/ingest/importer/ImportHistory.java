@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link ImportState} of every file content that was imported into a table, by its digest. */
 final class ImportHistory {
@@ -50,21 +51,27 @@ final class ImportHistory {
     List<InputFile.Prefix> prefixes = input.digestPrefixes(importedByteCounts);
     input.requireUnchanged();
     List<String> keys = new ArrayList<>();
-    int startIndex = 0;
+    ImportState.Content longestContent = null;
     for (InputFile.Prefix prefix : prefixes) {
       String key = keyPrefix + prefix.digest();
       boolean isWholeFile = prefix.equals(prefixes.getLast());
       if (openProperty(key).read().value() == null) {
+        int startIndex = longestContent == null ? 0 : longestContent.recordCount();
         if (!isWholeFile || startIndex == file.getRecordCount()) {
           continue;
         }
+        requireSameLineNumbers(file, longestContent);
         // If a concurrent import creates the state first, this one shares it.
         openProperty(key)
             .compareAndSet(
                 0,
                 new ImportState(
                     new ImportState.Content(
-                        input.getName(), prefix.byteCount(), startIndex, file.getRecordCount()),
+                        input.getName(),
+                        prefix.byteCount(),
+                        startIndex,
+                        file.getRecordCount(),
+                        file.hashLineNumbers(table, file.getRecordCount())),
                     new ImportState.Progress(0, startIndex, 0, "", "", Map.of()),
                     null));
         importedByteCounts.add(prefix.byteCount());
@@ -82,9 +89,21 @@ final class ImportHistory {
                 .formatted(file.getRecordCount(), content.recordCount(), NEW_ID_HINT));
       }
       keys.add(key);
-      startIndex = content.recordCount();
+      longestContent = content;
     }
+    requireSameLineNumbers(file, longestContent);
     return keys;
+  }
+
+  /** Progress is a record index, and options such as --quoting change which lines are records. */
+  private void requireSameLineNumbers(CheckedFile file, ImportState.@Nullable Content content) {
+    if (content != null
+        && content.lineNumberHash() != file.hashLineNumbers(table, content.recordCount())) {
+      throw file.getInput()
+          .createError(
+              "the lines imported from %s now form other records; use the options of that import, or put the missing lines in a file of their own"
+                  .formatted(content.fileName()));
+    }
   }
 
   /** Reads a state that is at least as new as every acknowledged change. */

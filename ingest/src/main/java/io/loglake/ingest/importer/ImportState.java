@@ -17,8 +17,10 @@ record ImportState(Content content, Progress committed, @Nullable Progress pendi
    * The imported bytes, after decompression.
    *
    * @param startIndex the records before it belong to the import of a prefix of these bytes
+   * @param lineNumberHash {@link CheckedFile#hashLineNumbers} of {@code recordCount}
    */
-  record Content(String fileName, long byteCount, int startIndex, int recordCount) {}
+  record Content(
+      String fileName, long byteCount, int startIndex, int recordCount, long lineNumberHash) {}
 
   /**
    * The records that are in Kafka.

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedSet;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.ObjLongConsumer;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
@@ -99,13 +100,19 @@ final class InputFile {
    * Returns the proper prefixes that have one of {@code byteCounts}, and then the whole content.
    */
   List<Prefix> digestPrefixes(SortedSet<Long> byteCounts) {
-    try (InputStream input = openBytes()) {
+    try (BOMInputStream input = openBytes()) {
+      Charset charset = getCharset(input);
+      // The difference excludes a byte order mark that the encoder writes.
+      int charBytes = "\n\n".getBytes(charset).length - "\n".getBytes(charset).length;
       MessageDigest digest = MessageDigest.getInstance("SHA-256");
       List<Prefix> prefixes = new ArrayList<>();
       byte[] buffer = new byte[BUFFER_BYTES];
       long position = 0;
-      byte lastByte = 0;
-      for (int length = input.read(buffer); length > 0; length = input.read(buffer)) {
+      IntPredicate isLineBreak =
+          index -> new String(buffer, index, charBytes, charset).matches("[\r\n]");
+      boolean followsLineBreak = false;
+      int length;
+      while ((length = input.readNBytes(buffer, 0, buffer.length)) > 0) {
         for (long byteCount : byteCounts.subSet(position, position + length)) {
           int end = (int) (byteCount - position);
           MessageDigest prefixDigest = (MessageDigest) digest.clone();
@@ -114,11 +121,13 @@ final class InputFile {
               new Prefix(
                   byteCount,
                   HexFormat.of().formatHex(prefixDigest.digest()),
-                  isLineBreak(end == 0 ? lastByte : buffer[end - 1]) || isLineBreak(buffer[end])));
+                  end % charBytes == 0
+                      && ((end == 0 ? followsLineBreak : isLineBreak.test(end - charBytes))
+                          || isLineBreak.test(end))));
         }
         digest.update(buffer, 0, length);
         position += length;
-        lastByte = buffer[length - 1];
+        followsLineBreak = length >= charBytes && isLineBreak.test(length - charBytes);
       }
       prefixes.add(new Prefix(position, HexFormat.of().formatHex(digest.digest()), true));
       return prefixes;
@@ -127,10 +136,6 @@ final class InputFile {
     } catch (NoSuchAlgorithmException | CloneNotSupportedException exception) {
       throw new IllegalStateException(exception);
     }
-  }
-
-  private static boolean isLineBreak(byte value) {
-    return value == '\n' || value == '\r';
   }
 
   void requireUnchanged() {

@@ -7,6 +7,7 @@ import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.vector.LongVector;
+import io.loglake.ingest.RejectionKey;
 import io.loglake.ingest.SourceTopics;
 import io.loglake.ingest.fetch.BatchDecoder;
 import io.loglake.ingest.fetch.BatchFetcher;
@@ -300,15 +301,10 @@ final class SourceReader {
             if (offset >= startOffset && offset < stripeEnd) {
               inputBytes += length;
               long arrivalMillis = Math.max(timestampMillis, minArrivalMillis);
-              if (decoder.getRejectingTableId() == table.tableId()) {
+              if (decoder.getRejectionKey() instanceof RejectionKey key
+                  && key.findRejectionReason(table.tableId()) instanceof String reason) {
                 converter.rejectRecord(
-                    bytes,
-                    start,
-                    length,
-                    partition,
-                    offset,
-                    arrivalMillis,
-                    "Invalid when it was imported; repeat the import to load it into the altered table");
+                    bytes, start, length, partition, offset, arrivalMillis, reason);
               } else {
                 converter.addRecord(bytes, start, length, partition, offset, arrivalMillis);
               }

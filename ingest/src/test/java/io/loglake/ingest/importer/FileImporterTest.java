@@ -9,6 +9,8 @@ import io.loglake.core.type.DataType;
 import io.loglake.ingest.TableProperties;
 import io.loglake.ingest.TestCluster;
 import io.loglake.ingest.importer.FileImporter.Result;
+import io.loglake.testing.ExpectedFailure;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -107,6 +109,64 @@ class FileImporterTest {
     Files.writeString(file, "0\n", StandardOpenOption.APPEND);
     assertThatThrownBy(() -> importFile(cluster.catalog))
         .hasMessageContaining("continues the last line");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-8", "UTF-16LE", "UTF-16BE"})
+  void loadsAppendedLinesInEachEncoding(String encoding) throws Exception {
+    for (String lines : List.of("0\r\n", "0\r\n1", "0\r\n1\r\n2")) {
+      Files.writeString(file, "\uFEFFid\r\n" + lines, Charset.forName(encoding));
+      assertThat(importFile(cluster.catalog).savedCount()).isEqualTo(1);
+    }
+
+    cluster.assertIds(tableName, LongStream.range(0, 3));
+  }
+
+  @Test
+  void refusesOptionsThatShiftTheRecordIndexesOfAnImportedPrefix() throws Exception {
+    Files.writeString(file, "\"id\"\n0\n\"\"\n1\n");
+    importFile(cluster.catalog);
+    Files.writeString(file, "2\n", StandardOpenOption.APPEND);
+    ImportOptions unquotedOptions =
+        new ImportOptions(
+            null, StandardCharsets.UTF_8, "", false, List.of("id"), ImportOptions.Quoting.NONE, "");
+    ImportOptions nullTextOptions =
+        new ImportOptions(null, StandardCharsets.UTF_8, "NA", false, List.of(), null, "");
+
+    assertThatThrownBy(() -> importFile(cluster.catalog, unquotedOptions))
+        .hasMessageContaining("now form other records");
+
+    assertThat(importFile(cluster.catalog, nullTextOptions)).isEqualTo(new Result(1, 0, 2));
+    cluster.assertIds(tableName, LongStream.range(0, 3));
+  }
+
+  @Test
+  @ExpectedFailure("N30")
+  void sendsNothingForAnEarlierCopyOfALoadedFile() throws Exception {
+    importFile(cluster.catalog);
+    Files.writeString(file, "id\n0\n1\n");
+
+    assertThat(importFile(cluster.catalog)).isEqualTo(new Result(0, 0, 2));
+  }
+
+  @Test
+  void savesAResentRecordOnceInAnotherTableOfTheTopic() throws Exception {
+    String otherName = tableName + "_other";
+    cluster.catalog.createTable(
+        otherName,
+        List.of(new Catalog.ColumnDefinition("id", DataType.BIGINT, false)),
+        Map.of("kafka_topic", tableName));
+    cluster.catalog.addColumn(
+        tableName, new Catalog.ColumnDefinition("at", DataType.TIMESTAMP, true));
+    Files.writeString(file, "id,at\n0,1700000000\n");
+    assertThat(importFile(cluster.catalog)).isEqualTo(new Result(0, 1, 0));
+    cluster.catalog.setTableOptions(tableName, Map.of("epoch_unit", "s"));
+
+    assertThat(importFile(cluster.catalog)).isEqualTo(new Result(1, 0, 0));
+
+    cluster.produceIds(tableName, 1, 1, 2);
+    cluster.assertIds(tableName, LongStream.range(0, 2));
+    cluster.assertIds(otherName, LongStream.range(0, 2));
   }
 
   @Test

@@ -1,0 +1,15 @@
+# N30: repeated imports duplicate rows
+
+**Found by.** An independent model tester, clients and connectors, in the fix of A20.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| An appended file, imported with `--null`, saved a row twice. | The flag made `"",""` a record, which shifted later record indexes. | Such a row counts only with text columns. The state has a hash of its records' line numbers, and any other shift is an error. |
+| A second table of the topic saved a resent record twice. | Only the rejected copy had a key. | The second copy has a key too, and other tables reject it. |
+| An appended UTF-16LE file was refused. | Line breaks were compared as single bytes. | They are decoded. |
+| An earlier, shorter copy of a loaded file is saved again. | Only the digest of each whole import is stored. | **Open.** It needs a digest for each line, which the catalog cannot hold. Equal first lines do not prove a copy. |
+
+**Test.** `FileImporterTest`; `sendsNothingForAnEarlierCopyOfALoadedFile` is expected to fail.
+
+**Cost.** An appended file is parsed once more. A resent record is a rejected record in the topic's other tables, also in
+one that rejected its first copy.
