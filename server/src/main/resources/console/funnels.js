@@ -20,6 +20,32 @@ function scanArguments(tokens, start) {
   return { count, end };
 }
 
+/** Returns the index of the alias of `names.slice(start, end)`, after any cast or coalesce, or -1. */
+function findAliasIndex(names, start, end) {
+  if (names[start - 1] === ".") {
+    return findAliasIndex(names, start - 2, end);
+  }
+  if (names[end] === "::" || names[end] === "filter") {
+    return findAliasIndex(names, start, scanArguments(names, end + 1).end);
+  }
+  if (names[start - 1] === "(" && ["cast", "coalesce"].includes(names[start - 2])) {
+    return findAliasIndex(names, start - 2, scanArguments(names, start - 1).end);
+  }
+  if (names[end] === "as") {
+    return end + 1;
+  }
+  return /^(?!(asc|desc|end)$)[\p{L}_]/u.test(names[end]) && [",", "from"].includes(names[end + 1]) ? end : -1;
+}
+
+/** Returns whether the token at `index` pairs each level with all lower ones, as `f.level >= s.level` does. */
+function isRangeJoin(names, index, aliases) {
+  if (names[index] === "generate_series") {
+    return names.slice(index, scanArguments(names, index + 1).end).some((name) => aliases.has(name));
+  }
+  const pattern = names.slice(index, index + 7).map((name) => (aliases.has(name) ? "LEVEL" : name));
+  return /^LEVEL ([<>]( =)?|between \S+ and)( \S+ \.)? LEVEL/.test(pattern.join(" "));
+}
+
 /**
  * Returns the column that holds the value of window_funnel in `sql`, or null. `isHistogram` is false if the
  * query may have accumulated the counts itself.
@@ -30,13 +56,20 @@ export function findLevelColumn(columns, sql) {
   const names = tokens.map((token) => (token[0] === '"' ? token.slice(1, -1).replaceAll('""', '"') : token.toLowerCase()));
   for (const start of [...names.keys()].filter((index) => names[index] === "window_funnel")) {
     const { count, end } = scanArguments(tokens, start + 1);
-    const aliasIndex = names[end] === "as" ? end + 1 : end;
-    const aliases = new Set(["window_funnel", names[aliasIndex]]);
+    const aliases = new Set(["window_funnel"]);
+    const aliasIndexes = new Set([findAliasIndex(names, start, end)]);
+    // The loop also visits the indexes that it adds.
+    for (const aliasIndex of aliasIndexes) {
+      const alias = names[aliasIndex] ?? "window_funnel";
+      aliases.add(alias);
+      for (const index of [...names.keys()].filter((index) => names[index] === alias && names[index + 1] !== "(")) {
+        aliasIndexes.add(findAliasIndex(names, index, index + 1));
+      }
+    }
     let isHistogram = true;
-    for (const index of [...names.keys()].filter((index) => index + 1 !== aliasIndex)) {
-      if (names[index] === "as" && aliases.has(names[index - 1])) {
-        aliases.add(names[index + 1]);
-      } else if (names[index] === "as" && aliases.has(names[index + 1])) {
+    for (const index of names.keys()) {
+      const isRedefinition = names[index] === "as" && aliases.has(names[index + 1]) && !aliasIndexes.has(index + 1);
+      if (isRedefinition || isRangeJoin(names, index, aliases)) {
         isHistogram = false;
       } else if (names[index] === "over") {
         const window = names.slice(index + 1, scanArguments(tokens, index + 1).end);

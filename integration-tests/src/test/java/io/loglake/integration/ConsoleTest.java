@@ -249,6 +249,26 @@ class ConsoleTest {
     assertThat(readTexts(".chart .count")).containsExactly("13", "4");
   }
 
+  @Test
+  void funnelChartAccumulatesLevelsExactlyOnce() {
+    for (String sql :
+        List.of(
+            "level step, count(*) FROM levels",
+            "levels.level::int AS step, count(*) FROM levels",
+            "CAST(levels.level AS bigint) AS level, count(level) AS users FROM levels",
+            "s.level, count(*) FROM levels f JOIN generate_series(1, 3) s(level) ON f.level >= s.level",
+            "s.level, count(*) FROM levels f JOIN generate_series(1, 3) s(level) ON s.level BETWEEN 1 AND f.level",
+            "s.level, count(*) FROM levels f JOIN generate_series(1, 3) s(level) ON f.level = s.level")) {
+      assertFunnelCounts(LEVELS_SQL + "SELECT " + sql + " GROUP BY 1", "3 2 0");
+    }
+    assertFunnelCounts(
+        LEVELS_SQL
+                .replace("window_funnel", "coalesce(window_funnel")
+                .replace(" AS level", ", 0) AS level")
+            + "SELECT level, count(*) FROM levels GROUP BY 1",
+        "3 2 0");
+  }
+
   private static void assertFunnelCounts(String sql, String expectedCounts) {
     runQuery(sql, "funnel");
     assertThat(readTexts(".chart .count")).as(sql).containsExactly(expectedCounts.split(" "));
