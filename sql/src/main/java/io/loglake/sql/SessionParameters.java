@@ -57,6 +57,8 @@ final class SessionParameters {
    */
   private record Definition(String defaultValue, Pattern acceptedValues, boolean canChange) {}
 
+  record SavedValues(Map<String, String> values, Map<String, String> localValues) {}
+
   static {
     defineFixed("server_version", "15.0", "");
     defineFixed("server_version_num", "150000", "");
@@ -110,14 +112,19 @@ final class SessionParameters {
     values.put("session_authorization", userName);
     values.put("is_superuser", isAdmin ? "on" : "off");
     values.put("statement_timeout", formatDuration(statementTimeout));
-    StartupOptions.parseOptions(startupParameters.getOrDefault("options", ""))
-        .forEach((name, value) -> setValue(name, value, false));
+    Map<String, String> options =
+        StartupOptions.parseOptions(startupParameters.getOrDefault("options", ""));
+    options.forEach((name, value) -> setValue(name, value, false));
     startupParameters.forEach(
         (name, value) -> {
           if (!SKIPPED_STARTUP_NAMES.contains(name.toLowerCase(Locale.ROOT))) {
             setValue(name.toLowerCase(Locale.ROOT), value, false);
           }
         });
+    // pgjdbc always sends the JVM's zone, which must not replace the user's choice.
+    if (options.get("timezone") instanceof String zone) {
+      setValue("timezone", zone, false);
+    }
     resetValues.putAll(values);
   }
 
@@ -258,14 +265,13 @@ final class SessionParameters {
     return getValue("transaction_read_only").equals("on");
   }
 
-  /** Returns an action that restores the current values. */
-  Runnable saveValues() {
-    Map<String, String> savedValues = Map.copyOf(values);
-    Map<String, String> savedLocalValues = Map.copyOf(localValues);
-    return () -> {
-      restoreValues(savedValues);
-      localValues.putAll(savedLocalValues);
-    };
+  SavedValues saveValues() {
+    return new SavedValues(Map.copyOf(values), Map.copyOf(localValues));
+  }
+
+  void restoreSavedValues(SavedValues saved) {
+    restoreValues(saved.values());
+    localValues.putAll(saved.localValues());
   }
 
   void beginTransaction(long startTimeMillis) {

@@ -38,7 +38,13 @@ final class Transaction {
   private boolean isInBlock;
   private boolean hasFailed;
 
-  private record Savepoint(String name, int entryCount, Runnable parameterRestorer) {}
+  /** {@code repeatCount} consecutive equal savepoints; pgjdbc's autosave creates one per query. */
+  private record Savepoint(
+      String name, int entryCount, SessionParameters.SavedValues values, long repeatCount) {
+    Savepoint withRepeatCount(long count) {
+      return new Savepoint(name, entryCount, values, count);
+    }
+  }
 
   Transaction(
       SqlService service,
@@ -77,7 +83,7 @@ final class Transaction {
     }
   }
 
-  /** Rolls back a batch, or leaves a block unable to commit. */
+  /** Rolls back a batch, or leaves a block unable to commit DDL. */
   void recordFailure() {
     isInBatch = false;
     if (isInBlock) {
@@ -164,9 +170,9 @@ final class Transaction {
     return tag;
   }
 
-  /** Returns the command tag, which is ROLLBACK for the commit of a failed block. */
+  /** Returns the command tag. A commit takes effect or fails, because drivers ignore the tag. */
   private String endTransaction(boolean requestsRollback) {
-    boolean isRollback = requestsRollback || hasFailed;
+    boolean discardsDefinitions = hasFailed && !pendingDefinitions.isEmpty();
 
     releaseSnapshot();
     snapshotId = OptionalLong.empty();
@@ -177,13 +183,14 @@ final class Transaction {
     hasFailed = false;
     boolean isCommitted = false;
     try {
-      if (!isRollback) {
+      if (!requestsRollback) {
+        if (discardsDefinitions) {
+          throw new LogLakeException(
+              ErrorCode.FAILED_TRANSACTION,
+              "the transaction's changes were rolled back because one of its statements failed");
+        }
         applyChanges();
         isCommitted = true;
-      } else if (!requestsRollback && !pendingDefinitions.isEmpty()) {
-        throw new LogLakeException(
-            ErrorCode.FAILED_TRANSACTION,
-            "the transaction's changes were rolled back because one of its statements failed");
       }
     } finally {
       pendingDefinitions.clear();
@@ -245,13 +252,22 @@ final class Transaction {
   void createSavepoint(String name) {
     checkInBlock();
     checkNotFailed();
+    Savepoint savepoint =
+        new Savepoint(name, pendingDefinitions.size(), parameters.saveValues(), 1);
+    if (!savepoints.isEmpty() && savepoints.getLast().withRepeatCount(1).equals(savepoint)) {
+      savepoint = savepoint.withRepeatCount(savepoints.removeLast().repeatCount() + 1);
+    }
     checkEntryCount(savepoints, "savepoints");
-    savepoints.add(new Savepoint(name, pendingDefinitions.size(), parameters.saveValues()));
+    savepoints.add(savepoint);
   }
 
   void releaseSavepoint(String name) {
     checkNotFailed();
-    savepoints.subList(findSavepointIndex(name), savepoints.size()).clear();
+    savepoints.subList(findSavepointIndex(name) + 1, savepoints.size()).clear();
+    Savepoint released = savepoints.removeLast();
+    if (released.repeatCount() > 1) {
+      savepoints.add(released.withRepeatCount(released.repeatCount() - 1));
+    }
   }
 
   void rollBackToSavepoint(String name) {
@@ -259,7 +275,7 @@ final class Transaction {
     pendingDefinitions
         .subList(savepoints.getLast().entryCount(), pendingDefinitions.size())
         .clear();
-    savepoints.getLast().parameterRestorer().run();
+    parameters.restoreSavedValues(savepoints.getLast().values());
     hasFailed = false;
   }
 

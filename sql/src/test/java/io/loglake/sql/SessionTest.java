@@ -129,6 +129,32 @@ final class SessionTest {
   }
 
   @Test
+  void commitsParametersAfterAFailedQuery() {
+    fixture.queryRows("BEGIN");
+    fixture.queryRows("SET application_name = 'kept'");
+    fixture.session.recordFailure();
+    fixture.queryRows("SET statement_timeout = '7min'");
+    fixture.queryRows("COMMIT");
+
+    assertThat(fixture.queryRows("SHOW application_name")).containsExactly("kept");
+    assertThat(fixture.queryRows("SHOW statement_timeout")).containsExactly("7min");
+  }
+
+  @Test
+  void countsRepeatedSavepointsOnceTowardTheLimit() {
+    fixture.queryRows("BEGIN");
+    IntStream.range(0, 1_100).forEach(_ -> fixture.queryRows("SAVEPOINT s"));
+    fixture.queryRows("SET application_name = 'undone'");
+    fixture.queryRows("SAVEPOINT s");
+    IntStream.range(0, 1_100).forEach(_ -> fixture.queryRows("RELEASE s"));
+    fixture.queryRows("ROLLBACK TO s");
+
+    assertThat(fixture.queryRows("SHOW application_name")).containsExactly("");
+    fixture.queryRows("RELEASE s");
+    assertFails("RELEASE s", ErrorCode.INVALID_SAVEPOINT);
+  }
+
+  @Test
   void validatesTableOptionsBeforeCommit() {
     fixture.queryRows("BEGIN");
     assertFails("ALTER TABLE events SET (retention = '13m')", ErrorCode.INVALID_PARAMETER_VALUE);

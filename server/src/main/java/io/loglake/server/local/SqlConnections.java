@@ -5,12 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.server.auth.Authenticator;
-import io.loglake.sql.StartupOptions;
 import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.regex.Matcher;
@@ -50,17 +49,13 @@ public final class SqlConnections {
         "jdbc:postgresql://"
             + matcher.group(3)
             + "/loglake"
-            + Objects.requireNonNullElse(matcher.group(4), "");
-    Connection connection = DriverManager.getConnection(jdbcUrl, properties);
+            + Objects.requireNonNullElse(matcher.group(4), "?");
     String options =
-        Objects.requireNonNull(Driver.parseURL(jdbcUrl, properties)).getProperty("options", "");
-    try (Statement statement = connection.createStatement()) {
-      statement.execute(
-          "SET TIME ZONE "
-              + statement.enquoteLiteral(
-                  StartupOptions.parseOptions(options).getOrDefault("timezone", "UTC")));
-    }
-    return connection;
+        Objects.requireNonNullElse(Driver.parseURL(jdbcUrl, properties), properties)
+            .getProperty("options", "");
+    // The last URL parameter of a name wins, as does the last setting in options.
+    return DriverManager.getConnection(
+        jdbcUrl + "&options=" + URLEncoder.encode("-c timezone=UTC " + options, UTF_8), properties);
   }
 
   private static String decodeUrlPart(String text) {
