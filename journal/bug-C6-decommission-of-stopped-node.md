@@ -6,8 +6,8 @@
 
 **Cause.** A node that was down was deregistered without a check.
 
-**Fix.** The command first checks that live nodes hold the newest backup and every file of the latest snapshot and, if several
-nodes are down, of every retained one. `--accept-data-loss` removes a node whose disk is gone.
+**Fix.** The command first checks that live nodes hold the newest backup and every file of every retained snapshot
+(at first only while several nodes were down; see N45). `--accept-data-loss` removes a node whose disk is gone.
 
 **Test.** `BlobOperationsTest.refusesToRemoveAStoppedNodeWithTheLastCopyOfAFile`.
 

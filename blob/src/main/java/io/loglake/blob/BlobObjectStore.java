@@ -294,11 +294,6 @@ public final class BlobObjectStore implements ObjectStore {
         });
   }
 
-  /** Completes with whether the nodes that answer hold a replica of every stored object. */
-  public CompletableFuture<Boolean> hasQuorum() {
-    return listObjectsFromQuorum("unused-prefix/").handle((_, failure) -> failure == null);
-  }
-
   /** Returns those of {@code paths} that no live node holds, or holds only as a corrupt replica. */
   public CompletableFuture<Set<String>> findUnavailableObjects(Set<String> paths) {
     return runBlocking(

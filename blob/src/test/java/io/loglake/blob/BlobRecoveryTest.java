@@ -171,7 +171,7 @@ class BlobRecoveryTest {
 
     Futures.await(cluster.store.deleteObject("catalog-backups/1"));
     waitUntil(() -> listFromQuorum("catalog-backups/").equals(List.of("catalog-backups/2")));
-    assertThat(Futures.await(cluster.store.hasQuorum())).isFalse();
+    assertThatThrownBy(() -> listFromQuorum("t/")).hasMessageContaining("Too few blob nodes");
   }
 
   @Test

@@ -266,6 +266,20 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
                     SnapshotSummary[].class)));
   }
 
+  /** Returns the objects that a retained snapshot uses and the latest one does not. */
+  public List<String> listReplacedPaths() {
+    synchronizeActiveReplica();
+    return List.of(
+        this.<String[]>retryOnLeader(
+            leader ->
+                call(
+                    leader,
+                    CatalogProtocol.LIST_REPLACED_PATHS,
+                    "",
+                    BULK_TIMEOUT,
+                    String[].class)));
+  }
+
   /**
    * Stops following, and reports this node as DOWN so that others need not wait for its timeout.
    */

@@ -41,6 +41,9 @@ final class CatalogProtocol {
   /** Anything to an array of {@link Catalog.SnapshotSummary}, on the leader. */
   static final RpcMethod LIST_SNAPSHOTS = new RpcMethod("catalog.list_snapshots", true);
 
+  /** Anything to an array of {@link CatalogClient#listReplacedPaths paths}, on the leader. */
+  static final RpcMethod LIST_REPLACED_PATHS = new RpcMethod("catalog.list_replaced_paths", true);
+
   static final Duration MAX_POLL_DURATION = Duration.ofSeconds(5);
 
   private CatalogProtocol() {}

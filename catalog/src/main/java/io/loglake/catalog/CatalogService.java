@@ -173,6 +173,14 @@ public final class CatalogService implements AutoCloseable {
         });
     registerHandler(
         rpcServer,
+        CatalogProtocol.LIST_REPLACED_PATHS,
+        _ -> {
+          getLeadership();
+          return encodeReply(
+              GarbageCollector.listReplacedPaths(stateMachine.getState().getHistory()));
+        });
+    registerHandler(
+        rpcServer,
         CatalogProtocol.FETCH_SNAPSHOT,
         request -> {
           getLeadership();

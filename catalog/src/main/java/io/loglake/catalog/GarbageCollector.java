@@ -181,6 +181,18 @@ final class GarbageCollector {
     return deleteObjects(List.copyOf(orphans));
   }
 
+  /** Returns the objects that a retained snapshot uses and the latest one does not. */
+  static List<String> listReplacedPaths(History history) {
+    List<String> paths = new ArrayList<>();
+    List<SnapshotState> snapshots = history.snapshots();
+    for (int index = 1; index < snapshots.size(); index++) {
+      if (snapshots.get(index).snapshotId() > history.header().firstRetainedSnapshotId()) {
+        visitRemovedPaths(snapshots.get(index - 1), snapshots.get(index), paths::add);
+      }
+    }
+    return paths;
+  }
+
   private static void visitRemovedPaths(
       SnapshotState before, SnapshotState after, Consumer<String> consumer) {
     for (TableUpdate update : Objects.requireNonNull(after.commit()).updates()) {

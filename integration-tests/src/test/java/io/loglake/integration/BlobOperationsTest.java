@@ -130,6 +130,11 @@ class BlobOperationsTest {
           .hasMessageContainingAll("last copy", paths.getFirst());
       assertThat(findNode(connection, "blob-1")).hasSize(1);
 
+      // Now only retained snapshots use the file.
+      connection.getCatalog().dropTable("events");
+      assertThatThrownBy(() -> decommissioner.decommissionNode("blob-1", false, _ -> {}))
+          .hasMessageContainingAll("last copy", paths.getFirst());
+
       decommissioner.decommissionNode("blob-1", true, _ -> {});
       assertThat(findNode(connection, "blob-1")).isEmpty();
     }

@@ -1,10 +1,9 @@
 package io.loglake.server;
 
-import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.blob.BlobObjectStore;
-import io.loglake.catalog.Catalog;
+import io.loglake.catalog.CatalogClient;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.NodeRules;
 import io.loglake.core.ErrorCode;
@@ -19,7 +18,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -37,7 +35,7 @@ public final class Decommissioner {
   private static final Duration EXIT_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
-  private final Catalog catalog;
+  private final CatalogClient catalog;
   private final RpcClient rpcClient;
   private final @Nullable BlobObjectStore blobs;
 
@@ -124,10 +122,9 @@ public final class Decommissioner {
     try (CatalogSnapshot latest = catalog.openLatestSnapshot()) {
       Set<String> paths = new HashSet<>(latest.listObjectPaths());
       catalog.findBackupPath().ifPresent(paths::add);
+      // The snapshot of the newest backup is among the retained ones.
+      paths.addAll(catalog.listReplacedPaths());
       checkAvailable(store, paths);
-      if (!Futures.await(store.hasQuorum())) {
-        checkAvailable(store, Sets.difference(listRetainedPaths(), paths));
-      }
     } catch (LogLakeException failure) {
       throw new LogLakeException(
           failure.getErrorCode(),
@@ -146,23 +143,6 @@ public final class Decommissioner {
           "unavailableFileCount=%d, firstPath=%s"
               .formatted(unavailablePaths.size(), unavailablePaths.iterator().next()));
     }
-  }
-
-  /** The snapshot of the newest backup is among the retained ones. */
-  private Set<String> listRetainedPaths() {
-    Set<String> paths = new HashSet<>();
-    Set<Long> snapshotIds = new TreeSet<>(Set.of(catalog.getBackupSnapshotId()));
-    catalog.listSnapshots().forEach(summary -> snapshotIds.add(summary.snapshotId()));
-    for (long snapshotId : snapshotIds) {
-      try (CatalogSnapshot snapshot = catalog.openSnapshot(snapshotId)) {
-        paths.addAll(snapshot.listObjectPaths());
-      } catch (LogLakeException failure) {
-        if (failure.getErrorCode() != ErrorCode.SNAPSHOT_EXPIRED) {
-          throw failure;
-        }
-      }
-    }
-    return paths;
   }
 
   private byte[] callNode(NodeInfo node, RpcMethod method) {
