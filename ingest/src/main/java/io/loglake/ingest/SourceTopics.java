@@ -17,13 +17,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
-import org.apache.kafka.clients.admin.CreateTopicsResult;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
@@ -39,6 +39,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -67,6 +68,7 @@ public final class SourceTopics implements AutoCloseable {
   private static final int MAX_REPLICA_COUNT = 3;
   private static final int MAX_VISIBILITY_ATTEMPTS = 100;
   private static final Duration VISIBILITY_DELAY = Duration.ofMillis(20);
+  private static final Duration PLACEMENT_RETRY_DELAY = Duration.ofMillis(250);
   private static final Duration AUTHENTICATION_RETRY_DELAY = Duration.ofSeconds(5);
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(30);
   private static final int CALL_TIMEOUT_MILLIS = 15_000;
@@ -156,9 +158,8 @@ public final class SourceTopics implements AutoCloseable {
     options.put("min.insync.replicas", Integer.toString(Math.min(2, replicaCount)));
     NewTopic topic = new NewTopic(name, partitionCount, (short) replicaCount).configs(options);
     ownership.beginCreation(name);
-    CreateTopicsResult result = getAdmin().createTopics(List.of(topic));
     try {
-      awaitResult(result.all());
+      retryReplicaPlacement(() -> getAdmin().createTopics(List.of(topic)).all());
       // The result holds the topic id only with the DescribeConfigs permission.
       waitForPartitions(name, 1);
       findTopic(name)
@@ -203,12 +204,30 @@ public final class SourceTopics implements AutoCloseable {
   }
 
   void increasePartitionCount(Topic topic, int partitionCount) {
-    awaitResult(
-        getAdmin()
-            .createPartitions(Map.of(topic.name(), NewPartitions.increaseTo(partitionCount)))
-            .all());
+    retryReplicaPlacement(
+        () ->
+            getAdmin()
+                .createPartitions(Map.of(topic.name(), NewPartitions.increaseTo(partitionCount)))
+                .all());
     waitForPartitions(topic.name(), partitionCount);
     findTopic(topic.name()).ifPresent(this::waitForLeaders);
+  }
+
+  /** Kafka places replicas on a broker that is up or down, but not on one that is shutting down. */
+  private void retryReplicaPlacement(Supplier<KafkaFuture<Void>> request) {
+    long deadlineNanos = System.nanoTime() + Duration.ofMillis(CALL_TIMEOUT_MILLIS).toNanos();
+    while (true) {
+      try {
+        awaitResult(request.get());
+        return;
+      } catch (LogLakeException exception) {
+        if (!(exception.getCause() instanceof InvalidReplicationFactorException)
+            || System.nanoTime() - deadlineNanos >= 0) {
+          throw exception;
+        }
+      }
+      Uninterruptibles.sleepUninterruptibly(PLACEMENT_RETRY_DELAY);
+    }
   }
 
   /**

@@ -25,6 +25,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.CreateTopicsResult;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
@@ -194,6 +195,31 @@ class SourceTopicsTest {
               topics.isOwnedTopic(
                   topics.getOrCreateTopic(cluster.getTable("restricted").getDefinition())))
           .isTrue();
+    }
+  }
+
+  @Test
+  void createsATopicAfterABrokerHasFinishedShuttingDown() {
+    AtomicInteger attemptCount = new AtomicInteger();
+    // The only broker refuses two replicas as three brokers refuse three during a shutdown.
+    WriterTest.Interceptor refuseFirstAttempts =
+        (call, _) ->
+            attemptCount.incrementAndGet() > 2
+                ? call.call()
+                : cluster
+                    .topics
+                    .getAdmin()
+                    .createTopics(List.of(new NewTopic("retried", 1, (short) 2)));
+    try (SourceTopics topics =
+        new SourceTopics(
+            Settings.DEFAULTS,
+            cluster.catalog,
+            properties ->
+                WriterTest.intercept(
+                    Admin.class, Admin.create(properties), "createTopics", refuseFirstAttempts))) {
+      topics.createTopicIfMissing(createTableWithoutTopic(cluster.catalog, "retried"));
+
+      assertThat(waitForTopic("retried").partitionCount()).isEqualTo(1);
     }
   }
 
