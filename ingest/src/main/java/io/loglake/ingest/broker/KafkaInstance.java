@@ -53,7 +53,7 @@ final class KafkaInstance implements AutoCloseable {
             List.of(),
             new StandardFaultHandlerFactory(),
             ServerSocketFactory.INSTANCE);
-    broker = new BrokerServer(sharedServer);
+    broker = new MarkerRetainingBroker(sharedServer);
     controller =
         configuration.processRoles().contains(ProcessRole.ControllerRole)
             ? new ControllerServer(sharedServer, KafkaRaftServer.configSchema(), storage._2())

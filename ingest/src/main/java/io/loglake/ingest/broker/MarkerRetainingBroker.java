@@ -1,0 +1,37 @@
+package io.loglake.ingest.broker;
+
+import java.util.Optional;
+import kafka.server.BrokerServer;
+import kafka.server.SharedServer;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.network.ListenerName;
+import org.apache.kafka.metadata.KRaftMetadataCache;
+
+/**
+ * A broker that keeps a transaction's commit or abort marker until the partition has a leader.
+ * Kafka 4.4 takes a leaderless partition to be deleted and skips its marker, so the producer's next
+ * transaction decides whether those records count.
+ */
+final class MarkerRetainingBroker extends BrokerServer {
+  MarkerRetainingBroker(SharedServer sharedServer) {
+    super(sharedServer);
+  }
+
+  /** Scala's setter, which {@link #startup} calls with a new, empty cache. */
+  @Override
+  public void metadataCache_$eq(KRaftMetadataCache emptyCache) {
+    super.metadataCache_$eq(
+        new KRaftMetadataCache(config().nodeId(), () -> raftManager().client().kraftVersion()) {
+          @Override
+          public Optional<Node> getPartitionLeaderEndpoint(
+              String topic, int partition, ListenerName listener) {
+            Optional<Node> leader = super.getPartitionLeaderEndpoint(topic, partition, listener);
+            // The transaction coordinator retries the markers for Node.noNode().
+            return leader.isEmpty() && contains(new TopicPartition(topic, partition))
+                ? Optional.of(Node.noNode())
+                : leader;
+          }
+        });
+  }
+}
