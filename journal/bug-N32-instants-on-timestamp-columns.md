@@ -7,9 +7,7 @@ counted 1.
 
 **Cause.** pgjdbc's start-up zone now applies, and a `TIMESTAMP` is a local time of that zone. Ingest stores UTC in it.
 
-**Open.** The result equals PostgreSQL's. Ignoring the driver's zone, or refusing the comparison, would break programs
+**Not changed.** The result equals PostgreSQL's. Ignoring the driver's zone, or refusing the comparison, would break programs
 that are right on PostgreSQL, which `TimeZoneClientsTest.pgjdbcBindsTheTimesThatItRead` checks. Converting columns
 automatically is unsafe, because the earlier catalog does not say which were declared `TIMESTAMPTZ`. The upgrade step is
 `ALTER COLUMN ... TYPE TIMESTAMPTZ`, or `options=-c%20timezone=UTC` in the JDBC URL.
-
-**Test.** `TimeZoneClientsTest.findsAnIngestedInstantInATimestampColumnOutsideUtc`, expected to fail.

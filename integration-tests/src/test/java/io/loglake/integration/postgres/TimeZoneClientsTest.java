@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.integration.Programs;
 import io.loglake.integration.TestCluster;
-import io.loglake.testing.ExpectedFailure;
 import java.sql.Connection;
 import java.sql.Date;
 import java.sql.DriverManager;
@@ -131,21 +130,6 @@ class TimeZoneClientsTest {
                 "SHOW TIME ZONE; RESET ALL; SHOW TIME ZONE"));
     command.add(1, "-Duser.timezone=Asia/Tokyo");
     assertThat(Programs.run(command, "").requireSuccess()).contains("UTC").doesNotContain("Tokyo");
-  }
-
-  /** Ingest stored UTC in {@code local_time}, and earlier versions compared it as UTC. */
-  @Test
-  @ExpectedFailure("N32")
-  void findsAnIngestedInstantInATimestampColumnOutsideUtc() throws SQLException {
-    try (Connection connection = TestCluster.getShared().connect()) {
-      connection.createStatement().execute("SET TIME ZONE 'Asia/Seoul'");
-      assertThat(
-              queryRows(
-                  connection,
-                  "SELECT id FROM zoned_events WHERE local_time = ?",
-                  Instant.parse(TIMES.get(2)).atOffset(ZoneOffset.UTC)))
-          .containsExactly("2");
-    }
   }
 
   @Test
