@@ -23,3 +23,5 @@ the table starts only once all have one.
 had created the partitions, so the producer started early, and its first batch failed for good with an out-of-order sequence.
 CREATE TABLE, added partitions and start positions now wait for each leader
 (`SourceTopicsTest.returnsOnlyAfterTheBrokerHasCreatedEveryNewPartition`).
+
+The start offsets first appeared in `system.snapshots` as an `alter` that nobody had run, which made the check of C26 miscount. They are now an empty `append`.

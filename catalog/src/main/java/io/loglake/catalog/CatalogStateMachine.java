@@ -370,7 +370,9 @@ final class CatalogStateMachine {
                   List.of(
                       new TableUpdate(
                           reset.tableId(),
-                          Operation.ALTER,
+                          // Start offsets of new partitions are a part of ingest, not of a
+                          // statement.
+                          reset.expected().isEmpty() ? Operation.APPEND : Operation.ALTER,
                           null,
                           List.of(),
                           List.of(),

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.core.Json;
 import io.loglake.core.table.SourcePosition;
+import io.loglake.core.table.TableChange;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,8 @@ class StartPositionTest {
     assertThat(catalog.commitCheckpoint(createCheckpoint(tableId, 0, 100)))
         .isInstanceOf(CommitResult.Committed.class);
     assertThat(catalog.commitCheckpoint(secondStripe)).isInstanceOf(CommitResult.Committed.class);
+    assertThat(catalog.listSnapshots())
+        .noneMatch(snapshot -> snapshot.operation() == TableChange.Operation.ALTER);
   }
 
   @Test
