@@ -6,3 +6,5 @@
 - **Fix:** A catalog that is behind a witness, a replica, a stored claim or a backup is suspended until a restore. See [the design](catalog-ownership.md).
 - **Test:** `CatalogOwnershipTest`, `CatalogRestoreTest`, `OwnershipSimulation` and the fault kind `roll_back_catalog`.
 - **Cost:** New log entries, so members of two versions cannot be mixed. One claim is written every 5 s. After a reboot of a majority of the members, nothing is served until a majority of the blob nodes answers.
+
+**Retest.** A new independent model tester (operator tools) found no new bug in a brief trial, which may not have covered every part of A1.

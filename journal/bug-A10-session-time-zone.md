@@ -6,3 +6,6 @@
 - **Fix:** [`timestamptz` is its own type](time-types.md). `SET TIME ZONE` and `ALTER COLUMN ... TYPE`, which converts existing columns, came with it.
 - **Test:** `TimeZoneClientsTest`, `TemporalComparisonTest`, `TimePredicateTest`, `FixedTimeBinsTest`.
 - **Cost:** The task protocol changed. Existing columns of instants need a conversion, which rewrites no file.
+
+**Retest.** A new independent model tester (SQL) found no new bug in a brief trial, which may not have covered every part of A10. The clients tester
+reported N32.

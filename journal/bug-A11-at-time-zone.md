@@ -6,3 +6,5 @@
 - **Fix:** It follows the [type](time-types.md).
 - **Test:** `TemporalComparisonTest`.
 - **Cost:** That of A10.
+
+**Retest.** A new independent model tester (SQL) found no new bug in a brief trial, which may not have covered every part of A11.

@@ -6,3 +6,5 @@
 - **Fix:** An interval has months, days and microseconds, and [computed timestamps have microseconds](time-types.md).
 - **Test:** `TemporalComparisonTest`.
 - **Cost:** Interval arithmetic over many rows takes about 1.7 times as long.
+
+**Retest.** A new independent model tester (SQL) found N26 and N27.

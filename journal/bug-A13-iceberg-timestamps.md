@@ -14,3 +14,5 @@ alternatives.
 
 **Cost.** Two cached reads for each file and one catalog request for each download. Clients prune only by the time
 column.
+
+**Retest.** A new independent model tester (clients) found no new bug in a brief trial, which may not have covered every part of A13.

@@ -6,3 +6,5 @@
 - **Fix:** `SharedRelations` [computes such a relation once](repeated-relations.md).
 - **Test:** `QueryFormTest.computesOrderDependentAggregateOnce`, `QueryFormComparisonTest`.
 - **Cost:** The stored relation must fit in the coordinator's memory (`53200`).
+
+**Retest.** A new independent model tester (SQL) found no new bug in a brief trial, which may not have covered every part of A14.

@@ -6,3 +6,5 @@
 - **Fix:** [One evaluation](repeated-relations.md), unless the relation is repeatable. `AggregateSplitter` replicates rows instead of plans.
 - **Test:** `QueryFormTest`, `conformance.txt`.
 - **Cost:** That of A14.
+
+**Retest.** A new independent model tester (SQL) found N36.

@@ -6,3 +6,5 @@
 - **Fix:** Windows are attached first.
 - **Test:** `QueryFormComparisonTest`, `conformance.txt`.
 - **Cost:** None.
+
+**Retest.** A new independent model tester (SQL) found no new bug in a brief trial, which may not have covered every part of A16.

@@ -6,3 +6,5 @@
 - **Fix:** `EvaluationErrors` finds the guards, `GroupKeyMarkers` keeps the keys, and the `Replicate` operator has no row limit.
 - **Test:** `QueryFormComparisonTest`, `TemporalComparisonTest`, `conformance.txt`.
 - **Cost:** A new plan node in the task protocol.
+
+**Retest.** A new independent model tester (SQL) found no new bug in a brief trial, which may not have covered every part of A19.

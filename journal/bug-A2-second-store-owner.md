@@ -6,3 +6,5 @@
 - **Fix:** Claims name one owner. A restore is refused while the owner renews them, and an owner that returns is suspended. See [the design](catalog-ownership.md).
 - **Test:** `CatalogOwnershipTest.transfersOwnershipOnlyFromStoppedCluster`, `OwnershipSimulation` and the fault kind `second_owner`.
 - **Cost:** A restore takes 15 s longer. Each deletion round and backup lists the claims.
+
+**Retest.** A new independent model tester (operator tools) found no new bug in a brief trial, which may not have covered every part of A2.

@@ -13,3 +13,5 @@ has the alternatives and wrong guesses.
 
 **Cost.** One catalog property for each file. An external Kafka must grant transactional ids and groups. A killed import
 holds back its partitions for up to 40 s.
+
+**Retest.** A new independent model tester (clients) found N30.

@@ -12,3 +12,5 @@
 **Test.** `InputFileTest`.
 
 **Cost.** A TSV file is read once more.
+
+**Retest.** A new independent model tester (clients) found no new bug in a brief trial, which may not have covered every part of A21.

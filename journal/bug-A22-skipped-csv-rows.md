@@ -12,3 +12,5 @@ header is an error, and skipped lines are reported. [import.md](import.md) has t
 **Test.** `InputFileTest`.
 
 **Cost.** An ambiguous file needs `--columns`.
+
+**Retest.** A new independent model tester (clients) found N29.

@@ -12,3 +12,5 @@
 **Test.** `InputFileTest`.
 
 **Cost.** `--null` parses the file twice.
+
+**Retest.** A new independent model tester (clients) found no new bug in a brief trial, which may not have covered every part of A23.

@@ -13,3 +13,5 @@ the alternatives and wrong guesses.
 **Test.** `RecordConverterTest`, `RecordConverterFuzzTest`.
 
 **Cost.** One scan of null flags for each group of records, in tables without a NOT NULL column.
+
+**Retest.** A new independent model tester (clients) found no new bug in a brief trial, which may not have covered every part of A24.

@@ -12,3 +12,5 @@ zip file was called an encoding problem.
 **Test.** `RecordConverterTest`, `InputFileTest`; `IngestCommandsTest.importsTheOutputOfTheSqlCommand`.
 
 **Cost.** A script that expects status 0 with rejections must accept 3.
+
+**Retest.** A new independent model tester (clients) found no new bug in a brief trial, which may not have covered every part of A25.

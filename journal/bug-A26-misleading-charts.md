@@ -15,3 +15,5 @@ arguments give the step count; a checkbox shows and switches that reading. Lines
 
 **Cost.** The level column is found from the tokens of the SQL text, not from its plan. Irregular x values give points
 with few lines.
+
+**Retest.** A new independent model tester (clients) found N41.

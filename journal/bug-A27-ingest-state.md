@@ -12,3 +12,5 @@
 `SourceTopicTest.countsRecordsBehindAnOpenTransactionAsLag`.
 
 **Cost.** One more Kafka request for each listed table.
+
+**Retest.** A new independent model tester (clients) found no new bug in a brief trial, which may not have covered every part of A27.

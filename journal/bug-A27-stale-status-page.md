@@ -15,3 +15,5 @@ a dead Kafka (F3).
 
 **Related.** Reading the endpoint showed that a re-created or truncated topic gave lag 0 and "up to date", because the
 committed offset lay past its end. Both are now null: `StatusEndpointTest`.
+
+**Retest.** A new independent model tester (clients) found no new bug in a brief trial, which may not have covered every part of A27.

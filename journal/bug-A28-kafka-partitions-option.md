@@ -11,3 +11,5 @@
 **Test.** `SourceTopicTest.addsPartitionsAndRefusesToRemoveThem`.
 
 **Cost.** The statement needs Kafka.
+
+**Retest.** A new independent model tester (clients) found no new bug in a brief trial, which may not have covered every part of A28.

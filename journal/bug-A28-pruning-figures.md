@@ -6,3 +6,5 @@
 - **Fix:** The counters and their text are removed.
 - **Test:** `CatalogBrowsingTest`.
 - **Cost:** The `Pruned:` line has two fields fewer.
+
+**Retest.** A new independent model tester (clients) found no new bug in a brief trial, which may not have covered every part of A28.

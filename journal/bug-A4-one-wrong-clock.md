@@ -12,3 +12,5 @@
 
 **Cost.** Five small calls a second. Retention waits while no sampled peer answers, as nodes of the earlier version do not. A
 cluster on one host has one clock.
+
+**Retest.** A new independent model tester (storage) found N33.

@@ -6,3 +6,5 @@
 - **Fix:** `TableOptions` takes spelled-out units, and refuses a bare `m` in new statements. Months and years have their maximum length.
 - **Test:** `TableOptionsTest`.
 - **Cost:** Statements with `m` must change. A stored `m` still means minutes.
+
+**Retest.** A new independent model tester (storage) found N33.

@@ -16,3 +16,5 @@ alternatives.
 `WriterTest.trimsOtherTopicsWhileOneFails`.
 
 **Cost.** A producer fails until the table exists.
+
+**Retest.** A new independent model tester (Kafka and writers) found no new bug in a brief trial, which may not have covered every part of A5.

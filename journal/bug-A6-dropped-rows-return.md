@@ -16,3 +16,5 @@ at its required offsets is refused on LogLake's topics, and gets a notice on oth
 
 **Cost.** One catalog property for each dropped table name, and the option `kafka_start`. DROP TABLE waits up to 10 s
 for a Kafka that is down.
+
+**Retest.** A new independent model tester (Kafka and writers) found no new bug in a brief trial, which may not have covered every part of A6.

@@ -11,3 +11,5 @@
 **Test.** `SourceTopicTest.leavesNoTableWhenItsTopicCannotBeCreated`.
 
 **Cost.** A statement that then fails in the catalog leaves an empty topic, which its repetition uses.
+
+**Retest.** A new independent model tester (clients) found N31.

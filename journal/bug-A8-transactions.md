@@ -6,3 +6,5 @@
 - **Fix:** A message is parsed first and forms one transaction, whose [DDL waits for the commit](transactions.md). Read-only mode, savepoints and `options` apply.
 - **Test:** `TransactionTest`, against PostgreSQL.
 - **Cost:** Drivers that open transactions must commit DDL. A transaction cannot read a table that its own DDL changed (`0A000`).
+
+**Retest.** A new independent model tester (clients) found N31.

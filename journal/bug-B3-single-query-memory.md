@@ -13,3 +13,5 @@ lookups. `53000` now means that other statements hold the memory.
 
 **Cost.** The task protocol changed, so all query nodes must be upgraded together. `query.max_memory` covers all tasks of a query on a node. Spill
 files can take half of the free disk.
+
+**Retest.** A new independent model tester (SQL) found no new bug in a brief trial, which may not have covered every part of B3.

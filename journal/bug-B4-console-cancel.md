@@ -13,3 +13,5 @@ that calls `pg_cancel_backend`.
 
 **Cost.** Each refresh asks every query node. A crashed browser's query still runs until it ends, times out or is
 canceled.
+
+**Retest.** A new independent model tester (clients) found no new bug in a brief trial, which may not have covered every part of B4.

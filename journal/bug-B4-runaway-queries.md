@@ -6,3 +6,5 @@
 - **Fix:** `pg_cancel_backend` and `pg_terminate_backend` across nodes, and `TIME LIMIT` and `MEMORY LIMIT` for users.
 - **Test:** `QueryControlTest`.
 - **Cost:** `system.queries` calls every query node.
+
+**Retest.** A new independent model tester (clients) found no new bug in a brief trial, which may not have covered every part of B4.

@@ -13,3 +13,5 @@ failures. [source-topics.md](source-topics.md) has the alternatives.
 **Test.** `CorruptKafkaReplicaTest`, `ValidatedBatchesTest`.
 
 **Cost.** A catalog write whenever a writer's set of failures changes. The corrupt replica is not repaired.
+
+**Retest.** A new independent model tester (Kafka and writers) found N34, N35 and N37.

@@ -20,3 +20,5 @@ do not answer them.
 
 **Limits.** Above 128 blob nodes only replaced disks wait; that path has not run at that size. A disk that is rolled back with its
 state file counts as intact: it fetches what reachable peers list, but waits for none.
+
+**Retest.** A new independent model tester (storage) found N38 and N40.

@@ -14,3 +14,5 @@ of the header is padded. The check before sending compares each large record, co
 **Test.** `InputFileTest`; `FileImporterTest.sendsNothingIfALineExceedsTheTopicsLimit`.
 
 **Cost.** One more library. Padding after gzip data is an error.
+
+**Retest.** A new independent model tester (clients) found no new bug in a brief trial, which may not have covered every part of C10.

@@ -8,3 +8,5 @@
 - **Cost:** Table ids in paths have up to 16 digits.
 
 Clearing the caches at a restore was rejected: each cache of writers, planners, query nodes and Iceberg clients would need its own rule, and a race with running queries.
+
+**Retest.** A new independent model tester (operator tools) found no new bug in a brief trial, which may not have covered every part of C11.

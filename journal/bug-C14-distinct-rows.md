@@ -6,3 +6,5 @@
 - **Fix:** It counts a key of all visible columns, which `ValueKeys` encodes. Row values use the same key, so -0 equals 0 and 1 day equals 24 hours.
 - **Test:** `StatementComparisonTest`.
 - **Cost:** The query reads every column.
+
+**Retest.** A new independent model tester (SQL) found no new bug in a brief trial, which may not have covered every part of C14.

@@ -15,3 +15,5 @@ another query had loaded the segment and cached a bitmap.
 
 The other readers of a code or ordinal limit (`RunIndex`, `CoveringIndexBuilder`, `AggregateKernel`, `DistinctKeyCount`, `GroupDimension`, the funnel
 kernel) were audited: each reads it after it has acquired the block whose codes it indexes.
+
+**Retest.** A new independent model tester (SQL) found no new bug in a brief trial, which may not have covered every part of C18.

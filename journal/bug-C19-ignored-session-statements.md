@@ -8,3 +8,5 @@
 - **Cost:** Programs that sent such a statement now get an error, also for `SET LOCAL` outside a transaction, where PostgreSQL warns.
 
 After an error, PostgreSQL's `ROLLBACK AND CHAIN` lost `READ ONLY` in our comparison. LogLake keeps it.
+
+**Retest.** A new independent model tester (clients) found N31.

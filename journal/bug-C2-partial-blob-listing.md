@@ -27,3 +27,5 @@ only: it would stop backups during a zone outage.
 one replica, and the listing did not wait for its node. Removals could likewise leave a marker on a minority. Now only listings
 of catalog objects return early, and a removal first copies the markers to all live nodes
 (`keepsMarkersOnAMajorityWhenTheirNodesAreRemoved`).
+
+**Retest.** A new independent model tester (operator tools) found N42, and the storage tester N38 and N39.

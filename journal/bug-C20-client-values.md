@@ -10,3 +10,5 @@
 A `float4` parameter that passes through a subquery in FROM or WITH refuses a cast to `numeric` or text (`DeclaredTypes`).
 
 Open: the engine has no single-precision type, so a `float4` parameter that passes through arithmetic, concatenation, a function or a scalar subquery behaves as `float8`. Test: `ParameterTypeTest.keepsSinglePrecisionInArithmetic`.
+
+**Retest.** A new independent model tester (clients) found no new bug in a brief trial, which may not have covered every part of C20.

@@ -17,3 +17,5 @@ rejected: an idle table's last commit expires, and SQL accepts every id.
 
 **Cost.** An idle table's metadata is as large as a busy one's: about 250 bytes for each unexpired snapshot of the
 cluster.
+
+**Retest.** A new independent model tester (clients) found no new bug in a brief trial, which may not have covered every part of C21.

@@ -8,3 +8,5 @@
 - **Cost:** `sum(CASE WHEN ... THEN price ELSE 0 END)` takes [two to three times as long](function-semantics.md); `FILTER` and `ELSE 0.00` do not.
 - **Failures and limits:** Columns declared `VARCHAR(n)` or `smallint` still accept values that PostgreSQL rejects, and store them unchanged: enforcing the limits would reject log records. The refusals for `smallint`, `char(n)` and `json` at first saw only a cast that was the direct operand. `DeclaredTypes` now follows these types through subqueries in FROM, WITH and conditional expressions, for shifts, comparisons and casts.
 - **Open:** Arithmetic, aggregates and scalar subqueries lose the declared type. That needs these types in the engine. `StatementComparisonTest.keepsNarrowTypesThroughArithmeticAndAggregates` is an expected failure.
+
+**Retest.** A new independent model tester (SQL) found no new bug in a brief trial, which may not have covered every part of C22.

@@ -14,3 +14,5 @@ labels keep the order of every series. A row of one NULL is `""`.
 `exportsNoBlankLineForASingleNull`.
 
 **Cost.** In a one-column export, NULL and the empty string look alike.
+
+**Retest.** A new independent model tester (clients) found no new bug in a brief trial, which may not have covered every part of C24.

@@ -8,3 +8,5 @@
 - **Cost:** New log entries and request fields. Concurrent DDL statements commit one per log entry.
 
 A table id alone would not stop a late `SET (retention)` on the same table, or a late `CREATE USER` after a `DROP USER`. The state check alone would not protect a client that sees its DROP fail and keeps the table.
+
+**Retest.** A new independent model tester (operator tools) found no new bug in a brief trial, which may not have covered every part of C25.

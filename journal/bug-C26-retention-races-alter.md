@@ -6,3 +6,5 @@
 - **Fix:** The commit names the retention of its plan, and the state machine compares it.
 - **Test:** `RetentionTest.keepsRowsWhenRetentionIsExtendedDuringCommit`.
 - **Cost:** One more field in the log entry.
+
+**Retest.** A new independent model tester (operator tools) found no new bug in a brief trial, which may not have covered every part of C26.

@@ -17,3 +17,5 @@ new id.
 
 **Note.** When two of three blob nodes are refused, the cluster has one blob node and so one replica. The first reproduction
 expects three copies and still reports the bug; it has to accept the refusal.
+
+**Retest.** A new independent model tester (storage) found no new bug in a brief trial, which may not have covered every part of C27.

@@ -8,3 +8,5 @@
 - **Cost:** Each DDL statement writes a whole backup. Without a majority of the blob nodes, or without S3, it takes effect but reports `58030`. A `DROP TABLE` in a store that refuses all writes succeeds without a backup.
 
 `RESUME INGEST` does not wait for a backup. If a restore undoes it, the partition stops again.
+
+**Retest.** A new independent model tester (operator tools) found no new bug in a brief trial, which may not have covered every part of C3.

@@ -14,3 +14,5 @@ repeated one. A marker on its disk would not do: the fault that matters erases i
 **Test.** `ClusterStartTest.overrideRestartsTheWaitingNodesAndIsNotSaved`, `ReplicaRecoveryTest.appliesTheDataLossOverrideToOneStart`.
 
 **Cost.** A second use in a row needs a new label. A value left in a file applies once more if the catalog is emptied too.
+
+**Retest.** A new independent model tester (operator tools) found no new bug in a brief trial, which may not have covered every part of C4.

@@ -8,3 +8,5 @@
 - **Test:** `TrustOverrideTest`.
 - **Cost:** One more RPC method, so the setting needs a majority that runs this version. A second use in a row needs a new label.
 - **Limit:** A value left in a file applies again if the machine reboots from a copy older than its first use, and every member that was reachable since is down.
+
+**Retest.** A new independent model tester (operator tools) found no new bug in a brief trial, which may not have covered every part of C4.

@@ -10,3 +10,5 @@
 - **Rejected:** A free-space check before each write is a race. Shadowing Ratis's class would depend on the order of the class path.
 - **Test:** `CatalogDiskFaultTest.startsAfterFailedWritesLeftEmptyFiles` and `electsLeaderAfterWriteOfVoteFileFailed`, `RatisInstanceTest.acknowledgesNothingInTermThatItCouldNotStore`.
 - **Cost:** None in format or speed. A member whose Ratis server restarts is not ready meanwhile.
+
+**Retest.** A new independent model tester (operator tools) found no new bug in a brief trial, which may not have covered every part of C5.

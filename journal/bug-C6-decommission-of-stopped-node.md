@@ -13,3 +13,5 @@
 
 **Cost.** The check asks every blob node about every file. It also refuses if the file is on another stopped node. It does not
 read the copies, so corruption that no scrub has found yet counts as a copy.
+
+**Retest.** A new independent model tester (storage) found N45.

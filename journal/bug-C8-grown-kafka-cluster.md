@@ -15,3 +15,5 @@ with two in sync; the third node is ready when it has its copies. Refusing the g
 
 **Cost.** Growth copies the backlog. The controller count still cannot change, so ingest needs the first node. A metadata record that
 no broker had fetched when the disk failed is lost. `KafkaInstance` uses server classes that are not Kafka's public API.
+
+**Retest.** A new independent model tester (Kafka and writers) found no new bug in a brief trial, which may not have covered every part of C8.

@@ -8,3 +8,5 @@
 - **Cost:** Median of 1,000 interleaved requests as `admin`, which needs no check, and as a stored user: SQL lookup 1.40 and 1.45 ms, HTTP lookup 2.24 and 2.49 ms, `SET` 0.32 and 0.48 ms (loopback, one catalog member, overloaded machine). A login makes two quorum reads and an S3 read one. Without a catalog majority, stored users are refused. The user's JSON has a new field; log entries are unchanged.
 
 Open: `RESUME INGEST` is authorized against the latest state, but then moves source positions with a separate command that has no such precondition. Test: `AuthorizationTest.authorizesResumeIngestInItsCommit`.
+
+**Retest.** A new independent model tester (clients) found no new bug in a brief trial, which may not have covered every part of D1.

@@ -13,3 +13,5 @@ content type would have broken the documented `curl -d`.
 **Test.** `QueryEndpointTest.comparesTheOriginWithTheHost`; `ConsoleTest.refusesAFormOfAnotherOriginOverPlainHttp`.
 
 **Cost.** A program that sends a foreign `Origin` or `Referer` gets 403.
+
+**Retest.** A new independent model tester (clients) found no new bug in a brief trial, which may not have covered every part of D2.

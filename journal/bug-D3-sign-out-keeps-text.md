@@ -13,3 +13,5 @@ before any reload.
 **Test.** `ConsoleTest`: `reportsAPasswordChangeAndHidesItFromTheNextUser`, `signsOutWithoutAResponseFromTheNode`.
 
 **Cost.** The browser no longer restores a draft after Back.
+
+**Retest.** A new independent model tester (clients) found no new bug in a brief trial, which may not have covered every part of D3.

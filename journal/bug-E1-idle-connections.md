@@ -6,3 +6,5 @@
 - **Fix:** A closed query drops its rows and removes itself from its session. `QueryExecution` frees its own.
 - **Test:** `StatementLifecycleTest.retainsNoFinishedResult`.
 - **Cost:** None.
+
+**Retest.** A new independent model tester (clients) found no new bug in a brief trial, which may not have covered every part of E1.

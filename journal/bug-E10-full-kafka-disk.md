@@ -16,3 +16,5 @@ disk, segments roll early, because trimming never frees a partition's last one.
 
 **Cost.** Up to 1 GiB of each disk holds no records. Each produce request reads the file system's free space. A disk that an earlier
 version filled completely needs 4 MiB freed by hand.
+
+**Retest.** A new independent model tester (Kafka and writers) found no new bug in a brief trial, which may not have covered every part of E10.

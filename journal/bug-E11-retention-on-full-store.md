@@ -15,3 +15,5 @@ merges leave those files alone. Status 507 and quota errors are 53100.
 
 **Cost.** After a failure a partition disappears in several commits. One new call. S3 has no reserve, so there only whole files
 are dropped until there is space.
+
+**Retest.** A new independent model tester (storage) found no new bug in a brief trial, which may not have covered every part of E11.

@@ -15,3 +15,5 @@ agree and no node has the old id. A wrong `node.id` or a foreign disk is refused
 **Test.** `BrokerRegistrationTest`. Its case without copies failed at first: an emptied node had taken id 1 before that disk's owner came.
 
 **Cost.** One more file, `registry.v1`. A disk that is rolled back, not emptied, together with the catalog is not recognized as old.
+
+**Retest.** A new independent model tester (operator tools) found no new bug in a brief trial, which may not have covered every part of E13.

@@ -8,3 +8,5 @@
 - **Cost:** One timer per query, and up to two per idle transaction.
 
 Idleness is measured per session. A timer between batch reads would cut off a client that steadily fetches a few rows of a large batch.
+
+**Retest.** A new independent model tester (clients) found no new bug in a brief trial, which may not have covered every part of E16.

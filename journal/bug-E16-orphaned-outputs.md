@@ -14,3 +14,5 @@ answer. `QueryExecution` releases its rows, memory and permit when it ends, fail
 
 **Cost.** A new call, `query.find_running`, at most every 5 s for each idle output. A worker that cannot call its coordinator for a minute drops
 outputs that are not being read, and that query restarts or fails with `58030`.
+
+**Retest.** A new independent model tester (clients) found no new bug in a brief trial, which may not have covered every part of E16.

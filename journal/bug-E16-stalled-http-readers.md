@@ -12,3 +12,5 @@ their S3 slots in the same way.
 **Test.** `HttpListenerTest`: `disconnectsAClientThatStopsReading`, `timesOutNeitherASlowHandlerNorASlowReader`.
 
 **Cost.** One timer thread. Others can still get 429 or 503 during those 5 minutes.
+
+**Retest.** A new independent model tester (clients) found no new bug in a brief trial, which may not have covered every part of E16.

@@ -13,3 +13,5 @@
 **Cost.** One pooled platform thread for each running stage of a scan.
 
 A first fix called `Thread.yield` every 5 ms. Its unit test passed, but `/health` still waited 37 s on a node with one carrier.
+
+**Retest.** A new independent model tester (SQL) found no new bug in a brief trial, which may not have covered every part of E17.

@@ -6,3 +6,5 @@
 - **Fix:** `Cancellation` gives functions their query. They check it every 32 rows, and inside searches of text, arrays and patterns. A check also yields the core, so a thread that waits for a permit of `ValueScope` now releases its own.
 - **Test:** `FunctionTimeoutTest`.
 - **Cost:** One scoped-value lookup and one clock read for each check; not measured.
+
+**Retest.** A new independent model tester (SQL) found no new bug in a brief trial, which may not have covered every part of E17.

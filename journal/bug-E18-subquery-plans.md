@@ -7,3 +7,5 @@
 - **Test:** `SubqueryCostTest`, `LateralDomainsTest`, `StatementComparisonTest`.
 - **Cost:** None measured.
 - **Failures and limits:** `NOT IN` over rows stays quadratic in the rows that have a NULL field. A WHERE condition that has a subquery does not restrict a LATERAL input. Of 4,000 generated queries, 2 with correlated subqueries on three nested levels still reach the limit of 2,000 operators.
+
+**Retest.** A new independent model tester (SQL) found no new bug in a brief trial, which may not have covered every part of E18.

@@ -12,3 +12,5 @@ change of their credential, and all nodes after one of `cluster.secret` or `tls.
 **Test.** `ClusterStartTest.restartAppliesACredentialOnWhichTheNodesMustAgree`.
 
 **Cost.** Such a restart interrupts ingest or, in the second case, everything.
+
+**Retest.** A new independent model tester (Kafka and writers) found no new bug in a brief trial, which may not have covered every part of E19.

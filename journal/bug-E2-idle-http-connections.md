@@ -11,3 +11,5 @@
 **Test.** `HttpListenerTest.idleConnectionsKeepNoCopyOfTheirResponses`.
 
 **Cost.** 128 system calls for each MiB of a response.
+
+**Retest.** A new independent model tester (clients) found no new bug in a brief trial, which may not have covered every part of E2.

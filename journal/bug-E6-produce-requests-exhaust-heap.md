@@ -14,3 +14,5 @@ largest request is bounded by the same value.
 **Cost.** Producers wait under such load. Below an 800 MiB heap, the largest request is smaller than Kafka's 100 MiB. The bound alone
 caused a new stall: clients that stop within a request held all that memory for Kafka's ten-minute idle timeout. A shorter timeout
 would disconnect idle producers, so a node now restarts Kafka after 60 s in that state.
+
+**Retest.** A new independent model tester (Kafka and writers) found no new bug in a brief trial, which may not have covered every part of E6.

@@ -13,3 +13,5 @@ outlived the 10 s drain met the same pools.
 **Test.** `QueryLifecycleTest.retriesATaskThatOutlivesTheDrainOfItsWorker`.
 
 **Cost.** One set insertion and removal a task.
+
+**Retest.** A new independent model tester (SQL) found no new bug in a brief trial, which may not have covered every part of E7.

@@ -11,3 +11,5 @@
 **Test.** `TableOptionsTest.refusesMorePartitionsThanKafkaCreatesOnlyInNewStatements`.
 
 **Cost.** None.
+
+**Retest.** A new independent model tester (storage) found no new bug in a brief trial, which may not have covered every part of F10.

@@ -11,3 +11,5 @@
 **Test.** `BlobRecoveryTest.namesSettingsThatAreZero`.
 
 **Cost.** None.
+
+**Retest.** A new independent model tester (storage) found no new bug in a brief trial, which may not have covered every part of F10.

@@ -15,3 +15,5 @@ leaves the editor alone.
 `reportsAPasswordChangeAndHidesItFromTheNextUser`, `previewsATableWithOnlyItsOwnAssets`.
 
 **Cost.** None.
+
+**Retest.** A new independent model tester (clients) found no new bug in a brief trial, which may not have covered every part of F12.

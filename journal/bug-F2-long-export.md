@@ -11,3 +11,5 @@
 **Test.** `QueryLifecycleTest.keepsTheOutputsOfAQueryThatIsReadSlowly` checks the confirmations; it does not wait 10 minutes.
 
 **Cost.** See E16.
+
+**Retest.** A new independent model tester (SQL) found no new bug in a brief trial, which may not have covered every part of F2.

@@ -12,3 +12,5 @@ node is full.
 **Test.** `BlobRecoveryTest.repairsReplicaThatFailsWithAnIoError`, `repairsCorruptReplicaOnFullNode`.
 
 **Cost.** A transient I/O error causes one needless copy.
+
+**Retest.** A new independent model tester (storage) found no new bug in a brief trial, which may not have covered every part of F4.

@@ -11,3 +11,5 @@
 **Test.** `CompactionTest.mergesOtherFilesWhileManyAreUnreachable`, `mergesOtherFilesWhileManyAreCorrupted`.
 
 **Cost.** One small read for each input.
+
+**Retest.** A new independent model tester (storage) found no new bug in a brief trial, which may not have covered every part of F5.

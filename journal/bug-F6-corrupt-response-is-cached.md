@@ -12,3 +12,5 @@
 
 **Cost.** A dictionary of at most 1 MiB is decoded on the thread that fetched it. The statement that gets the corrupt response
 still fails.
+
+**Retest.** A new independent model tester (storage) found no new bug in a brief trial, which may not have covered every part of F6.

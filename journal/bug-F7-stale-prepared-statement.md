@@ -6,3 +6,5 @@
 - **Fix:** The error has that field.
 - **Test:** `SessionStatementTest.letsDriverPrepareAgainAfterAddColumn`.
 - **Cost:** None.
+
+**Retest.** A new independent model tester (clients) found no new bug in a brief trial, which may not have covered every part of F7.

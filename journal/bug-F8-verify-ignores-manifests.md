@@ -14,3 +14,5 @@
 
 **Limit.** `verify` compares a table with the catalog. It cannot see a stale restore (C2) or records that were lost before their
 commit (C7, C9); those are prevented where they arise.
+
+**Retest.** A new independent model tester (storage) found no new bug in a brief trial, which may not have covered every part of F8.

@@ -12,3 +12,5 @@ entries replay unchanged.
 **Test.** `NodeRulesTest.refusesToDrainTheLastWriter`.
 
 **Cost.** None.
+
+**Retest.** A new independent model tester (storage) found no new bug in a brief trial, which may not have covered every part of F9.

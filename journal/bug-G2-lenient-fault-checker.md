@@ -13,3 +13,5 @@ and seeds are unchanged.
 **Test.** `HistoryCheckerTest.findsOutageDuringFaultOfAMinority` and `acceptsOnlyDocumentedErrors`.
 
 **Cost.** None in the product.
+
+**Review.** An independent model tester (operator tools) read these changes and those of the catalog tests, and accepted them as at least as strict.

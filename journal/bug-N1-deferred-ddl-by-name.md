@@ -6,3 +6,5 @@
 - **Fix:** A skipped statement is not kept. The others record the table id or password verifier that they saw, and commit as one [batch](bug-C25-late-command.md) only if those are unchanged.
 - **Test:** `ConcurrentDefinitionTest`.
 - **Cost:** `COMMIT` fails with `42704` where PostgreSQL would make the other session wait.
+
+**Retest.** A new independent model tester (operator tools) found no new bug in a brief trial, which may not have covered every part of N1.

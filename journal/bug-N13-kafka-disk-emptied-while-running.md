@@ -12,3 +12,5 @@ skipped the recovery that keeps such a disk from voting and leading.
 **Test.** `ReplicaRecoveryTest.recoversADiskThatWasRolledBackWhileInUse`.
 
 **Cost.** None.
+
+**Retest.** A new independent model tester (Kafka and writers) found no new bug in a brief trial, which may not have covered every part of N13.

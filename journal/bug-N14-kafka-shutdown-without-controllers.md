@@ -11,3 +11,5 @@
 **Test.** `BrokerHealthTest.stopsServingOutdatedMetadataWhileItReachesNoController` needs such a shutdown to end.
 
 **Cost.** If a handover takes longer, its partitions wait for the 6 s session timeout.
+
+**Retest.** A new independent model tester (Kafka and writers) found no new bug in a brief trial, which may not have covered every part of N14.

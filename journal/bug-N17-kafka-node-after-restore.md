@@ -12,3 +12,5 @@ never joined this catalog as nodes, and an empty node that finds only such broke
 **Test.** `BrokerRegistrationTest`: `replacesTheRestoredRegistryOfAnEarlierKafkaCluster`, `keepsACloneAwayFromTheBrokersInItsRestoredRegistry`.
 
 **Cost.** Three empty nodes that first start after the restore, under the old node ids, need `kafka.accept_data_loss` once.
+
+**Retest.** A new independent model tester (operator tools) found no new bug in a brief trial, which may not have covered every part of N17.

@@ -15,3 +15,5 @@ under any definition. This also holds when a restore replays it.
 **Cost.** One comparison of the key's length for each record. Writers of the earlier version ignore the key.
 
 **Alternative.** Not sending such records again is also safe, but would leave rejected rows that no import can load.
+
+**Retest.** A new independent model tester (clients) found no new bug in a brief trial, which may not have covered every part of N3.

@@ -6,3 +6,5 @@
 - **Fix:** Nodes use only bundled brokers that have registered with their own catalog. `TrimOwnership` records the incarnation and store that may trim an external Kafka. It passes to a restored catalog only on the same bucket or on one of the same blob nodes.
 - **Test:** `TrimOwnershipTest`.
 - **Cost:** After a restore onto another bucket, or onto blob nodes that all have new addresses, topics in an external Kafka need `retention.ms`. A backup of an earlier version has no such record, so its clone trims.
+
+**Retest.** A new independent model tester (operator tools) found N28.

@@ -13,3 +13,5 @@ refused. Values in unnamed columns are reported.
 **Test.** `CsvHeaderFinderTest`.
 
 **Cost.** An ambiguous title must be removed from the file.
+
+**Retest.** A new independent model tester (clients) found no new bug in a brief trial, which may not have covered every part of N5.

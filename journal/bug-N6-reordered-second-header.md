@@ -12,3 +12,5 @@ row that consists mostly of column names is refused as ambiguous.
 **Test.** `CsvHeaderFinderTest`.
 
 **Cost.** Such a data row needs `--columns`.
+
+**Retest.** A new independent model tester (clients) found N29.

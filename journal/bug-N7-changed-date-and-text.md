@@ -12,3 +12,5 @@ stored as escape text.
 **Test.** `RecordConverterTest`; `InputFileTest.keepsNestedTextOfAJsonArrayAndRejectsUnpairedSurrogates`.
 
 **Cost.** A date with a time takes the slower parser.
+
+**Retest.** A new independent model tester (clients) found no new bug in a brief trial, which may not have covered every part of N7.

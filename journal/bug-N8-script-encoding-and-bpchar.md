@@ -6,3 +6,5 @@
 - **Fix:** Strict UTF-8 that skips a byte order mark. A padded `bpchar` fails with `0A000`.
 - **Test:** `SqlCommandTest`, `ParameterTypeTest`.
 - **Cost:** Such parameters must be sent as `varchar`. Trimming would match PostgreSQL for `=`, but not for `LIKE` or output.
+
+**Retest.** A new independent model tester (clients) found no new bug in a brief trial, which may not have covered every part of N8.
