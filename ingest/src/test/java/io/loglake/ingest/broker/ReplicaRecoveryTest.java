@@ -97,7 +97,7 @@ class ReplicaRecoveryTest {
   }
 
   @Test
-  @ExpectedFailure("N12")
+  @ExpectedFailure(value = "N12", isRace = true)
   void keepsRecordsAfterSuchARollbackWhileTheirOnlyOtherHolderIsDown() throws IOException {
     try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
       cluster.startControllers();
