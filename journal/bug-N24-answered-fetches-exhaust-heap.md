@@ -1,6 +1,6 @@
 # N24: answered fetches exhausted a Kafka node's heap
 
-**Found by** a model helper who ran the whole test suite.
+**Found by** the full test suite, on a busy machine.
 
 **Symptom.** A broker with 4,500 idle partitions and a 384 MiB heap ended with `OutOfMemoryError` after three minutes.
 

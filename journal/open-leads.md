@@ -1,0 +1,30 @@
+# History check and open leads
+
+An independent model tester recorded two histories on 37fc934: 17 faults, 707,880 acknowledged records and 3,235 checked answers. No row
+was lost or repeated and no answer was wrong; the worst freshness was 38 s. The checker flagged two `58030` errors in the second run, both
+while a majority was killed, which the promises allow.
+
+The same tester judged `freesFullStoreAndKeepsNewestBackupRestorable` **less strict** than the test of 451359f that it replaced: that one kept
+the files of a dropped table while a backup named them. Freeing a store that refuses every write (E11) conflicts with that.
+
+These leads were seen once or only read. None has a test.
+
+| Area | Lead |
+|---|---|
+| Import | In an all-text CSV headed `name,type`, the row `type,name` is taken for a header and swaps later values, with exit status 0. |
+| Import | A second header that names only one table column is a rejected row, and the first header then applies to its rows. |
+| Restore | One of nine restores on 48cf409 stayed at 2,580 of 14,300 rows; the producer was not ruled out. |
+| Restore | Restoring another storage id's backup into a suspended catalog deletes that catalog's own backups. |
+| Catalog | A leftover `catalog.trust_local_state` applies again if every peer that saw it is down. |
+| Catalog | The history bound of E5 cannot expire snapshots while backups fail or one stays open. |
+| Kafka | A flipped epoch and a crash of all nodes stalled a partition for the 45 s watched. A flipped magic byte blocked producers for 120 s. |
+| Kafka | An empty `meta.properties` stops the node at every start. |
+| Kafka | Transactional producers got fatal state and sequence errors under faults. |
+| Blob | On a full store, a replacement disk stayed unready. A stop took 62 s with a very low `blob.repair_rate`. |
+| Retention | `PeerClocks` stalls it while all nodes on other hosts are down. |
+| SQL | After `ALTER COLUMN TYPE`, a prepared untyped parameter with an offset selects other rows than in PostgreSQL. |
+| Sessions | A 1.8 MB text parameter gets `53200` on a small node; 48cf409 accepted it. An error in a savepoint closes earlier cursors. |
+| Query | A full or hung spill disk is untested. Iceberg metadata for many snapshots reserves no memory. |
+
+No new tester has tried the fixes of A3, A7, A9, A17, A18, B1, B6, B8, B9, C7, C15 to C17, C23, E3, E9, E12, E14, E15, F3, F11, most of
+E8, the catalog's part of E5, N2, N16, N18 to N25, N28 and N38 to N45.
