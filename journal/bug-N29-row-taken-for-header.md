@@ -13,5 +13,5 @@ several is an error.
 
 **Test.** `CsvHeaderFinderTest`. One of its cases asserted the second guess and now expects the error.
 
-**Cost.** Joined exports of equal width must be split if the second lacks a column of the first. If its header names only
-one column of the table, it is a rejected row (exit status 3), and its rows are read by the first header.
+**Cost.** Joined exports of equal width must be split if the second lacks a column of the first.
+[N46](bug-N46-ambiguous-later-header.md) removed two more guesses.

@@ -11,8 +11,6 @@ These leads were seen once or only read. None has a test.
 
 | Area | Lead |
 |---|---|
-| Import | In an all-text CSV headed `name,type`, the row `type,name` is taken for a header and swaps later values, with exit status 0. |
-| Import | A second header that names only one table column is a rejected row, and the first header then applies to its rows. |
 | Restore | One of nine restores on 48cf409 stayed at 2,580 of 14,300 rows; the producer was not ruled out. |
 | Restore | Restoring another storage id's backup into a suspended catalog deletes that catalog's own backups. |
 | Catalog | A leftover `catalog.trust_local_state` applies again if every peer that saw it is down. |

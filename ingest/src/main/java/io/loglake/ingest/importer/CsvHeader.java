@@ -36,6 +36,14 @@ record CsvHeader(
     return columns.stream().filter(Objects::nonNull).distinct().count();
   }
 
+  /** Returns whether {@code other} has each of this header's columns at the same index. */
+  boolean keepsColumnIndexesOf(CsvHeader other) {
+    return IntStream.range(0, columns.size())
+        .allMatch(
+            index ->
+                columns.get(index) == null || other.columns.indexOf(columns.get(index)) == index);
+  }
+
   boolean hasNonTextColumn() {
     return columns.stream().anyMatch(CsvHeader::isNonTextColumn);
   }

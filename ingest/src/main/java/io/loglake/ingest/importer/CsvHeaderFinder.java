@@ -106,16 +106,21 @@ final class CsvHeaderFinder {
     }
     boolean hasMostlyColumns =
         next.countKnownColumns() > Math.max(1, next.listUnknownNames().size());
-    boolean isInvalidRowWithNames =
-        (hasAllColumns || next.countKnownColumns() > 1) && !encoder.isValidRow(current, cells);
+    boolean isValidRow = encoder.isValidRow(current, cells);
+    boolean keepsIndexes = next.keepsColumnIndexesOf(current);
     // A line that lacks a current column is a header only if its cell count rules out a row.
-    if ((hasAllNames && (currentNames.size() > 1 || isInvalidRowWithNames))
-        || (hasAllColumns && current.countKnownColumns() > 1)
-        || ((hasAllColumns || hasMostlyColumns) && !current.acceptsCellCount(cells))) {
+    boolean isCompleteHeader =
+        (hasAllNames && (currentNames.size() > 1 || !isValidRow))
+            || (hasAllColumns && current.countKnownColumns() > 1)
+            || ((hasAllColumns || hasMostlyColumns) && !current.acceptsCellCount(cells));
+    if (isCompleteHeader && (keepsIndexes || !isValidRow)) {
       warningConsumer.accept("line %d is a header, not a row".formatted(lineNumber));
       return next.names().equals(current.names()) ? next : validateHeader(next);
     }
-    if ((hasMostlyColumns || isInvalidRowWithNames) && current.lineNumber() > 0) {
+    boolean isInvalidRowWithNames =
+        !isValidRow && (hasAllColumns || !keepsIndexes || !next.listUnknownNames().isEmpty());
+    if ((isCompleteHeader || hasMostlyColumns || isInvalidRowWithNames)
+        && (current.lineNumber() > 0 || (isCompleteHeader && lineNumber == 1))) {
       throw file.createError(
           "line %d may be a row or the header of another export; remove the line, split the file there, or remove the first header and pass --columns"
               .formatted(lineNumber));

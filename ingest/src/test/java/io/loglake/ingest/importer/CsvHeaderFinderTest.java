@@ -10,6 +10,7 @@ import io.loglake.core.Json;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.type.DataType;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -42,7 +43,8 @@ class CsvHeaderFinderTest {
       strings = {
         "City,,/,,/city,country,clicks/Lyon,FR,1/Osaka,JP,2",
         "City//city;country/Lyon;FR/Osaka;JP",
-        "city,country,note/Lyon,FR,x/country,city,comment/JP,Osaka,x",
+        "city,country,clicks,note/Lyon,FR,1,x/country,city,clicks,comment/JP,Osaka,2,x",
+        "city,country/Lyon,FR/City,Country/Osaka,JP",
         "city,country,zip,clicks,2024/Lyon,FR,,1,1/country,city,zip,clicks,2025/JP,Osaka,,2,1",
         "city,country,clicks/Lyon,FR,1/clicks,country,city,7d_trend/2,JP,Osaka,x",
         "city,country,clicks/Lyon,FR,1/country,city/JP,Osaka",
@@ -59,16 +61,33 @@ class CsvHeaderFinderTest {
         "City,,/January,,/city,country,zip/Lyon,FR,1 | line 1 may be a header or a title",
         "city,country,clicks/Lyon,FR,1/country,city,comment/JP,Osaka,x | line 3 may be a row or the header",
         "clicks,city,country,zip/unknown,country,city,x/1,Lyon,FR,1 | line 2 may be a row or the header",
+        "city,country/country,city/Lyon,FR | line 2 may be a row or the header",
+        "city,country,note/Lyon,FR,x/country,city,comment/JP,Osaka,x | line 3 may be a row or the header",
+        "clicks,city/1,Lyon/clicks,comment/2,x | line 3 may be a row or the header",
+        "city,country,clicks/Lyon,FR,1/nation,city,hits/JP,Osaka,2 | line 3 may be a row or the header",
+        "city,country,clicks/City name,Country code,Clicks/Lyon,FR,1 | line 2 may be a row or the header",
+        "city,country,clicks/Paris,FR,#CLICKS/Lyon,FR,1 | line 2 may be a row or the header",
         "city,country,zip/Lyon,FR,1/country,city,comment/JP,Osaka,x | line 3 may be a row or the header"
       })
   void refusesAnAmbiguousHeader(String text, String expectedMessage) {
     assertThatThrownBy(() -> readCities(text)).hasMessageContaining(expectedMessage);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"City name,Country code,Clicks", "Paris,FR,#CLICKS", ",,clicks"})
-  void keepsTheHeaderAfterAnInvalidCellThatEqualsItsColumnName(String line) throws IOException {
-    assertThat(readCities("city,country,clicks/" + line + "/Lyon,FR,1/Osaka,JP,2"))
+  @Test
+  void readsColumnNamesAsValuesInAFileWithoutAHeader() throws IOException {
+    ImportOptions options =
+        new ImportOptions(
+            null, StandardCharsets.UTF_8, "", false, List.of("city", "country"), null, "");
+
+    assertThat(readCities("Lyon,FR/country,city/Osaka,JP", options))
+        .containsExactly("Lyon FR", "country city", "Osaka JP");
+    assertThatThrownBy(() -> readCities("country,city/JP,Osaka", options))
+        .hasMessageContaining("line 1 may be a row or the header");
+  }
+
+  @Test
+  void keepsTheHeaderAfterAnInvalidCellThatEqualsItsColumnName() throws IOException {
+    assertThat(readCities("city,country,clicks/,,clicks/Lyon,FR,1/Osaka,JP,2"))
         .hasSize(3)
         .endsWith("Lyon FR", "Osaka JP");
   }
@@ -80,9 +99,13 @@ class CsvHeaderFinderTest {
   }
 
   private List<String> readCities(String text) throws IOException {
+    return readCities(text, ImportOptions.DEFAULTS);
+  }
+
+  private List<String> readCities(String text, ImportOptions options) throws IOException {
     Path file = Files.writeString(directory.resolve("input"), text.replace('/', '\n'));
     List<String> cities = new ArrayList<>();
-    new InputFile("input", file, ImportOptions.DEFAULTS)
+    new InputFile("input", file, options)
         .readRecords(
             TABLE,
             (record, _) -> {
