@@ -7,9 +7,11 @@
 | An appended file, imported with `--null`, saved a row twice. | The flag made `"",""` a record, which shifted later record indexes. | Such a row counts only with text columns. The state has a hash of its records' line numbers, and any other shift is an error. |
 | A second table of the topic saved a resent record twice. | Only the rejected copy had a key. | The second copy has a key too, and other tables reject it. |
 | An appended UTF-16LE file was refused. | Line breaks were compared as single bytes. | They are decoded. |
-| An earlier, shorter copy of a loaded file is saved again. | Only the digest of each whole import is stored. | **Open.** It needs a digest for each line, which the catalog cannot hold. Equal first lines do not prove a copy. |
+| An earlier, shorter copy of a loaded file is saved again. | Only the digest of each whole import is stored. | The state has hashes of its first 1, 2, 4, ... records. A shorter file is loaded if a hash covers all its records, and refused if one covers half. One command registers its shorter files first. |
 
-**Test.** `FileImporterTest`; `sendsNothingForAnEarlierCopyOfALoadedFile` is expected to fail.
+**Test.** `FileImporterTest`.
 
-**Cost.** An appended file is parsed once more. A resent record is a rejected record in the topic's other tables, also in
+**Cost.** An appended file is parsed twice more, and a state grows by at most 31 numbers. A different, shorter file with the same
+first half needs `--import-id`. The hashes are of converted records, so they miss a CSV copy if `--null`, `--decimal-comma`
+or an added column changed its records in between. A resent record is a rejected record in the topic's other tables, also in
 one that rejected its first copy.

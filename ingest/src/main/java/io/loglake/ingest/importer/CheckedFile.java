@@ -11,6 +11,7 @@ import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.LongVector;
 import io.loglake.ingest.json.RecordConverter;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** A file whose records were counted and checked with the writers' own converter. */
@@ -19,6 +20,7 @@ final class CheckedFile {
 
   private final InputFile input;
   private final BitSet rejectedIndexes = new BitSet();
+  private final RecordPrefixHasher prefixHasher = new RecordPrefixHasher();
   private int recordCount;
   private long lineNumberHash;
 
@@ -43,6 +45,7 @@ final class CheckedFile {
                     .formatted(lineNumber, record.length, sizeLimit.maxBatchBytes()));
           }
           hasher.putLong(lineNumber);
+          file.prefixHasher.addRecord(record);
           // The record index stands in for the partition, and the line number for the offset.
           converter.addRecord(record, 0, record.length, file.recordCount++, lineNumber, 0);
           if (converter.isFull()) {
@@ -81,6 +84,24 @@ final class CheckedFile {
         },
         _ -> {});
     return hasher.hash().asLong();
+  }
+
+  /** Hashes prefixes of the records from {@code startIndex} on, which may read the file again. */
+  List<Long> hashRecordPrefixes(TableDefinition table, int startIndex) {
+    if (startIndex == 0) {
+      return prefixHasher.getPrefixHashes();
+    }
+    RecordPrefixHasher hasher = new RecordPrefixHasher();
+    AtomicInteger nextIndex = new AtomicInteger();
+    input.readRecords(
+        table,
+        (record, _) -> {
+          if (nextIndex.getAndIncrement() >= startIndex) {
+            hasher.addRecord(record);
+          }
+        },
+        _ -> {});
+    return hasher.getPrefixHashes();
   }
 
   boolean isRejected(int recordIndex) {

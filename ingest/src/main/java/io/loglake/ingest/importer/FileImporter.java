@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.ConcurrentModificationException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -84,6 +85,8 @@ public final class FileImporter {
             new InputFile(path.toString(), makeRereadable(path, temporaryFiles), options);
         files.add(CheckedFile.checkFile(input, table, sizeLimit, reporter));
       }
+      // A file is compared exactly only with the shorter files that are registered before it.
+      files.sort(Comparator.comparingInt(CheckedFile::getRecordCount));
 
       requireNoStoppedPartition(table);
       Result result =
@@ -132,7 +135,7 @@ public final class FileImporter {
     Map<String, CheckedFile> filesByKey = new LinkedHashMap<>();
     for (CheckedFile file : files) {
       List<ImportState> states = new ArrayList<>();
-      for (String key : history.registerFile(file)) {
+      for (String key : history.registerFile(file, reporter)) {
         keys.add(key);
         states.add(history.readEntry(key).state());
         requireSameTopic(file, states.getLast().committed(), topic);

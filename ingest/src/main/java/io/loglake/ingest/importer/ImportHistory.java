@@ -1,5 +1,6 @@
 package io.loglake.ingest.importer;
 
+import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import io.loglake.catalog.Catalog;
 import io.loglake.core.ErrorCode;
@@ -12,8 +13,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedSet;
-import java.util.TreeSet;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link ImportState} of every file content that was imported into a table, by its digest. */
@@ -23,7 +24,7 @@ final class ImportHistory {
   private final Catalog catalog;
   private final TableDefinition table;
   private final String keyPrefix;
-  private final SortedSet<Long> importedByteCounts = new TreeSet<>();
+  private final NavigableMap<Long, List<ImportState>> statesByByteCount = new TreeMap<>();
 
   /** A state with the key and version of its catalog property. */
   record Entry(String key, long version, ImportState state) {}
@@ -37,18 +38,18 @@ final class ImportHistory {
                 TableProperties.getKeyPrefix(table.tableId()),
                 Hashing.sha256().hashString(importId, StandardCharsets.UTF_8).asLong());
     for (Catalog.Property property : catalog.getProperties(keyPrefix).values()) {
-      importedByteCounts.add(
-          VersionedProperty.decode(property.value(), ImportState.class).content().byteCount());
+      addState(VersionedProperty.decode(property.value(), ImportState.class));
     }
   }
 
   /**
    * Returns the keys of the states that cover the records of {@code file}, in order: those of its
    * imported prefixes, if lines were appended since, and its own, which is created if missing.
+   * Records that a longer file has saved need no state.
    */
-  List<String> registerFile(CheckedFile file) {
+  List<String> registerFile(CheckedFile file, ImportReporter reporter) {
     InputFile input = file.getInput();
-    List<InputFile.Prefix> prefixes = input.digestPrefixes(importedByteCounts);
+    List<InputFile.Prefix> prefixes = input.digestPrefixes(statesByByteCount.navigableKeySet());
     input.requireUnchanged();
     List<String> keys = new ArrayList<>();
     ImportState.Content longestContent = null;
@@ -61,20 +62,27 @@ final class ImportHistory {
           continue;
         }
         requireSameLineNumbers(file, longestContent);
+        List<Long> prefixHashes = file.hashRecordPrefixes(table, startIndex);
+        ImportState state =
+            new ImportState(
+                new ImportState.Content(
+                    input.getName(),
+                    prefix.byteCount(),
+                    startIndex,
+                    file.getRecordCount(),
+                    file.hashLineNumbers(table, file.getRecordCount()),
+                    prefixHashes),
+                new ImportState.Progress(0, startIndex, 0, "", "", Map.of()),
+                null);
+        if (findLongerCopy(input, state.content(), prefixHashes) instanceof String fileName) {
+          reporter.reportMessage(
+              "%s: already loaded, as the start of %s; %s"
+                  .formatted(input.getName(), fileName, NEW_ID_HINT));
+          break;
+        }
         // If a concurrent import creates the state first, this one shares it.
-        openProperty(key)
-            .compareAndSet(
-                0,
-                new ImportState(
-                    new ImportState.Content(
-                        input.getName(),
-                        prefix.byteCount(),
-                        startIndex,
-                        file.getRecordCount(),
-                        file.hashLineNumbers(table, file.getRecordCount())),
-                    new ImportState.Progress(0, startIndex, 0, "", "", Map.of()),
-                    null));
-        importedByteCounts.add(prefix.byteCount());
+        openProperty(key).compareAndSet(0, state);
+        addState(state);
       }
       ImportState.Content content = readEntry(key).state().content();
       if (!prefix.endsLine()) {
@@ -93,6 +101,43 @@ final class ImportHistory {
     }
     requireSameLineNumbers(file, longestContent);
     return keys;
+  }
+
+  private void addState(ImportState state) {
+    statesByByteCount
+        .computeIfAbsent(state.content().byteCount(), _ -> new ArrayList<>())
+        .add(state);
+  }
+
+  /**
+   * Returns the name of a longer file that has saved all records of {@code content}. Throws if a
+   * longer file starts with at least half of them, because its hashes do not cover the rest.
+   */
+  private @Nullable String findLongerCopy(
+      InputFile input, ImportState.Content content, List<Long> prefixHashes) {
+    int recordCount = content.recordCount() - content.startIndex();
+    String problem = null;
+    for (ImportState longer :
+        Iterables.concat(statesByByteCount.tailMap(content.byteCount(), false).values())) {
+      List<Long> longerHashes = longer.content().prefixHashes();
+      if (longerHashes == null || longer.content().startIndex() != content.startIndex()) {
+        continue;
+      }
+      int equalCount = RecordPrefixHasher.countEqualRecords(prefixHashes, longerHashes);
+      if (equalCount == recordCount && longer.areAllRecordsSaved()) {
+        return longer.content().fileName();
+      }
+      if (2L * equalCount >= recordCount) {
+        problem =
+            "it may be an earlier, shorter copy of the imported file %s, whose first %d records are the same; put any new lines in a file of their own, or, %s"
+                .formatted(
+                    longer.content().fileName(), content.startIndex() + equalCount, NEW_ID_HINT);
+      }
+    }
+    if (problem != null) {
+      throw input.createError(problem);
+    }
+    return null;
   }
 
   /** Progress is a record index, and options such as --quoting change which lines are records. */

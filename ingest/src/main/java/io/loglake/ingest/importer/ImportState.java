@@ -3,6 +3,7 @@ package io.loglake.ingest.importer;
 import com.github.luben.zstd.Zstd;
 import java.util.Base64;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +19,16 @@ record ImportState(Content content, Progress committed, @Nullable Progress pendi
    *
    * @param startIndex the records before it belong to the import of a prefix of these bytes
    * @param lineNumberHash {@link CheckedFile#hashLineNumbers} of {@code recordCount}
+   * @param prefixHashes {@link CheckedFile#hashRecordPrefixes} of {@code startIndex}; null if an
+   *     earlier version stored the state
    */
   record Content(
-      String fileName, long byteCount, int startIndex, int recordCount, long lineNumberHash) {}
+      String fileName,
+      long byteCount,
+      int startIndex,
+      int recordCount,
+      long lineNumberHash,
+      @Nullable List<Long> prefixHashes) {}
 
   /**
    * The records that are in Kafka.
@@ -67,6 +75,13 @@ record ImportState(Content content, Progress committed, @Nullable Progress pendi
 
   ImportState withPending(Progress progress) {
     return new ImportState(content, committed, progress);
+  }
+
+  /** Returns whether writers have committed every record as a row. */
+  boolean areAllRecordsSaved() {
+    return committed.nextIndex() == content.recordCount()
+        && committed.rejectedCount() == 0
+        && committed.endOffsets().isEmpty();
   }
 
   /** Returns whether a record may be unsent, or was rejected and is valid in {@code file}. */

@@ -9,7 +9,6 @@ import io.loglake.core.type.DataType;
 import io.loglake.ingest.TableProperties;
 import io.loglake.ingest.TestCluster;
 import io.loglake.ingest.importer.FileImporter.Result;
-import io.loglake.testing.ExpectedFailure;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -141,12 +140,47 @@ class FileImporterTest {
   }
 
   @Test
-  @ExpectedFailure("N30")
   void sendsNothingForAnEarlierCopyOfALoadedFile() throws Exception {
     importFile(cluster.catalog);
     Files.writeString(file, "id\n0\n1\n");
 
     assertThat(importFile(cluster.catalog)).isEqualTo(new Result(0, 0, 2));
+  }
+
+  @Test
+  void refusesAShorterCopyWhoseLastRecordsHaveNoHash() throws Exception {
+    importFile(cluster.catalog);
+    Files.writeString(file, "3\n4\n5\n6\n", StandardOpenOption.APPEND);
+    importFile(cluster.catalog);
+
+    for (String copy : List.of("id\n0\n1\n2", "id\n0\n1\n2\n3\n4\n5\n")) {
+      Files.writeString(file, copy);
+      assertThatThrownBy(() -> importFile(cluster.catalog))
+          .hasMessageContainingAll("shorter copy", "--import-id");
+    }
+
+    Files.writeString(file, "id\n7\n");
+    assertThat(importFile(cluster.catalog)).isEqualTo(new Result(1, 0, 0));
+    cluster.assertIds(tableName, LongStream.range(0, 8));
+  }
+
+  @Test
+  void refusesAShorterCopyOfAnInterruptedImport() throws Exception {
+    failImport(3);
+    Files.writeString(file, "id\n0\n1\n");
+
+    assertThatThrownBy(() -> importFile(cluster.catalog)).hasMessageContaining("shorter copy");
+  }
+
+  @Test
+  void loadsAFileAndItsShorterCopyOnceInOneCommand() throws Exception {
+    Path longer = Files.writeString(file.resolveSibling("longer.csv"), "id\n0\n1\n2\n3\n");
+
+    assertThat(
+            new FileImporter(cluster.catalog, cluster.topics, messages::add)
+                .importFiles(tableName, List.of(longer, file), ImportOptions.DEFAULTS))
+        .isEqualTo(new Result(4, 0, 3));
+    cluster.assertIds(tableName, LongStream.range(0, 4));
   }
 
   @Test
