@@ -1,4 +1,4 @@
-# N33: a Kafka node's slow clock expires new rows (open)
+# N33: a Kafka node's slow clock expires new rows
 
 **Found by.** Independent model tester, storage, testing the fix of A4.
 
@@ -6,9 +6,14 @@
 
 **Cause.** `_arrival_time` is the broker's append time, unchecked. Rejected records expire by it too.
 
-**Fix.** None yet. Raising the arrival time to the writer's clock would falsify it for a backlog. Next to try: keep each file's commit time through
-compaction, and expire by arrival only when that is also past the retention. That changes the manifest format.
+**Fix.** Each table records how far arrival times lagged behind their commits (`ArrivalDelays`), in one group per power of two.
+Retention keeps every arrival time that a commit of the last `retention` may hold. A catalog member often shares a host with
+a Kafka node, so commit times come from the median clock of several hosts (`ClusterClock`).
 
-**Test.** `RetentionTest.keepsNewRecordsThatABrokerStampedWithASlowClock` in `compaction`, expected to fail.
+**Rejected.** Raising the arrival time to the writer's clock would falsify it for a backlog. With a commit time for each file,
+a small table would never expire, because new rows keep merging into its one file.
 
-**Cost.** None.
+**Test.** `RetentionTest.keepsNewRecordsThatABrokerStampedWithASlowClock`, `ArrivalDelaysTest`, `PeerClocksTest.clusterClockOutvotesOneHostWithWrongClock`.
+
+**Cost.** An optional field in the catalog's table image. A backlog is kept for `retention` after it is loaded, and so are all rows
+that arrived after it. Each catalog member makes five calls a second. Rows that an earlier version saved are not covered.

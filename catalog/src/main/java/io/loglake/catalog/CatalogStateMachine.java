@@ -64,7 +64,7 @@ final class CatalogStateMachine {
   /**
    * One log entry.
    *
-   * @param wallTimeMillis the leader's clock, for display only
+   * @param wallTimeMillis the leader's clock, on which no outcome depends
    * @param catalogTimeMillis the time that leaders have run, by their monotonic clocks. It ages
    *     leases, snapshots and uploads, so a clock jump cannot expire any of them.
    */

@@ -67,7 +67,7 @@ record SnapshotState(
           update.operation() == Operation.CREATE
               ? TableState.createEmpty(Objects.requireNonNull(update.definition()), manifestStore)
               : getTable(update.tableId());
-      newTables = newTables.plus(update.tableId(), table.applyUpdate(next.snapshotId(), update));
+      newTables = newTables.plus(update.tableId(), table.applyCommit(next, update));
     }
     Delta.Settlement settlement = next.settlement();
     if (settlement != null) {

@@ -18,10 +18,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
 /** One version of a table. Recent files are inline; settled files are in manifests. */
@@ -37,9 +39,10 @@ final class TableState implements TableSnapshot {
 
   private final FileTree rejectedFiles;
   private final TreePMap<Integer, SourcePosition> positions;
+  private final ArrivalDelays arrivalDelays;
   private final ManifestStore manifestStore;
 
-  /** The serialized form. */
+  /** The serialized form. Earlier versions wrote no {@code arrivalDelays}. */
   record Image(
       TableDefinition definition,
       long version,
@@ -48,7 +51,9 @@ final class TableState implements TableSnapshot {
       List<DataFile> inlineFiles,
       List<ManifestReference> manifests,
       List<DataFile> rejectedFiles,
-      Map<Integer, SourcePosition> positions) {
+      Map<Integer, SourcePosition> positions,
+      @Nullable ArrivalDelays arrivalDelays) {
+    /** Returns this table for the catalog that restores it. */
     Image withVersion(long newVersion) {
       return new Image(
           definition,
@@ -58,7 +63,8 @@ final class TableState implements TableSnapshot {
           inlineFiles,
           manifests,
           rejectedFiles,
-          positions);
+          positions,
+          arrivalDelays == null ? null : arrivalDelays.resetCatalogTime());
     }
   }
 
@@ -71,6 +77,7 @@ final class TableState implements TableSnapshot {
       Map<String, ManifestReference> manifests,
       FileTree rejectedFiles,
       TreePMap<Integer, SourcePosition> positions,
+      ArrivalDelays arrivalDelays,
       ManifestStore manifestStore) {
     this.definition = definition;
     this.version = version;
@@ -80,6 +87,7 @@ final class TableState implements TableSnapshot {
     this.manifests = ImmutableMap.copyOf(manifests);
     this.rejectedFiles = rejectedFiles;
     this.positions = positions;
+    this.arrivalDelays = arrivalDelays;
     this.manifestStore = manifestStore;
   }
 
@@ -93,6 +101,7 @@ final class TableState implements TableSnapshot {
         Map.of(),
         FileTree.EMPTY,
         TreePMap.empty(),
+        ArrivalDelays.EMPTY,
         manifestStore);
   }
 
@@ -106,6 +115,7 @@ final class TableState implements TableSnapshot {
         Maps.uniqueIndex(image.manifests(), ManifestReference::path),
         FileTree.EMPTY.update(image.rejectedFiles(), List.of()),
         TreePMap.from(image.positions()),
+        Objects.requireNonNullElse(image.arrivalDelays(), ArrivalDelays.EMPTY),
         manifestStore);
   }
 
@@ -118,10 +128,36 @@ final class TableState implements TableSnapshot {
         inlineFiles.listFiles(),
         getManifests(),
         rejectedFiles.listFiles(),
-        positions);
+        positions,
+        arrivalDelays.groupsByMagnitude().isEmpty() ? null : arrivalDelays);
+  }
+
+  /** Applies {@code update}, which is a part of {@code commit}. */
+  TableState applyCommit(Delta.Commit commit, TableUpdate update) {
+    if (update.operation() != TableChange.Operation.APPEND) {
+      return applyUpdate(commit.snapshotId(), update);
+    }
+    OptionalLong minArrivalMillis =
+        Stream.concat(
+                update.addedRejectedFiles().stream(),
+                definition.schema().usesArrivalTime()
+                    ? update.addedFiles().stream()
+                    : Stream.empty())
+            .mapToLong(file -> file.times().minMillis())
+            .min();
+    return applyUpdate(
+        commit.snapshotId(),
+        update,
+        minArrivalMillis.isEmpty()
+            ? arrivalDelays
+            : arrivalDelays.recordCommit(commit, minArrivalMillis.getAsLong()));
   }
 
   TableState applyUpdate(long snapshotId, TableUpdate update) {
+    return applyUpdate(snapshotId, update, arrivalDelays);
+  }
+
+  private TableState applyUpdate(long snapshotId, TableUpdate update, ArrivalDelays newDelays) {
     List<DataFile> removedInlineFiles = new ArrayList<>();
     Map<String, List<Integer>> removedEntries = new HashMap<>();
     long newRowCount = rowCount + update.addedFiles().stream().mapToLong(DataFile::rowCount).sum();
@@ -160,6 +196,7 @@ final class TableState implements TableSnapshot {
         newManifests,
         rejectedFiles.update(update.addedRejectedFiles(), update.removedRejectedFiles()),
         newPositions,
+        newDelays,
         manifestStore);
   }
 
@@ -183,6 +220,7 @@ final class TableState implements TableSnapshot {
         newManifests,
         rejectedFiles,
         positions,
+        arrivalDelays,
         manifestStore);
   }
 
@@ -287,6 +325,11 @@ final class TableState implements TableSnapshot {
   @Override
   public List<DataFile> getRejectedFiles() {
     return rejectedFiles.listFiles();
+  }
+
+  @Override
+  public long computeArrivalDelayMillis(long nowMillis, long periodMillis) {
+    return arrivalDelays.computeDelayMillis(nowMillis, periodMillis);
   }
 
   @Override

@@ -79,7 +79,12 @@ class CatalogFormatTest {
           .isEqualTo(expected);
     }
 
-    assertThat(stateMachine.getState().createImage(false)).isEqualTo(log.finalState());
+    // That version derived no arrivalDelays from the commits.
+    assertThat(stateMachine.getState().createImage(false))
+        .usingRecursiveComparison()
+        .ignoringFields("baseSnapshot.tables.arrivalDelays")
+        .withEqualsForType(Object::equals, Map.class)
+        .isEqualTo(log.finalState());
   }
 
   @Test

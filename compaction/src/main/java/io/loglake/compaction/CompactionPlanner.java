@@ -244,7 +244,12 @@ final class CompactionPlanner implements AutoCloseable {
       return List.of();
     }
     nextRetentionCheckMillis.put(key, nowMillis + RETENTION_INTERVAL.toMillis());
-    long expiryMillis = RetentionPolicy.computeExpiryMillis(retention, retentionMillis.getAsLong());
+    long wallMillis = retentionMillis.getAsLong();
+    long delayMillis =
+        key.getSchema(table).usesArrivalTime()
+            ? table.computeArrivalDelayMillis(wallMillis, retention.toMillis())
+            : 0;
+    long expiryMillis = RetentionPolicy.computeExpiryMillis(retention, wallMillis - delayMillis);
     List<DataFile> expiringFiles =
         RetentionPolicy.selectFiles(
             key.findFiles(table, new TimeRange(Long.MIN_VALUE, expiryMillis - 1)),

@@ -1,5 +1,6 @@
 package io.loglake.compaction;
 
+import com.google.common.collect.Sets;
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Longs;
 import io.loglake.core.cluster.NodeInfo;
@@ -12,7 +13,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /** Reads the wall clocks of other nodes, so that the clock of one node cannot expire rows. */
 public final class PeerClocks {
@@ -34,19 +37,29 @@ public final class PeerClocks {
    * The nodes of one host share a clock, so they are peers only in a cluster of one host.
    */
   static long readMedianMillis(RpcClient client, String localAddress, List<NodeInfo> nodes) {
-    List<NodeInfo> peers = new ArrayList<>(nodes);
-    peers.removeIf(node -> node.rpcAddress().equals(localAddress));
-    if (peers.isEmpty()) {
+    if (nodes.stream().allMatch(node -> node.rpcAddress().equals(localAddress))) {
       return Long.MAX_VALUE;
     }
-    String localHost = getHost(localAddress);
-    if (peers.stream().anyMatch(node -> !getHost(node.rpcAddress()).equals(localHost))) {
-      peers.removeIf(node -> getHost(node.rpcAddress()).equals(localHost));
-    }
+    List<Long> times = readOffsetsMillis(client, localAddress, nodes, () -> 0);
+    return times.isEmpty() ? 0 : times.get(times.size() / 2);
+  }
+
+  /**
+   * Returns, in ascending order, how far the clocks of a sample of peers are ahead of {@code
+   * referenceMillis} when they answer. Another host is sampled at most once.
+   */
+  static List<Long> readOffsetsMillis(
+      RpcClient client, String localAddress, List<NodeInfo> nodes, LongSupplier referenceMillis) {
+    List<NodeInfo> peers = new ArrayList<>(nodes);
+    peers.removeIf(node -> node.rpcAddress().equals(localAddress));
+    Set<String> sampledHosts = Sets.newHashSet(getHost(localAddress));
+    boolean hasOneHost =
+        peers.stream().allMatch(node -> sampledHosts.contains(getHost(node.rpcAddress())));
     Collections.shuffle(peers);
     var calls =
         peers.stream()
             .filter(node -> node.state() != NodeInfo.State.DOWN)
+            .filter(node -> hasOneHost || sampledHosts.add(getHost(node.rpcAddress())))
             .limit(MAX_PEER_COUNT)
             .map(
                 node ->
@@ -54,10 +67,13 @@ public final class PeerClocks {
                         .call(node.rpcAddress(), READ_CLOCK, new byte[0], CALL_TIMEOUT)
                         .handle(
                             (response, _) ->
-                                Optional.ofNullable(response).map(Longs::fromByteArray)))
+                                Optional.ofNullable(response)
+                                    .map(
+                                        bytes ->
+                                            Longs.fromByteArray(bytes)
+                                                - referenceMillis.getAsLong())))
             .toList();
-    List<Long> times = calls.stream().flatMap(call -> call.join().stream()).sorted().toList();
-    return times.isEmpty() ? 0 : times.get(times.size() / 2);
+    return calls.stream().flatMap(call -> call.join().stream()).sorted().toList();
   }
 
   private static String getHost(String address) {

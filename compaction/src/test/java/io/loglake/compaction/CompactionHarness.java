@@ -34,6 +34,7 @@ import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -46,6 +47,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
@@ -57,7 +59,12 @@ final class CompactionHarness implements AutoCloseable {
   static final long NOW_MILLIS = Instant.parse("2027-01-20T12:00:00Z").toEpochMilli();
   static final long DAY_MILLIS = 86_400_000;
   static final long TARGET_BYTES = 64 << 10;
-  final LocalCatalog catalog = new LocalCatalog();
+
+  /** The wall clock of the catalog and the planners. */
+  final AtomicLong wallMillis = new AtomicLong(NOW_MILLIS);
+
+  private final InstantSource wallClock = () -> Instant.ofEpochMilli(wallMillis.get());
+  final LocalCatalog catalog = new LocalCatalog(wallClock.withZone(ZoneOffset.UTC));
   final MemoryObjectStore store = new MemoryObjectStore();
   final CompactionSettings settings =
       new CompactionSettings(TARGET_BYTES, Duration.ofSeconds(60), Duration.ofHours(1), 8);
@@ -126,7 +133,7 @@ final class CompactionHarness implements AutoCloseable {
         };
     CompactionPlanner planner =
         new CompactionPlanner(
-            context, settings, client, store, rpc, () -> elapsedMillis, () -> NOW_MILLIS);
+            context, settings, client, store, rpc, () -> elapsedMillis, wallMillis::get);
     catalog.addChangeListener(planner::enqueueChange);
     planners.add(planner);
   }

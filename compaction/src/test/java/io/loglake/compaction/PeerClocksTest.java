@@ -6,6 +6,8 @@ import com.google.common.primitives.Longs;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
 import io.loglake.rpc.RpcClient;
+import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -35,28 +37,50 @@ class PeerClocksTest {
     assertThat(readMedianMillis(Map.of("a:1", 900L))).isEqualTo(Long.MAX_VALUE);
   }
 
+  @Test
+  void clusterClockOutvotesOneHostWithWrongClock() {
+    assertThat(readClusterMillis(Map.of("a:1", 0L, "a:2", 0L, "b:1", 50_000L))).isEqualTo(50_000);
+    assertThat(readClusterMillis(Map.of("a:1", 90_000L, "b:1", 50_000L, "c:1", 50_000L)))
+        .isEqualTo(50_000);
+    assertThat(
+            readClusterMillis(
+                Map.of("a:1", 50_000L, "b:1", 0L, "b:2", 0L, "b:3", 0L, "c:1", 49_900L)))
+        .isEqualTo(50_000);
+  }
+
+  private static long readClusterMillis(Map<String, Long> millisByAddress) {
+    Instant localTime = Instant.ofEpochMilli(millisByAddress.getOrDefault("a:1", 0L));
+    try (var clock =
+        new ClusterClock(
+            () -> localTime,
+            createClient(millisByAddress),
+            "a:1",
+            () -> createNodes(millisByAddress))) {
+      clock.updateOffset();
+      return clock.millis();
+    }
+  }
+
   private static long readMedianMillis(Map<String, Long> millisByAddress) {
-    RpcClient client =
-        (address, _, _, _) -> {
-          long millis = millisByAddress.getOrDefault(address, NO_ANSWER);
-          return millis == NO_ANSWER
-              ? CompletableFuture.failedFuture(new TimeoutException())
-              : CompletableFuture.completedFuture(Longs.toByteArray(millis));
-        };
     return PeerClocks.readMedianMillis(
-        client,
-        "a:1",
-        millisByAddress.keySet().stream()
-            .map(
-                address ->
-                    new NodeInfo(
-                        address,
-                        Set.of(Role.WRITER),
-                        "zone",
-                        address,
-                        1,
-                        NodeInfo.State.UP,
-                        Map.of()))
-            .toList());
+        createClient(millisByAddress), "a:1", createNodes(millisByAddress));
+  }
+
+  private static RpcClient createClient(Map<String, Long> millisByAddress) {
+    return (address, _, _, _) -> {
+      long millis = millisByAddress.getOrDefault(address, NO_ANSWER);
+      return millis == NO_ANSWER
+          ? CompletableFuture.failedFuture(new TimeoutException())
+          : CompletableFuture.completedFuture(Longs.toByteArray(millis));
+    };
+  }
+
+  private static List<NodeInfo> createNodes(Map<String, Long> millisByAddress) {
+    return millisByAddress.keySet().stream()
+        .map(
+            address ->
+                new NodeInfo(
+                    address, Set.of(Role.WRITER), "zone", address, 1, NodeInfo.State.UP, Map.of()))
+        .toList();
   }
 }

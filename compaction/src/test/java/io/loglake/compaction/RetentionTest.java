@@ -18,7 +18,6 @@ import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DictionaryVector;
 import io.loglake.core.vector.MapVector;
 import io.loglake.core.vector.Vectors;
-import io.loglake.testing.ExpectedFailure;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
@@ -128,13 +127,25 @@ class RetentionTest {
   }
 
   @Test
-  @ExpectedFailure("N33")
   void keepsNewRecordsThatABrokerStampedWithASlowClock() {
     try (CompactionHarness harness = new CompactionHarness(Map.of("retention", "3d"))) {
       harness.arrivalMillis = NOW_MILLIS - 30 * DAY_MILLIS;
       harness.appendRejectedRecord();
       harness.runJobs(Duration.ofMinutes(1));
       assertThat(harness.getTable().getRejectedFiles()).hasSize(1);
+
+      harness.arrivalMillis = harness.wallMillis.addAndGet(2 * DAY_MILLIS);
+      harness.appendRejectedRecord();
+      harness.runUntilIdle();
+      assertThat(harness.getTable().getRejectedFiles())
+          .extracting(DataFile::rowCount)
+          .containsExactly(2L);
+
+      harness.wallMillis.addAndGet(2 * DAY_MILLIS);
+      harness.runUntilIdle();
+      assertThat(harness.getTable().getRejectedFiles())
+          .extracting(file -> file.times().minMillis())
+          .containsExactly(harness.arrivalMillis);
     }
   }
 

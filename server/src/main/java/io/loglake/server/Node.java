@@ -5,6 +5,7 @@ import io.loglake.blob.BlobDisk;
 import io.loglake.blob.BlobService;
 import io.loglake.catalog.CatalogClient;
 import io.loglake.catalog.CatalogService;
+import io.loglake.compaction.ClusterClock;
 import io.loglake.compaction.CompactionService;
 import io.loglake.compaction.PeerClocks;
 import io.loglake.core.ErrorCode;
@@ -58,6 +59,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -177,9 +179,15 @@ public final class Node implements AutoCloseable {
     ObjectStore objectStore = connection.getObjectStore();
     addService(connection);
     if (roles.contains(Role.CATALOG)) {
+      Clock clock =
+          addService(
+                  ClusterClock.start(
+                      processContext.clock(), rpcClient, rpcServer.getAddress(), catalogClient))
+              .withZone(ZoneOffset.UTC);
       catalogMember =
           addService(
-              CatalogService.start(createContext(Role.CATALOG), rpcServer, rpcClient, objectStore));
+              CatalogService.start(
+                  createContext(Role.CATALOG, clock), rpcServer, rpcClient, objectStore));
     }
     BlobService blob =
         blobDisk == null
@@ -371,6 +379,10 @@ public final class Node implements AutoCloseable {
   }
 
   private NodeContext createContext(Role role) {
+    return createContext(role, Clock.systemUTC());
+  }
+
+  private NodeContext createContext(Role role, Clock clock) {
     return new NodeContext(
         nodeId,
         createDirectory(role.name().toLowerCase(Locale.ROOT)),
@@ -378,7 +390,7 @@ public final class Node implements AutoCloseable {
         resources.getCoreCount(role),
         resources.getHeapBytes(role, Runtime.getRuntime().maxMemory()),
         resources.getOffHeapBytes(role),
-        Clock.systemUTC(),
+        clock,
         meterRegistry);
   }
 

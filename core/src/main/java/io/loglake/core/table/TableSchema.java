@@ -29,6 +29,11 @@ public record TableSchema(
           Column.ARRIVAL_TIME.fieldId(),
           List.of());
 
+  /** Returns whether the time of a row is its {@code _arrival_time}. */
+  public boolean usesArrivalTime() {
+    return timeFieldId == Column.ARRIVAL_TIME.fieldId();
+  }
+
   public int getColumnIndex(int fieldId) {
     for (int index = 0; index < columns.size(); index++) {
       if (columns.get(index).fieldId() == fieldId) {

@@ -23,6 +23,14 @@ public interface TableSnapshot {
     return List.of();
   }
 
+  /**
+   * Returns an upper bound on how long before {@code nowMillis - periodMillis} the arrival time of
+   * a record is that was committed since. It covers the records that expire by their arrival time.
+   */
+  default long computeArrivalDelayMillis(long nowMillis, long periodMillis) {
+    return 0;
+  }
+
   /** Returns the committed position of each source partition that has one. */
   Map<Integer, SourcePosition> getSourcePositions();
 }
