@@ -1,7 +1,17 @@
-# G3: faults that the fault runner lacks (open)
+# G3: faults that the fault runner lacked
 
 **Found by.** Independent model reviewer, by reading.
 
-`bench faults` has gained catalog rollback, restore and a second owner. It still has one role a process, and no hung disk, DDL, user change,
-Kafka corruption or retention. Its CI test of cuts is still skipped without user namespaces. Module and integration tests cover those faults
-one at a time, without a recorded history.
+**How it showed.** `bench faults` passed while hung disks, corrupt Kafka batches, user changes and restores broke promises.
+
+**Cause.** It had no such fault or request.
+
+**Fix.** New kinds: `roll_back_catalog` with a restore, `second_owner`, `hang_disk` and `corrupt_log`. `--ddl` adds table, user and retention
+changes. A seed does not draw the last two kinds, so that it keeps its faults. `fsfreeze` needs root, so a Java agent hangs the disk.
+
+**Test.** `FaultRunnerTest.keepsEveryRecordAndDefinitionThroughHungDisks`, `DiskAgentTest`.
+
+**Cost.** About a minute of one CI fork.
+
+**Limits.** Each process still has one role, as in every local cluster; the independent history checks ran processes with several.
+The CI test of cuts is skipped without user namespaces.

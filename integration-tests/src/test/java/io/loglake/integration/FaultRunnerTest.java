@@ -27,7 +27,16 @@ class FaultRunnerTest {
     assertNoViolation("cut_minority,one_way_cut:query,fill_disk:blob,flip_bits:blob");
   }
 
+  @Test
+  void keepsEveryRecordAndDefinitionThroughHungDisks() throws IOException {
+    assertNoViolation("hang_disk:catalog,hang_disk:kafka,hang_disk:blob", true);
+  }
+
   private static void assertNoViolation(String faults) throws IOException {
+    assertNoViolation(faults, false);
+  }
+
+  private static void assertNoViolation(String faults, boolean runsDdl) throws IOException {
     Path directory =
         Files.createTempDirectory(
             Files.createDirectories(Path.of("target", "clusters")), "faults-");
@@ -42,6 +51,7 @@ class FaultRunnerTest {
             "1000",
             "--faults",
             faults,
+            "--ddl=" + runsDdl,
             "--dir",
             directory.toString());
 

@@ -1,32 +1,24 @@
 package io.loglake.bench.faults;
 
 import java.io.IOException;
-import java.lang.classfile.ClassFile;
-import java.lang.classfile.ClassHierarchyResolver;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
-import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.ProtectionDomain;
 import java.time.Clock;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneOffset;
 import java.util.Set;
-import java.util.jar.JarOutputStream;
-import java.util.jar.Manifest;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A Java agent that shifts the wall clock of one process by the milliseconds written in a file. It
  * redirects the clock calls of every class outside the JDK, libraries included. The monotonic clock
  * is unchanged.
  */
-public final class ClockAgent implements ClassFileTransformer {
+public final class ClockAgent {
   private static final Set<String> CLOCK_METHODS =
       Set.of(
           "java/lang/System.currentTimeMillis()J",
@@ -49,7 +41,9 @@ public final class ClockAgent implements ClassFileTransformer {
   private ClockAgent() {}
 
   public static void premain(String offsetFile, Instrumentation instrumentation) {
-    instrumentation.addTransformer(new ClockAgent());
+    instrumentation.addTransformer(
+        new AgentTransformer(
+            Set.of("currentTimeMillis", "java/time/Instant", "systemUTC"), REDIRECTION));
     Thread.ofPlatform()
         .daemon()
         .name("clock-agent")
@@ -76,39 +70,5 @@ public final class ClockAgent implements ClassFileTransformer {
 
   public static Clock systemUTC() {
     return ((InstantSource) ClockAgent::now).withZone(ZoneOffset.UTC);
-  }
-
-  /** Writes the jar that {@code -javaagent} needs. The class itself comes from the class path. */
-  static void writeJar(Path path) throws IOException {
-    var manifest = new Manifest();
-    manifest.getMainAttributes().putValue("Manifest-Version", "1.0");
-    manifest.getMainAttributes().putValue("Premain-Class", ClockAgent.class.getName());
-    new JarOutputStream(Files.newOutputStream(path), manifest).close();
-  }
-
-  @Override
-  public byte @Nullable [] transform(
-      @Nullable ClassLoader loader,
-      String name,
-      @Nullable Class<?> redefined,
-      ProtectionDomain domain,
-      byte[] bytes) {
-    if (loader == null
-        || !loader.equals(ClassLoader.getSystemClassLoader())
-        || name.startsWith("ch/qos/logback/")) {
-      return null;
-    }
-    String text = new String(bytes, StandardCharsets.ISO_8859_1);
-    if (!text.contains("currentTimeMillis")
-        && !text.contains("java/time/Instant")
-        && !text.contains("systemUTC")) {
-      return null;
-    }
-    ClassFile classFile =
-        ClassFile.of(
-            ClassFile.ClassHierarchyResolverOption.of(
-                ClassHierarchyResolver.defaultResolver()
-                    .orElse(ClassHierarchyResolver.ofResourceParsing(loader))));
-    return classFile.transformClass(classFile.parse(bytes), REDIRECTION);
   }
 }

@@ -74,7 +74,8 @@ final class FaultCluster implements AutoCloseable {
   FaultCluster(Path directory, boolean usesSandbox) throws IOException {
     this.directory = directory;
     this.sandbox = usesSandbox ? new Sandbox(nodeIds, directory.resolve("data")) : null;
-    ClockAgent.writeJar(directory.resolve("clock-agent.jar"));
+    AgentTransformer.writeJar(directory.resolve("clock-agent.jar"), ClockAgent.class);
+    AgentTransformer.writeJar(directory.resolve("disk-agent.jar"), DiskAgent.class);
     for (String nodeId : nodeIds) {
       Files.createDirectories(getWitnessDirectory(nodeId));
       setClockOffset(nodeId, Duration.ZERO);
@@ -130,6 +131,11 @@ final class FaultCluster implements AutoCloseable {
         Files.writeString(directory.resolve("clock.tmp"), Long.toString(offset.toMillis())),
         getClockFile(nodeId),
         StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Returns the file whose existence hangs the node's disk. */
+  Path getHangMarker(String nodeId) {
+    return getWitnessDirectory(nodeId).resolveSibling(nodeId + ".hung");
   }
 
   List<String> findExitedNodeIds() {
@@ -217,6 +223,7 @@ final class FaultCluster implements AutoCloseable {
     public List<String> getJvmOptions(String nodeId) {
       return List.of(
           "-javaagent:" + directory.resolve("clock-agent.jar") + "=" + getClockFile(nodeId),
+          "-javaagent:" + directory.resolve("disk-agent.jar") + "=" + getHangMarker(nodeId),
           "-XX:TieredStopAtLevel=1");
     }
 

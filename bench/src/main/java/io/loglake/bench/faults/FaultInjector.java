@@ -9,6 +9,7 @@ import io.loglake.core.cluster.Role;
 import io.loglake.server.local.LocalCluster;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -64,9 +65,11 @@ final class FaultInjector {
     List<Role> roles =
         role != null
             ? List.of(role)
-            : kind == FaultKind.FLIP_BITS
-                ? List.of(Role.CATALOG, Role.BLOB, Role.QUERY)
-                : List.of(Role.values());
+            : switch (kind) {
+              case FLIP_BITS -> List.of(Role.CATALOG, Role.BLOB, Role.QUERY);
+              case CORRUPT_LOG -> List.of(Role.KAFKA);
+              default -> List.of(Role.values());
+            };
     List<String> roleNodeIds = FaultCluster.getNodeIds(pick(roles, random));
     String nodeId = pick(roleNodeIds, random);
     List<String> allIds =
@@ -135,8 +138,15 @@ final class FaultInjector {
         rebootSometimes(nodeId);
       }
       case ROLL_BACK_DISK -> rollBackDisk(nodeId, plan.duration());
-      case FLIP_BITS -> {
-        flipBits(nodeId);
+      case HANG_DISK -> {
+        Files.createFile(cluster.getHangMarker(nodeId));
+        sleep(plan.duration());
+        Files.delete(cluster.getHangMarker(nodeId));
+      }
+      case FLIP_BITS, CORRUPT_LOG -> {
+        flipBits(
+            nodeId,
+            plan.kind() == FaultKind.FLIP_BITS ? "**" : "**/" + Workload.TABLE_PREFIX + "*/*.log");
         sleep(plan.duration());
         nodes.killNodes(targets);
       }
@@ -180,7 +190,6 @@ final class FaultInjector {
           ErrorCode.INTERNAL_ERROR,
           "Nodes %s exited by themselves during %s".formatted(exitedIds, plan));
     }
-    // Kafka stops itself when its disk is full; a service manager would restart it.
     if (plan.kind() != FaultKind.PAUSE && plan.kind() != FaultKind.JUMP_CLOCK) {
       nodes.startNodes(targets);
     }
@@ -283,14 +292,18 @@ final class FaultInjector {
     rebootSometimes(nodeId);
   }
 
-  /** Flips one bit in each of several files, within the part before any preallocated zeros. */
-  private void flipBits(String nodeId) throws IOException {
+  /**
+   * Flips one bit in each of several files that match {@code glob}, within the part before any
+   * preallocated zeros.
+   */
+  private void flipBits(String nodeId, String glob) throws IOException {
     cluster.sendSignal(nodeId, "STOP");
     sleep(Duration.ofMillis(100));
     try (Stream<Path> paths = Files.walk(cluster.getDataDirectory(nodeId))) {
       List<Path> files =
           paths
               .filter(Files::isRegularFile)
+              .filter(FileSystems.getDefault().getPathMatcher("glob:" + glob)::matches)
               .sorted()
               .collect(Collectors.toCollection(ArrayList::new));
       Collections.shuffle(files, random);

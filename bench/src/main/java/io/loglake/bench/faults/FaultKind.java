@@ -1,5 +1,7 @@
 package io.loglake.bench.faults;
 
+import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 
 /** The faults that {@link FaultInjector} can inject. */
@@ -43,7 +45,16 @@ enum FaultKind {
   /** One catalog member misses commits and the other two lose their disks. A restore follows. */
   ROLL_BACK_CATALOG,
   /** A second catalog on the same object store tries to restore the running cluster's backup. */
-  SECOND_OWNER;
+  SECOND_OWNER,
+  /** Every file operation of one node blocks. */
+  HANG_DISK,
+  /** Bits flip in one Kafka node's log segments of the workload's topic. */
+  CORRUPT_LOG;
+
+  /** Returns the kinds that a seed draws from. The list is fixed, so a seed keeps its faults. */
+  static List<FaultKind> listDrawnKinds() {
+    return List.copyOf(EnumSet.range(KILL, SECOND_OWNER));
+  }
 
   /** Returns whether a majority of every role stays up, so that statements must keep succeeding. */
   boolean keepsMajority() {
@@ -52,7 +63,15 @@ enum FaultKind {
 
   /** Returns whether a target's process must outlive the fault. */
   boolean keepsTargetsRunning() {
-    return Set.of(PAUSE, ISOLATE, CUT_LINK, ONE_WAY_CUT, CUT_MINORITY, JUMP_CLOCK, SECOND_OWNER)
+    return Set.of(
+            PAUSE,
+            ISOLATE,
+            CUT_LINK,
+            ONE_WAY_CUT,
+            CUT_MINORITY,
+            JUMP_CLOCK,
+            SECOND_OWNER,
+            HANG_DISK)
         .contains(this);
   }
 
@@ -64,6 +83,6 @@ enum FaultKind {
    * Returns whether the fault destroys a replica, so that all replicas must be complete before it.
    */
   boolean destroysData() {
-    return Set.of(WIPE_DISK, ROLL_BACK_DISK, FLIP_BITS, OVERLAP).contains(this);
+    return Set.of(WIPE_DISK, ROLL_BACK_DISK, FLIP_BITS, OVERLAP, CORRUPT_LOG).contains(this);
   }
 }

@@ -16,7 +16,6 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -53,7 +52,8 @@ public final class FaultsCommand implements Callable<Integer> {
 
   @Option(
       names = "--count",
-      description = "Number of faults; each 19 include every kind. Default: 20.")
+      description =
+          "Number of faults; each 19 include every kind but hang_disk and corrupt_log. Default: 20.")
   private int faultCount = 20;
 
   @Option(
@@ -68,6 +68,11 @@ public final class FaultsCommand implements Callable<Integer> {
       description =
           "How long each fault lasts; over 5m tests freshness during it. Default: 4s to 65s.")
   private @Nullable Duration faultDuration;
+
+  @Option(
+      names = "--ddl",
+      description = "Also change tables, retention and users, and check each change.")
+  private boolean runsDdl;
 
   @Option(names = "--rate", description = "Records a second. Default: 2000.")
   private int recordsPerSecond = 2000;
@@ -115,6 +120,10 @@ public final class FaultsCommand implements Callable<Integer> {
     if (recordsPerSecond < 1 || sqlUrls.isEmpty() != kafkaAddresses.isEmpty()) {
       throw new CommandLine.ParameterException(
           getCommandLine(), "Expected --rate above 0, and --sql-url together with --kafka");
+    }
+    if (runsDdl && !sqlUrls.isEmpty()) {
+      throw new CommandLine.ParameterException(
+          getCommandLine(), "--ddl cannot be combined with --sql-url");
     }
     List<FaultInjector.Plan> plans = drawPlans();
     if (sqlUrls.isEmpty()
@@ -181,7 +190,7 @@ public final class FaultsCommand implements Callable<Integer> {
     var random = new Random(new SplittableRandom(seed).nextLong());
     List<String> names = new ArrayList<>(faultNames);
     while (faultNames.isEmpty() && names.size() < faultCount) {
-      List<FaultKind> kinds = Arrays.asList(FaultKind.values());
+      List<FaultKind> kinds = new ArrayList<>(FaultKind.listDrawnKinds());
       Collections.shuffle(kinds, random);
       kinds.stream().limit(faultCount - names.size()).forEach(kind -> names.add(kind.name()));
     }
@@ -251,13 +260,12 @@ public final class FaultsCommand implements Callable<Integer> {
       throws IOException, SQLException {
     try (var cluster = new FaultCluster(output, isInNamespaces)) {
       ClusterStatus status = cluster.start(settings);
-      try (var workload =
-          new Workload(
-              seed,
-              recordsPerSecond,
-              status.sqlUrls(),
-              KafkaSecurity.createClientProperties(
-                  cluster.getLocalCluster().getSettings(), status.kafka()))) {
+      Map<String, Object> kafkaProperties =
+          KafkaSecurity.createClientProperties(
+              cluster.getLocalCluster().getSettings(), status.kafka());
+      try (var workload = new Workload(seed, recordsPerSecond, status.sqlUrls(), kafkaProperties);
+          DdlWorkload ddlWorkload =
+              runsDdl ? new DdlWorkload(seed, status.sqlUrls(), kafkaProperties) : null) {
         var injector = new FaultInjector(cluster, seed);
         List<History.Fault> faults = new ArrayList<>();
         workload.waitUntilQueryable();
@@ -290,6 +298,11 @@ public final class FaultsCommand implements Callable<Integer> {
           printLine("The cluster did not recover: %s", String.valueOf(exception.getMessage()));
           violations.add(
               new Violation(Violation.Kind.NO_RECOVERY, String.valueOf(exception.getMessage())));
+        }
+        if (ddlWorkload != null) {
+          DdlWorkload.Report report = ddlWorkload.finishRun();
+          printLine("ddl_rounds=%d", report.completedRoundCount());
+          violations.addAll(report.violations());
         }
         return workload.finishRun(faults);
       }

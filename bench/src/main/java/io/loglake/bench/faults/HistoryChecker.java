@@ -267,11 +267,15 @@ final class HistoryChecker {
                               && read.startMicros()
                                   <= fault.endMicros()
                                       + TimeUnit.MICROSECONDS.convert(RECOVERY_TIMEOUT));
-      if (!(isDuringFault && (sqlState.startsWith("08") || FAULT_STATES.contains(sqlState)))) {
+      if (!(isDuringFault && isFaultState(sqlState))) {
         addViolation(Kind.UNEXPECTED_ERROR, read.toString());
       }
     }
     return errorCounts;
+  }
+
+  static boolean isFaultState(String sqlState) {
+    return sqlState.startsWith("08") || FAULT_STATES.contains(sqlState);
   }
 
   private void checkOutage(History.Fault fault, List<Read> successes) {

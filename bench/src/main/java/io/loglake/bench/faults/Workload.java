@@ -34,6 +34,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
  * outcomes.
  */
 final class Workload implements AutoCloseable {
+  static final String TABLE_PREFIX = "faults_";
   private static final int READERS_PER_NODE = 2;
   private static final Duration READ_INTERVAL = Duration.ofMillis(300);
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(2);
@@ -60,7 +61,7 @@ final class Workload implements AutoCloseable {
       long seed, int recordsPerSecond, List<String> sqlUrls, Map<String, Object> kafkaProperties)
       throws SQLException {
     this.generator = new TestRecord.Generator(seed, System.currentTimeMillis(), recordsPerSecond);
-    this.table = "faults_" + Long.toString(generator.startMillis(), 36);
+    this.table = TABLE_PREFIX + Long.toString(generator.startMillis(), 36);
     this.sqlUrls = sqlUrls;
     try (var client = new SqlClient(sqlUrls.getFirst())) {
       client.executeSql(TestRecord.getCreateTableSql(table), 0);

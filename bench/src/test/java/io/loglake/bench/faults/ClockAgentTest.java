@@ -36,7 +36,7 @@ class ClockAgentTest {
     Path offsetFile =
         Files.writeString(
             directory.resolve("offset"), Long.toString(Duration.ofDays(3).toMillis()));
-    ClockAgent.writeJar(directory.resolve("agent.jar"));
+    AgentTransformer.writeJar(directory.resolve("agent.jar"), ClockAgent.class);
     long expectedMillis = System.currentTimeMillis() + Duration.ofDays(3).toMillis();
 
     Process process =
