@@ -230,8 +230,25 @@ abstract class AbstractCatalog implements Catalog {
       long tableId,
       Map<Integer, SourcePosition> expected,
       Map<Integer, SourcePosition> replacement) {
-    return submitCommand(new Command.ResetPositions(tableId, expected, replacement))
+    return submitCommand(new Command.ResetPositions(tableId, expected, replacement, null))
         .toCommitResult();
+  }
+
+  @Override
+  public CommitResult resetSourcePositions(
+      long tableId,
+      Map<Integer, SourcePosition> expected,
+      Map<Integer, SourcePosition> replacement,
+      Consumer<DefinitionBatch> precondition) {
+    synchronizeActiveReplica();
+    long sequence = state.getSequence();
+    buildBatch(precondition);
+    CommandResult result =
+        submitCommand(new Command.ResetPositions(tableId, expected, replacement, sequence));
+    if (!result.isApplied()) {
+      buildBatch(precondition);
+    }
+    return result.toCommitResult();
   }
 
   @Override

@@ -104,6 +104,16 @@ public interface Catalog extends Membership {
       Map<Integer, SourcePosition> expected,
       Map<Integer, SourcePosition> replacement);
 
+  /**
+   * Also conflicts if a definition changes after {@code precondition} has read it. The precondition
+   * throws to refuse the reset, and runs again after a conflict.
+   */
+  CommitResult resetSourcePositions(
+      long tableId,
+      Map<Integer, SourcePosition> expected,
+      Map<Integer, SourcePosition> replacement,
+      Consumer<DefinitionBatch> precondition);
+
   /** Like {@link #replaceFiles}, for the files of rejected records. */
   CommitResult replaceRejectedFiles(
       long tableId,

@@ -266,9 +266,7 @@ final class CatalogStateMachine {
 
   private CommandResult changeDefinitions(Command.ChangeDefinitions change) {
     if (change.observedSequence() < definitionSequence) {
-      return CommandResult.createConflict(
-          "A definition changed: sequence=%d, observedSequence=%d"
-              .formatted(definitionSequence, change.observedSequence()));
+      return createDefinitionConflict(change.observedSequence());
     }
     int minFieldId = TableDefinitions.computeMinFieldId(state.getIncarnation());
     return change.propertyCommands().stream()
@@ -352,7 +350,16 @@ final class CatalogStateMachine {
             });
   }
 
+  private CommandResult createDefinitionConflict(long observedSequence) {
+    return CommandResult.createConflict(
+        "A definition changed: sequence=%d, observedSequence=%d"
+            .formatted(definitionSequence, observedSequence));
+  }
+
   private CommandResult resetPositions(Command.ResetPositions reset) {
+    if (reset.observedSequence() instanceof Long sequence && sequence < definitionSequence) {
+      return createDefinitionConflict(sequence);
+    }
     return findConflict(reset.tableId(), table -> CommitValidator.findConflict(table, reset))
         .orElseGet(
             () -> {

@@ -45,8 +45,12 @@ sealed interface Command {
 
   record CommitCheckpoint(Checkpoint checkpoint) implements Command {}
 
+  /** With {@code observedSequence}, it conflicts if a definition has changed since then. */
   record ResetPositions(
-      long tableId, Map<Integer, SourcePosition> expected, Map<Integer, SourcePosition> replacement)
+      long tableId,
+      Map<Integer, SourcePosition> expected,
+      Map<Integer, SourcePosition> replacement,
+      @Nullable Long observedSequence)
       implements Command {}
 
   /** With {@code expectedRetentionMillis}, it conflicts unless that is the table's retention. */

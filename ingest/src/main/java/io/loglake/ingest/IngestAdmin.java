@@ -3,6 +3,7 @@ package io.loglake.ingest;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.CommitResult;
+import io.loglake.catalog.DefinitionBatch;
 import io.loglake.catalog.ReusedOffsets;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -68,9 +70,10 @@ public final class IngestAdmin {
 
   /**
    * Moves each stopped partition of a table to the first record that Kafka has and the table lacks,
-   * and returns the number of partitions moved. Committed rows stay.
+   * and returns the number of partitions moved. Committed rows stay. Nothing moves if {@code
+   * precondition} throws.
    */
-  public int resumePartitions(String tableName) {
+  public int resumePartitions(String tableName, Consumer<DefinitionBatch> precondition) {
     try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
       TableSnapshot table = snapshot.getTable(tableName);
       SourceTopics.Topic topic = topics.getOrCreateTopic(table.getDefinition());
@@ -111,11 +114,11 @@ public final class IngestAdmin {
       }
       new ReusedOffsets(reusedRanges).storeRanges(catalog, tableId, snapshot.getSnapshotId());
       if (!expected.isEmpty()
-          && catalog.resetSourcePositions(tableId, expected, replacements)
+          && catalog.resetSourcePositions(tableId, expected, replacements, precondition)
               instanceof CommitResult.Conflict conflict) {
         throw new LogLakeException(
             ErrorCode.UNAVAILABLE,
-            "Source positions changed concurrently; retry: " + conflict.reason());
+            "Source positions or definitions changed concurrently; retry: " + conflict.reason());
       }
       stoppedPartitions.values().forEach(stopped -> stopped.delete(catalog, tableId));
       return expected.size();

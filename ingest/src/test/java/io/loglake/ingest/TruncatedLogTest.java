@@ -56,7 +56,7 @@ class TruncatedLogTest {
               status -> assertThat(status.error()).contains("truncated the log to offset 5"));
       cluster.produceIds("events", 2, 40, 60);
       cluster.assertIds("events", LongStream.range(0, 20));
-      assertThat(cluster.admin.resumePartitions("events")).isEqualTo(2);
+      assertThat(cluster.admin.resumePartitions("events", _ -> {})).isEqualTo(2);
       cluster.assertIds("events", LongStream.range(0, 60));
       assertThat(
               ReusedOffsets.listRanges(
@@ -89,7 +89,7 @@ class TruncatedLogTest {
       cluster.startWriter("a");
 
       WriterTest.waitUntilStopped(cluster, "truncated the log to offset 5");
-      cluster.admin.resumePartitions("events");
+      cluster.admin.resumePartitions("events", _ -> {});
       cluster.assertIds("events", LongStream.range(0, 30));
     }
   }

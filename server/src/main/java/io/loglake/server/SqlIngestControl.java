@@ -1,6 +1,7 @@
 package io.loglake.server;
 
 import io.loglake.catalog.Catalog;
+import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.ingest.IngestAdmin;
@@ -34,8 +35,8 @@ record SqlIngestControl(IngestAdmin admin, TopicLifecycle lifecycle) implements 
   }
 
   @Override
-  public void resumePartitions(String tableName) {
-    admin.resumePartitions(tableName);
+  public void resumePartitions(String tableName, Consumer<DefinitionBatch> precondition) {
+    admin.resumePartitions(tableName, precondition);
   }
 
   @Override

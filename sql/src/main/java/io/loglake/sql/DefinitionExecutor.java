@@ -107,11 +107,15 @@ final class DefinitionExecutor {
   private void commitDefinitions(
       List<Command.Definition> commands, Consumer<DefinitionBatch> precondition, Caller caller) {
     List<String> notices = new ArrayList<>();
+    Consumer<DefinitionBatch> authorization =
+        batch -> {
+          UserAccount user = UserDirectory.getAccount(batch, caller.user());
+          commands.forEach(command -> checkPrivilege(command, user));
+        };
     catalog.changeDefinitions(
         batch -> {
           notices.clear();
-          UserAccount user = UserDirectory.getAccount(batch, caller.user());
-          commands.forEach(command -> checkPrivilege(command, user));
+          authorization.accept(batch);
           precondition.accept(batch);
           List<Consumer<IngestControl>> topicActions = new ArrayList<>();
           commands.forEach(command -> addToBatch(batch, command, topicActions::add, notices::add));
@@ -127,7 +131,7 @@ final class DefinitionExecutor {
         resumedNames.remove(drop.name());
       }
     }
-    resumedNames.forEach(name -> ingest.get().resumePartitions(name));
+    resumedNames.forEach(name -> ingest.get().resumePartitions(name, authorization));
   }
 
   /** Returns false if IF EXISTS or IF NOT EXISTS skips {@code command}. */

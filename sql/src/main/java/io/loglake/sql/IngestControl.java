@@ -1,5 +1,6 @@
 package io.loglake.sql;
 
+import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
 import java.util.List;
@@ -22,8 +23,8 @@ public interface IngestControl {
   /** Returns the rows of {@code system.ingest_partitions}. */
   List<PartitionState> listPartitions();
 
-  /** Restarts the stopped source partitions of a table. */
-  void resumePartitions(String tableName);
+  /** Restarts the stopped source partitions of a table, unless {@code precondition} throws. */
+  void resumePartitions(String tableName, Consumer<DefinitionBatch> precondition);
 
   /** The progress of one source partition. Offsets are null while they are unknown. */
   record PartitionState(

@@ -5,11 +5,13 @@ import static io.loglake.sql.SqlFixture.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Settings;
-import io.loglake.testing.ExpectedFailure;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -75,10 +77,21 @@ final class AuthorizationTest {
   }
 
   @Test
-  @ExpectedFailure("D1")
+  @SuppressWarnings("unchecked")
   void authorizesResumeIngestInItsCommit() {
-    service.attachIngest(Reflection.newProxy(IngestControl.class, (_, _, _) -> null));
-    replica.preCommitHook.set(() -> fixture.queryRows("DROP USER ada"));
+    long tableId = fixture.catalog.createValidationBatch().getTable("events").tableId();
+    AtomicReference<Runnable> revocation =
+        new AtomicReference<>(() -> fixture.queryRows("DROP USER ada"));
+    service.attachIngest(
+        Reflection.newProxy(
+            IngestControl.class,
+            (_, _, arguments) ->
+                fixture.catalog.resetSourcePositions(
+                    tableId,
+                    Map.of(),
+                    Map.of(),
+                    ((Consumer<DefinitionBatch>) arguments[1])
+                        .andThen(_ -> revocation.getAndSet(() -> {}).run()))));
 
     assertErrorCode(session, "ALTER TABLE events RESUME INGEST", ErrorCode.INVALID_AUTHORIZATION);
   }
