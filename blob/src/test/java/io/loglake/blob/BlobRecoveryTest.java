@@ -118,6 +118,16 @@ class BlobRecoveryTest {
   }
 
   @Test
+  void refusesWritesUntilSecondNodeOfNewClusterStarts() throws Exception {
+    startNodes(1);
+
+    assertThatThrownBy(() -> writeObject("a")).hasMessageContainingAll("requiredCount=2", "blob.single_node");
+    cluster.startNode(1);
+    writeObject("a");
+    assertThat(cluster.listHolders("a")).containsExactly(0, 1);
+  }
+
+  @Test
   void addedNodeIsReadyWhileOthersAreDown() throws Exception {
     startNodes(5);
     List<String> paths = writeObjects(10);
@@ -412,7 +422,8 @@ class BlobRecoveryTest {
   void acceptsWhatFreesSpaceOnFullNodes() throws Exception {
     cluster.settings.putAll(Map.of("blob.max_size", "10000", "blob.min_free_space", "20000"));
     // With one node, no repair competes for the space.
-    startNodes(1);
+    cluster.startSingleNode();
+    cluster.waitUntilCaughtUp();
     writeObject("a");
     assertThatThrownBy(() -> writeObject("b")).hasMessageContaining("disk is full");
     Futures.await(cluster.store.writeReplacement("b", new byte[9000]));

@@ -1,5 +1,6 @@
 package io.loglake.server;
 
+import io.loglake.catalog.CatalogSettings;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.blob.BlobDisk;
 import io.loglake.blob.BlobService;
@@ -100,7 +101,7 @@ public final class Node implements AutoCloseable {
 
   public Node(Set<Role> roles, Settings settings) {
     this.roles = Set.copyOf(roles);
-    this.settings = settings;
+    this.settings = addRoleDefaults(roles, settings);
     this.nodeId = getNodeId(settings);
     this.resources = ResourcePlan.create(this.roles, settings);
     this.dataDirectory = Path.of(settings.get(ServerSettings.DATA_DIRECTORY)).toAbsolutePath();
@@ -114,6 +115,15 @@ public final class Node implements AutoCloseable {
           ErrorCode.INVALID_CONFIGURATION,
           "The setting node.advertised_host is required when node.bind_host is a wildcard address");
     }
+  }
+
+  /** A cluster that keeps its only catalog on the blob disk tolerates no loss of that disk. */
+  private static Settings addRoleDefaults(Set<Role> roles, Settings settings) {
+    Map<String, String> values = new HashMap<>(settings.values());
+    if (roles.contains(Role.CATALOG) && settings.get(CatalogSettings.ADDRESSES).size() == 1) {
+      values.putIfAbsent(BlobService.SINGLE_NODE.key(), "true");
+    }
+    return new Settings(values);
   }
 
   static String getNodeId(Settings settings) {

@@ -1,5 +1,6 @@
 package io.loglake.server.local;
 
+import io.loglake.blob.BlobService;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -335,6 +336,9 @@ public final class LocalCluster {
             if (isSelected.test(node.id()) && launcher.findProcess().isEmpty()) {
               Map<String, String> values = new HashMap<>(layout.getResourceSettings(node));
               values.put(NodeSettings.BIND_HOST.key(), node.host());
+              if (layout.getNodes(Role.BLOB).equals(List.of(node))) {
+                values.put(BlobService.SINGLE_NODE.key(), "true");
+              }
               values.putAll(readSavedSettings().values());
               values.putAll(LocalSettings.createNodeSettings(node, launcher.getDataDirectory()));
               values.putAll(customizer.getSettings(node.id()));
