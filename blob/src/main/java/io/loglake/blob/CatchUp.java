@@ -1,5 +1,7 @@
 package io.loglake.blob;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Iterables;
 import io.loglake.blob.BlobProtocol.ObjectList;
 import io.loglake.core.BackgroundThreads;
@@ -72,6 +74,11 @@ final class CatchUp implements AutoCloseable {
     return Optional.ofNullable(waitReason);
   }
 
+  /** Returns whether this class, and not the repair of peers, selects the copies for the disk. */
+  boolean isFillingNewDisk() {
+    return waitReason != null && !disk.getState().isCaughtUp();
+  }
+
   private void runRounds() {
     long delayNanos = MIN_RETRY_DELAY.toNanos();
     try {
@@ -126,14 +133,23 @@ final class CatchUp implements AutoCloseable {
     Set<String> silentNodeIds = disk.getState().findMissingPeerIds(lists.keySet());
     List<DiskState> caughtUpPeers = peerStates.stream().filter(DiskState::isCaughtUp).toList();
     boolean hasLostNothing = wasCaughtUp || disk.getState().isFirstDiskOfNode(caughtUpPeers);
+    // An object with three replicas is on one of any two other nodes.
+    boolean isShareKnown =
+        silentNodeIds.isEmpty()
+            || (silentNodeIds.size() == 1
+                && !peerStates.isEmpty()
+                && caughtUpPeers.size() == peerStates.size());
     try {
-      copyReplicas(lists.values());
+      if (!hasLostNothing) {
+        copyReplicas(listLastReplicas(lists.values()));
+      }
+      copyReplicas(disk.listMissingObjects(lists.values(), false));
       if (!wasCaughtUp) {
         disk.copyMarkers(lists.values());
       }
     } catch (LogLakeException failure) {
       // Repair places the replicas of a full node elsewhere.
-      if (wasCaughtUp || (hasLostNothing && failure.getErrorCode() == ErrorCode.DISK_FULL)) {
+      if (wasCaughtUp || (failure.getErrorCode() == ErrorCode.DISK_FULL && (hasLostNothing || (isShareKnown && listLastReplicas(lists.values()).isEmpty())))) {
         waitReason = null;
       }
       throw failure;
@@ -143,12 +159,7 @@ final class CatchUp implements AutoCloseable {
         || (hasLostNothing && caughtUpPeers.size() >= silentNodeIds.size())) {
       disk.markCaughtUp();
     }
-    // An object with three replicas is on one of any two other nodes.
-    if (silentNodeIds.isEmpty()
-        || hasLostNothing
-        || (silentNodeIds.size() == 1
-            && !peerStates.isEmpty()
-            && caughtUpPeers.size() == peerStates.size())) {
+    if (hasLostNothing || isShareKnown) {
       waitReason = null;
     }
     reportWaitReason(
@@ -196,9 +207,15 @@ final class CatchUp implements AutoCloseable {
     return lists.values().stream().map(ObjectList::getDiskState).toList();
   }
 
+  /** Returns the objects that this disk lacks and only one of {@code lists} has. */
+  private List<ObjectInfo> listLastReplicas(Collection<ObjectList> lists) {
+    Multiset<ObjectInfo> replicas = HashMultiset.create();
+    lists.forEach(list -> replicas.addAll(list.objects()));
+    return disk.listMissingObjects(lists, false).stream().filter(object -> replicas.count(object) == 1).toList();
+  }
+
   /** Tries every replica, and then throws the last failure. */
-  private void copyReplicas(Collection<ObjectList> lists) {
-    List<ObjectInfo> missingObjects = disk.listMissingObjects(lists, false);
+  private void copyReplicas(List<ObjectInfo> missingObjects) {
     if (!missingObjects.isEmpty()) {
       reportWaitReason(
           "it copies its replicas: objectCount=%d, sizeBytes=%d"

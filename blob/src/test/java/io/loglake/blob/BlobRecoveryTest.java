@@ -128,6 +128,28 @@ class BlobRecoveryTest {
   }
 
   @Test
+  void fullReplacedDiskIsReadyOnceNoObjectHasOneReplica() throws Exception {
+    cluster.settings.put("blob.repair_interval", "1h");
+    startNodes(3);
+    List<String> paths = writeObjects(20);
+    for (String path : paths) {
+      waitUntilReplicated(path);
+    }
+    cluster.settings.put("blob.max_size", "1");
+    cluster.stopNode(1);
+    Files.delete(cluster.getReplicaFile(1, paths.getLast()));
+    cluster.startNode(1);
+    replaceDisk(0);
+    waitForReason(0, "disk is full");
+
+    cluster.settings.put("blob.max_size", "50000");
+    replaceDisk(0);
+
+    cluster.waitUntilReady();
+    assertThat(cluster.listHolders(paths.getLast())).containsExactly(0, 2);
+  }
+
+  @Test
   void addedNodeIsReadyWhileOthersAreDown() throws Exception {
     startNodes(5);
     List<String> paths = writeObjects(10);
