@@ -63,7 +63,7 @@ final class RepairCoordinator implements AutoCloseable {
   private final RpcClient client;
   private final Duration repairInterval;
   private final Duration repairDelay;
-  private final RateLimiter scrubLimiter;
+  private final ByteRateLimiter scrubLimiter;
   private final ScheduledExecutorService executor =
       Executors.newScheduledThreadPool(2, BackgroundThreads.createFactory("blob-repair-"));
   private final AtomicBoolean isPassRequested = new AtomicBoolean(true);
@@ -97,7 +97,7 @@ final class RepairCoordinator implements AutoCloseable {
     this.client = client;
     repairInterval = context.settings().get(BlobService.REPAIR_INTERVAL);
     repairDelay = context.settings().get(BlobService.REPAIR_DELAY);
-    scrubLimiter = RateLimiter.create((double) context.settings().get(BlobService.SCRUB_RATE));
+    scrubLimiter = new ByteRateLimiter(context.settings().get(BlobService.SCRUB_RATE));
     context.meterRegistry().gauge("loglake.blob.unsettled.objects", unsettledObjectCount);
   }
 
@@ -163,7 +163,7 @@ final class RepairCoordinator implements AutoCloseable {
     Collections.shuffle(objects);
     for (ObjectInfo object : objects) {
       try {
-        if (store.verifyReplica(object.path(), scrubLimiter::acquire) == ReplicaState.CORRUPT) {
+        if (store.verifyReplica(object.path(), scrubLimiter::acquireBytes) == ReplicaState.CORRUPT) {
           fetcher.enqueueFetch(object.path());
         }
       } catch (IOException | LogLakeException exception) {

@@ -35,7 +35,7 @@ final class ReplicaFetcher implements AutoCloseable {
   private final Placement placement;
   private final ReplicaStore store;
   private final BlobObjectStore source;
-  private final RateLimiter rateLimiter;
+  private final ByteRateLimiter rateLimiter;
   private final RateLimiter logLimiter = RateLimiter.create(0.1);
   private final Map<String, CompletableFuture<Void>> fetchesByPath = new ConcurrentHashMap<>();
   private final ExecutorService executor =
@@ -47,7 +47,7 @@ final class ReplicaFetcher implements AutoCloseable {
     this.placement = placement;
     this.store = store;
     this.source = source;
-    rateLimiter = RateLimiter.create((double) context.settings().get(BlobService.REPAIR_RATE));
+    rateLimiter = new ByteRateLimiter(context.settings().get(BlobService.REPAIR_RATE));
     context.meterRegistry().gauge("loglake.blob.repair.queued.objects", fetchesByPath, Map::size);
   }
 
@@ -113,7 +113,7 @@ final class ReplicaFetcher implements AutoCloseable {
         }
         store.writePart(WritePart.create(uploadId, path, sizeBytes, offset, part.data()));
         offset += part.data().remaining();
-        rateLimiter.acquire(Math.max(1, part.data().remaining()));
+        rateLimiter.acquireBytes(part.data().remaining());
       } while (offset < sizeBytes);
     } finally {
       store.abortUpload(uploadId);

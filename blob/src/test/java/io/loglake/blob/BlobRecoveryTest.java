@@ -150,6 +150,17 @@ class BlobRecoveryTest {
   }
 
   @Test
+  void stopsWhileRepairWaitsForItsRateLimit() throws Exception {
+    startNodes(2);
+    writeObjects(5);
+    cluster.settings.put("blob.repair_rate", "200");
+    cluster.startNode(2);
+    waitUntil(() -> cluster.getService(2).getObjectCount() >= 2);
+
+    assertThat(CompletableFuture.runAsync(cluster.getService(2)::close)).succeedsWithin(OPERATION_TIMEOUT);
+  }
+
+  @Test
   void addedNodeIsReadyWhileOthersAreDown() throws Exception {
     startNodes(5);
     List<String> paths = writeObjects(10);
