@@ -6,4 +6,6 @@
 - **Fix:** The blob nodes that the selected backup names count as members for a second listing, unless a disk records their removal. Naming a backup skips the check.
 - **Test:** `BlobRecoveryTest.countsExpectedNodesThatNoDiskRecords`, `CatalogRestorerTest.restoresOnlyNamedBackupWhileItsBlobNodesAreMissing`.
 - **Cost:** One more listing per restore. If several of those nodes are lost or renamed, the restore needs `--backup`.
-- **Limit:** Nothing on such a disk names the nodes that were added after its newest backup.
+- **Open:** Nothing on such a disk names the nodes that were added after its newest backup. If the running nodes were down since before that,
+  their disks are byte for byte those of a cluster that never grew, so no rule can refuse the one restore and allow the other.
+  `BlobRecoveryTest.countsAddedNodesThatNeitherDiskNorBackupRecords` is expected to fail.

@@ -290,6 +290,25 @@ class BlobRecoveryTest {
   }
 
   @Test
+  @ExpectedFailure("N42")
+  void countsAddedNodesThatNeitherDiskNorBackupRecords() throws Exception {
+    startNodes(2);
+    writeObject("catalog-backups/1");
+    stopNodes(0, 1);
+    IntStream.range(2, 5).forEach(cluster::startNode);
+    writeObject("catalog-backups/2");
+    stopNodes(2, 3, 4);
+    for (int node = 0; node < 5; node++) {
+      cluster.deregisterNode(node);
+      Files.delete(cluster.getReplicaFile(node, ".disk-state"));
+    }
+    cluster.startNodes(2);
+
+    assertThatThrownBy(() -> Futures.await(cluster.store.listObjectsFromQuorum("catalog-backups/", Set.of("blob-0", "blob-1"))))
+        .hasMessageContaining("Too few blob nodes");
+  }
+
+  @Test
   void addedNodeCountsForCatalogObjectsBeforeItHasItsReplicas() throws Exception {
     startNodes(3);
     writeObjects(20);
