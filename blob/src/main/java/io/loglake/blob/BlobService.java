@@ -236,9 +236,9 @@ public final class BlobService implements AutoCloseable {
   private CompletableFuture<byte[]> handleReplicate(byte[] bytes, boolean mayUseReserve) {
     // Other copies could take the space that the objects with one replica need.
     if (mayUseReserve || !catchUp.isFillingNewDisk()) {
-    for (String path : Json.decode(bytes, String[].class)) {
-      var _ = fetcher.fetchReplica(path, mayUseReserve);
-    }
+      for (String path : Json.decode(bytes, String[].class)) {
+        var _ = fetcher.fetchReplica(path, mayUseReserve);
+      }
     }
     return CompletableFuture.completedFuture(Json.encode(true));
   }

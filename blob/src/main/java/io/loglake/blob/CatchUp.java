@@ -1,8 +1,8 @@
 package io.loglake.blob;
 
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
 import io.loglake.blob.BlobProtocol.ObjectList;
 import io.loglake.core.BackgroundThreads;
 import io.loglake.core.ErrorCode;
@@ -149,7 +149,10 @@ final class CatchUp implements AutoCloseable {
       }
     } catch (LogLakeException failure) {
       // Repair places the replicas of a full node elsewhere.
-      if (wasCaughtUp || (failure.getErrorCode() == ErrorCode.DISK_FULL && (hasLostNothing || (isShareKnown && listLastReplicas(lists.values()).isEmpty())))) {
+      if (wasCaughtUp
+          || (failure.getErrorCode() == ErrorCode.DISK_FULL
+              && (hasLostNothing
+                  || (isShareKnown && listLastReplicas(lists.values()).isEmpty())))) {
         waitReason = null;
       }
       throw failure;
@@ -211,7 +214,9 @@ final class CatchUp implements AutoCloseable {
   private List<ObjectInfo> listLastReplicas(Collection<ObjectList> lists) {
     Multiset<ObjectInfo> replicas = HashMultiset.create();
     lists.forEach(list -> replicas.addAll(list.objects()));
-    return disk.listMissingObjects(lists, false).stream().filter(object -> replicas.count(object) == 1).toList();
+    return disk.listMissingObjects(lists, false).stream()
+        .filter(object -> replicas.count(object) == 1)
+        .toList();
   }
 
   /** Tries every replica, and then throws the last failure. */

@@ -2,7 +2,6 @@ package io.loglake.blob;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
-import com.google.common.util.concurrent.RateLimiter;
 import io.loglake.blob.BlobProtocol.ReplicaState;
 import io.loglake.blob.BlobProtocol.StatRequest;
 import io.loglake.blob.BlobProtocol.StatResponse;
@@ -163,7 +162,8 @@ final class RepairCoordinator implements AutoCloseable {
     Collections.shuffle(objects);
     for (ObjectInfo object : objects) {
       try {
-        if (store.verifyReplica(object.path(), scrubLimiter::acquireBytes) == ReplicaState.CORRUPT) {
+        if (store.verifyReplica(object.path(), scrubLimiter::acquireBytes)
+            == ReplicaState.CORRUPT) {
           fetcher.enqueueFetch(object.path());
         }
       } catch (IOException | LogLakeException exception) {

@@ -121,7 +121,8 @@ class BlobRecoveryTest {
   void refusesWritesUntilSecondNodeOfNewClusterStarts() throws Exception {
     startNodes(1);
 
-    assertThatThrownBy(() -> writeObject("a")).hasMessageContainingAll("requiredCount=2", "blob.single_node");
+    assertThatThrownBy(() -> writeObject("a"))
+        .hasMessageContainingAll("requiredCount=2", "blob.single_node");
     cluster.startNode(1);
     writeObject("a");
     assertThat(cluster.listHolders("a")).containsExactly(0, 1);
@@ -157,7 +158,8 @@ class BlobRecoveryTest {
     cluster.startNode(2);
     waitUntil(() -> cluster.getService(2).getObjectCount() >= 2);
 
-    assertThat(CompletableFuture.runAsync(cluster.getService(2)::close)).succeedsWithin(OPERATION_TIMEOUT);
+    assertThat(CompletableFuture.runAsync(cluster.getService(2)::close))
+        .succeedsWithin(OPERATION_TIMEOUT);
   }
 
   @Test
@@ -304,7 +306,11 @@ class BlobRecoveryTest {
     }
     cluster.startNodes(2);
 
-    assertThatThrownBy(() -> Futures.await(cluster.store.listObjectsFromQuorum("catalog-backups/", Set.of("blob-0", "blob-1"))))
+    assertThatThrownBy(
+            () ->
+                Futures.await(
+                    cluster.store.listObjectsFromQuorum(
+                        "catalog-backups/", Set.of("blob-0", "blob-1"))))
         .hasMessageContaining("Too few blob nodes");
   }
 

@@ -1,11 +1,11 @@
 package io.loglake.server;
 
-import io.loglake.catalog.CatalogSettings;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.blob.BlobDisk;
 import io.loglake.blob.BlobService;
 import io.loglake.catalog.CatalogClient;
 import io.loglake.catalog.CatalogService;
+import io.loglake.catalog.CatalogSettings;
 import io.loglake.compaction.ClusterClock;
 import io.loglake.compaction.CompactionService;
 import io.loglake.compaction.PeerClocks;

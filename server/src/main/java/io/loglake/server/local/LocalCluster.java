@@ -1,9 +1,9 @@
 package io.loglake.server.local;
 
-import io.loglake.blob.BlobService;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.loglake.blob.BlobService;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.Json;
