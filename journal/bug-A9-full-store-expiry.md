@@ -5,6 +5,6 @@
 - **Cause:** Deleting was the only way to make room, and it included compaction inputs whose outputs no backup listed.
 - **Fix:** Backups may use `blob.min_free_space`. Where even that fails, the leader deletes a seal object, and then only dropped and wholly expired data files. A restore that finds no seal omits the missing files. This also frees a full S3 bucket (E11).
 - **Test:** `CatalogOwnershipTest.freesFullStoreAndKeepsNewestBackupRestorable`.
-- **Cost:** A new object, and one more listing per backup. Until the next backup, a restore cannot tell a lost file from a deleted one, and returns a dropped table without its rows.
+- **Cost:** A new object, and one more listing per backup. Until the next backup, a restore cannot tell a lost file from a deleted one. Dropped tables have their own seals: see bug-E11-partial-table-after-restore.md.
 
 The first fix made expiry always wait for a backup. On S3, which has no reserve, a full bucket then stayed full. A ballast object was rejected, because uploads can overshoot a quota by any amount.

@@ -1,5 +1,7 @@
 package io.loglake.catalog;
 
+import java.util.function.Consumer;
+import java.util.ArrayList;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
@@ -26,12 +28,14 @@ import org.slf4j.LoggerFactory;
 
 /** Writes and finds images of the latest snapshot and the properties in the object store. */
 final class CatalogBackups {
-  private static final Logger LOGGER = LoggerFactory.getLogger(CatalogBackups.class);
   private static final int RETAINED_BACKUP_COUNT = 2;
   private static final Pattern PATH =
       Pattern.compile(ObjectPaths.BACKUP_PREFIX + "(\\w+)/00(\\d{18})-\\w+\\.backup");
 
   private final ObjectStore objectStore;
+
+  /** The catalog id and the table ids for which {@link TableSeals} were last written. */
+  private List<?> sealedTables = List.of();
 
   CatalogBackups(ObjectStore objectStore) {
     this.objectStore = objectStore;
@@ -65,6 +69,11 @@ final class CatalogBackups {
     String prefix = getPrefix(image.header().storageId());
     // A backup of a superseded history must not become the newest one.
     ownership.renewClaim();
+    List<?> tables = List.of(image.header().catalogId(), getTableIds(image));
+    if (!tables.equals(sealedTables)) {
+      new TableSeals(objectStore, image.header().storageId()).writeMissingSeals(getTableIds(image));
+      sealedTables = tables;
+    }
     String backupPath =
         prefix
             + String.format(
@@ -80,6 +89,10 @@ final class CatalogBackups {
     deleteBackups(paths.reversed().stream().skip(RETAINED_BACKUP_COUNT).toList());
     return new Command.RecordBackup(
         image.header().catalogId(), image.baseSnapshot().snapshotId(), backupPath);
+  }
+
+  private static Set<Long> getTableIds(CatalogState.Image image) {
+    return image.baseSnapshot().tables().stream().map(table -> table.definition().tableId()).collect(Collectors.toSet());
   }
 
   Optional<String> findNewestBackup(String storageId) {
@@ -165,10 +178,15 @@ final class CatalogBackups {
         Futures.await(objectStore.readObject(path)), CatalogState.Image.class);
   }
 
-  /** Returns {@code image} without the files that were deleted from a full store since. */
-  CatalogState.Image omitPurgedFiles(CatalogState.Image image, ManifestStore manifestStore) {
+  /**
+   * Returns {@code image} without the dropped tables and the expired files whose deletion has begun.
+   * {@code omissionListener} receives a message for each affected table.
+   */
+  CatalogState.Image omitPurgedFiles(CatalogState.Image image, ManifestStore manifestStore, Consumer<String> omissionListener) {
     String storageId = image.header().storageId();
-    if (!new BackupSeals(objectStore, storageId).wereSealsDeleted()) {
+    Set<Long> droppedIds = new TableSeals(objectStore, storageId).findDroppedTableIds(getTableIds(image));
+    boolean mayLackFiles = new BackupSeals(objectStore, storageId).wereSealsDeleted();
+    if (droppedIds.isEmpty() && !mayLackFiles) {
       return image;
     }
     Set<String> storedPaths =
@@ -176,13 +194,17 @@ final class CatalogBackups {
             .stream()
             .map(ObjectStore.ObjectInfo::path)
             .collect(Collectors.toSet());
-    List<TableState.Image> tables =
-        image.baseSnapshot().tables().stream()
-            .map(
-                table ->
-                    omitMissingFiles(TableState.fromImage(table, manifestStore), storedPaths)
-                        .toImage())
-            .toList();
+    List<TableState.Image> tables = new ArrayList<>();
+    for (TableState.Image tableImage : image.baseSnapshot().tables()) {
+      TableState table = TableState.fromImage(tableImage, manifestStore);
+      if (droppedIds.contains(tableImage.definition().tableId()) && !isComplete(table, storedPaths)) {
+        omissionListener.accept("Omitted a table that was dropped after the backup: table=" + tableImage.definition().name());
+      } else if (mayLackFiles) {
+        tables.add(omitMissingFiles(table, storedPaths, omissionListener).toImage());
+      } else {
+        tables.add(tableImage);
+      }
+    }
     return new CatalogState.Image(
         image.header(),
         image.sequence(),
@@ -192,15 +214,24 @@ final class CatalogBackups {
         image.properties());
   }
 
-  private static TableState omitMissingFiles(TableState table, Set<String> storedPaths) {
+  private static boolean isComplete(TableState table, Set<String> storedPaths) {
+    if (!storedPaths.containsAll(table.listManifestPaths())) {
+      return false;
+    }
+    List<String> paths = new ArrayList<>();
+    table.visitObjectPaths(paths::add);
+    return storedPaths.containsAll(paths);
+  }
+
+  private static TableState omitMissingFiles(TableState table, Set<String> storedPaths, Consumer<String> omissionListener) {
     Predicate<DataFile> isMissing = file -> !storedPaths.contains(file.path());
     List<DataFile> files =
         table.findFiles(BucketRange.ALL, TimeRange.ALL).stream().filter(isMissing).toList();
-    if (!files.isEmpty()) {
-      LOGGER.warn(
-          "Omitting files that were dropped or had expired while the store was full: table={}, fileCount={}",
-          table.getDefinition().name(),
-          files.size());
+    List<DataFile> rejectedFiles = table.getRejectedFiles().stream().filter(isMissing).toList();
+    if (!files.isEmpty() || !rejectedFiles.isEmpty()) {
+      omissionListener.accept(
+          "Omitted files that were deleted to free the full store: table=%s, rowCount=%d, rejectedRecordCount=%d"
+              .formatted(table.getDefinition().name(), files.stream().mapToLong(DataFile::rowCount).sum(), rejectedFiles.stream().mapToLong(DataFile::rowCount).sum()));
     }
     return table.applyUpdate(
         table.getVersion(),
@@ -211,7 +242,7 @@ final class CatalogBackups {
             List.of(),
             table.locateFiles(files),
             List.of(),
-            table.getRejectedFiles().stream().filter(isMissing).toList(),
+rejectedFiles,
             Map.of()));
   }
 

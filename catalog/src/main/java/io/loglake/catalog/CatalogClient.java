@@ -1,5 +1,6 @@
 package io.loglake.catalog;
 
+import java.util.function.Consumer;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -240,14 +241,20 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
    * @param backupPath null selects the newest state
    */
   public Optional<String> restoreBackup(@Nullable String backupPath) {
+    return restoreBackup(backupPath, omission -> LOGGER.warn("{}", omission));
+  }
+
+  /** {@code omissionListener} receives a message for each table that is not restored whole. */
+  public Optional<String> restoreBackup(@Nullable String backupPath, Consumer<String> omissionListener) {
     awaitOwnershipCheck();
-    Optional<String> restoredPath =
-        new CatalogRestorer(state, objectStore.get(), this::submitCommand, new SecureRandom())
+    var restorer = new CatalogRestorer(state, objectStore.get(), this::submitCommand, new SecureRandom());
+    Optional<String> restoredPath = restorer
             .restoreBackup(
                 backupPath,
                 () ->
                     Uninterruptibles.sleepUninterruptibly(
                         claimInterval.multipliedBy(CLAIM_INTERVALS_PER_RESTORE)));
+    restorer.getOmissions().forEach(omissionListener);
     confirmDurability(state.getIncarnation(), true);
     return restoredPath;
   }

@@ -1,5 +1,6 @@
 package io.loglake.catalog;
 
+import java.util.ArrayList;
 import com.google.common.primitives.Longs;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
@@ -20,6 +21,7 @@ final class CatalogRestorer {
   private final CatalogBackups backups;
   private final Consumer<Command> submitter;
   private final RandomGenerator random;
+  private final List<String> omissions = new ArrayList<>();
 
   /** {@code state} is a current replica of the catalog that {@code submitter} changes. */
   CatalogRestorer(
@@ -96,6 +98,11 @@ final class CatalogRestorer {
     return finalPath;
   }
 
+  /** Returns a message for each table of the backup that the restore omitted in whole or in part. */
+  List<String> getOmissions() {
+    return List.copyOf(omissions);
+  }
+
   /** Concurrent restores get either the same number, which suspends both, or disjoint id ranges. */
   private Claim createClaim(long maxUsedId) {
     long gap = CatalogStateMachine.RESTORE_ID_GAP;
@@ -129,9 +136,10 @@ final class CatalogRestorer {
   }
 
   private CatalogState.Image readImage(Optional<String> path) {
+    omissions.clear();
     CatalogState.Image image =
         path.map(backups::readBackup)
-            .map(backup -> backups.omitPurgedFiles(backup, state.getManifestStore()))
+            .map(backup -> backups.omitPurgedFiles(backup, state.getManifestStore(), omissions::add))
             .orElseGet(() -> state.createImage(false));
     backups.checkObjectsExist(image, state.getManifestStore());
     return image;

@@ -85,18 +85,26 @@ final class GarbageCollector {
     }
     List<String> paths = new ArrayList<>();
     List<SnapshotState> snapshots = history.snapshots();
+    Set<Long> droppedIds = new TreeSet<>();
     for (int index = 1;
         index < snapshots.size() && snapshots.get(index).snapshotId() <= firstStoredId;
         index++) {
       visitRemovedPaths(snapshots.get(index - 1), snapshots.get(index), paths::add);
+      Objects.requireNonNull(snapshots.get(index).commit()).updates().stream()
+          .filter(update -> update.operation() == TableChange.Operation.DROP)
+          .forEach(update -> droppedIds.add(update.tableId()));
     }
     // Committing first keeps every stored snapshot readable. After a crash here the objects are
     // orphans.
-    return submitter
-            .apply(new Command.AdvanceHeader(header.catalogId(), 0, firstStoredId, 0, 0))
-            .isApplied()
-        ? deleteObjects(paths)
-        : 0;
+    if (!submitter.apply(new Command.AdvanceHeader(header.catalogId(), 0, firstStoredId, 0, 0)).isApplied()) {
+      return 0;
+    }
+    int deletedCount = deleteObjects(paths);
+    if (!droppedIds.isEmpty()) {
+      ownership.checkOwnership();
+      new TableSeals(objectStore, header.storageId()).deleteSeals(droppedIds);
+    }
+    return deletedCount;
   }
 
   /**
@@ -108,6 +116,8 @@ final class GarbageCollector {
     History history = state.getHistory();
     long lastId = Math.min(history.header().firstRetainedSnapshotId(), usage.oldestReadableId());
     List<DataFile> files = new ArrayList<>();
+    Set<Long> droppedIds = new TreeSet<>();
+    boolean hasExpiredFiles = false;
     List<SnapshotState> snapshots = history.snapshots();
     for (int index = 1; index < snapshots.size(); index++) {
       SnapshotState snapshot = snapshots.get(index);
@@ -119,17 +129,23 @@ final class GarbageCollector {
           TableState table = snapshots.get(index - 1).getTable(update.tableId());
           files.addAll(table.findFiles(BucketRange.ALL, TimeRange.ALL));
           files.addAll(table.getRejectedFiles());
+          droppedIds.add(update.tableId());
         } else if (update.operation() == TableChange.Operation.RETENTION
             && update.addedFiles().isEmpty()
             && update.addedRejectedFiles().isEmpty()) {
           update.removedFiles().forEach(removed -> files.add(removed.file()));
           files.addAll(update.removedRejectedFiles());
+          hasExpiredFiles = true;
         }
       }
     }
     if (!files.isEmpty()) {
       ownership.checkOwnership();
-      new BackupSeals(objectStore, history.header().storageId()).deleteSeals();
+      String storageId = history.header().storageId();
+      boolean areDropsRecorded = new TableSeals(objectStore, storageId).deleteSeals(droppedIds);
+      if (hasExpiredFiles || !areDropsRecorded) {
+        new BackupSeals(objectStore, storageId).deleteSeals();
+      }
     }
     int deletedCount = deleteObjects(files.stream().map(DataFile::path).toList());
     if (deletedCount == files.size()) {

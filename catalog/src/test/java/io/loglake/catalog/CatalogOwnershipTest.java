@@ -1,5 +1,6 @@
 package io.loglake.catalog;
 
+import java.util.ArrayList;
 import static io.loglake.catalog.TestCluster.waitUntil;
 import static io.loglake.catalog.TestTables.createTable;
 import static io.loglake.catalog.TestTables.readTable;
@@ -222,11 +223,73 @@ class CatalogOwnershipTest {
     store.isFull = false;
     try (var cluster = startCluster("second", 1)) {
       CatalogClient client = cluster.startClient("tool");
-      client.restoreBackup(null);
+      List<String> omissions = new ArrayList<>();
+      client.restoreBackup(null, omissions::add);
 
       assertThat(TestTables.listFiles(client, getTableId(client)))
           .containsExactlyInAnyOrderElementsOf(keptFiles);
+      assertThat(client.state.getLatestSnapshot().findTable("dropped")).isEmpty();
+      assertThat(omissions).satisfiesExactly(
+          omission -> assertThat(omission).contains("table=events, rowCount=1,"),
+          omission -> assertThat(omission).endsWith("dropped after the backup: table=dropped"));
       assertThat(listPaths("catalog-seals/")).hasSize(1);
+    }
+  }
+
+  @Test
+  void restoresNoPartialTableAfterDropFreesFullStore() {
+    String keptPath;
+    String droppedPath;
+    try (var cluster = startCluster("first", 1)) {
+      CatalogClient client = cluster.startClient("writer");
+      long tableId = createTable(client, "events");
+      saveRows(client, 0, 3);
+      long keptId = createTable(client, "kept");
+      saveCheckpoint(client, TestTables.createCheckpoint(client, keptId, 0, 0, 1));
+      waitUntil(() -> client.getBackupSnapshotId() == 6);
+      keptPath = TestTables.listFiles(client, keptId).getFirst().path();
+      droppedPath = TestTables.listFiles(client, tableId).getFirst().path();
+      store.isFull = true;
+
+      client.dropTable("events");
+
+      waitUntil(() -> listPaths("tables/").equals(List.of(keptPath)));
+    }
+    store.isFull = false;
+    // One deletion was interrupted, and a file of the other table is lost.
+    store.writeObject(droppedPath, new byte[1]).join();
+    store.deleteObject(keptPath).join();
+    try (var cluster = startCluster("second", 1)) {
+      CatalogClient client = cluster.startClient("tool");
+      assertThatThrownBy(() -> client.restoreBackup(null)).hasMessageContaining(keptPath);
+      store.writeObject(keptPath, new byte[1]).join();
+      client.restoreBackup(null);
+
+      try (CatalogSnapshot snapshot = client.openLatestSnapshot()) {
+        assertThat(snapshot.findTable("events")).isEmpty();
+        assertThat(snapshot.listObjectPaths()).containsExactly(keptPath);
+      }
+      client.dropTable("kept");
+      waitUntil(() -> listPaths(ObjectPaths.TABLE_SEAL_PREFIX).size() == 1);
+    }
+  }
+
+  @Test
+  void keepsFilesOfNewestBackupWhileBackupsFailOnStoreWithSpace() {
+    try (var cluster = startCluster("first", 1)) {
+      CatalogClient client = cluster.startClient("writer");
+      createTable(client, "events");
+      saveRows(client, 0, 3);
+      waitUntil(() -> client.getBackupSnapshotId() == 4);
+      store.writeErrorCode = ErrorCode.UNAVAILABLE;
+      store.isFull = true;
+
+      client.submitCommand(new Command.DropTable("events"));
+
+      waitUntil(() -> store.refusedWriteCount.get() >= 6);
+      assertThat(listPaths("tables/")).hasSize(3);
+      store.isFull = false;
+      waitUntil(() -> listPaths("tables/").isEmpty());
     }
   }
 
@@ -296,6 +359,7 @@ class CatalogOwnershipTest {
     final AtomicInteger refusedWriteCount = new AtomicInteger();
     volatile boolean isFull;
     volatile boolean isUnreachable;
+    volatile ErrorCode writeErrorCode = ErrorCode.DISK_FULL;
 
     FailingStore() {
       super(new MemoryObjectStore());
@@ -308,7 +372,7 @@ class CatalogOwnershipTest {
       }
       refusedWriteCount.incrementAndGet();
       return CompletableFuture.failedFuture(
-          new LogLakeException(ErrorCode.DISK_FULL, "Injected fault"));
+          new LogLakeException(writeErrorCode, "Injected fault"));
     }
 
     @Override

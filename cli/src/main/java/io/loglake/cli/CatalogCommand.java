@@ -30,7 +30,7 @@ final class CatalogCommand {
       String source =
           connection
               .getCatalog()
-              .restoreBackup(backupPath)
+              .restoreBackup(backupPath, Objects.requireNonNull(specification).commandLine().getOut()::println)
               .orElse("the catalog's own state, which no backup is newer than");
       Objects.requireNonNull(specification).commandLine().getOut().println("Restored " + source);
     }
