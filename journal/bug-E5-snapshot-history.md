@@ -6,6 +6,8 @@
 - **Fix:** Both maps are persistent trees (PCollections). That alone is not enough: 30,000 appends and 5,000 merges over 1,000 tables still took 68 MB, and 1,000 busy tables commit that in five minutes.
   So each commit's heap size is estimated (87 MB for that history). A replica keeps a sixteenth of its heap and fetches older snapshots from the leader.
   The leader expires snapshots early above a quarter of its heap, and logs that.
-- **Test:** `SnapshotHistoryTest`.
+  An open snapshot or failing backups hold that back, so above half of the heap the leader removes snapshots regardless, but not their files.
+  Orphan collection deletes those once the snapshot is closed and a newer backup exists.
+- **Test:** `SnapshotHistoryTest`, `CatalogOwnershipTest.boundsHistoryAndKeepsFilesOfBackupOrOpenSnapshot`.
 - **Cost:** One dependency, and a table lookup takes logarithmic time. With too little heap, time travel reaches back less than `catalog.snapshot_retention`.
-- **Limits:** An open snapshot and the newest backup still keep all later snapshots. The leader's heap sets the bound, so members need equal heaps.
+- **Limits:** A transaction that stays open for half a heap of commits gets `72000`. The leader's heap sets the bound, so members need equal heaps.

@@ -73,6 +73,18 @@ final class GarbageCollector {
   }
 
   /**
+   * Removes the oldest snapshots, even open ones and that of the newest backup, until the others
+   * fit {@code maxHeapBytes}. Their objects are left to {@link #collectOrphans}.
+   */
+  void truncateHistory(long maxHeapBytes) {
+    Header header = state.getHeader();
+    long firstId = state.findOldestSnapshotWithin(maxHeapBytes).snapshotId();
+    if (firstId > header.firstStoredSnapshotId()) {
+      var _ = submitter.apply(new Command.AdvanceHeader(header.catalogId(), firstId, firstId, 0, 0));
+    }
+  }
+
+  /**
    * Deletes replaced and dropped objects once every node has seen their last snapshot expire.
    * Returns their count.
    */
@@ -158,11 +170,15 @@ final class GarbageCollector {
    * Deletes the objects that no stored snapshot uses and that can no longer be committed. Returns
    * their count.
    */
-  int collectOrphans() {
+  int collectOrphans(Usage usage) {
     History history = state.getHistory();
     Header header = history.header();
     if (header.backupPath() == null) {
       // The newest backup may be a late one of the previous owner, with unknown files.
+      return 0;
+    }
+    if (usage.oldestReadableId() < header.firstStoredSnapshotId()) {
+      // The objects of a truncated snapshot are still in use, and cannot be told from orphans.
       return 0;
     }
     Set<String> orphans =

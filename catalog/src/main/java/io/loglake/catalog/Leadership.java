@@ -215,9 +215,9 @@ final class Leadership {
     OpenSnapshots.Usage usage = nodeTracker.getUsage(state);
     long backupSnapshotId = state.getHeader().backupSnapshotId();
     collector.expireSnapshots(computeExpiryCutoffMillis(), backupSnapshotId, usage);
-    deletedObjects.increment(
-        collector.collectReplacedObjects(
-            usage.combine(new OpenSnapshots.Usage(Long.MAX_VALUE, backupSnapshotId))));
+    OpenSnapshots.Usage usageWithBackup = usage.combine(new OpenSnapshots.Usage(Long.MAX_VALUE, backupSnapshotId));
+    collector.truncateHistory(2 * maxHistoryBytes);
+    deletedObjects.increment(collector.collectReplacedObjects(usageWithBackup));
     if (nowMillis >= nextOrphanScanMillis && state.getHeader().isInitialized()) {
       long fileCount =
           state.getLatestSnapshot().tables().values().stream()
@@ -225,7 +225,7 @@ final class Leadership {
               .sum();
       nextOrphanScanMillis =
           nowMillis + Math.max(epochMillis, fileCount * ORPHAN_INTERVAL_MILLIS_PER_FILE);
-      deletedObjects.increment(collector.collectOrphans());
+      deletedObjects.increment(collector.collectOrphans(usageWithBackup));
     }
   }
 

@@ -293,6 +293,42 @@ class CatalogOwnershipTest {
     }
   }
 
+  @ParameterizedTest(name = "areBackupsFailing={0}")
+  @ValueSource(booleans = {false, true})
+  void boundsHistoryAndKeepsFilesOfBackupOrOpenSnapshot(boolean areBackupsFailing) {
+    try (var cluster = new TestCluster(directory, 1, store)) {
+      cluster.heapBytes = 40 << 10;
+      cluster.settings.putAll(Map.of("catalog.snapshot_retention", "1s", "catalog.upload_timeout", "1s", "catalog.node_timeout", "12s"));
+      CatalogClient client = cluster.startAll().startClient("writer");
+      long tableId = createTable(client, "events");
+      // A commit that takes longer than catalog.upload_timeout conflicts.
+      waitUntil(() -> client.commitCheckpoint(TestTables.createCheckpoint(client, tableId, 0, 0, 1)) instanceof CommitResult.Committed);
+      List<DataFile> files = TestTables.listFiles(client, tableId);
+      store.writeObject(files.getFirst().path(), new byte[1]).join();
+      waitUntil(() -> client.getBackupSnapshotId() == 2);
+      CatalogSnapshot open = client.openLatestSnapshot();
+      if (areBackupsFailing) {
+        open.close();
+        store.writeErrorCode = ErrorCode.UNAVAILABLE;
+        store.isFull = true;
+      }
+
+      client.replaceFiles(tableId, Operation.RETENTION, files, List.of());
+      for (int offset = 1; offset < 30; offset++) {
+        var ranges = TestTables.createCheckpoint(client, tableId, 0, offset, offset + 1).ranges();
+        client.commitCheckpoint(new Checkpoint(tableId, ranges, List.of(), List.of()));
+      }
+
+      waitUntil(() -> client.state.getHeader().firstStoredSnapshotId() > 10);
+      long uploadEpoch = client.state.getHeader().uploadEpoch();
+      waitUntil(() -> client.state.getHeader().uploadEpoch() > uploadEpoch + 6);
+      assertThat(listPaths("tables/")).containsExactly(files.getFirst().path());
+      open.close();
+      store.isFull = false;
+      waitUntil(() -> listPaths("tables/").isEmpty());
+    }
+  }
+
   private TestCluster startCluster(String name, int memberCount) {
     var cluster = new TestCluster(directory.resolve(name), memberCount, store);
     cluster.settings.put("catalog.snapshot_retention", "100ms");

@@ -150,7 +150,7 @@ final class OwnershipSimulation {
           collector.expireSnapshots(0, header.backupSnapshotId(), OpenSnapshots.Usage.NONE);
           collector.collectReplacedObjects(OpenSnapshots.Usage.NONE);
         }
-        case 7 -> collector.collectOrphans();
+        case 7 -> collector.collectOrphans(OpenSnapshots.Usage.NONE);
         case 8 ->
             submitAsLeader(
                 new Command.AdvanceHeader(header.catalogId(), 0, 0, header.uploadEpoch() + 3, 0));

@@ -51,7 +51,7 @@ class SnapshotHistoryTest {
   @Test
   void expiresClosedSnapshotsThatExceedShareOfHeap(@TempDir Path directory) {
     try (var cluster = new TestCluster(directory, 1)) {
-      cluster.heapBytes = 80 << 10;
+      cluster.heapBytes = 128 << 10;
       cluster.settings.put("catalog.backup_interval", "1s");
       CatalogClient client = cluster.startAll().startClient("writer");
       long tableId = createTable(client, "events");
