@@ -1,7 +1,5 @@
 package io.loglake.catalog;
 
-import java.util.function.Consumer;
-import java.util.ArrayList;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
@@ -12,6 +10,7 @@ import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TimeRange;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -19,12 +18,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Writes and finds images of the latest snapshot and the properties in the object store. */
 final class CatalogBackups {
@@ -92,7 +90,9 @@ final class CatalogBackups {
   }
 
   private static Set<Long> getTableIds(CatalogState.Image image) {
-    return image.baseSnapshot().tables().stream().map(table -> table.definition().tableId()).collect(Collectors.toSet());
+    return image.baseSnapshot().tables().stream()
+        .map(table -> table.definition().tableId())
+        .collect(Collectors.toSet());
   }
 
   Optional<String> findNewestBackup(String storageId) {
@@ -179,12 +179,14 @@ final class CatalogBackups {
   }
 
   /**
-   * Returns {@code image} without the dropped tables and the expired files whose deletion has begun.
-   * {@code omissionListener} receives a message for each affected table.
+   * Returns {@code image} without the dropped tables and the expired files whose deletion has
+   * begun. {@code omissionListener} receives a message for each affected table.
    */
-  CatalogState.Image omitPurgedFiles(CatalogState.Image image, ManifestStore manifestStore, Consumer<String> omissionListener) {
+  CatalogState.Image omitPurgedFiles(
+      CatalogState.Image image, ManifestStore manifestStore, Consumer<String> omissionListener) {
     String storageId = image.header().storageId();
-    Set<Long> droppedIds = new TableSeals(objectStore, storageId).findDroppedTableIds(getTableIds(image));
+    Set<Long> droppedIds =
+        new TableSeals(objectStore, storageId).findDroppedTableIds(getTableIds(image));
     boolean mayLackFiles = new BackupSeals(objectStore, storageId).wereSealsDeleted();
     if (droppedIds.isEmpty() && !mayLackFiles) {
       return image;
@@ -197,8 +199,11 @@ final class CatalogBackups {
     List<TableState.Image> tables = new ArrayList<>();
     for (TableState.Image tableImage : image.baseSnapshot().tables()) {
       TableState table = TableState.fromImage(tableImage, manifestStore);
-      if (droppedIds.contains(tableImage.definition().tableId()) && !isComplete(table, storedPaths)) {
-        omissionListener.accept("Omitted a table that was dropped after the backup: table=" + tableImage.definition().name());
+      if (droppedIds.contains(tableImage.definition().tableId())
+          && !isComplete(table, storedPaths)) {
+        omissionListener.accept(
+            "Omitted a table that was dropped after the backup: table="
+                + tableImage.definition().name());
       } else if (mayLackFiles) {
         tables.add(omitMissingFiles(table, storedPaths, omissionListener).toImage());
       } else {
@@ -223,7 +228,8 @@ final class CatalogBackups {
     return storedPaths.containsAll(paths);
   }
 
-  private static TableState omitMissingFiles(TableState table, Set<String> storedPaths, Consumer<String> omissionListener) {
+  private static TableState omitMissingFiles(
+      TableState table, Set<String> storedPaths, Consumer<String> omissionListener) {
     Predicate<DataFile> isMissing = file -> !storedPaths.contains(file.path());
     List<DataFile> files =
         table.findFiles(BucketRange.ALL, TimeRange.ALL).stream().filter(isMissing).toList();
@@ -231,7 +237,10 @@ final class CatalogBackups {
     if (!files.isEmpty() || !rejectedFiles.isEmpty()) {
       omissionListener.accept(
           "Omitted files that were deleted to free the full store: table=%s, rowCount=%d, rejectedRecordCount=%d"
-              .formatted(table.getDefinition().name(), files.stream().mapToLong(DataFile::rowCount).sum(), rejectedFiles.stream().mapToLong(DataFile::rowCount).sum()));
+              .formatted(
+                  table.getDefinition().name(),
+                  files.stream().mapToLong(DataFile::rowCount).sum(),
+                  rejectedFiles.stream().mapToLong(DataFile::rowCount).sum()));
     }
     return table.applyUpdate(
         table.getVersion(),
@@ -242,7 +251,7 @@ final class CatalogBackups {
             List.of(),
             table.locateFiles(files),
             List.of(),
-rejectedFiles,
+            rejectedFiles,
             Map.of()));
   }
 

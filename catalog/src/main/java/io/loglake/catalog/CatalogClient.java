@@ -1,6 +1,5 @@
 package io.loglake.catalog;
 
-import java.util.function.Consumer;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -35,6 +34,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -245,15 +245,17 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
   }
 
   /** {@code omissionListener} receives a message for each table that is not restored whole. */
-  public Optional<String> restoreBackup(@Nullable String backupPath, Consumer<String> omissionListener) {
+  public Optional<String> restoreBackup(
+      @Nullable String backupPath, Consumer<String> omissionListener) {
     awaitOwnershipCheck();
-    var restorer = new CatalogRestorer(state, objectStore.get(), this::submitCommand, new SecureRandom());
-    Optional<String> restoredPath = restorer
-            .restoreBackup(
-                backupPath,
-                () ->
-                    Uninterruptibles.sleepUninterruptibly(
-                        claimInterval.multipliedBy(CLAIM_INTERVALS_PER_RESTORE)));
+    var restorer =
+        new CatalogRestorer(state, objectStore.get(), this::submitCommand, new SecureRandom());
+    Optional<String> restoredPath =
+        restorer.restoreBackup(
+            backupPath,
+            () ->
+                Uninterruptibles.sleepUninterruptibly(
+                    claimInterval.multipliedBy(CLAIM_INTERVALS_PER_RESTORE)));
     restorer.getOmissions().forEach(omissionListener);
     confirmDurability(state.getIncarnation(), true);
     return restoredPath;

@@ -1,10 +1,10 @@
 package io.loglake.catalog;
 
-import java.util.ArrayList;
 import com.google.common.primitives.Longs;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.storage.ObjectStore;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -98,7 +98,9 @@ final class CatalogRestorer {
     return finalPath;
   }
 
-  /** Returns a message for each table of the backup that the restore omitted in whole or in part. */
+  /**
+   * Returns a message for each table of the backup that the restore omitted in whole or in part.
+   */
   List<String> getOmissions() {
     return List.copyOf(omissions);
   }
@@ -139,7 +141,8 @@ final class CatalogRestorer {
     omissions.clear();
     CatalogState.Image image =
         path.map(backups::readBackup)
-            .map(backup -> backups.omitPurgedFiles(backup, state.getManifestStore(), omissions::add))
+            .map(
+                backup -> backups.omitPurgedFiles(backup, state.getManifestStore(), omissions::add))
             .orElseGet(() -> state.createImage(false));
     backups.checkObjectsExist(image, state.getManifestStore());
     return image;

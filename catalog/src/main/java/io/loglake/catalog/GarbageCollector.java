@@ -80,7 +80,8 @@ final class GarbageCollector {
     Header header = state.getHeader();
     long firstId = state.findOldestSnapshotWithin(maxHeapBytes).snapshotId();
     if (firstId > header.firstStoredSnapshotId()) {
-      var _ = submitter.apply(new Command.AdvanceHeader(header.catalogId(), firstId, firstId, 0, 0));
+      var _ =
+          submitter.apply(new Command.AdvanceHeader(header.catalogId(), firstId, firstId, 0, 0));
     }
   }
 
@@ -108,7 +109,9 @@ final class GarbageCollector {
     }
     // Committing first keeps every stored snapshot readable. After a crash here the objects are
     // orphans.
-    if (!submitter.apply(new Command.AdvanceHeader(header.catalogId(), 0, firstStoredId, 0, 0)).isApplied()) {
+    if (!submitter
+        .apply(new Command.AdvanceHeader(header.catalogId(), 0, firstStoredId, 0, 0))
+        .isApplied()) {
       return 0;
     }
     int deletedCount = deleteObjects(paths);

@@ -215,7 +215,8 @@ final class Leadership {
     OpenSnapshots.Usage usage = nodeTracker.getUsage(state);
     long backupSnapshotId = state.getHeader().backupSnapshotId();
     collector.expireSnapshots(computeExpiryCutoffMillis(), backupSnapshotId, usage);
-    OpenSnapshots.Usage usageWithBackup = usage.combine(new OpenSnapshots.Usage(Long.MAX_VALUE, backupSnapshotId));
+    OpenSnapshots.Usage usageWithBackup =
+        usage.combine(new OpenSnapshots.Usage(Long.MAX_VALUE, backupSnapshotId));
     collector.truncateHistory(2 * maxHistoryBytes);
     deletedObjects.increment(collector.collectReplacedObjects(usageWithBackup));
     if (nowMillis >= nextOrphanScanMillis && state.getHeader().isInitialized()) {

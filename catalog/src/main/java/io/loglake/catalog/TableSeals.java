@@ -1,11 +1,11 @@
 package io.loglake.catalog;
 
-import io.loglake.core.Futures;
-import io.loglake.core.storage.ObjectStore;
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Sets;
+import io.loglake.core.Futures;
+import io.loglake.core.storage.ObjectStore;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +26,8 @@ record TableSeals(ObjectStore objectStore, String storageId) {
 
   void writeMissingSeals(Set<Long> tableIds) {
     Set<Long> sealedIds = listSeals().keySet();
-    for (List<Long> group : Iterables.partition(Sets.difference(tableIds, sealedIds), CONCURRENT_WRITE_COUNT)) {
+    for (List<Long> group :
+        Iterables.partition(Sets.difference(tableIds, sealedIds), CONCURRENT_WRITE_COUNT)) {
       group.stream().map(this::writeSeal).toList().forEach(Futures::await);
     }
     if (!sealedIds.contains(SENTINEL_ID)) {
@@ -51,12 +52,14 @@ record TableSeals(ObjectStore objectStore, String storageId) {
 
   private CompletableFuture<Void> writeSeal(long tableId) {
     String name = tableId + "-" + ObjectPaths.createRandomId(ThreadLocalRandom.current());
-    return objectStore.writeObject(getPrefix() + name + ".seal", new byte[] {CatalogCodec.FORMAT_VERSION});
+    return objectStore.writeObject(
+        getPrefix() + name + ".seal", new byte[] {CatalogCodec.FORMAT_VERSION});
   }
 
   private ListMultimap<Long, String> listSeals() {
     ListMultimap<Long, String> pathsByTableId = ArrayListMultimap.create();
-    for (ObjectStore.ObjectInfo object : Futures.await(objectStore.listObjectsFromQuorum(getPrefix()))) {
+    for (ObjectStore.ObjectInfo object :
+        Futures.await(objectStore.listObjectsFromQuorum(getPrefix()))) {
       Matcher matcher = PATH.matcher(object.path());
       if (matcher.matches()) {
         pathsByTableId.put(Long.parseLong(matcher.group(1)), object.path());

@@ -1,6 +1,5 @@
 package io.loglake.catalog;
 
-import java.util.ArrayList;
 import static io.loglake.catalog.TestCluster.waitUntil;
 import static io.loglake.catalog.TestTables.createTable;
 import static io.loglake.catalog.TestTables.readTable;
@@ -20,6 +19,7 @@ import io.loglake.core.table.TableChange.Operation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -229,9 +229,10 @@ class CatalogOwnershipTest {
       assertThat(TestTables.listFiles(client, getTableId(client)))
           .containsExactlyInAnyOrderElementsOf(keptFiles);
       assertThat(client.state.getLatestSnapshot().findTable("dropped")).isEmpty();
-      assertThat(omissions).satisfiesExactly(
-          omission -> assertThat(omission).contains("table=events, rowCount=1,"),
-          omission -> assertThat(omission).endsWith("dropped after the backup: table=dropped"));
+      assertThat(omissions)
+          .satisfiesExactly(
+              omission -> assertThat(omission).contains("table=events, rowCount=1,"),
+              omission -> assertThat(omission).endsWith("dropped after the backup: table=dropped"));
       assertThat(listPaths("catalog-seals/")).hasSize(1);
     }
   }
@@ -298,11 +299,21 @@ class CatalogOwnershipTest {
   void boundsHistoryAndKeepsFilesOfBackupOrOpenSnapshot(boolean areBackupsFailing) {
     try (var cluster = new TestCluster(directory, 1, store)) {
       cluster.heapBytes = 40 << 10;
-      cluster.settings.putAll(Map.of("catalog.snapshot_retention", "1s", "catalog.upload_timeout", "1s", "catalog.node_timeout", "12s"));
+      cluster.settings.putAll(
+          Map.of(
+              "catalog.snapshot_retention",
+              "1s",
+              "catalog.upload_timeout",
+              "1s",
+              "catalog.node_timeout",
+              "12s"));
       CatalogClient client = cluster.startAll().startClient("writer");
       long tableId = createTable(client, "events");
       // A commit that takes longer than catalog.upload_timeout conflicts.
-      waitUntil(() -> client.commitCheckpoint(TestTables.createCheckpoint(client, tableId, 0, 0, 1)) instanceof CommitResult.Committed);
+      waitUntil(
+          () ->
+              client.commitCheckpoint(TestTables.createCheckpoint(client, tableId, 0, 0, 1))
+                  instanceof CommitResult.Committed);
       List<DataFile> files = TestTables.listFiles(client, tableId);
       store.writeObject(files.getFirst().path(), new byte[1]).join();
       waitUntil(() -> client.getBackupSnapshotId() == 2);
@@ -407,8 +418,7 @@ class CatalogOwnershipTest {
         return super.writeObject(path, content);
       }
       refusedWriteCount.incrementAndGet();
-      return CompletableFuture.failedFuture(
-          new LogLakeException(writeErrorCode, "Injected fault"));
+      return CompletableFuture.failedFuture(new LogLakeException(writeErrorCode, "Injected fault"));
     }
 
     @Override

@@ -333,7 +333,8 @@ final class CatalogSimulation {
   }
 
   private void collectOrphans() {
-    eventCounts.merge("deleted orphan", createCollector().collectOrphans(OpenSnapshots.Usage.NONE), Integer::sum);
+    eventCounts.merge(
+        "deleted orphan", createCollector().collectOrphans(OpenSnapshots.Usage.NONE), Integer::sum);
   }
 
   private GarbageCollector createCollector() {

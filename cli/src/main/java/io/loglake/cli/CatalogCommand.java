@@ -30,7 +30,8 @@ final class CatalogCommand {
       String source =
           connection
               .getCatalog()
-              .restoreBackup(backupPath, Objects.requireNonNull(specification).commandLine().getOut()::println)
+              .restoreBackup(
+                  backupPath, Objects.requireNonNull(specification).commandLine().getOut()::println)
               .orElse("the catalog's own state, which no backup is newer than");
       Objects.requireNonNull(specification).commandLine().getOut().println("Restored " + source);
     }
