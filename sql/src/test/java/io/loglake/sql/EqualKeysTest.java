@@ -2,7 +2,6 @@ package io.loglake.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.loglake.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,9 +23,11 @@ final class EqualKeysTest {
   private final SqlFixture fixture = new SqlFixture();
 
   @Test
-  @ExpectedFailure("N26")
-  void keepsNegativeZero() {
-    keepsTheValueOfEachRow("'0'::float8", "'-0'::float8");
+  void keepsNegativeZeroInOrderStatistics() {
+    String query =
+        "SELECT mode() WITHIN GROUP (ORDER BY v), percentile_disc(0.5) WITHIN GROUP (ORDER BY v) FROM unnest('{%s}'::float8[]) v";
+    assertThat(fixture.queryRows(query.formatted("-0,-0,1"))).containsExactly("-0|-0");
+    assertThat(fixture.queryRows(query.formatted("-1,-1,0,0,-0"))).containsExactly("0|0");
   }
 
   @ParameterizedTest
@@ -38,6 +39,7 @@ final class EqualKeysTest {
           interval '1 month'; interval '30 days'
           interval '1 day'; interval '24 hours'
           '1.0'::numeric; '1.000'::numeric
+          '0'::float8; '-0'::float8
           ARRAY[interval '1 year']; ARRAY[interval '360 days']
           ARRAY['0'::float8]; ARRAY['-0'::float8]
           """)

@@ -1,4 +1,6 @@
 package io.loglake.engine.aggregate;
+import io.loglake.core.type.DataType;
+import java.util.Arrays;
 
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DoubleVector;
@@ -39,7 +41,7 @@ final class NumberCountsState implements GroupState.Mergeable {
     addValue(
         arguments[0] instanceof LongVector longs
             ? longs.values()[row]
-            : ValueOrder.toSortableLong(((DoubleVector) arguments[0]).values()[row]));
+            : ValueOrder.toTotalOrderLong(((DoubleVector) arguments[0]).values()[row]));
   }
 
   /** Adds a stored value, a sortable DOUBLE or the microseconds of a difference of timestamps. */
@@ -92,6 +94,18 @@ final class NumberCountsState implements GroupState.Mergeable {
     values = mergedValues;
     counts = mergedCounts;
     valueCount = mergedCount;
+    if (statistic.inputType().equals(DataType.DOUBLE)) {
+      mergeZeroCounts();
+    }
+  }
+
+  /** Counts -0 as 0 if both occur, because they are one value for {@code mode}. */
+  private void mergeZeroCounts() {
+    int index = Arrays.binarySearch(values, 0, valueCount, 0);
+    if (index > 0 && values[index - 1] == ValueOrder.toTotalOrderLong(-0.0)) {
+      counts[index] += counts[index - 1];
+      counts[index - 1] = 0;
+    }
   }
 
   @Override

@@ -37,9 +37,9 @@ public final class GroupTable {
     usesCodesAsIds = codecs.size() == 1 && codecs.getFirst().getDenseCodeCount() >= 0;
     inserter = new Finder(true);
     for (int column = 0; !usesCodesAsIds && column < codecs.size(); column++) {
-      if (codecs.get(column) instanceof ObjectKeyCodec codec
-          && ValueOrder.hasEqualVariants(codec.getType())) {
-        variantsByColumn.put(column, new KeyVariants(codec, memory));
+      DataType type = keyTypes.get(column);
+      if (ValueOrder.hasEqualVariants(type)) {
+        variantsByColumn.put(column, new KeyVariants(codecs.get(column), type, memory));
       }
     }
   }

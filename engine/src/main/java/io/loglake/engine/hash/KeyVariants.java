@@ -1,4 +1,5 @@
 package io.loglake.engine.hash;
+import io.loglake.core.type.DataType;
 
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.ObjectVector;
@@ -10,16 +11,18 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * The values of one column of a composite key that are equal but not identical to the interned
- * value, such as 30 days and 1 month. The interned value may come from a row of another group.
+ * The values of one key column that are equal but not identical to the value that their code
+ * decodes to, such as 30 days and 1 month, or -0 and 0.
  */
 final class KeyVariants {
-  private final ObjectKeyCodec codec;
+  private final KeyCodec codec;
+  private final DataType type;
   private final MemoryAccount memory;
   private final Map<Integer, Object> valueByGroup = new HashMap<>();
 
-  KeyVariants(ObjectKeyCodec codec, MemoryAccount memory) {
+  KeyVariants(KeyCodec codec, DataType type, MemoryAccount memory) {
     this.codec = codec;
+    this.type = type;
     this.memory = memory;
   }
 
@@ -30,8 +33,8 @@ final class KeyVariants {
       int index = groups[row] - firstGroup;
       if (index >= 0 && !visitedGroups.get(index)) {
         visitedGroups.set(index);
-        Object value = Vectors.getValue(values, codec.getType(), row);
-        if (value != null && !value.equals(codec.getValue(codes[row]))) {
+        Object value = Vectors.getValue(values, type, row);
+        if (value != null && isVariant(value, codes[row])) {
           memory.reserve(ObjectKeyCodec.ENTRY_OVERHEAD_BYTES + ObjectVector.estimateBytes(value));
           valueByGroup.put(groups[row], value);
         }
@@ -39,11 +42,21 @@ final class KeyVariants {
     }
   }
 
+  private boolean isVariant(Object value, long code) {
+    return codec instanceof ObjectKeyCodec objects
+        ? !value.equals(objects.getValue(code))
+        : value.equals(-0.0);
+  }
+
   ColumnVector decodeGroups(int[] groups, long[] codes) {
-    VectorBuilder builder = new VectorBuilder(codec.getType());
+    ColumnVector decoded = codec.decode(codes, groups.length);
+    if (valueByGroup.isEmpty()) {
+      return decoded;
+    }
+    VectorBuilder builder = new VectorBuilder(type);
     for (int index = 0; index < groups.length; index++) {
       Object variant = valueByGroup.get(groups[index]);
-      builder.appendValue(variant == null ? codec.getValue(codes[index]) : variant);
+      builder.appendValue(variant == null ? Vectors.getValue(decoded, type, index) : variant);
     }
     return builder.build();
   }

@@ -25,7 +25,12 @@ public final class ValueOrder {
 
   /** Maps doubles to longs that have the same order and equality. */
   public static long toSortableLong(double value) {
-    long bits = Double.doubleToLongBits(value + 0.0);
+    return toTotalOrderLong(value + 0.0);
+  }
+
+  /** Like {@link #toSortableLong}, but -0 is -1, immediately before 0. */
+  public static long toTotalOrderLong(double value) {
+    long bits = Double.doubleToLongBits(value);
     return bits ^ ((bits >> 63) >>> 1);
   }
 
@@ -109,8 +114,7 @@ public final class ValueOrder {
   public static boolean hasEqualVariants(DataType type) {
     DataType elementType = type.elementType();
     return elementType == null
-        ? type.equals(DataType.INTERVAL) || type.equals(DataType.NUMERIC)
-        : elementType.equals(DataType.DOUBLE) || hasEqualVariants(elementType);
+        ? type.equals(DataType.INTERVAL) || type.equals(DataType.NUMERIC) || type.equals(DataType.DOUBLE) : hasEqualVariants(elementType);
   }
 
   static List<List<?>> listEntries(Map<?, ?> entries) {
