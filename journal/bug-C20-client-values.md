@@ -7,8 +7,8 @@
 - **Test:** `SqlCommandTest`, `ParameterTypeTest`.
 - **Cost:** `-c` also refuses a real U+FFFD; standard input accepts it.
 
-A `float4` parameter that passes through a subquery in FROM or WITH refuses a cast to `numeric` or text (`DeclaredTypes`).
-
-Open: the engine has no single-precision type, so a `float4` parameter that passes through arithmetic, concatenation, a function or a scalar subquery behaves as `float8`. Test: `ParameterTypeTest.keepsSinglePrecisionInArithmetic`.
+A `float4` parameter at first behaved as `float8` after arithmetic, a function or a scalar subquery. `DeclaredTypeRules` ([C22](bug-C22-documented-differences.md)) now rounds
+where PostgreSQL does, and a result column is `float4`. Its text inside SQL, its `sum` and an `IN` list of mixed types are refused. Parameters of the types `int2`, `bpchar` and `json` had
+the same mistake: `SELECT $1::jsonb` turned numbers into strings.
 
 **Retest.** A new independent model tester (clients) found no new bug in a brief trial, which may not have covered every part of C20.

@@ -6,7 +6,7 @@
 - **Fix:** Both are `NUMERIC`, as is `generate_series` of decimals. Casts check `smallint` and apply `varchar(n)`; `real` is refused. The review also found that `::json ->>` rounded numbers through a double and that `::json` turned numbers into strings; `JsonObjects` keeps the text or refuses.
 - **Test:** `StatementComparisonTest`, `FunctionComparisonTest`.
 - **Cost:** `sum(CASE WHEN ... THEN price ELSE 0 END)` takes [two to three times as long](function-semantics.md); `FILTER` and `ELSE 0.00` do not.
-- **Failures and limits:** Columns declared `VARCHAR(n)` or `smallint` still accept values that PostgreSQL rejects, and store them unchanged: enforcing the limits would reject log records. The refusals for `smallint`, `char(n)` and `json` at first saw only a cast that was the direct operand. `DeclaredTypes` now follows these types through subqueries in FROM, WITH and conditional expressions, for shifts, comparisons and casts.
-- **Open:** Arithmetic, aggregates and scalar subqueries lose the declared type. That needs these types in the engine. `StatementComparisonTest.keepsNarrowTypesThroughArithmeticAndAggregates` is an expected failure.
+- **Failures and limits:** Columns declared `VARCHAR(n)` or `smallint` still accept values that PostgreSQL rejects, and store them unchanged: enforcing the limits would reject log records. The refusals for `smallint`, `char(n)` and `json` at first saw only a cast that was the direct operand. A second attempt followed them through FROM and conditional expressions, but lost them in arithmetic, aggregates and scalar subqueries.
+- **Third attempt:** The binder records the declared type of each result, and `DeclaredTypeRules` resolves every call by it, so the engine needs no new type. Random nested expressions over `real`, `smallint`, `char` and `json`, compared with PostgreSQL 15, had a different value in 695 of 3,424 cases before. `pg_typeof` of these types is refused. A column compared with a `char` value is checked for trailing spaces, and so does not prune.
 
 **Retest.** A new independent model tester (SQL) found no new bug in a brief trial, which may not have covered every part of C22.

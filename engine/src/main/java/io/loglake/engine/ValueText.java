@@ -53,7 +53,7 @@ public final class ValueText {
     return switch (type.kind()) {
       case BOOLEAN -> (Long) value != 0 ? "t" : "f";
       case INTEGER, BIGINT, VARCHAR -> value.toString();
-      case DOUBLE -> formatDouble((Double) value);
+      case DOUBLE -> formatDouble((Double) value, type.equals(DataType.REAL));
       case DECIMAL -> BigDecimal.valueOf((Long) value, type.scale()).toPlainString();
       case NUMERIC -> ((BigDecimal) value).toPlainString();
       case BINARY -> "\\x" + HexFormat.of().formatHex((byte[]) value);
@@ -82,7 +82,7 @@ public final class ValueText {
       case INTEGER, BIGINT -> Numbers.toStoredValue(parseNumber(text, INTEGER_PATTERN, type), type);
       case DECIMAL -> Numbers.toStoredValue(parseNumber(text, NUMBER_PATTERN, type), type);
       case NUMERIC -> parseNumber(text, NUMBER_PATTERN, type);
-      case DOUBLE -> parseDouble(text);
+      case DOUBLE -> type.equals(DataType.REAL) ? parseReal(text) : parseDouble(text);
       case VARCHAR -> text;
       case BINARY -> BinaryText.parse(text);
       case DATE -> TemporalText.parseDate(text);
@@ -93,21 +93,24 @@ public final class ValueText {
                   : TemporalText.parseTimestamp(text),
               Timestamps.getUnitMicros(type));
       case INTERVAL -> IntervalText.parse(text);
-      case MAP -> JsonObjects.parseObject(text, false, false);
+      case MAP -> JsonObjects.parseObject(text, false, false, false);
       case ARRAY -> ArrayText.parse(text, requireNonNull(type.elementType()), zone);
     };
   }
 
-  private static String formatDouble(double value) {
+  private static String formatDouble(double value, boolean isReal) {
     if (!Double.isFinite(value)) {
       return Double.toString(value);
     }
     if (value == 0) {
       return 1 / value < 0 ? "-0" : "0";
     }
-    BigDecimal decimal = findShortestDecimal(value);
+    BigDecimal decimal =
+        isReal
+            ? findShortestDecimal(value, Float.toString((float) value), Math.ulp((float) value))
+            : findShortestDecimal(value, Double.toString(value), Math.ulp(value));
     int exponent = decimal.precision() - decimal.scale() - 1;
-    if (exponent >= -4 && exponent < 15) {
+    if (exponent >= -4 && exponent < (isReal ? 6 : 15)) {
       return decimal.toPlainString();
     }
     return decimal.scaleByPowerOfTen(-exponent).toPlainString()
@@ -115,13 +118,13 @@ public final class ValueText {
   }
 
   /** Unlike Java, PostgreSQL avoids a decimal that lies exactly between two doubles. */
-  private static BigDecimal findShortestDecimal(double value) {
-    BigDecimal decimal = BigDecimal.valueOf(value).stripTrailingZeros();
-    if (Math.ulp(value) <= 1) {
+  private static BigDecimal findShortestDecimal(double value, String javaText, double ulp) {
+    BigDecimal decimal = new BigDecimal(javaText).stripTrailingZeros();
+    if (ulp <= 1) {
       return decimal;
     }
     BigDecimal exact = new BigDecimal(value);
-    BigDecimal maxError = new BigDecimal(Math.ulp(value) / 2);
+    BigDecimal maxError = new BigDecimal(ulp / 2);
     for (int digitCount = decimal.precision() + 1;
         decimal.subtract(exact).abs().compareTo(maxError) >= 0;
         digitCount++) {
@@ -155,6 +158,13 @@ public final class ValueText {
       throw Numbers.createOverflowError(type);
     }
     return Numbers.checkNumeric(new BigDecimal(trimmed));
+  }
+
+  private static double parseReal(String text) {
+    double value = parseDouble(text);
+    return Double.isFinite(value)
+        ? Numbers.checkReal(Float.parseFloat(text.strip()), value)
+        : value;
   }
 
   private static double parseDouble(String text) {

@@ -341,12 +341,11 @@ final class ClientSession implements SqlSession {
         parameterTypes = binder.getParameterTypes();
         // An inferred type can change the overload that an earlier use of the parameter resolves
         // to.
-        bound =
-            parameterTypes.equals(declaredTypes)
-                ? bound
-                : new Binder(environment, new ArrayList<>(parameterTypes), null)
-                    .bindStatement(query.tree());
-        columns = listColumns(bound);
+        if (!parameterTypes.equals(declaredTypes)) {
+          binder = new Binder(environment, new ArrayList<>(parameterTypes), null);
+          bound = binder.bindStatement(query.tree());
+        }
+        columns = listColumns(binder, bound);
         openQueries.checkPendingCancel();
         pendingDescription =
             new Description(this, environment, binder.isExecutable() && !isExplain ? bound : null);
@@ -418,13 +417,16 @@ final class ClientSession implements SqlSession {
           && IntStream.range(0, columns.size())
               .allMatch(
                   index ->
-                      canConform(bound.columns().get(index).type(), columns.get(index).type())))) {
+                      canConform(
+                          bound.columns().get(index).type(),
+                          columns.get(index).type().toExpressionType())))) {
         throw new StalePlanException();
       }
       return IntStream.range(0, columns.size())
           .mapToObj(
               index ->
-                  FunctionCatalog.createCast(bound.columns().get(index), columns.get(index).type()))
+                  FunctionCatalog.createCast(
+                      bound.columns().get(index), columns.get(index).type().toExpressionType()))
           .toList();
     }
 
@@ -443,11 +445,12 @@ final class ClientSession implements SqlSession {
       return query;
     }
 
-    private static List<ResultColumn> listColumns(BoundQuery bound) {
+    private static List<ResultColumn> listColumns(Binder binder, BoundQuery bound) {
       return IntStream.range(0, bound.names().size())
           .mapToObj(
               index ->
-                  new ResultColumn(bound.names().get(index), bound.columns().get(index).type()))
+                  new ResultColumn(
+                      bound.names().get(index), binder.getResultType(bound.columns().get(index))))
           .toList();
     }
   }

@@ -23,8 +23,17 @@ public record DataType(
   public static final DataType BIGINT = of(TypeKind.BIGINT);
   public static final DataType DOUBLE = of(TypeKind.DOUBLE);
 
-  /** Only the declared type of a parameter. Expressions hold its value as DOUBLE. */
+  /** Only the type of a parameter or a result column. Expressions hold its value as DOUBLE. */
   public static final DataType REAL = new DataType(TypeKind.DOUBLE, 24, 0, null, false);
+
+  /** Only the declared type of a parameter. Expressions hold its value as INTEGER. */
+  public static final DataType SMALLINT = new DataType(TypeKind.INTEGER, 16, 0, null, false);
+
+  /** Only the declared type of a parameter. Expressions hold its value as VARCHAR. */
+  public static final DataType CHAR = new DataType(TypeKind.VARCHAR, 1, 0, null, false);
+
+  /** Only the type of a parameter, whose value is JSON text. The binder converts it to a MAP. */
+  public static final DataType JSON = new DataType(TypeKind.VARCHAR, 2, 0, null, false);
 
   public static final DataType NUMERIC = of(TypeKind.NUMERIC);
   public static final DataType VARCHAR = of(TypeKind.VARCHAR);
@@ -64,6 +73,13 @@ public record DataType(
     return elementType != null
         ? createArray(elementType.widenToMicros())
         : kind == TypeKind.TIMESTAMP ? getTimestamp(withTimeZone, true) : this;
+  }
+
+  /** Returns the type in which expressions hold values of this type. */
+  public DataType toExpressionType() {
+    return elementType != null
+        ? createArray(elementType.toExpressionType())
+        : equals(REAL) || equals(SMALLINT) || equals(CHAR) || equals(JSON) ? of(kind) : this;
   }
 
   /** Returns whether values of this type are stored in a LongVector. */

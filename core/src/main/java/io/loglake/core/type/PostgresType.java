@@ -10,7 +10,9 @@ public enum PostgresType {
   INT4(23, 1007, 4),
   TEXT(25, 1009, -1),
   JSON(114, 199, -1),
+  FLOAT4(700, 1021, 4),
   FLOAT8(701, 1022, 8),
+  BPCHAR(1042, 1014, -1),
   DATE(1082, 1182, 4),
   TIMESTAMP(1114, 1115, 8),
   TIMESTAMPTZ(1184, 1185, 8),
@@ -33,9 +35,10 @@ public enum PostgresType {
       case BOOLEAN -> BOOL;
       case INTEGER -> INT4;
       case BIGINT -> INT8;
-      case DOUBLE -> FLOAT8;
+      case DOUBLE -> type.equals(DataType.REAL) ? FLOAT4 : FLOAT8;
       case DECIMAL, NUMERIC -> NUMERIC;
-      case VARCHAR -> TEXT;
+      case VARCHAR ->
+          type.equals(DataType.JSON) ? JSON : type.equals(DataType.CHAR) ? BPCHAR : TEXT;
       case BINARY -> BYTEA;
       case DATE -> DATE;
       case TIMESTAMP -> type.withTimeZone() ? TIMESTAMPTZ : TIMESTAMP;

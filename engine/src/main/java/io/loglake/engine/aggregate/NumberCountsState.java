@@ -1,7 +1,6 @@
 package io.loglake.engine.aggregate;
-import io.loglake.core.type.DataType;
-import java.util.Arrays;
 
+import io.loglake.core.type.DataType;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DoubleVector;
 import io.loglake.core.vector.LongVector;
@@ -11,6 +10,7 @@ import io.loglake.engine.value.ByteReader;
 import io.loglake.engine.value.ByteWriter;
 import io.loglake.engine.value.Interval;
 import io.loglake.engine.value.ValueOrder;
+import java.util.Arrays;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 

@@ -73,8 +73,10 @@ final class CollectionFunctions {
                   count);
             });
     registry.addRows(
-        "cast_to_json(text, boolean, boolean) map",
-        row -> JsonObjects.parseObject(row.getText(0), row.getLong(1) != 0, row.getLong(2) != 0));
+        "cast_to_json(text, boolean, boolean, boolean?) map",
+        row ->
+            JsonObjects.parseObject(
+                row.getText(0), row.getLong(1) != 0, row.getLong(2) != 0, row.getInt(3, 0) != 0));
     registry.addRows("map_keys(map) text[]", row -> new ArrayList<>(row.getMap(0).keySet()));
     registry.addRows("map_values(map) text[]", row -> new ArrayList<>(row.getMap(0).values()));
   }

@@ -4,6 +4,7 @@ import com.google.common.math.BigIntegerMath;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
+import io.loglake.engine.ValueText;
 import io.loglake.engine.value.Numbers;
 import io.loglake.engine.value.NumericMath;
 import java.math.BigDecimal;
@@ -31,7 +32,7 @@ final class MathFunctions {
     addDouble(registry, "sign", value -> Double.isNaN(value) ? 0 : Math.signum(value) + 0.0);
     registry.addRows(
         "sign(numeric) numeric", row -> BigDecimal.valueOf(row.getNumeric(0).signum()));
-    // The checks of casts to SMALLINT and to NUMERIC(p, s), which have no type of their own.
+    // The checks of casts to SMALLINT, REAL and NUMERIC(p, s), which have no type of their own.
     registry.addUnary(
         "cast_to_smallint(integer) integer",
         value -> {
@@ -43,6 +44,10 @@ final class MathFunctions {
           }
           return value;
         });
+    addDouble(registry, "cast_to_real", value -> Numbers.checkReal((float) value, value));
+    registry.addRows(
+        "cast_to_real(numeric) double",
+        row -> ValueText.parse(row.getNumeric(0).toString(), DataType.REAL));
     registry.addRows(
         "cast_to_numeric(numeric, integer, integer?) numeric",
         row -> {

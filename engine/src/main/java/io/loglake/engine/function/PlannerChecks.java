@@ -56,6 +56,13 @@ public final class PlannerChecks {
             requireSupported(
                 Utf8.encodedLength(row.getText(0)) < 64, row, "A name of more than 63 bytes"));
     registry.addRows(
+        "check_smallint_shift(integer) integer",
+        row ->
+            requireSupported(
+                row.getLong(0) == (short) row.getLong(0),
+                row,
+                "A left shift that overflows a smallint"));
+    registry.addRows(
         "cast_to_oid(bigint) bigint",
         row -> requireSupported(row.getLong(0) >= 0, row, "A negative oid"));
     registry.addRows(

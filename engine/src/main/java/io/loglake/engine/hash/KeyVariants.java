@@ -1,6 +1,6 @@
 package io.loglake.engine.hash;
-import io.loglake.core.type.DataType;
 
+import io.loglake.core.type.DataType;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.ObjectVector;
 import io.loglake.core.vector.VectorBuilder;

@@ -35,9 +35,10 @@ public final class JsonObjects {
    * @param isBinary selects the key order and the spelling of {@code jsonb}, not those of {@code
    *     text}
    * @param requiresStrings refuses a value that the map would show as a string although it is none
+   * @param requiresUniqueKeys refuses a repeated key, of which the map would keep the last value
    */
   public static Map<String, @Nullable String> parseObject(
-      String text, boolean isBinary, boolean requiresStrings) {
+      String text, boolean isBinary, boolean requiresStrings, boolean requiresUniqueKeys) {
     Map<String, @Nullable String> entries =
         isBinary ? new TreeMap<>(JSONB_KEY_ORDER) : new LinkedHashMap<>();
     JsonObjects reader = new JsonObjects();
@@ -45,6 +46,12 @@ public final class JsonObjects {
       JsonToken first = parser.nextToken();
       if (first == JsonToken.START_OBJECT) {
         for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
+          if (requiresUniqueKeys && entries.containsKey(key)) {
+            throw new LogLakeException(
+                ErrorCode.FEATURE_NOT_SUPPORTED,
+                "A json object with a repeated key is not supported here: key=\"%s\". Cast it to jsonb"
+                    .formatted(key));
+          }
           JsonToken token = parser.nextToken();
           if (token == JsonToken.VALUE_STRING || token == JsonToken.VALUE_NULL) {
             entries.put(key, parser.getValueAsString());

@@ -24,6 +24,15 @@ public final class Numbers {
 
   private Numbers() {}
 
+  /** Returns {@code rounded}, unless rounding {@code value} to it overflowed or underflowed. */
+  public static double checkReal(float rounded, double value) {
+    if (Double.isFinite(value) && value != 0 && (Float.isInfinite(rounded) || rounded == 0)) {
+      throw new LogLakeException(
+          ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE, value + " is out of range for type real");
+    }
+    return rounded;
+  }
+
   public static long getPowerOfTen(int exponent) {
     return POWERS_OF_TEN[exponent];
   }

@@ -114,7 +114,10 @@ public final class ValueOrder {
   public static boolean hasEqualVariants(DataType type) {
     DataType elementType = type.elementType();
     return elementType == null
-        ? type.equals(DataType.INTERVAL) || type.equals(DataType.NUMERIC) || type.equals(DataType.DOUBLE) : hasEqualVariants(elementType);
+        ? type.equals(DataType.INTERVAL)
+            || type.equals(DataType.NUMERIC)
+            || type.equals(DataType.DOUBLE)
+        : hasEqualVariants(elementType);
   }
 
   static List<List<?>> listEntries(Map<?, ?> entries) {

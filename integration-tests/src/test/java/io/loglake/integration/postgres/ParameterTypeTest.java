@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.integration.Programs;
 import io.loglake.integration.TestCluster;
-import io.loglake.testing.ExpectedFailure;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,6 +41,15 @@ final class ParameterTypeTest {
       SELECT $1::float8[] | 1021 | {0.1}
       SELECT 'JP'::text = $1 | 1042 | JP
       SELECT $1 * interval '1 month' | 0 | 1.5
+      SELECT ARRAY[$1, $1 * $1, -$1, (SELECT max($1)), coalesce(NULL, 16777217, $1), $1 + '0.2'] | 700 | 0.1
+      SELECT ARRAY[$1 * 3, $1 + 0.1, sqrt($1)] | 700 | 0.1
+      SELECT ARRAY[$1 = '0.1', $1 = 0.1, greatest($1, 0.1) = $1] | 700 | 0.1
+      SELECT ($1 + $1)::numeric | 700 | 0.1
+      SELECT $1 * $1 | 700 | 1e30
+      SELECT unnest($1) / $1[2] | 1021 | {0.1,0.3}
+      SELECT 255 & ($1 << 3) | 21 | 1
+      SELECT ARRAY[$1 ->> 'a', $1::jsonb ->> 'a'] | 114 | {"a": 1e2}
+      SELECT $1::jsonb ->> 'a' | 0 | {"a": 1e2}
       """)
   void convertsAsPostgresDoes(String sql, String oid, String value) {
     assertThat(executeQuery(TestCluster.getShared().getSqlUrl(), sql, oid, value))
@@ -55,6 +67,12 @@ final class ParameterTypeTest {
       SELECT $1::text | 700 | 0.1
       SELECT x::numeric FROM (SELECT $1 AS x) t | 700 | 0.1
       SELECT x::text FROM (SELECT $1 AS x) t | 700 | 0.1
+      SELECT concat((SELECT abs($1))) | 700 | 0.1
+      SELECT sum($1) | 700 | 0.1
+      SELECT $1 IN (0.1, 0.2) | 700 | 0.1
+      SELECT $1 << 20 | 21 | 1
+      SELECT $1 = 'JP ' | 1042 | JP
+      SELECT $1::jsonb | 0 | {"a": 1}
       """)
   void refusesValueThatWouldDiffer(String sql, String oid, String value) {
     assertThat(executeQuery(TestCluster.getShared().getSqlUrl(), sql, oid, value))
@@ -62,9 +80,25 @@ final class ParameterTypeTest {
   }
 
   @Test
-  @ExpectedFailure("C20")
-  void keepsSinglePrecisionInArithmetic() {
-    convertsAsPostgresDoes("SELECT ($1 + $1)::numeric", "700", "0.1");
+  void returnsRealInTextAndBinaryFormat() throws SQLException {
+    try (Connection connection = TestCluster.getShared().connect();
+        PreparedStatement statement = connection.prepareStatement("SELECT ? + ?")) {
+      statement.setFloat(1, 0.1f);
+      statement.setFloat(2, 0.7f);
+      // pgjdbc requests the binary format after five executions.
+      for (int execution = 0; execution < 8; execution++) {
+        try (ResultSet rows = statement.executeQuery()) {
+          assertThat(rows.next()).isTrue();
+          assertThat(rows.getObject(1)).isEqualTo(0.1f + 0.7f);
+        }
+      }
+    }
+  }
+
+  @Test
+  void widensArithmeticOnSmallintParameters() {
+    assertThat(executeQuery(TestCluster.getShared().getSqlUrl(), "SELECT $1 * $1", "21", "200"))
+        .isEqualTo("40000");
   }
 
   private static String executeQuery(String url, String sql, String oid, String value) {

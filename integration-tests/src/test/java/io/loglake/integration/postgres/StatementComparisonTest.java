@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Resources;
 import io.loglake.integration.TestCluster;
-import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
@@ -74,7 +73,6 @@ RETURNING row_to_json(day_sales)""")
   }
 
   @ParameterizedTest
-  @ExpectedFailure("C22")
   @ValueSource(
       strings = {
         "SELECT (x + x) << 14 FROM (SELECT 1::smallint) t (x)",

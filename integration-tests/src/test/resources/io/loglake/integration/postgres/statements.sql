@@ -115,6 +115,22 @@ SELECT x IN ('a ', 'b') FROM (VALUES ('a'::char)) t (x) -- refused
 SELECT x::text = 'a ', x = 'a', y = 'a ' FROM (SELECT 'a'::char, 'a') t (x, y)
 SELECT x::text FROM (SELECT '{"a": "b"}'::jsonb) t (x) -- refused
 SELECT (x ->> 'a')::text FROM (SELECT '{"a": "b"}'::jsonb) t (x)
+SELECT (SELECT max(x) FROM (SELECT 1::smallint) t (x)) << 15 -- refused
+SELECT abs(x) << 15 FROM (SELECT 1::smallint) t (x) GROUP BY abs(x) -- refused
+SELECT lag(x) OVER () << 15 FROM unnest('{1,1}'::int2[]) x -- refused
+SELECT (x + x) << 3, (x + 1) << 15, coalesce(x, 0) << 15, sum(x) << 15 FROM (SELECT 1::smallint) t (x) GROUP BY x
+SELECT x * x FROM (SELECT 200::smallint) t (x) -- error
+SELECT (SELECT 'a'::char) = 'a '::varchar -- refused
+SELECT 'a'::char UNION SELECT 'a ' -- refused
+SELECT CASE 'a'::char WHEN 'a ' THEN 1 END -- refused
+SELECT max(x) = 'a', lower(max(x)) = 'a ' FROM (SELECT 'a'::char) t (x)
+SELECT concat((SELECT '{"a": "b"}'::jsonb)) -- refused
+SELECT x['a'] FROM (SELECT '{"a": "b"}'::jsonb) t (x) -- refused
+SELECT x ->> 'b' FROM (VALUES ('{"b": "1"}'::jsonb), ('{"a": "1", "b": "2"}')) t (x) ORDER BY x -- refused
+SELECT coalesce(NULL::jsonb, '{"a": 1}') -- refused
+SELECT * FROM json_each_text('{"a": "1", "a": "2"}') -- refused
+SELECT * FROM jsonb_each_text('{"bb": 1e2, "c": "x"}')
+SELECT pg_typeof(1::smallint) -- refused
 SELECT 0.1::real -- refused
 SELECT repeat('a', 64)::name -- refused
 SELECT (-1)::oid -- refused

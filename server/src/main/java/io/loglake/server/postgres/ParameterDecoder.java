@@ -34,14 +34,14 @@ final class ParameterDecoder {
     CHAR(18, 1002, DataType.VARCHAR),
     NAME(19, 1003, DataType.VARCHAR),
     INT8(20, 1016, DataType.BIGINT),
-    INT2(21, 1005, DataType.INTEGER),
+    INT2(21, 1005, DataType.SMALLINT),
     INT4(23, 1007, DataType.INTEGER),
     TEXT(25, 1009, DataType.VARCHAR),
     OID(26, 1028, DataType.BIGINT),
-    JSON(114, 199, DataType.MAP),
+    JSON(114, 199, DataType.JSON),
     FLOAT4(700, 1021, DataType.REAL),
     FLOAT8(701, 1022, DataType.DOUBLE),
-    BPCHAR(1042, 1014, DataType.VARCHAR),
+    BPCHAR(1042, 1014, DataType.CHAR),
     VARCHAR(1043, 1015, DataType.VARCHAR),
     DATE(1082, 1182, DataType.DATE),
     TIMESTAMP(1114, 1115, DataType.TIMESTAMP_MICROS),
@@ -107,7 +107,7 @@ final class ParameterDecoder {
           throw new LogLakeException(
               ErrorCode.FEATURE_NOT_SUPPORTED,
               "A char parameter with trailing spaces is not supported: send it as varchar");
-      case Double number when DeclaredType.FLOAT4.matchesOid(oid) -> roundToReal(number);
+
       default -> value;
     };
   }
@@ -122,15 +122,6 @@ final class ParameterDecoder {
     }
     return readAsText(
         ByteBuffer.wrap(HexFormat.of().parseHex(digits.replace("-", ""))), DeclaredType.UUID);
-  }
-
-  private static double roundToReal(double value) {
-    float rounded = (float) value;
-    if (Double.isFinite(value) && value != 0 && (Float.isInfinite(rounded) || rounded == 0)) {
-      throw new LogLakeException(
-          ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE, value + " is out of range for type real");
-    }
-    return rounded;
   }
 
   private static Object parseValue(

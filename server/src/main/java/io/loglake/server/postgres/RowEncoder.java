@@ -112,7 +112,13 @@ final class RowEncoder {
       case BOOLEAN -> output.writeBoolean((Long) value != 0);
       case INTEGER -> output.writeInt(((Long) value).intValue());
       case BIGINT -> output.writeLong((Long) value);
-      case DOUBLE -> output.writeDouble((Double) value);
+      case DOUBLE -> {
+        if (type.equals(DataType.REAL)) {
+          output.writeFloat(((Double) value).floatValue());
+        } else {
+          output.writeDouble((Double) value);
+        }
+      }
       case DECIMAL ->
           BinaryNumeric.writeValue(output, BigDecimal.valueOf((Long) value, type.scale()));
       case NUMERIC -> BinaryNumeric.writeValue(output, (BigDecimal) value);

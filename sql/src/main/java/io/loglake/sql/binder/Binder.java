@@ -3,7 +3,9 @@ package io.loglake.sql.binder;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
+import io.loglake.engine.plan.Expression;
 import io.loglake.sql.plan.ColumnAllocator;
+import io.loglake.sql.plan.DeclaredTypes;
 import io.loglake.sql.plan.Relation;
 import java.util.List;
 import java.util.function.Supplier;
@@ -49,6 +51,16 @@ public final class Binder {
   /** Returns the declared and inferred parameter types, after {@link #bindStatement}. */
   public List<DataType> getParameterTypes() {
     return coercion.getParameterTypes();
+  }
+
+  /** Returns the type under which clients see {@code column} of the bound statement. */
+  public DataType getResultType(Expression column) {
+    if (!allocator.getDeclaredTypes().hasType(column, DeclaredTypes.Type.REAL)) {
+      return column.type();
+    }
+    return column.type().elementType() == null
+        ? DataType.REAL
+        : DataType.createArray(DataType.REAL);
   }
 
   /** Returns whether the bound query can run, which one that was only described may not. */

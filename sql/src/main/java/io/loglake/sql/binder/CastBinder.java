@@ -9,6 +9,7 @@ import io.loglake.sql.parser.PostgresOperators;
 import io.loglake.sql.parser.TypeNames;
 import io.loglake.sql.plan.DeclaredTypes;
 import io.loglake.sql.plan.Predicates;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlDynamicParam;
@@ -21,6 +22,13 @@ final class CastBinder {
   private final ExpressionBinder expressions;
   private final TypeCoercion coercion;
 
+  /** What a construct reads of a JSON object, which decides whether a map can stand for it. */
+  private enum JsonUsage {
+    ONE_ENTRY,
+    ALL_ENTRIES,
+    VALUE
+  }
+
   CastBinder(ExpressionBinder expressions) {
     this.expressions = expressions;
     coercion = expressions.getCoercion();
@@ -31,29 +39,74 @@ final class CastBinder {
    * values.
    */
   Expression bindEntrySource(SqlNode node) {
-    return getTypeName(node).matches("jsonb?")
-        ? bindJsonCast((SqlCall) node, false)
+    boolean isCast = getTypeName(node).matches("jsonb?");
+    Expression value = bindJsonOperand(isCast ? ((SqlCall) node).operand(0) : node);
+    return isCast || isJson(value)
+        ? convertToJson(value, getTypeName(node).equals("jsonb"), JsonUsage.ONE_ENTRY)
+        : value;
+  }
+
+  /** Binds the arguments of a set-returning function. */
+  List<Expression> bindRowSourceArguments(SqlCall call) {
+    String name = FunctionBinder.getFunctionName(call);
+    if (!name.startsWith("json") || call.operandCount() != 1) {
+      return expressions.bindExpressions(call.getOperandList());
+    }
+    boolean isCast = getTypeName(call.operand(0)).matches("jsonb?");
+    Expression value =
+        bindJsonOperand(isCast ? call.<SqlCall>operand(0).operand(0) : call.operand(0));
+    return List.of(
+        isCast || isJson(value) || coercion.isUntyped(value)
+            ? convertToJson(value, name.startsWith("jsonb"), JsonUsage.ALL_ENTRIES)
+            : value);
+  }
+
+  Expression bindParameter(SqlDynamicParam parameter) {
+    Expression value = coercion.bindParameter(parameter.getIndex());
+    return isJson(value) ? convertToJson(value, false, JsonUsage.VALUE) : value;
+  }
+
+  /** Leaves a json parameter as its text. */
+  private Expression bindJsonOperand(SqlNode node) {
+    return node instanceof SqlDynamicParam parameter
+        ? coercion.bindParameter(parameter.getIndex())
         : expressions.bindExpression(node);
   }
 
-  private Expression bindJsonCast(SqlCall call, boolean requiresStrings) {
-    Expression value = expressions.bindExpression(call.operand(0));
-    return !value.type().equals(DataType.VARCHAR)
-            || (call.operand(0) instanceof SqlDynamicParam && coercion.isUntyped(value))
-        ? coercion.castExpression(value, DataType.MAP)
-        : coercion.createCall(
-            "cast_to_json",
-            value,
-            getTypeName(call).equals("jsonb") ? Predicates.TRUE : Predicates.FALSE,
-            requiresStrings ? Predicates.TRUE : Predicates.FALSE);
+  private boolean isJson(Expression value) {
+    return coercion.getDeclaredTypes().hasType(value, DeclaredTypes.Type.JSON);
+  }
+
+  private Expression convertToJson(Expression value, boolean isBinary, JsonUsage usage) {
+    coercion.inferParameterType(value, DataType.JSON);
+    // The conversion from json to jsonb sorts the keys.
+    if (!value.type().equals(DataType.VARCHAR) && !(isBinary && isJson(value))) {
+      return coercion.castExpression(value, DataType.MAP);
+    }
+    List<Expression> arguments =
+        new ArrayList<>(
+            List.of(
+                coercion.castExpression(value, DataType.VARCHAR),
+                isBinary ? Predicates.TRUE : Predicates.FALSE,
+                usage == JsonUsage.VALUE ? Predicates.TRUE : Predicates.FALSE));
+    if (!isBinary && usage != JsonUsage.ONE_ENTRY) {
+      // A json value keeps repeated keys, which a map cannot.
+      arguments.add(Predicates.TRUE);
+    }
+    return coercion
+        .getDeclaredTypes()
+        .declareType(coercion.resolveCall("cast_to_json", arguments), DeclaredTypes.Type.JSON);
   }
 
   Expression bindCast(SqlCall call) {
     Expression value = bindConversion(call);
     DeclaredTypes.Type type =
         switch (getTypeName(call)) {
-          case "int2" -> DeclaredTypes.Type.SMALLINT;
+          case "int2", "int2[]" -> DeclaredTypes.Type.SMALLINT;
           case "json", "jsonb" -> DeclaredTypes.Type.JSON;
+          case "json[]", "jsonb[]" ->
+              throw BindErrors.createUnsupportedError(call, "a cast to an array of JSON values");
+          case String name when TypeNames.isSinglePrecision(name) -> DeclaredTypes.Type.REAL;
           case String name when name.startsWith("bpchar") -> DeclaredTypes.Type.CHAR;
           default -> DeclaredTypes.Type.OTHER;
         };
@@ -63,19 +116,20 @@ final class CastBinder {
   private Expression bindConversion(SqlCall call) {
     String typeName = getTypeName(call);
     if (typeName.matches("jsonb?")) {
-      return bindJsonCast(call, true);
+      return convertToJson(
+          bindJsonOperand(call.operand(0)), typeName.equals("jsonb"), JsonUsage.VALUE);
     }
     DataType type = TypeNames.resolveType(typeName);
-    if (!type.equals(DataType.MAP)) {
-      rejectJsonCast(call.operand(0));
-    }
+
     if (type.equals(DataType.VARCHAR) && getTypeName(call.operand(0)).startsWith("reg")) {
       return bindObjectName(
           getTypeName(call.operand(0)), expressions.bindExpression(call.operand(0)));
     }
+    if (type.equals(DataType.MAP)) {
+      return coercion.castExpression(bindJsonOperand(call.operand(0)), type);
+    }
     Expression value = expressions.bindExpression(call.operand(0));
-    if (!type.equals(DataType.MAP)
-        && coercion.getDeclaredTypes().hasType(value, DeclaredTypes.Type.JSON)) {
+    if (isJson(value)) {
       throw BindErrors.createUnsupportedError(call, "a cast of a JSON value to " + typeName);
     }
     if (type.equals(DataType.INTERVAL) || type.kind() == TypeKind.TIMESTAMP) {
@@ -102,13 +156,6 @@ final class CastBinder {
                     new LogLakeException(
                         ErrorCode.FEATURE_NOT_SUPPORTED,
                         "a cast to " + typeName + " is not supported"));
-  }
-
-  /** Refuses an operand whose result would show that it is held as a map, and not as JSON text. */
-  static void rejectJsonCast(SqlNode operand) {
-    if (getTypeName(operand).matches("jsonb?")) {
-      throw BindErrors.createUnsupportedError(operand, "this use of a JSON value");
-    }
   }
 
   /** Returns the target of a cast, or an empty string for any other node. */

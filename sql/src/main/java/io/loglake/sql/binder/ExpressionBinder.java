@@ -53,6 +53,10 @@ record ExpressionBinder(
     return binder.getCoercion();
   }
 
+  DeclaredTypeRules getTypeRules() {
+    return new DeclaredTypeRules(getCoercion());
+  }
+
   List<Expression> bindExpressions(List<SqlNode> nodes) {
     return nodes.stream().map(this::bindExpression).toList();
   }
@@ -69,7 +73,7 @@ record ExpressionBinder(
             switch (node) {
               case SqlIdentifier identifier -> bindIdentifier(identifier);
               case SqlLiteral literal -> bindLiteral(literal);
-              case SqlDynamicParam parameter -> getCoercion().bindParameter(parameter.getIndex());
+              case SqlDynamicParam parameter -> new CastBinder(this).bindParameter(parameter);
               case SqlCase caseNode -> bindCase(caseNode);
               case SqlCall call when call.isA(SqlKind.QUERY) ->
                   new SubqueryBinder(this).bindScalar(call);
@@ -79,8 +83,7 @@ record ExpressionBinder(
   }
 
   /** Binds ORDER BY terms. NULL sorts as the largest value unless the term says otherwise. */
-  static List<Ordering> bindOrdering(
-      List<SqlNode> terms, Function<SqlNode, Expression> termBinder) {
+  List<Ordering> bindOrdering(List<SqlNode> terms, Function<SqlNode, Expression> termBinder) {
     List<Ordering> ordering = new ArrayList<>();
     for (SqlNode term : terms) {
       boolean hasNullOrder =
@@ -93,6 +96,11 @@ record ExpressionBinder(
               descending,
               hasNullOrder ? term.getKind() == SqlKind.NULLS_FIRST : descending));
     }
+    getTypeRules()
+        .rejectType(
+            ordering.stream().map(Ordering::expression).toList(),
+            DeclaredTypes.Type.JSON,
+            "ORDER BY");
     return ordering;
   }
 
@@ -210,12 +218,15 @@ record ExpressionBinder(
   }
 
   private Expression bindSubscript(SqlCall call) {
-    CastBinder.rejectJsonCast(call.operand(0));
+
     List<SqlNode> indexes =
         call.operand(1) instanceof SqlCall range && range.getOperator().getName().equals(":")
             ? range.getOperandList()
             : List.of(call.<SqlNode>operand(1));
     List<Expression> arguments = new ArrayList<>(List.of(bindExpression(call.operand(0))));
+    if (arguments.getFirst().type().equals(DataType.MAP)) {
+      getTypeRules().rejectType(arguments, DeclaredTypes.Type.JSON, "a subscript");
+    }
     for (Expression index : bindExpressions(indexes)) {
       arguments.add(
           TypeRules.isNumber(index.type())
@@ -229,10 +240,6 @@ record ExpressionBinder(
     return switch (call.getOperator().getName()) {
       case "~", "~*", "!~", "!~*", "~~", "~~*", "!~~", "!~~*" ->
           new PredicateBinder(this).bindPatternMatch(call);
-      case "||" -> {
-        call.getOperandList().forEach(CastBinder::rejectJsonCast);
-        yield bindOperator("||", call);
-      }
       case "^@" -> throw BindErrors.createUnsupportedError(call, "the operator ^@");
       case "=>" -> throw BindErrors.createUnsupportedError(call, "a named argument");
       case "->>", "?" ->
@@ -241,15 +248,6 @@ record ExpressionBinder(
                   call.getOperator().getName().replace("->>", "element_at"),
                   new CastBinder(this).bindEntrySource(call.operand(0)),
                   bindExpression(call.operand(1)));
-      case "<<" -> {
-        List<Expression> operands = bindExpressions(call.getOperandList());
-        if (getCoercion()
-            .getDeclaredTypes()
-            .hasType(operands.getFirst(), DeclaredTypes.Type.SMALLINT)) {
-          throw BindErrors.createUnsupportedError(call, "a left shift of a smallint");
-        }
-        yield getCoercion().createCall("<<", operands);
-      }
       case "->", "#>", "#>>" ->
           throw BindErrors.createError(
               ErrorCode.FEATURE_NOT_SUPPORTED,

@@ -13,6 +13,7 @@ import io.loglake.engine.plan.Expressions;
 import io.loglake.sql.SqlException;
 import io.loglake.sql.parser.TypeNames;
 import io.loglake.sql.plan.AggregateFunction;
+import io.loglake.sql.plan.DeclaredTypes;
 import io.loglake.sql.plan.Ordering;
 import io.loglake.sql.plan.Predicates;
 import java.util.ArrayList;
@@ -158,12 +159,7 @@ final class FunctionBinder {
                                           "relation \"" + table + "\" does not exist")))
                   .orElse(null),
               DataType.BIGINT);
-      case "pg_typeof/1" ->
-          new Literal(
-              coercion.isUntyped(arguments.getFirst())
-                  ? "unknown"
-                  : TypeNames.formatPostgresName(arguments.getFirst().type()),
-              DataType.VARCHAR);
+      case "pg_typeof/1" -> new Literal(formatTypeName(arguments.getFirst()), DataType.VARCHAR);
       case "extract/2" ->
           new TemporalBinder(expressions)
               .bindExtract(requireText(arguments.getFirst(), name).orElse(""), arguments.getLast());
@@ -176,6 +172,14 @@ final class FunctionBinder {
               : BuiltinDefinitions.bindFunction(expressions, name, arguments)
                   .orElseThrow(() -> createUndefinedFunctionError(name, "function", node));
     };
+  }
+
+  private String formatTypeName(Expression value) {
+    DeclaredTypes.Type type = coercion.getDeclaredTypes().getType(value);
+    if (type != DeclaredTypes.Type.OTHER) {
+      throw DeclaredTypeRules.createUnsupportedError("pg_typeof", type);
+    }
+    return coercion.isUntyped(value) ? "unknown" : TypeNames.formatPostgresName(value.type());
   }
 
   /** A date or timestamp keeps its type, although the comparison converts it. */
@@ -201,9 +205,11 @@ final class FunctionBinder {
     AggregateFunction function =
         bindAggregateFunction(call, clauses, expressions.withClause(Clause.AGGREGATE));
     checkAggregateLevel(function.getExpressions(), "aggregate functions", call);
-    return expressions
-        .deferred()
-        .defineColumn(new DeferredColumns.GroupAggregate(function), function.type());
+    Expression result =
+        expressions
+            .deferred()
+            .defineColumn(new DeferredColumns.GroupAggregate(function), function.type());
+    return expressions.getTypeRules().declareAggregate(result, function);
   }
 
   private void checkAggregateLevel(List<Expression> operands, String construct, SqlCall call) {
@@ -224,11 +230,14 @@ final class FunctionBinder {
       throw BindErrors.createUnsupportedError(
           call, "DISTINCT or ORDER BY in the arguments of a window function");
     }
-    return expressions
-        .deferred()
-        .defineColumn(
-            new DeferredColumns.WindowCall(function, new WindowBinder(operands).bindWindow(over)),
-            function.type());
+    Expression result =
+        expressions
+            .deferred()
+            .defineColumn(
+                new DeferredColumns.WindowCall(
+                    function, new WindowBinder(operands).bindWindow(over)),
+                function.type());
+    return expressions.getTypeRules().declareAggregate(result, function);
   }
 
   private AggregateFunction bindAggregateFunction(
@@ -257,7 +266,7 @@ final class FunctionBinder {
               + " WITHIN GROUP");
     }
     List<Ordering> ordering =
-        ExpressionBinder.bindOrdering(
+        operands.bindOrdering(
             clauses.get(SqlKind.WITHIN_GROUP) instanceof SqlNodeList terms ? terms : orderNodes,
             operands::bindExpression);
     if (ORDERED_SET_AGGREGATES.contains(name)) {

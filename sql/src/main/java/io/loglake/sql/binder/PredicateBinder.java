@@ -17,7 +17,6 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlCharStringLiteral;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
@@ -37,32 +36,14 @@ final class PredicateBinder {
   }
 
   Expression bindComparison(SqlCall call) {
-    List<Expression> left = bindRow(call.operand(0));
-    List<Expression> right = bindRow(call.operand(1));
-    rejectPaddedLiteral(call, Stream.concat(left.stream(), right.stream()).toList());
-    return compareRows(call.getOperator().getName(), left, right);
-  }
-
-  /** PostgreSQL compares CHAR(n) without trailing spaces, and no type here does. */
-  private void rejectPaddedLiteral(SqlCall call, List<Expression> values) {
-    if (values.stream()
-            .anyMatch(value -> coercion.getDeclaredTypes().hasType(value, DeclaredTypes.Type.CHAR))
-        && call.getOperandList().stream()
-            .flatMap(
-                operand -> operand instanceof SqlNodeList list ? list.stream() : Stream.of(operand))
-            .anyMatch(
-                operand ->
-                    operand instanceof SqlCharStringLiteral text
-                        && text.getValueAs(String.class).endsWith(" "))) {
-      throw BindErrors.createUnsupportedError(
-          call, "comparing CHAR(n) with text that ends in spaces");
-    }
+    return compareRows(
+        call.getOperator().getName(), bindRow(call.operand(0)), bindRow(call.operand(1)));
   }
 
   Expression bindBetween(SqlCall call) {
     SqlBetweenOperator operator = (SqlBetweenOperator) call.getOperator();
     List<Expression> operands = expressions.bindExpressions(call.getOperandList());
-    rejectPaddedLiteral(call, operands);
+
     Expression value = requireStable(operands.getFirst());
     Expression predicate = createRange(value, operands.get(1), operands.get(2));
     if (operator.flag == SqlBetweenOperator.Flag.SYMMETRIC) {
@@ -83,17 +64,34 @@ final class PredicateBinder {
 
   Expression bindIn(SqlCall call) {
     List<Expression> row = bindRow(call.operand(0));
-    rejectPaddedLiteral(call, row);
+
     if (!(call.operand(1) instanceof SqlNodeList candidates)) {
       return new SubqueryBinder(expressions).bindAny("=", row, call.operand(1));
     }
     return row.size() == 1
-        ? createIn(row.getFirst(), expressions.bindExpressions(candidates))
+        ? bindInList(row.getFirst(), expressions.bindExpressions(candidates))
         : ScalarExpressions.checkSize(
             Predicates.createOr(
                 candidates.stream()
                     .map(candidate -> compareRows("=", row, bindRow(candidate)))
                     .toList()));
+  }
+
+  /** PostgreSQL rounds some candidates to real, depending on which of them read columns. */
+  private Expression bindInList(Expression value, List<Expression> candidates) {
+    DeclaredTypeRules rules = expressions.getTypeRules();
+    if (candidates.size() > 1
+        && !rules.isDoublePrecision(value)
+        && !candidates.stream()
+            .allMatch(
+                candidate ->
+                    coercion.getDeclaredTypes().hasType(candidate, DeclaredTypes.Type.REAL))) {
+      rules.rejectType(
+          Stream.concat(Stream.of(value), candidates.stream()).toList(),
+          DeclaredTypes.Type.REAL,
+          "an IN list of mixed types");
+    }
+    return createIn(value, candidates);
   }
 
   private Expression createIn(Expression value, List<Expression> candidates) {
@@ -127,7 +125,7 @@ final class PredicateBinder {
   }
 
   private Expression bindArrayComparison(String operator, Expression value, SqlNode arrayNode) {
-    Expression array = bindArray(arrayNode, value.type());
+    Expression array = bindArray(arrayNode, value);
     List<Expression> elements = listElements(array);
     if (elements == null) {
       if (!operator.equals("=")) {
@@ -147,10 +145,23 @@ final class PredicateBinder {
                     .toList()));
   }
 
-  private Expression bindArray(SqlNode node, DataType defaultElementType) {
+  /** The elements of an untyped array get the type of {@code value}. */
+  private Expression bindArray(SqlNode node, Expression value) {
+    Expression operand = expressions.bindExpression(node);
+    if (coercion.isUntyped(operand)) {
+      expressions
+          .getTypeRules()
+          .rejectType(
+              List.of(value), DeclaredTypes.Type.REAL, "a comparison with an untyped array");
+      expressions
+          .getTypeRules()
+          .rejectType(
+              List.of(value), DeclaredTypes.Type.JSON, "a comparison with an untyped array");
+    }
+    DataType defaultElementType = value.type();
     Expression array =
         coercion.assignType(
-            expressions.bindExpression(node),
+            operand,
             DataType.createArray(
                 defaultElementType.kind() == TypeKind.DECIMAL
                     ? DataType.NUMERIC
@@ -166,14 +177,24 @@ final class PredicateBinder {
    * Returns the elements of a constant array or of an array constructor, or null. A NULL array
    * compares like one NULL element.
    */
-  private static @Nullable List<Expression> listElements(Expression array) {
+  private @Nullable List<Expression> listElements(Expression array) {
     DataType elementType = Objects.requireNonNull(array.type().elementType());
+    List<Expression> elements;
     if (array instanceof Literal literal) {
-      return literal.value() instanceof List<?> values
-          ? values.stream().<Expression>map(value -> new Literal(value, elementType)).toList()
-          : List.of(new Literal(null, elementType));
+      elements =
+          literal.value() instanceof List<?> values
+              ? values.stream().<Expression>map(value -> new Literal(value, elementType)).toList()
+              : List.of(new Literal(null, elementType));
+    } else if (ScalarExpressions.isCall(array, "array")) {
+      elements = ((Call) array).arguments();
+    } else {
+      return null;
     }
-    return ScalarExpressions.isCall(array, "array") ? ((Call) array).arguments() : null;
+    // A smallint compares as an integer, so psycopg's long lists need no type for each element.
+    DeclaredTypes types = coercion.getDeclaredTypes();
+    return types.getType(array).isSmallint()
+        ? elements
+        : elements.stream().map(element -> types.inheritType(element, array)).toList();
   }
 
   Expression bindPatternMatch(SqlCall call) {
@@ -194,7 +215,8 @@ final class PredicateBinder {
         && quantifier.operandCount() == 1
         && Set.of("any", "some", "all").contains(FunctionBinder.getFunctionName(quantifier))) {
       Expression value = requireStable(expressions.bindExpression(call.operand(0)));
-      List<Expression> patterns = listElements(bindArray(quantifier.operand(0), DataType.VARCHAR));
+      List<Expression> patterns =
+          listElements(bindArray(quantifier.operand(0), new Literal(null, DataType.VARCHAR)));
       if (patterns == null) {
         throw BindErrors.createUnsupportedError(
             quantifier, "matching the patterns of an array column");

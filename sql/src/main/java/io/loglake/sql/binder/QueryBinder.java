@@ -7,6 +7,7 @@ import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.sql.plan.AggregateFunction;
 import io.loglake.sql.plan.ColumnAllocator;
+import io.loglake.sql.plan.DeclaredTypes;
 import io.loglake.sql.plan.Relation;
 import io.loglake.sql.plan.ScalarExpressions;
 import java.util.ArrayDeque;
@@ -230,6 +231,16 @@ final class QueryBinder {
     return new BoundQuery(union, names, outputs);
   }
 
+  /** PostgreSQL unifies a chain in pairs, so it may round to real before it widens to double. */
+  private List<Expression> unifyColumn(List<? extends Expression> values) {
+    DeclaredTypeRules rules = new DeclaredTypeRules(binder.getCoercion());
+    if (values.stream().skip(2).anyMatch(rules::isDoublePrecision)) {
+      rules.rejectType(
+          values, DeclaredTypes.Type.REAL, "a column of mixed types in UNION or VALUES");
+    }
+    return binder.getCoercion().unifyTypes(values);
+  }
+
   /** Casts the values of each column to their common type. */
   private List<List<Expression>> unifyRows(
       List<List<? extends Expression>> rows, SqlNode node, String lengthMessage) {
@@ -239,11 +250,7 @@ final class QueryBinder {
     }
     List<List<Expression>> columns =
         IntStream.range(0, columnCount)
-            .mapToObj(
-                index ->
-                    binder
-                        .getCoercion()
-                        .unifyTypes(rows.stream().map(row -> row.get(index)).toList()))
+            .mapToObj(index -> unifyColumn(rows.stream().map(row -> row.get(index)).toList()))
             .toList();
     return IntStream.range(0, rows.size())
         .mapToObj(index -> columns.stream().map(column -> column.get(index)).toList())

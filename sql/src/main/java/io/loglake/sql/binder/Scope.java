@@ -43,7 +43,12 @@ record Scope(
     Expression bindArgument(Expression argument) {
       return argument instanceof Literal
           ? argument
-          : parameterByArgument.computeIfAbsent(argument, _ -> allocator.createColumnFor(argument));
+          : allocator
+              .getDeclaredTypes()
+              .inheritType(
+                  parameterByArgument.computeIfAbsent(
+                      argument, _ -> allocator.createColumnFor(argument)),
+                  argument);
     }
 
     Subquery createSubquery(Relation relation) {

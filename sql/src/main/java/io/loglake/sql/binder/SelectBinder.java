@@ -108,7 +108,8 @@ final class SelectBinder {
               binder, deferred, scope, select, key -> bindGroupKey(key, expressions, scope));
       checkRepeatedKeys(select, grouping.hasSeveralSets());
       relation = grouping.createAggregate(relation);
-      items.replaceAll(grouping::rewriteTerm);
+      items.replaceAll(
+          item -> allocator.getDeclaredTypes().inheritType(grouping.rewriteTerm(item), item));
       distinctKeys.replaceAll(grouping::rewriteTerm);
       ordering = Ordering.transformAll(ordering, grouping::rewriteTerm);
       relation = deferred.attachFilter(relation, grouping.rewriteExpression(having));
@@ -149,10 +150,11 @@ final class SelectBinder {
     List<Expression> columns = new ArrayList<>();
     for (Expression item : items) {
       // Each mention of a volatile expression in the select list has its own value.
-      columns.add(
+      Expression column =
           ScalarExpressions.isVolatile(item) && columnByExpression.containsKey(item)
               ? allocator.defineColumn(definitions, item, item.type())
-              : define.apply(item));
+              : define.apply(item);
+      columns.add(allocator.getDeclaredTypes().inheritType(column, item));
     }
     List<Ordering> terms = Ordering.transformAll(ordering, define);
     List<Expression> keys = distinctKeys.stream().map(define).toList();
@@ -201,7 +203,7 @@ final class SelectBinder {
     } else {
       SqlNode value = item.getKind() == SqlKind.AS ? ((SqlCall) item).operand(0) : item;
       names.add(ColumnNames.deriveName(item));
-      items.add(GroupKeyMarkers.removeMarkers(expressions.bindExpression(value)));
+      items.add(bindTerm(value, expressions));
       boundTerms.put(value, items.getLast());
     }
     if (items.size() > MAX_COLUMN_COUNT) {
@@ -212,10 +214,15 @@ final class SelectBinder {
     }
   }
 
+  private Expression bindTerm(SqlNode node, ExpressionBinder expressions) {
+    Expression term = expressions.bindExpression(node);
+    return allocator.getDeclaredTypes().inheritType(GroupKeyMarkers.removeMarkers(term), term);
+  }
+
   private List<Ordering> bindOrderTerms(ExpressionBinder expressions) {
     return orderBy == null
         ? List.of()
-        : ExpressionBinder.bindOrdering(
+        : expressions.bindOrdering(
             orderBy.orderList, term -> bindOutputReference(term, expressions, "ORDER BY"));
   }
 
@@ -307,7 +314,7 @@ final class SelectBinder {
     if (SyntaxTrees.findEqualKey(boundTerms, node) instanceof Expression repeated) {
       return repeated;
     }
-    Expression term = GroupKeyMarkers.removeMarkers(expressions.bindExpression(node));
+    Expression term = bindTerm(node, expressions);
     boundTerms.put(node, term);
     return term;
   }

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.calcite.sql.SqlNode;
 
@@ -39,12 +40,12 @@ final class SubqueryBinder {
   }
 
   Expression bindScalar(SqlNode node) {
-    return bindOnce(node, List.of("scalar"), () -> createScalar(node));
+    return bindOnce(node, List.of("scalar"), () -> bindValue(node, this::createScalar));
   }
 
   /** Binds {@code ARRAY(query)}, which keeps the order of the query. */
   Expression bindArray(SqlNode node) {
-    return bindOnce(node, List.of("array"), () -> createArray(node));
+    return bindOnce(node, List.of("array"), () -> bindValue(node, this::createArray));
   }
 
   /** Binds {@code row operator ANY (query)}. */
@@ -59,8 +60,15 @@ final class SubqueryBinder {
     return deferred.getKeyMarkers().bindSubquery(node, usage, expressions.clause(), binding);
   }
 
-  private Expression createScalar(SqlNode node) {
+  private Expression bindValue(SqlNode node, Function<BoundQuery, Expression> valueFactory) {
     BoundQuery query = bindSingleColumn(node);
+    return expressions
+        .getCoercion()
+        .getDeclaredTypes()
+        .inheritType(valueFactory.apply(query), query.columns().getFirst());
+  }
+
+  private Expression createScalar(BoundQuery query) {
     Expression value = query.columns().getFirst();
     Relation relation = query.relation();
     // A constant can prune partitions and buckets, which a joined value cannot.
@@ -130,8 +138,7 @@ final class SubqueryBinder {
     }
   }
 
-  private Expression createArray(SqlNode node) {
-    BoundQuery query = bindSingleColumn(node);
+  private Expression createArray(BoundQuery query) {
 
     AggregateFunction call = AggregateFunction.create("array_agg", query.columns().getFirst());
     Relation.Sort sort =

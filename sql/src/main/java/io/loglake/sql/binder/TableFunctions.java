@@ -77,8 +77,7 @@ final class TableFunctions {
     ExpressionBinder expressions =
         new ExpressionBinder(binder, scope, deferred, Clause.FROM, Map.of());
     if (NAMES.contains(name)) {
-      List<Expression> arguments =
-          call.getOperandList().stream().map(new CastBinder(expressions)::bindEntrySource).toList();
+      List<Expression> arguments = new CastBinder(expressions).bindRowSourceArguments(call);
       if (!deferred.listDefinitions(DeferredColumns.Definition.class).isEmpty()
           && !coercion.trySkipUnknownValue()) {
         throw BindErrors.createUnsupportedError(call, "this subquery in the arguments of " + name);
@@ -115,25 +114,27 @@ final class TableFunctions {
     BoundQuery rows =
         bindRows(
             call,
-            call.getOperandList().stream()
-                .map(new CastBinder(expressions)::bindEntrySource)
-                .map(
-                    argument ->
-                        isConstant(List.of(argument))
-                            ? argument
-                            : correlation.bindArgument(argument))
-                .toList());
+            new CastBinder(expressions)
+                .bindRowSourceArguments(call).stream()
+                    .map(
+                        argument ->
+                            isConstant(List.of(argument))
+                                ? argument
+                                : correlation.bindArgument(argument))
+                    .toList());
     if (rows.columns().size() > 2) {
       throw BindErrors.createUnsupportedError(
           call, "a function with several result columns outside FROM");
     }
     Expression value = rows.columns().getFirst();
-    return expressions
-        .deferred()
-        .defineColumn(
-            new DeferredColumns.SetFunction(
-                call, correlation.createSubquery(rows.relation()), value),
-            value.type());
+    Expression result =
+        expressions
+            .deferred()
+            .defineColumn(
+                new DeferredColumns.SetFunction(
+                    call, correlation.createSubquery(rows.relation()), value),
+                value.type());
+    return coercion.getDeclaredTypes().inheritType(result, value);
   }
 
   static SqlCall removeOrdinality(SqlCall node) {
@@ -182,7 +183,17 @@ final class TableFunctions {
   private BoundQuery bindRows(SqlCall call, List<Expression> arguments) {
     String name = FunctionBinder.getFunctionName(call);
     if (!ARRAY_FUNCTIONS.containsKey(name)) {
-      return bindRows(name, call, arguments);
+      BoundQuery rows = bindRows(name, call, arguments);
+      return name.equals("unnest")
+          ? new BoundQuery(
+              rows.relation(),
+              rows.names(),
+              List.of(
+                  coercion
+                      .getDeclaredTypes()
+                      .inheritType(rows.columns().getFirst(), arguments.getFirst()),
+                  rows.columns().getLast()))
+          : rows;
     }
     Expression array = coercion.createCall(ARRAY_FUNCTIONS.get(name), arguments);
     if (name.endsWith("_each_text")) {

@@ -23,6 +23,7 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,16 @@ final class TypeCoercion {
   private static final int NOT_A_PARAMETER = -1;
   private static final MathContext REAL_PRECISION = new MathContext(6, RoundingMode.HALF_EVEN);
   private static final List<String> RELATIVE_DAYS = List.of("yesterday", "today", "tomorrow");
+  private static final Map<DataType, DeclaredTypes.Type> DECLARED_PARAMETER_TYPES =
+      Map.of(
+          DataType.REAL,
+          DeclaredTypes.Type.REAL,
+          DataType.SMALLINT,
+          DeclaredTypes.Type.SMALLINT_PARAMETER,
+          DataType.CHAR,
+          DeclaredTypes.Type.CHAR,
+          DataType.JSON,
+          DeclaredTypes.Type.JSON);
 
   private final List<@Nullable DataType> parameterTypes;
   private final @Nullable List<@Nullable Object> parameterValues;
@@ -90,7 +101,7 @@ final class TypeCoercion {
   }
 
   /** Returns the value of a parameter, or NULL while describing. */
-  Literal bindParameter(int index) {
+  Expression bindParameter(int index) {
     if (parameterValues != null && index >= parameterValues.size()) {
       throw new LogLakeException(
           ErrorCode.PROTOCOL_VIOLATION, "there is no value for parameter $" + (index + 1));
@@ -99,22 +110,19 @@ final class TypeCoercion {
       parameterTypes.add(null);
     }
     DataType declaredType = parameterTypes.get(index);
-    DataType type =
-        DataType.REAL.equals(declaredType)
-            ? DataType.DOUBLE
-            : DataType.createArray(DataType.REAL).equals(declaredType)
-                ? DataType.createArray(DataType.DOUBLE)
-                : declaredType;
     Literal literal =
         new Literal(
             trySkipUnknownValue() ? null : Objects.requireNonNull(parameterValues).get(index),
-            Objects.requireNonNullElse(type, DataType.VARCHAR));
-    if (type == null) {
+            Objects.requireNonNullElse(declaredType, DataType.VARCHAR).toExpressionType());
+    if (declaredType == null) {
       parameterIndexByUntypedLiteral.put(literal, index);
-    } else if (!type.equals(declaredType)) {
-      declaredTypes.setType(literal, DeclaredTypes.Type.REAL);
+      return literal;
     }
-    return literal;
+    return declaredTypes.declareType(
+        literal,
+        DECLARED_PARAMETER_TYPES.getOrDefault(
+            Objects.requireNonNullElse(declaredType.elementType(), declaredType),
+            DeclaredTypes.Type.OTHER));
   }
 
   /** Returns the type of each expression, with null for an untyped one. */
@@ -126,6 +134,16 @@ final class TypeCoercion {
 
   boolean isUntyped(Expression expression) {
     return parameterIndexByUntypedLiteral.containsKey(expression);
+  }
+
+  /**
+   * Returns whether {@code expression} is NULL, and not a parameter whose type is being inferred.
+   */
+  boolean isNullConstant(Expression expression) {
+    return expression instanceof Literal literal
+        && literal.value() == null
+        && parameterIndexByUntypedLiteral.getOrDefault(expression, NOT_A_PARAMETER)
+            == NOT_A_PARAMETER;
   }
 
   Expression castExpression(Expression expression, DataType type) {
@@ -150,10 +168,16 @@ final class TypeCoercion {
         type.kind() == TypeKind.DECIMAL && (isParameter || text != null)
             ? DataType.NUMERIC
             : type.widenToMicros();
-    if (isParameter && parameterTypes.get(parameterIndex) == null) {
-      parameterTypes.set(parameterIndex, exactType);
-    }
+    inferParameterType(expression, exactType);
     return new Literal(text == null ? null : parseText((String) text, exactType), exactType);
+  }
+
+  /** Gives {@code type} to {@code expression} if that is a parameter that has none yet. */
+  void inferParameterType(Expression expression, DataType type) {
+    int index = parameterIndexByUntypedLiteral.getOrDefault(expression, NOT_A_PARAMETER);
+    if (index != NOT_A_PARAMETER && parameterTypes.get(index) == null) {
+      parameterTypes.set(index, type);
+    }
   }
 
   /** A real has six decimal digits, which its value as a double does not show. */
@@ -202,6 +226,15 @@ final class TypeCoercion {
 
   /** Resolves a scalar function or operator. */
   Expression createCall(String function, List<Expression> arguments) {
+    return new DeclaredTypeRules(this).createCall(function, arguments);
+  }
+
+  Expression createCall(String function, Expression... arguments) {
+    return createCall(function, List.of(arguments));
+  }
+
+  /** Like {@link #createCall}, but by the engine's types alone. */
+  Expression resolveCall(String function, List<Expression> arguments) {
     if (arguments.stream().noneMatch(this::isUntyped)) {
       return FunctionCatalog.createCall(function, arguments, zone);
     }
@@ -226,17 +259,19 @@ final class TypeCoercion {
         zone);
   }
 
-  Expression createCall(String function, Expression... arguments) {
-    return createCall(function, List.of(arguments));
-  }
-
   /** Casts all expressions to their common type. */
   List<Expression> unifyTypes(List<? extends Expression> expressions) {
-    DataType guessedType = FunctionCatalog.findCommonType(listTypes(expressions));
+    DeclaredTypeRules rules = new DeclaredTypeRules(this);
+    DeclaredTypes.Type declaredType = rules.findCommonType(expressions);
+    List<Expression> converted = rules.convertValues(expressions, declaredType);
+    DataType guessedType = FunctionCatalog.findCommonType(listTypes(converted));
     List<Expression> typed =
-        expressions.stream().map(expression -> assignType(expression, guessedType)).toList();
+        converted.stream().map(expression -> assignType(expression, guessedType)).toList();
     DataType type = FunctionCatalog.findCommonType(listTypes(typed));
-    return typed.stream().map(expression -> castExpression(expression, type)).toList();
+    return typed.stream()
+        .map(
+            expression -> declaredTypes.declareType(castExpression(expression, type), declaredType))
+        .toList();
   }
 
   Expression requireBoolean(Expression expression, String construct) {

@@ -57,7 +57,7 @@ final class WindowBinder {
   private WindowDefinition bindSpecification(SqlWindow window) {
     List<Expression> partitioning = expressions.bindExpressions(window.getPartitionList());
     List<Ordering> ordering =
-        ExpressionBinder.bindOrdering(window.getOrderList(), expressions::bindExpression);
+        expressions.bindOrdering(window.getOrderList(), expressions::bindExpression);
     if (window.getRefName() != null) {
       WindowDefinition base = bindWindow(window.getRefName());
       if (!partitioning.isEmpty()
