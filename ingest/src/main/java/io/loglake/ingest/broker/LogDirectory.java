@@ -45,6 +45,7 @@ final class LogDirectory {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration LOG_END_TIMEOUT = Duration.ofSeconds(15);
   private static final String CLEAN_SHUTDOWN_FILE = ".kafka_cleanshutdown";
+  private static final String IDENTITY_FILE = "meta.properties";
   private static final String METADATA_PARTITION = "__cluster_metadata-0";
 
   private final Path path;
@@ -108,8 +109,8 @@ final class LogDirectory {
   }
 
   Optional<Identity> findIdentity() throws IOException {
-    Path file = path.resolve("meta.properties");
-    if (Files.notExists(file)) {
+    Path file = path.resolve(IDENTITY_FILE);
+    if (Files.notExists(file) || !Utils.loadProps(file.toString()).containsKey("cluster.id")) {
       return Optional.empty();
     }
     MetaProperties properties =
@@ -118,7 +119,8 @@ final class LogDirectory {
         new Identity(properties.clusterId().orElseThrow(), properties.nodeId().orElseThrow()));
   }
 
-  void formatStorage(KafkaConfig configuration, String clusterId) {
+  void formatStorage(KafkaConfig configuration, String clusterId) throws IOException {
+    Files.deleteIfExists(path.resolve(IDENTITY_FILE));
     // The parser requires --config, but runFormatCommand uses the given configuration.
     String[] arguments = {"format", "--cluster-id", clusterId, "--config", "unused"};
     StorageTool.runFormatCommand(

@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -21,14 +22,19 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.KafkaStorageException;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.storage.internals.checkpoint.LeaderEpochCheckpointFile;
 import org.apache.kafka.storage.internals.checkpoint.OffsetCheckpointFile;
+import org.apache.kafka.storage.internals.log.EpochEntry;
 import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.slf4j.Logger;
@@ -91,9 +97,6 @@ final class LogRepair {
   Set<KafkaRegistry.Broker> repairBeforeStart(KafkaRegistry registry, boolean acceptsDataLoss)
       throws IOException, InterruptedException {
     int peerCount = registry.brokers().size() - 1;
-    if (peerCount == 0) {
-      return Set.of();
-    }
     boolean hasCrashed = logDirectory.hasCrashed();
     Map<TopicPartition, Long> recoveryPoints = readRecoveryPoints();
     Map<TopicPartition, Long> startOffsets = new HashMap<>();
@@ -104,6 +107,12 @@ final class LogRepair {
       } else if (!segments.isEmpty() && !SegmentValidator.hasValidTail(segments.getLast())) {
         startOffsets.put(partition, Long.MAX_VALUE);
       }
+    }
+    for (Map.Entry<TopicPartition, Long> start : startOffsets.entrySet()) {
+      repairHeaders(start.getKey(), start.getValue(), peerCount > 0);
+    }
+    if (peerCount == 0) {
+      return Set.of();
     }
     Set<KafkaRegistry.Broker> peers = new HashSet<>();
     if (!startOffsets.isEmpty()) {
@@ -159,19 +168,56 @@ final class LogRepair {
   }
 
   /** Kafka recovers the segments from {@code startOffset} on, and those without an index. */
+  private static List<Path> listRecoveredSegments(NavigableMap<Long, Path> segments, long startOffset) {
+    return segments.entrySet().stream()
+        .filter(
+            segment ->
+                !(segments.higherKey(segment.getKey()) instanceof Long endOffset)
+                    || endOffset > startOffset
+                    || Files.notExists(SegmentFiles.getIndexFile(segment.getValue())))
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
+  private void repairHeaders(TopicPartition partition, long startOffset, boolean hasPeers)
+      throws IOException {
+    Path directory = logDirectory.getPartitionPath(partition);
+    NavigableMap<Long, Path> segments = SegmentFiles.indexSegments(directory);
+    List<EpochEntry> checkpoint = readLeaderEpochs(directory);
+    // Kafka does not compact the last segment, but a follower copies gaps into it.
+    long logEndOffset =
+        hasPeers ? BatchHeaderRepair.UNKNOWN_OFFSET : BatchHeaderRepair.CONSECUTIVE_OFFSET;
+    for (Path segment : listRecoveredSegments(segments, startOffset)) {
+      // The checkpoint lacks the epochs of a copied tail until Kafka has indexed it.
+      List<EpochEntry> epochs =
+          Files.exists(SegmentFiles.getIndexFile(segment)) ? checkpoint : List.of();
+      try (FileChannel channel =
+          FileChannel.open(segment, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+        new BatchHeaderRepair(
+                segment,
+                channel,
+                channel.size(),
+                Objects.requireNonNullElse(
+                    segments.higherKey(SegmentFiles.getBaseOffset(segment)), logEndOffset),
+                offset ->
+                    epochs.stream()
+                        .filter(entry -> entry.startOffset() <= offset)
+                        .mapToInt(EpochEntry::epoch)
+                        .max(),
+                new ReentrantLock())
+            .repairAllHeaders();
+      }
+    }
+  }
+
   private Optional<InvalidBatch> repairLog(
       TopicPartition partition, long startOffset, Set<KafkaRegistry.Broker> peers)
       throws IOException {
     var segments = SegmentFiles.indexSegments(logDirectory.getPartitionPath(partition));
-    for (Map.Entry<Long, Path> segment : segments.entrySet()) {
-      Long endOffset = segments.higherKey(segment.getKey());
-      if (endOffset == null
-          || endOffset > startOffset
-          || Files.notExists(SegmentFiles.getIndexFile(segment.getValue()))) {
-        Optional<InvalidBatch> invalid = repairSegment(partition, segment.getValue(), peers);
-        if (invalid.isPresent()) {
-          return invalid;
-        }
+    for (Path segment : listRecoveredSegments(segments, startOffset)) {
+      Optional<InvalidBatch> invalid = repairSegment(partition, segment, peers);
+      if (invalid.isPresent()) {
+        return invalid;
       }
     }
     return Optional.empty();
@@ -234,6 +280,18 @@ final class LogRepair {
                 .orElse(0L);
     try (FileChannel channel = FileChannel.open(segment.getValue())) {
       return Utils.toArray(SegmentValidator.readBatch(channel, position));
+    }
+  }
+
+  private static List<EpochEntry> readLeaderEpochs(Path partitionDirectory) throws IOException {
+    try {
+      return new LeaderEpochCheckpointFile(
+              LeaderEpochCheckpointFile.newFile(partitionDirectory.toFile()),
+              new LogDirFailureChannel(1))
+          .read();
+    } catch (KafkaStorageException _) {
+      // Kafka reports the malformed file when it loads the log.
+      return List.of();
     }
   }
 

@@ -2,11 +2,13 @@ package io.loglake.ingest.broker;
 
 import java.util.Optional;
 import kafka.server.BrokerServer;
+import kafka.server.ReplicaManager;
 import kafka.server.SharedServer;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.network.ListenerName;
 import org.apache.kafka.metadata.KRaftMetadataCache;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A broker that keeps a transaction's commit or abort marker until the partition has a leader.
@@ -14,8 +16,20 @@ import org.apache.kafka.metadata.KRaftMetadataCache;
  * transaction decides whether those records count.
  */
 final class MarkerRetainingBroker extends BrokerServer {
+  private volatile @Nullable ReplicaManager validatingManager;
+
   MarkerRetainingBroker(SharedServer sharedServer) {
     super(sharedServer);
+  }
+
+  /** {@link #startup} creates its manager without a setter, and then passes on this result. */
+  @Override
+  public @Nullable ReplicaManager replicaManager() {
+    if (validatingManager == null && super.replicaManager() instanceof ReplicaManager original) {
+      original.removeMetrics();
+      validatingManager = new ValidatingReplicaManager(this, original);
+    }
+    return validatingManager;
   }
 
   /** Scala's setter, which {@link #startup} calls with a new, empty cache. */

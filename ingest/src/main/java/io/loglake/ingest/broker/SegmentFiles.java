@@ -25,8 +25,8 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
 final class SegmentFiles {
   private static final int LENGTH_INDEX = 8;
   private static final int LEADER_EPOCH_INDEX = 12;
-  private static final int LAST_OFFSET_DELTA_INDEX = 23;
-  private static final int BATCH_HEADER_BYTES = 27;
+  static final int LAST_OFFSET_DELTA_INDEX = 23;
+  static final int BATCH_HEADER_BYTES = 27;
 
   /** The end of a record batch. {@code position} is a byte index in its segment. */
   record BatchEnd(int leaderEpoch, long nextOffset, long position) {}

@@ -122,7 +122,7 @@ final class SegmentValidator {
             || copy.slice(0, Records.MAGIC_OFFSET).equals(local.slice(0, Records.MAGIC_OFFSET)));
   }
 
-  private static @Nullable RecordBatch parseValidBatch(ByteBuffer bytes) {
+  static @Nullable RecordBatch parseValidBatch(ByteBuffer bytes) {
     try {
       RecordBatch batch = MemoryRecords.readableRecords(bytes.slice()).firstBatch();
       return batch != null && batch.magic() == RecordBatch.MAGIC_VALUE_V2 && batch.isValid()
@@ -134,7 +134,7 @@ final class SegmentValidator {
   }
 
   /** Returns no bytes if the file has fewer than {@code byteCount} after {@code position}. */
-  private static ByteBuffer readBytes(FileChannel channel, long position, long byteCount)
+  static ByteBuffer readBytes(FileChannel channel, long position, long byteCount)
       throws IOException {
     ByteBuffer bytes =
         ByteBuffer.allocate(position + byteCount > channel.size() ? 0 : Math.toIntExact(byteCount));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.loglake.catalog.LocalCatalog;
+import io.loglake.core.Futures;
 import io.loglake.core.config.Settings;
 import io.loglake.ingest.KafkaRegistry;
 import io.loglake.ingest.SourceTopics;
@@ -50,6 +51,25 @@ class BrokerRegistrationTest {
           .extracting(KafkaRegistry.Broker::nodeId)
           .containsExactly("kafka-1", "kafka-2", "kafka-3");
       cluster.waitForRecordCount(0, 10);
+    }
+  }
+
+  @ParameterizedTest(name = "controllerCount={0}")
+  @ValueSource(ints = {1, 3})
+  void keepsTheRecordsOfADiskWithEmptyMetaProperties(int controllerCount) throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, controllerCount)) {
+      List<Integer> replicaIds = List.of(1, 2, 3).subList(0, controllerCount);
+      cluster.startControllers();
+      cluster.createTopic(List.of(replicaIds));
+      cluster.produceRecords(0, 10, 100);
+      cluster.stopNodes(1);
+      Files.writeString(cluster.getDataDirectory(1).resolve("log/meta.properties"), "");
+
+      Futures.await(cluster.launchNode(1, Map.of()).start());
+
+      cluster.waitForInSyncReplicas(replicaIds.toArray(Integer[]::new));
+      cluster.produceRecords(0, 1, 100);
+      cluster.waitForRecordCount(0, 11);
     }
   }
 

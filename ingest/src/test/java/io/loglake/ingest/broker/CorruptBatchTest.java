@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.loglake.core.Futures;
 import io.loglake.ingest.fetch.BatchFetcher;
 import io.loglake.ingest.fetch.FetchResult;
-import io.loglake.testing.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -52,6 +51,7 @@ class CorruptBatchTest {
             List.of(PAYLOAD_INDEX),
             List.of(BASE_OFFSET_INDEX),
             List.of(LENGTH_INDEX),
+            List.of(EPOCH_INDEX),
             List.of(MAGIC_INDEX),
             List.of(CHECKSUM_INDEX),
             List.of(EPOCH_INDEX, CHECKSUM_INDEX));
@@ -169,33 +169,56 @@ class CorruptBatchTest {
   }
 
   @Test
-  @ExpectedFailure("N35")
-  void rejectsACorruptBaseOffsetOfTheOnlyReplica() throws IOException {
+  void restoresTheCorruptHeadersOfTheOnlyReplica() throws IOException {
     try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 1)) {
       cluster.startControllers();
       cluster.createTopic(List.of(List.of(1)));
-      createBatchWithLowerBaseOffset(cluster);
+      byte[] expectedBatch = createBatchWithLowerBaseOffset(cluster);
+      Path segment = cluster.getFirstSegment(1, 0);
 
       try (BatchFetcher fetcher = createFetcher(cluster)) {
         fetcher.startPartition(0, 1, -1);
-        List<FetchResult> results = new ArrayList<>();
-        waitUntil("a result", () -> results.addAll(fetcher.pollResults(Duration.ZERO, () -> true)));
-        assertThat(results).hasOnlyElementsOfType(FetchResult.Failed.class);
+        assertThat(fetchBytes(fetcher, expectedBatch.length)).startsWith(expectedBatch);
+
+        byte[] expectedLog = Files.readAllBytes(segment);
+        corruptLastHeader(segment);
+        fetcher.stopPartition(0);
+        fetcher.startPartition(0, 0, -1);
+        assertThat(fetchBytes(fetcher, expectedLog.length)).isEqualTo(expectedLog);
+
+        crashNodes(cluster, 1);
+        corruptLastHeader(segment);
+        cluster.startNodes(1);
+        assertThat(segment).hasBinaryContent(expectedLog);
       }
     }
   }
 
   @Test
-  @ExpectedFailure(value = "N37", isRace = true)
-  void replicatesARecordAfterACorruptLengthBeforeAcknowledgingIt() throws IOException {
+  void replicatesARecordAfterACorruptHeaderBeforeAcknowledgingIt() throws IOException {
+    // Only a peer's copy repairs two flipped bits of a length.
+    List<List<Integer>> corruptions =
+        List.of(List.of(LENGTH_INDEX), List.of(LENGTH_INDEX, LENGTH_INDEX + 1));
     try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
-      createLogs(cluster, 1);
-      flipBit(cluster.getFirstSegment(1, 0), 1, LENGTH_INDEX);
+      createLogs(cluster, corruptions.size());
+      for (int partition = 0; partition < corruptions.size(); partition++) {
+        for (int byteIndex : corruptions.get(partition)) {
+          flipBit(cluster.getFirstSegment(1, partition), 1, byteIndex);
+        }
 
-      produceBatches(cluster, 1);
+        cluster.produceRecords(partition, 1, 10);
 
-      assertThat(List.of(cluster.getFirstSegment(2, 0), cluster.getFirstSegment(3, 0)))
-          .anySatisfy(segment -> assertThat(segment).hasSize(2L * BATCH_COUNT * BATCH_BYTES));
+        assertThat(
+                List.of(cluster.getFirstSegment(2, partition), cluster.getFirstSegment(3, partition)))
+            .anySatisfy(segment -> assertThat(segment).hasSize((BATCH_COUNT + 1L) * BATCH_BYTES));
+      }
+    }
+  }
+
+  /** Changes every field that the checksum omits. */
+  private static void corruptLastHeader(Path segment) throws IOException {
+    for (int byteIndex : List.of(BASE_OFFSET_INDEX, LENGTH_INDEX, EPOCH_INDEX, MAGIC_INDEX)) {
+      flipBit(segment, 0, (int) Files.size(segment) - BATCH_BYTES + byteIndex);
     }
   }
 

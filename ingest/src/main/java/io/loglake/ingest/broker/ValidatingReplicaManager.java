@@ -1,0 +1,176 @@
+package io.loglake.ingest.broker;
+
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.locks.StampedLock;
+import kafka.cluster.Partition;
+import kafka.server.BrokerServer;
+import kafka.server.ReplicaManager;
+import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FetchRequest.PartitionData;
+import org.apache.kafka.server.quota.ReplicaQuota;
+import org.apache.kafka.server.storage.log.FetchParams;
+import org.apache.kafka.server.transaction.AddPartitionsToTxnManager;
+import org.apache.kafka.storage.internals.log.LogOffsetMetadata;
+import org.apache.kafka.storage.internals.log.LogReadResult;
+import org.apache.kafka.storage.internals.log.LogSegment;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import scala.Option;
+import scala.Tuple2;
+import scala.collection.Seq;
+import scala.jdk.javaapi.CollectionConverters;
+
+/**
+ * Checks the batch headers that a leader passes or returns in a fetch. Kafka trusts them, and takes
+ * the offset at which its seek ends for the follower's position. After a corrupt header, it would
+ * acknowledge records that no follower has.
+ */
+final class ValidatingReplicaManager extends ReplicaManager {
+  private static final Logger LOG = LoggerFactory.getLogger(ValidatingReplicaManager.class);
+
+  /** A repair invalidates every concurrent read, whose seek may have used the corrupt header. */
+  private final StampedLock repairLock = new StampedLock();
+
+  /** Takes over the threads of {@code original}, which must not have been used. */
+  ValidatingReplicaManager(BrokerServer broker, ReplicaManager original) {
+    super(
+        broker.config(),
+        broker.metrics(),
+        broker.time(),
+        broker.kafkaScheduler(),
+        original.logManager(),
+        original.remoteLogManager(),
+        broker.quotaManagers(),
+        original.metadataCache(),
+        broker.logDirFailureChannel(),
+        original.alterPartitionManager(),
+        original.brokerTopicStats(),
+        Option.apply(original.delayedProducePurgatory()),
+        Option.apply(original.delayedFetchPurgatory()),
+        Option.apply(original.delayedDeleteRecordsPurgatory()),
+        Option.apply(original.delayedRemoteFetchPurgatory()),
+        Option.apply(original.delayedRemoteListOffsetsPurgatory()),
+        Option.apply(original.delayedShareFetchPurgatory()),
+        original.brokerEpochSupplier(),
+        getTransactionManager(original),
+        original.directoryEventHandler(),
+        original.defaultActionQueue());
+  }
+
+  @Override
+  public Seq<Tuple2<TopicIdPartition, LogReadResult>> readFromLog(
+      FetchParams parameters,
+      Seq<Tuple2<TopicIdPartition, PartitionData>> requests,
+      ReplicaQuota quota,
+      boolean keepsFollowerState) {
+    List<Tuple2<TopicIdPartition, LogReadResult>> results = new ArrayList<>();
+    long stamp;
+    do {
+      results.clear();
+      stamp = repairLock.tryOptimisticRead();
+      var reads = super.readFromLog(parameters, requests, quota, true).iterator();
+      for (var request : CollectionConverters.asJava(requests)) {
+        results.add(
+            Tuple2.apply(
+                request._1(),
+                validateRead(
+                    parameters, request._1(), request._2(), reads.next()._2(), keepsFollowerState, stamp)));
+      }
+    } while (!repairLock.validate(stamp));
+    return CollectionConverters.asScala(results);
+  }
+
+  private LogReadResult validateRead(
+      FetchParams parameters,
+      TopicIdPartition name,
+      PartitionData request,
+      LogReadResult result,
+      boolean keepsFollowerState, long stamp) {
+    if ((result.error() != Errors.NONE && result.error() != Errors.CORRUPT_MESSAGE)
+        || result.divergingEpoch().isPresent()) {
+      return result;
+    }
+    try {
+      Partition partition = getPartitionOrException(name.topicPartition());
+      boolean isIntact =
+          repairHeaders(partition, request.fetchOffset, result.info().records.sizeInBytes());
+      LogOffsetMetadata start = result.info().fetchOffsetMetadata;
+      if (start.messageOffset > request.fetchOffset) {
+        // After a gap from log compaction, the follower's next fetch gives its position.
+        return isIntact ? result : new LogReadResult(Errors.CORRUPT_MESSAGE);
+      }
+      if (parameters.isFromFollower() && !keepsFollowerState && result.error() == Errors.NONE && repairLock.validate(stamp)) {
+        var replica = partition.getReplica(parameters.replicaId);
+        partition.localLogWithEpochOrThrow(request.currentLeaderEpoch, true);
+        if (replica.isDefined()) {
+          partition.updateFollowerFetchState(
+              replica.get(),
+              start,
+              request.logStartOffset,
+              result.fetchTimeMs(),
+              result.leaderLogEndOffset(),
+              parameters.replicaEpoch);
+        }
+      }
+      return result;
+    } catch (ApiException exception) {
+      return new LogReadResult(Errors.forException(exception));
+    } catch (IOException | RuntimeException exception) {
+      // The segment may have been deleted since the read. Clients retry this error.
+      LOG.warn("Cannot validate {} at offset {}", name, request.fetchOffset, exception);
+      return new LogReadResult(Errors.KAFKA_STORAGE_ERROR);
+    }
+  }
+
+  /**
+   * Returns false if a batch is irreparable. Skips a follower's log, which may be truncated at any
+   * time.
+   */
+  private boolean repairHeaders(Partition partition, long fetchOffset, int byteCount)
+      throws IOException {
+    int leaderEpoch = partition.getLeaderEpoch();
+    UnifiedLog log = partition.localLogOrException();
+    LogOffsetMetadata end = log.logEndOffsetMetadata();
+    if (!partition.isLeader() || fetchOffset >= end.messageOffset) {
+      return true;
+    }
+    // Listing segments takes the log's lock, which an append holds during its fsync.
+    LogSegment activeSegment = log.activeSegment();
+    List<LogSegment> segments =
+        fetchOffset >= activeSegment.baseOffset()
+            ? List.of(activeSegment)
+            : log.logSegments(fetchOffset, Long.MAX_VALUE);
+    LogSegment segment = segments.getFirst();
+    boolean isLast = segment.baseOffset() == end.segmentBaseOffset;
+    return new BatchHeaderRepair(
+            segment.log().file().toPath(),
+            segment.log().channel(),
+            isLast ? end.relativePositionInSegment : segment.size(),
+            isLast ? end.messageOffset : segments.get(1).baseOffset(),
+            offset -> {
+              OptionalInt epoch = log.leaderEpochCache().epochForOffset(offset);
+              return partition.getLeaderEpoch() == leaderEpoch ? epoch : OptionalInt.empty();
+            },
+            repairLock.asWriteLock())
+        .repairHeaders(segment.offsetIndex().lookup(fetchOffset), fetchOffset, byteCount);
+  }
+
+  /** The only constructor argument for which Kafka has no accessor. */
+  @SuppressWarnings("unchecked")
+  private static Option<AddPartitionsToTxnManager> getTransactionManager(ReplicaManager original) {
+    try {
+      Field field = ReplicaManager.class.getDeclaredField("addPartitionsToTxnManager");
+      field.setAccessible(true);
+      return (Option<AddPartitionsToTxnManager>) field.get(original);
+    } catch (ReflectiveOperationException exception) {
+      throw new LinkageError("Unsupported Kafka version", exception);
+    }
+  }
+}
