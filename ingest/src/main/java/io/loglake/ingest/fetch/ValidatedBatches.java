@@ -47,6 +47,12 @@ record ValidatedBatches(List<FetchResult.SourceBatch> batches, @Nullable String 
         batch.ensureValid();
         // Message formats 0 and 1 have no record count.
         if (batch.countOrNull() instanceof Integer recordCount) {
+          if (batches.size() == 1
+              && batches.getFirst().header().baseOffset() < offset
+              && (allowsGaps ? batch.baseOffset() < nextOffset : batch.baseOffset() != nextOffset)) {
+            // Nothing confirms the first base offset, so it may be the corrupt one.
+            batches.clear();
+          }
           if (batch.baseOffset() < nextOffset && (startsAtBatch || !batches.isEmpty())) {
             throw new CorruptRecordException("its base offset is " + batch.baseOffset());
           }

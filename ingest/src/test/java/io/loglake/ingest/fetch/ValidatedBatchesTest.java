@@ -15,13 +15,23 @@ class ValidatedBatchesTest {
     for (List<Long> secondBatch : List.of(List.of(3L, 4L), List.of(2L, 4L))) {
       MemoryRecords records = createRecords(List.of(List.of(0L, 1L), secondBatch));
 
-      ValidatedBatches result = ValidatedBatches.splitRecords(records, List.of(), 1, false, false);
+      ValidatedBatches result = ValidatedBatches.splitRecords(records, List.of(), 0, false, false);
 
       assertThat(result.batches()).hasSize(1);
       assertThat(result.error()).contains("offsets 2 and 4", "cleanup.policy");
       assertThat(ValidatedBatches.splitRecords(records, List.of(), 1, false, true).batches())
           .hasSize(2);
     }
+  }
+
+  @Test
+  void withholdsAFirstBatchThatNeitherThePositionNorTheNextBatchConfirms() {
+    MemoryRecords records = createRecords(List.of(List.of(0L, 1L), List.of(3L, 4L)));
+
+    ValidatedBatches result = ValidatedBatches.splitRecords(records, List.of(), 1, false, false);
+
+    assertThat(result.batches()).isEmpty();
+    assertThat(result.error()).contains("offsets 2 and 4");
   }
 
   @Test
