@@ -16,6 +16,13 @@ the intact batches of all replicas. A follower's empty response no longer clears
 **Cost.** A second fetch, of up to 300 ms, at the start of a session or stripe, at an old epoch's start and at each gap of a compacted
 topic. A paused follower that is still listed as in sync delays that by up to 10 s.
 
-**Open.** If no other replica can answer, the header is accepted, because one-node clusters and services without follower reads must
-keep working. Reading the preceding batch would not do, because it is often trimmed.
-`rejectsACorruptBaseOffsetOfTheOnlyReplica` is expected to fail.
+**The only readable replica.** A writer has nothing to compare it with, and the preceding batch is often trimmed. The bundled broker still
+has it, so a leader now checks the headers of every fetch, from the index entry on, and a starting node those that Kafka recovers
+(`BatchHeaderRepair`). It restores a base offset if the adjacent batches leave room for exactly that batch, a length if one flipped bit makes
+the checksum match, an epoch from Kafka's checkpoint if the adjacent batches agree with that, and the magic byte. This costs one 27-byte read
+for each served batch. Tests: `BatchHeaderRepairTest` flips every bit; `CorruptBatchTest.restoresTheCorruptHeadersOfTheOnlyReplica` replaces
+a test that expected only an error. A first version missed that a magic byte of 0 fails the seek with another error code, which a run with
+separate processes showed.
+
+**Limit.** With one readable replica of an external Kafka, the writer withholds a first batch that the next one contradicts
+(`ValidatedBatchesTest`), but must accept a lone batch's base offset, and any epoch.

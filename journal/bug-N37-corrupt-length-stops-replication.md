@@ -6,14 +6,17 @@
 but only the leader stored them. Its restart lost them all.
 
 **Cause.** The leader cannot seek past the batch. Kafka's `LocalLog.read` then returns no records and the log's end offset, which the
-leader evidently takes for the follower's position.
+leader takes for the follower's position.
 
 **Fix.** Kafka nodes exchange their end offsets every 2 s. If a peer's shorter log has not grown, `LogRepair` validates the local segment
 at that offset and overwrites corrupt batches with the peers' copies. Replication and ingest then continue.
 
-**Test.** `CorruptBatchTest.fetchesAndReplicatesIntactBatchesDespiteACorruptHeader`.
+That left about 4 s in which acknowledged records had one replica. `ValidatingReplicaManager` closes them: it records a follower's position
+only if the seek did not end past the requested offset, and returns an error instead of records that follow an irreparable batch. Clamping the
+position was rejected, because Kafka completes an offset without a file position by the same seek.
 
-**Cost.** One RPC to each Kafka node every 2 s, and one segment read for each position at which a replica stalls.
+**Test.** `CorruptBatchTest.replicatesARecordAfterACorruptHeaderBeforeAcknowledgingIt`.
 
-**Open.** Until the repair, about 4 s, acknowledged records have one replica, and a change of leader loses them. Closing that needs a change
-in Kafka's read path. `replicatesARecordAfterACorruptLengthBeforeAcknowledgingIt` is expected to fail.
+**Cost.** One RPC to each Kafka node every 2 s, and one segment read for each position at which a replica stalls. Producers wait for that
+repair, unless the leader [restores the header itself](bug-N35-corrupt-batch-header.md). The subclass reads one private field of Kafka, so a Kafka
+upgrade must check it.

@@ -15,8 +15,6 @@ These leads were seen once or only read. None has a test.
 | Restore | Restoring another storage id's backup into a suspended catalog deletes that catalog's own backups. |
 | Catalog | A leftover `catalog.trust_local_state` applies again if every peer that saw it is down. |
 | Catalog | The history bound of E5 cannot expire snapshots while backups fail or one stays open. |
-| Kafka | A flipped epoch and a crash of all nodes stalled a partition for the 45 s watched. A flipped magic byte blocked producers for 120 s. |
-| Kafka | An empty `meta.properties` stops the node at every start. |
 | Kafka | Transactional producers got fatal state and sequence errors under faults. |
 | Blob | On a full store, a replacement disk stayed unready. A stop took 62 s with a very low `blob.repair_rate`. |
 | Retention | `PeerClocks` stalls it while all nodes on other hosts are down. |

@@ -5,6 +5,7 @@ import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.locks.StampedLock;
 import kafka.cluster.Partition;
 import kafka.server.BrokerServer;
@@ -34,6 +35,10 @@ import scala.jdk.javaapi.CollectionConverters;
  */
 final class ValidatingReplicaManager extends ReplicaManager {
   private static final Logger LOG = LoggerFactory.getLogger(ValidatingReplicaManager.class);
+
+  /** The errors of a seek that meets a corrupt length or magic byte. */
+  private static final Set<Errors> CORRUPTION_ERRORS =
+      Set.of(Errors.CORRUPT_MESSAGE, Errors.INVALID_RECORD, Errors.UNKNOWN_SERVER_ERROR);
 
   /** A repair invalidates every concurrent read, whose seek may have used the corrupt header. */
   private final StampedLock repairLock = new StampedLock();
@@ -93,20 +98,21 @@ final class ValidatingReplicaManager extends ReplicaManager {
       PartitionData request,
       LogReadResult result,
       boolean keepsFollowerState, long stamp) {
-    if ((result.error() != Errors.NONE && result.error() != Errors.CORRUPT_MESSAGE)
+    boolean hasFailed = result.error() != Errors.NONE;
+    if ((hasFailed && !CORRUPTION_ERRORS.contains(result.error()))
         || result.divergingEpoch().isPresent()) {
       return result;
     }
     try {
       Partition partition = getPartitionOrException(name.topicPartition());
-      boolean isIntact =
-          repairHeaders(partition, request.fetchOffset, result.info().records.sizeInBytes());
+      int byteCount = hasFailed ? Integer.MAX_VALUE : result.info().records.sizeInBytes();
+      boolean isIntact = repairHeaders(partition, request.fetchOffset, byteCount);
       LogOffsetMetadata start = result.info().fetchOffsetMetadata;
       if (start.messageOffset > request.fetchOffset) {
         // After a gap from log compaction, the follower's next fetch gives its position.
         return isIntact ? result : new LogReadResult(Errors.CORRUPT_MESSAGE);
       }
-      if (parameters.isFromFollower() && !keepsFollowerState && result.error() == Errors.NONE && repairLock.validate(stamp)) {
+      if (parameters.isFromFollower() && !keepsFollowerState && !hasFailed && repairLock.validate(stamp)) {
         var replica = partition.getReplica(parameters.replicaId);
         partition.localLogWithEpochOrThrow(request.currentLeaderEpoch, true);
         if (replica.isDefined()) {

@@ -182,6 +182,8 @@ class CorruptBatchTest {
 
         byte[] expectedLog = Files.readAllBytes(segment);
         corruptLastHeader(segment);
+        // Kafka's seek throws at a magic byte of 0.
+        flipBits(segment, MAGIC_INDEX, 2);
         fetcher.stopPartition(0);
         fetcher.startPartition(0, 0, -1);
         assertThat(fetchBytes(fetcher, expectedLog.length)).isEqualTo(expectedLog);
@@ -218,7 +220,7 @@ class CorruptBatchTest {
   /** Changes every field that the checksum omits. */
   private static void corruptLastHeader(Path segment) throws IOException {
     for (int byteIndex : List.of(BASE_OFFSET_INDEX, LENGTH_INDEX, EPOCH_INDEX, MAGIC_INDEX)) {
-      flipBit(segment, 0, (int) Files.size(segment) - BATCH_BYTES + byteIndex);
+      flipBits(segment, Files.size(segment) - BATCH_BYTES + byteIndex, 2);
     }
   }
 
@@ -321,12 +323,15 @@ class CorruptBatchTest {
   }
 
   private static void flipBit(Path segment, int batchIndex, int byteIndex) throws IOException {
+    flipBits(segment, (long) batchIndex * BATCH_BYTES + byteIndex, 1);
+  }
+
+  private static void flipBits(Path segment, long position, int mask) throws IOException {
     try (RandomAccessFile file = new RandomAccessFile(segment.toFile(), "rw")) {
-      long position = (long) batchIndex * BATCH_BYTES + byteIndex;
       file.seek(position);
       int value = file.readByte();
       file.seek(position);
-      file.write(value ^ 1);
+      file.write(value ^ mask);
     }
   }
 }
