@@ -8,6 +8,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.network.ListenerName;
 import org.apache.kafka.metadata.KRaftMetadataCache;
+import org.apache.kafka.server.common.NodeToControllerChannelManager;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,11 @@ final class MarkerRetainingBroker extends BrokerServer {
       validatingManager = new ValidatingReplicaManager(this, original);
     }
     return validatingManager;
+  }
+
+  @Override
+  public void clientToControllerChannelManager_$eq(NodeToControllerChannelManager channel) {
+    super.clientToControllerChannelManager_$eq(new ProducerIdChannel(channel));
   }
 
   /** Scala's setter, which {@link #startup} calls with a new, empty cache. */
