@@ -45,7 +45,7 @@ final class TopicTrimmer {
   }
 
   void trimTopics() {
-    if (!TrimOwnership.tryAcquire(context.catalog(), context.node().settings())) {
+    if (!TrimOwnership.allowsTrimming(context.catalog(), context.node().settings())) {
       if (warningLimiter.tryAcquire()) {
         LOG.warn(
             "Topics are not trimmed, because this catalog may have been restored from a copy of the object store. If the original cluster is gone, set retention.ms on them");

@@ -15,44 +15,19 @@ class TrimOwnershipTest {
       Reflection.newProxy(
           Catalog.class,
           (_, method, arguments) ->
-              switch (method.getName()) {
-                case "getIncarnationId" -> "restored";
-                case "isRestored" -> true;
-                default -> method.invoke(original, arguments);
-              });
+method.getName().equals("isRestored") ? true : method.invoke(original, arguments));
 
   @Test
-  void passesToRestoredCatalogOnlyOnSameBucket() {
-    assertThat(tryAcquire(original, "logs")).isTrue();
-    assertThat(tryAcquire(restored, "copy")).isFalse();
-    assertThat(tryAcquire(restored, "logs")).isTrue();
+  void refusesRestoredCatalogAnExternalKafkaEvenAtTheSameStoreAddress() {
+    Settings settings =
+        new Settings(Map.of("s3.bucket", "logs", "kafka.bootstrap_servers", "kafka:9092"));
+
+    assertThat(TrimOwnership.allowsTrimming(original, settings)).isTrue();
+    assertThat(TrimOwnership.allowsTrimming(restored, settings)).isFalse();
   }
 
   @Test
-  void followsBucketThatMovesWithoutRestore() {
-    assertThat(tryAcquire(original, "logs")).isTrue();
-    assertThat(tryAcquire(original, "moved")).isTrue();
-    assertThat(tryAcquire(restored, "moved")).isTrue();
-  }
-
-  @Test
-  void refusesRestoredCatalogWhoseBackupNamesNoOwner() {
-    assertThat(tryAcquire(restored, "logs")).isFalse();
-  }
-
-  @Test
-  void recordsOwnerOfBundledKafkaAndPassesItOn() {
-    assertThat(TrimOwnership.tryAcquire(original, new Settings(Map.of("s3.bucket", "logs"))))
-        .isTrue();
-
-    assertThat(tryAcquire(restored, "copy")).isFalse();
-    assertThat(TrimOwnership.tryAcquire(restored, new Settings(Map.of("s3.bucket", "copy"))))
-        .isTrue();
-  }
-
-  private static boolean tryAcquire(Catalog catalog, String bucket) {
-    return TrimOwnership.tryAcquire(
-        catalog,
-        new Settings(Map.of("s3.bucket", bucket, "kafka.bootstrap_servers", "kafka:9092")));
+  void allowsRestoredCatalogTheBundledKafka() {
+    assertThat(TrimOwnership.allowsTrimming(restored, Settings.DEFAULTS)).isTrue();
   }
 }
