@@ -133,11 +133,13 @@ public final class FileImporter {
     savedCount.set(0);
     List<String> keys = new ArrayList<>();
     Map<String, CheckedFile> filesByKey = new LinkedHashMap<>();
+    boolean hasNewState = false;
     for (CheckedFile file : files) {
       List<ImportState> states = new ArrayList<>();
       for (String key : history.registerFile(file, reporter)) {
         keys.add(key);
         states.add(history.readEntry(key).state());
+        hasNewState |= states.getLast().committed().transactionCount() == 0;
         requireSameTopic(file, states.getLast().committed(), topic);
         if (filesByKey.putIfAbsent(key, file) instanceof CheckedFile original) {
           reporter.reportMessage(
@@ -146,6 +148,9 @@ public final class FileImporter {
         }
       }
       reportEarlierImports(file, states);
+    }
+    if (hasNewState) {
+      history.waitForBackup();
     }
     Map<String, Future<ImportHistory.Entry>> entriesByKey = new HashMap<>();
     try (ExecutorService executor = Executors.newFixedThreadPool(MAX_CONCURRENT_FILES)) {

@@ -103,6 +103,24 @@ final class ImportHistory {
     return keys;
   }
 
+  /**
+   * Returns once a catalog backup holds every registered state. After a restore, Kafka has the
+   * progress of a state, but only the state leads a longer file to it.
+   */
+  void waitForBackup() {
+    try {
+      // Only a change of a definition is backed up at once.
+      catalog.changeDefinitions(
+          batch ->
+              batch.setProperty(TableProperties.getKeyPrefix(table.tableId()) + "import_backup", ""));
+    } catch (LogLakeException exception) {
+      throw new LogLakeException(
+          exception.getErrorCode(),
+          "Nothing was sent, because registering the files failed: " + exception.getMessage(),
+          exception);
+    }
+  }
+
   private void addState(ImportState state) {
     statesByByteCount
         .computeIfAbsent(state.content().byteCount(), _ -> new ArrayList<>())

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -224,6 +225,27 @@ class FileImporterTest {
         (key, property) -> cluster.catalog.compareAndSetProperty(key, property.version(), null));
 
     assertThat(importFile(cluster.catalog)).isEqualTo(new Result(0, 0, 3));
+  }
+
+  @Test
+  void loadsOnlyTheAppendedLinesAfterARestore() throws Exception {
+    long tableId = cluster.getTable(tableName).getDefinition().tableId();
+    String keyPrefix = TableProperties.getKeyPrefix(tableId) + "import/";
+    Map<String, String> backup = new HashMap<>();
+    importFile(
+        Reflection.newProxy(
+            Catalog.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("changeDefinitions")) {
+                cluster.catalog.getProperties(keyPrefix).forEach((key, property) -> backup.put(key, property.value()));
+              }
+              return method.invoke(cluster.catalog, arguments);
+            }));
+    cluster.catalog.getProperties(keyPrefix).forEach(
+        (key, property) -> cluster.catalog.compareAndSetProperty(key, property.version(), backup.get(key)));
+    Files.writeString(file, "3\n", StandardOpenOption.APPEND);
+
+    assertThat(importFile(cluster.catalog)).isEqualTo(new Result(1, 0, 3));
   }
 
   @Test

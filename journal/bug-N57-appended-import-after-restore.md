@@ -1,0 +1,14 @@
+# N57: after a restore, a grown file was loaded whole again
+
+**Found by.** An independent model tester, operator tools.
+
+**How it showed.** 5,000 lines, a restore and 1,000 appended lines gave 11,000 rows.
+
+**Cause.** The backup lacked the first import's state, so nothing led the longer file to its progress in Kafka.
+
+**Fix.** An import sends the first record of a file only once a backup holds its state.
+
+**Test.** `FileImporterTest.loadsOnlyTheAppendedLinesAfterARestore`.
+
+**Cost.** One catalog backup for each command with new content. An import fails, and sends nothing, while no backup can be
+written.
