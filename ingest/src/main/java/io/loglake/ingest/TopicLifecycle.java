@@ -25,6 +25,9 @@ public final class TopicLifecycle {
   private static final Logger LOG = LoggerFactory.getLogger(TopicLifecycle.class);
   private static final Duration OFFSET_TIMEOUT = Duration.ofSeconds(5);
 
+  /** Outlasts the election of new leaders, and the requests that wait for the silent broker. */
+  private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(20);
+
   private final Catalog catalog;
   private final SourceTopics topics;
 
@@ -186,12 +189,10 @@ public final class TopicLifecycle {
       return Optional.empty();
     }
     DroppedRecords dropped = DroppedRecords.openProperty(catalog, table).read().value();
-    // The table ids are equal after a DROP TABLE that failed.
     return Optional.of(
         dropped != null
                 && dropped.topicId().equals(topic.topicId())
-                && dropped.tableId() != table.tableId()
-            ? dropped.endOffsets()
+            ? dropped.getStartOffsets(table)
             : Map.of());
   }
 
@@ -223,11 +224,11 @@ public final class TopicLifecycle {
     Map<Integer, Long> endOffsets = new HashMap<>();
     try {
       Optional<SourceTopics.Topic> topic =
-          topics.findTopic(SourceTopics.getTopicName(definition), OFFSET_TIMEOUT);
+          topics.findTopic(SourceTopics.getTopicName(definition));
       if (topic.isPresent()) {
         topicId = topic.get().topicId();
         endOffsets.putAll(
-            topics.listUncommittedOffsets(topic.get(), OffsetSpec.latest(), OFFSET_TIMEOUT));
+            topics.listUncommittedOffsets(topic.get(), OffsetSpec.latest(), FAILOVER_TIMEOUT));
       }
     } catch (LogLakeException exception) {
       LOG.warn(
@@ -239,18 +240,27 @@ public final class TopicLifecycle {
         || !new TopicOwnership(catalog).isOwned(SourceTopics.getTopicName(definition), topicId)) {
       return;
     }
-    for (var position : table.getSourcePositions().entrySet()) {
-      if (position.getValue().topicId().equals(topicId)) {
-        endOffsets.putIfAbsent(position.getKey(), position.getValue().nextOffset());
+    try (CatalogSnapshot latest = catalog.openLatestSnapshot()) {
+      // Writers kept committing meanwhile. A position that stayed may be beyond a truncated log.
+      for (var position :
+          latest.findTable(definition.tableId()).orElse(table).getSourcePositions().entrySet()) {
+        boolean hasMoved =
+            !position.getValue().equals(table.getSourcePositions().get(position.getKey()));
+        if (position.getValue().topicId().equals(topicId)
+            && (hasMoved || !endOffsets.containsKey(position.getKey()))) {
+          endOffsets.merge(position.getKey(), position.getValue().nextOffset(), Math::max);
+        }
       }
     }
+    Map<Integer, Long> startOffsets = null;
     VersionedProperty<DroppedRecords> property = DroppedRecords.openProperty(catalog, definition);
     VersionedProperty.Entry<DroppedRecords> previous = property.read();
     if (previous.value() instanceof DroppedRecords earlier && earlier.topicId().equals(topicId)) {
       earlier.endOffsets().forEach(endOffsets::putIfAbsent);
+      startOffsets = earlier.getStartOffsets(definition);
     }
     // Only a concurrent DROP TABLE of the same table can make this fail.
     property.compareAndSet(
-        previous.version(), new DroppedRecords(definition.tableId(), topicId, endOffsets));
+        previous.version(), new DroppedRecords(definition.tableId(), topicId, endOffsets, startOffsets));
   }
 }

@@ -4,6 +4,10 @@ import static io.loglake.ingest.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.catalog.Catalog;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.config.Settings;
+import io.loglake.core.table.TableSnapshot;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -107,6 +111,36 @@ class StartOffsetTest {
     cluster.startWriter("a");
 
     WriterTest.waitUntilStopped(cluster, "Offsets 2 to 4 were deleted");
+  }
+
+  @Test
+  void startsAfterTheRowsThatWereSavedWhileDropTableWaitedForKafka() {
+    cluster.createTable("dropped", 1);
+    cluster.produceIds("dropped", 1, 0, 2);
+    cluster.startWriter("a");
+    cluster.assertIds("dropped", LongStream.range(0, 2));
+    TableSnapshot snapshotBeforeWait = cluster.getTable("dropped");
+    cluster.produceIds("dropped", 1, 2, 4);
+    cluster.assertIds("dropped", LongStream.range(0, 4));
+    cluster.stopWriter("a");
+
+    try (SourceTopics unreachable =
+        new SourceTopics(
+            Settings.DEFAULTS,
+            cluster.catalog,
+            _ -> {
+              throw new LogLakeException(ErrorCode.UNAVAILABLE, "Injected failure");
+            })) {
+      new TopicLifecycle(cluster.catalog, unreachable).prepareDrop(snapshotBeforeWait);
+    }
+    cluster.catalog.dropTable("dropped");
+    cluster.createTable("dropped", 1);
+    cluster.produceIds("dropped", 1, 4, 6);
+    // A DROP TABLE that fails before its commit does not move the start.
+    new TopicLifecycle(cluster.catalog, cluster.topics).prepareDrop(cluster.getTable("dropped"));
+
+    cluster.startWriter("a");
+    cluster.assertIds("dropped", LongStream.range(4, 6));
   }
 
   private static void startWriterWithoutLease(String nodeId) {
