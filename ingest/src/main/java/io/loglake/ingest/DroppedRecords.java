@@ -13,10 +13,16 @@ import org.jspecify.annotations.Nullable;
  * @param endOffsets the end of each partition when the table was dropped
  * @param startOffsets where the table itself starts, in case its DROP TABLE fails; null means 0
  */
-record DroppedRecords(long tableId, String topicId, Map<Integer, Long> endOffsets, @Nullable Map<Integer, Long> startOffsets) {
+record DroppedRecords(
+    long tableId,
+    String topicId,
+    Map<Integer, Long> endOffsets,
+    @Nullable Map<Integer, Long> startOffsets) {
   /** The table ids are equal after a DROP TABLE that failed. An absent partition starts at 0. */
   Map<Integer, Long> getStartOffsets(TableDefinition table) {
-    return table.tableId() == tableId ? Objects.requireNonNullElse(startOffsets, Map.of()) : endOffsets;
+    return table.tableId() == tableId
+        ? Objects.requireNonNullElse(startOffsets, Map.of())
+        : endOffsets;
   }
 
   static VersionedProperty<DroppedRecords> openProperty(Catalog catalog, TableDefinition table) {

@@ -42,6 +42,10 @@ public record KafkaRegistry(String clusterId, int controllerCount, List<Broker> 
     return brokers.get(brokerId - 1);
   }
 
+  public List<String> listControllerAddresses() {
+    return brokers.stream().limit(controllerCount).map(Broker::controllerAddress).toList();
+  }
+
   public boolean isOnlyController(String nodeId) {
     return controllerCount == 1 && findBrokerId(nodeId) == 1;
   }

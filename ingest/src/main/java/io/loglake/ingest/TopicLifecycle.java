@@ -190,8 +190,7 @@ public final class TopicLifecycle {
     }
     DroppedRecords dropped = DroppedRecords.openProperty(catalog, table).read().value();
     return Optional.of(
-        dropped != null
-                && dropped.topicId().equals(topic.topicId())
+        dropped != null && dropped.topicId().equals(topic.topicId())
             ? dropped.getStartOffsets(table)
             : Map.of());
   }
@@ -223,8 +222,7 @@ public final class TopicLifecycle {
             .orElse(null);
     Map<Integer, Long> endOffsets = new HashMap<>();
     try {
-      Optional<SourceTopics.Topic> topic =
-          topics.findTopic(SourceTopics.getTopicName(definition));
+      Optional<SourceTopics.Topic> topic = topics.findTopic(SourceTopics.getTopicName(definition));
       if (topic.isPresent()) {
         topicId = topic.get().topicId();
         endOffsets.putAll(
@@ -261,6 +259,7 @@ public final class TopicLifecycle {
     }
     // Only a concurrent DROP TABLE of the same table can make this fail.
     property.compareAndSet(
-        previous.version(), new DroppedRecords(definition.tableId(), topicId, endOffsets, startOffsets));
+        previous.version(),
+        new DroppedRecords(definition.tableId(), topicId, endOffsets, startOffsets));
   }
 }

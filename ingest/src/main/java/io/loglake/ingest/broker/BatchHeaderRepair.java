@@ -53,19 +53,22 @@ record BatchHeaderRepair(
 
   /** Repairs the segment up to its first irreparable batch. */
   void repairAllHeaders() throws IOException {
-    var _ = repairHeaders(new OffsetPosition(SegmentFiles.getBaseOffset(segment), 0), Long.MAX_VALUE, 0);
+    var _ =
+        repairHeaders(
+            new OffsetPosition(SegmentFiles.getBaseOffset(segment), 0), Long.MAX_VALUE, 0);
   }
 
   /**
-   * Repairs the batches from {@code indexEntry} through those that a read of {@code byteCount} bytes
-   * at {@code fetchOffset} returns. Returns false if it stops at an irreparable batch.
+   * Repairs the batches from {@code indexEntry} through those that a read of {@code byteCount}
+   * bytes at {@code fetchOffset} returns. Returns false if it stops at an irreparable batch.
    */
   boolean repairHeaders(OffsetPosition indexEntry, long fetchOffset, int byteCount)
       throws IOException {
     long position = indexEntry.position();
     Header header = readHeader(position);
     // An entry has the last offset of its batch, and at position 0 the segment's base offset.
-    long offset = indexEntry.offset() - (position == 0 || header == null ? 0 : header.lastOffsetDelta());
+    long offset =
+        indexEntry.offset() - (position == 0 || header == null ? 0 : header.lastOffsetDelta());
     long remainingBytes = Math.max(1, byteCount);
     boolean followsExpectedEpoch = true;
     while (header != null && remainingBytes > 0) {
@@ -108,12 +111,18 @@ record BatchHeaderRepair(
             : stored.baseOffset();
     // If adjacent batches contradict the epoch checkpoint too, the checkpoint is wrong.
     int epoch =
-        followsExpectedEpoch && baseOffset == expectedOffset && (next == null || hasExpectedEpoch(next))
+        followsExpectedEpoch
+                && baseOffset == expectedOffset
+                && (next == null || hasExpectedEpoch(next))
             ? epochFinder.apply(baseOffset).orElse(stored.epoch())
             : stored.epoch();
     Header repaired =
         new Header(
-            baseOffset, length.getAsInt(), epoch, RecordBatch.MAGIC_VALUE_V2, stored.lastOffsetDelta());
+            baseOffset,
+            length.getAsInt(),
+            epoch,
+            RecordBatch.MAGIC_VALUE_V2,
+            stored.lastOffsetDelta());
     if (!repaired.equals(stored)) {
       LOG.warn("Repairing a corrupt batch header of {}: {} becomes {}", segment, stored, repaired);
       writeHeader(position, repaired);
@@ -121,7 +130,9 @@ record BatchHeaderRepair(
     return repaired;
   }
 
-  /** Returns the length, at most one bit from {@code storedLength}, at which the checksum matches. */
+  /**
+   * Returns the length, at most one bit from {@code storedLength}, at which the checksum matches.
+   */
   private OptionalInt findLength(long position, int storedLength) throws IOException {
     for (int bitIndex = -1; bitIndex < Integer.SIZE; bitIndex++) {
       int length = bitIndex < 0 ? storedLength : storedLength ^ (1 << bitIndex);
@@ -131,7 +142,9 @@ record BatchHeaderRepair(
         ByteBuffer batch = SegmentValidator.readBytes(channel, position, batchBytes);
         if (batch.hasRemaining()
             && SegmentValidator.parseValidBatch(
-                    batch.putInt(Records.SIZE_OFFSET, length).put(Records.MAGIC_OFFSET, RecordBatch.MAGIC_VALUE_V2))
+                    batch
+                        .putInt(Records.SIZE_OFFSET, length)
+                        .put(Records.MAGIC_OFFSET, RecordBatch.MAGIC_VALUE_V2))
                 != null) {
           return OptionalInt.of(length);
         }

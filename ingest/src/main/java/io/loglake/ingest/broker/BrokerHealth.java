@@ -27,6 +27,7 @@ import org.slf4j.LoggerFactory;
 final class BrokerHealth {
   private static final Logger LOG = LoggerFactory.getLogger(BrokerHealth.class);
   private static final int CHECKS_PER_LOG_MESSAGE = 15;
+  private static final int CHECKS_PER_RESTART = 15;
 
   /** Durations count consecutive checks, so that a pause of this process is not a fault. */
   enum Fault {
@@ -34,6 +35,7 @@ final class BrokerHealth {
     METADATA_STALLED(30, "it receives no metadata from a controller majority"),
     UNREACHABLE(20, "the other Kafka nodes cannot connect to its kafka.port"),
     REQUESTS_STALLED(60, "requests that clients do not finish sending hold all request memory"),
+    CONTROLLER_MOVED(5, "a controller has a new address"),
     DISK_FULL(5, "its disk is full");
 
     private final int checkCount;
@@ -94,9 +96,12 @@ final class BrokerHealth {
             .noneMatch(peer -> peer.isRunning() && peer.isFull());
   }
 
-  /** Runs one check of a running broker. */
+  /** Runs one check of a broker that was started with {@code registry}. */
   Optional<Fault> findFault(
-      KafkaRegistry registry, long metadataOffset, boolean areRequestsStalled) {
+      KafkaRegistry registry,
+      @Nullable KafkaRegistry latestRegistry,
+      long metadataOffset,
+      boolean areRequestsStalled) {
     boolean isRedundant = isRedundant(registry);
     countCheck(Fault.DISK_STALLED, !hasDiskProgress.getAndSet(false) && isRedundant);
     // An idle controller appends a record twice a second.
@@ -104,9 +109,22 @@ final class BrokerHealth {
     countCheck(Fault.UNREACHABLE, isUnreachable() && isRedundant);
     countCheck(Fault.REQUESTS_STALLED, areRequestsStalled);
     countCheck(Fault.DISK_FULL, isFull && canPeersTakeOver(registry));
+    // Kafka reads the controllers' addresses only when it starts.
+    countCheck(
+        Fault.CONTROLLER_MOVED,
+        latestRegistry != null
+            && latestRegistry.clusterId().equals(registry.clusterId())
+            && !latestRegistry
+                .listControllerAddresses()
+                .equals(registry.listControllerAddresses()));
+    // Every node sees a new address at once, but controllers should restart in turn.
+    int restartDelay = ((registry.findBrokerId(context.nodeId()) - 1) % 3) * CHECKS_PER_RESTART;
     lastMetadataOffset = metadataOffset;
     return Stream.of(Fault.values())
-        .filter(fault -> failedCheckCounts.getOrDefault(fault, 0) >= fault.checkCount)
+        .filter(
+            fault ->
+                failedCheckCounts.getOrDefault(fault, 0)
+                    >= fault.checkCount + (fault == Fault.CONTROLLER_MOVED ? restartDelay : 0))
         .findFirst();
   }
 

@@ -283,7 +283,10 @@ public final class KafkaService implements AutoCloseable {
       long metadataOffset = current.kafka().findBrokerMetadata().orElseThrow().image().offset();
       Optional<BrokerHealth.Fault> fault =
           health.findFault(
-              current.registry(), metadataOffset, current.kafka().areRequestsStalled());
+              current.registry(),
+              registryProperty.read().value(),
+              metadataOffset,
+              current.kafka().areRequestsStalled());
       if (fault.isPresent()) {
         LOG.warn("Stopping Kafka on this node, because {}", fault.get().getDescription());
         return;

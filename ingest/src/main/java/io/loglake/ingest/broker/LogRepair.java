@@ -168,7 +168,8 @@ final class LogRepair {
   }
 
   /** Kafka recovers the segments from {@code startOffset} on, and those without an index. */
-  private static List<Path> listRecoveredSegments(NavigableMap<Long, Path> segments, long startOffset) {
+  private static List<Path> listRecoveredSegments(
+      NavigableMap<Long, Path> segments, long startOffset) {
     return segments.entrySet().stream()
         .filter(
             segment ->

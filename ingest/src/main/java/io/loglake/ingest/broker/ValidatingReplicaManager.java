@@ -86,7 +86,12 @@ final class ValidatingReplicaManager extends ReplicaManager {
             Tuple2.apply(
                 request._1(),
                 validateRead(
-                    parameters, request._1(), request._2(), reads.next()._2(), keepsFollowerState, stamp)));
+                    parameters,
+                    request._1(),
+                    request._2(),
+                    reads.next()._2(),
+                    keepsFollowerState,
+                    stamp)));
       }
     } while (!repairLock.validate(stamp));
     return CollectionConverters.asScala(results);
@@ -97,7 +102,8 @@ final class ValidatingReplicaManager extends ReplicaManager {
       TopicIdPartition name,
       PartitionData request,
       LogReadResult result,
-      boolean keepsFollowerState, long stamp) {
+      boolean keepsFollowerState,
+      long stamp) {
     boolean hasFailed = result.error() != Errors.NONE;
     if ((hasFailed && !CORRUPTION_ERRORS.contains(result.error()))
         || result.divergingEpoch().isPresent()) {
@@ -112,7 +118,10 @@ final class ValidatingReplicaManager extends ReplicaManager {
         // After a gap from log compaction, the follower's next fetch gives its position.
         return isIntact ? result : new LogReadResult(Errors.CORRUPT_MESSAGE);
       }
-      if (parameters.isFromFollower() && !keepsFollowerState && !hasFailed && repairLock.validate(stamp)) {
+      if (parameters.isFromFollower()
+          && !keepsFollowerState
+          && !hasFailed
+          && repairLock.validate(stamp)) {
         var replica = partition.getReplica(parameters.replicaId);
         partition.localLogWithEpochOrThrow(request.currentLeaderEpoch, true);
         if (replica.isDefined()) {

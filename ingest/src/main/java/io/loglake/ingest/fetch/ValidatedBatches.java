@@ -49,7 +49,9 @@ record ValidatedBatches(List<FetchResult.SourceBatch> batches, @Nullable String 
         if (batch.countOrNull() instanceof Integer recordCount) {
           if (batches.size() == 1
               && batches.getFirst().header().baseOffset() < offset
-              && (allowsGaps ? batch.baseOffset() < nextOffset : batch.baseOffset() != nextOffset)) {
+              && (allowsGaps
+                  ? batch.baseOffset() < nextOffset
+                  : batch.baseOffset() != nextOffset)) {
             // Nothing confirms the first base offset, so it may be the corrupt one.
             batches.clear();
           }

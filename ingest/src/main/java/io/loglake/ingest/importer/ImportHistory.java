@@ -112,7 +112,8 @@ final class ImportHistory {
       // Only a change of a definition is backed up at once.
       catalog.changeDefinitions(
           batch ->
-              batch.setProperty(TableProperties.getKeyPrefix(table.tableId()) + "import_backup", ""));
+              batch.setProperty(
+                  TableProperties.getKeyPrefix(table.tableId()) + "import_backup", ""));
     } catch (LogLakeException exception) {
       throw new LogLakeException(
           exception.getErrorCode(),

@@ -32,13 +32,15 @@ class BatchHeaderRepairTest {
 
       assertThat(repairLog(corrupt, 6))
           .as("bitIndex=%d", bitIndex)
-          .isEqualTo(byteIndex % (log.length / 3) < Records.HEADER_SIZE_UP_TO_MAGIC ? log : corrupt);
+          .isEqualTo(
+              byteIndex % (log.length / 3) < Records.HEADER_SIZE_UP_TO_MAGIC ? log : corrupt);
     }
   }
 
   @Test
   void keepsTheGapsOfACompactedLog() throws IOException {
-    byte[] log = Bytes.concat(createBatch(1, 0), createBatch(4, 1), createBatch(6, 1), createBatch(9, 1));
+    byte[] log =
+        Bytes.concat(createBatch(1, 0), createBatch(4, 1), createBatch(6, 1), createBatch(9, 1));
 
     assertThat(repairLog(log, 11)).isEqualTo(log);
     assertThat(repairLog(log, BatchHeaderRepair.UNKNOWN_OFFSET)).isEqualTo(log);
@@ -56,7 +58,12 @@ class BatchHeaderRepairTest {
     try (FileChannel channel =
         FileChannel.open(segment, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
       new BatchHeaderRepair(
-              segment, channel, log.length, endOffset, offset -> OptionalInt.of(offset < 4 ? 0 : 1), new ReentrantLock())
+              segment,
+              channel,
+              log.length,
+              endOffset,
+              offset -> OptionalInt.of(offset < 4 ? 0 : 1),
+              new ReentrantLock())
           .repairAllHeaders();
     }
     return Files.readAllBytes(segment);

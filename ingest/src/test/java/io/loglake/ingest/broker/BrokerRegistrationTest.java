@@ -11,12 +11,18 @@ import io.loglake.ingest.KafkaRegistry;
 import io.loglake.ingest.SourceTopics;
 import io.loglake.ingest.VersionedProperty;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +76,58 @@ class BrokerRegistrationTest {
       cluster.waitForInSyncReplicas(replicaIds.toArray(Integer[]::new));
       cluster.produceRecords(0, 1, 100);
       cluster.waitForRecordCount(0, 11);
+    }
+  }
+
+  @Test
+  void followsAControllerToItsNewAddress() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 1)) {
+      cluster.checkInterval = Duration.ofMillis(100);
+      cluster.startControllers();
+      cluster.startNodes(2);
+      cluster.stopNodes(1);
+
+      cluster.launchNode(1, Map.of("node.advertised_host", cluster.getBindHost(1)));
+      cluster.refuseConnections(1);
+      Futures.await(cluster.getNode(1).start());
+
+      Map<String, Object> properties =
+          Map.of("bootstrap.servers", cluster.getRegistry().getBroker(1).clientAddress());
+      try (Admin admin = Admin.create(properties)) {
+        NewTopic topic = new NewTopic(KafkaTestCluster.TOPIC, Map.of(0, List.of(1, 2)));
+        waitUntil(
+            "the topic on node 2",
+            () -> {
+              // The restart of node 2 may fail a request that it forwards.
+              admin
+                  .createTopics(List.of(topic))
+                  .all()
+                  .toCompletionStage()
+                  .exceptionally(_ -> null)
+                  .toCompletableFuture()
+                  .join();
+              return Files.exists(cluster.getFirstSegment(2, 0));
+            });
+      }
+    }
+  }
+
+  @Test
+  void allocatesNoProducerIdAgainAfterTheOnlyDiskWasEmptied() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 1)) {
+      List<Long> producerIds = new ArrayList<>();
+      for (int runIndex = 0; runIndex < 2; runIndex++) {
+        cluster.startNodes(1);
+        cluster.createTopic(List.of(List.of(1)));
+        cluster.produceRecords(0, 1, 10);
+        byte[] log = Files.readAllBytes(cluster.getFirstSegment(1, 0));
+        producerIds.add(
+            MemoryRecords.readableRecords(ByteBuffer.wrap(log)).firstBatch().producerId());
+        cluster.stopNodes(1);
+        cluster.emptyDisk(1);
+      }
+
+      assertThat(producerIds).doesNotHaveDuplicates();
     }
   }
 

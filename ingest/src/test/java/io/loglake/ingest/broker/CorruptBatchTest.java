@@ -211,7 +211,8 @@ class CorruptBatchTest {
         cluster.produceRecords(partition, 1, 10);
 
         assertThat(
-                List.of(cluster.getFirstSegment(2, partition), cluster.getFirstSegment(3, partition)))
+                List.of(
+                    cluster.getFirstSegment(2, partition), cluster.getFirstSegment(3, partition)))
             .anySatisfy(segment -> assertThat(segment).hasSize((BATCH_COUNT + 1L) * BATCH_BYTES));
       }
     }

@@ -327,7 +327,7 @@ final class KafkaTestCluster implements AutoCloseable {
     rpcClient.close();
   }
 
-  private String getBindHost(int number) {
+  String getBindHost(int number) {
     return hostPrefix + (100 + number);
   }
 

@@ -16,14 +16,16 @@ class HeaderConfirmationTest {
     HeaderConfirmation confirmation = new HeaderConfirmation();
     List<FetchResult.SourceBatch> intact = createResponse(1, 2);
 
-    assertThat(confirmation.confirmBatches(1, createResponse(corruptOffset, corruptEpoch))).isEmpty();
+    assertThat(confirmation.confirmBatches(1, createResponse(corruptOffset, corruptEpoch)))
+        .isEmpty();
     assertThat(confirmation.confirmBatches(2, intact)).isEmpty();
     assertThat(confirmation.confirmBatches(3, intact)).isEqualTo(intact);
   }
 
   private static List<FetchResult.SourceBatch> createResponse(long baseOffset, int epoch) {
     MemoryRecords records =
-        MemoryRecords.withRecords(baseOffset, Compression.NONE, epoch, new SimpleRecord(new byte[1]));
+        MemoryRecords.withRecords(
+            baseOffset, Compression.NONE, epoch, new SimpleRecord(new byte[1]));
     return List.of(new FetchResult.SourceBatch(records.firstBatch(), records.buffer(), true));
   }
 }

@@ -237,12 +237,19 @@ class FileImporterTest {
             Catalog.class,
             (_, method, arguments) -> {
               if (method.getName().equals("changeDefinitions")) {
-                cluster.catalog.getProperties(keyPrefix).forEach((key, property) -> backup.put(key, property.value()));
+                cluster
+                    .catalog
+                    .getProperties(keyPrefix)
+                    .forEach((key, property) -> backup.put(key, property.value()));
               }
               return method.invoke(cluster.catalog, arguments);
             }));
-    cluster.catalog.getProperties(keyPrefix).forEach(
-        (key, property) -> cluster.catalog.compareAndSetProperty(key, property.version(), backup.get(key)));
+    cluster
+        .catalog
+        .getProperties(keyPrefix)
+        .forEach(
+            (key, property) ->
+                cluster.catalog.compareAndSetProperty(key, property.version(), backup.get(key)));
     Files.writeString(file, "3\n", StandardOpenOption.APPEND);
 
     assertThat(importFile(cluster.catalog)).isEqualTo(new Result(1, 0, 3));

@@ -15,7 +15,7 @@ class TrimOwnershipTest {
       Reflection.newProxy(
           Catalog.class,
           (_, method, arguments) ->
-method.getName().equals("isRestored") ? true : method.invoke(original, arguments));
+              method.getName().equals("isRestored") ? true : method.invoke(original, arguments));
 
   @Test
   void refusesRestoredCatalogAnExternalKafkaEvenAtTheSameStoreAddress() {
