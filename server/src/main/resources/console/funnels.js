@@ -20,7 +20,7 @@ function scanArguments(tokens, start) {
   return { count, end };
 }
 
-/** Returns the index of the alias of `names.slice(start, end)`, after any cast or coalesce, or -1. */
+/** Returns the index of the alias of `names.slice(start, end)`, after any cast, coalesce or max, or -1. */
 function findAliasIndex(names, start, end) {
   if (names[start - 1] === ".") {
     return findAliasIndex(names, start - 2, end);
@@ -28,7 +28,7 @@ function findAliasIndex(names, start, end) {
   if (names[end] === "::" || names[end] === "filter") {
     return findAliasIndex(names, start, scanArguments(names, end + 1).end);
   }
-  if (names[start - 1] === "(" && ["cast", "coalesce"].includes(names[start - 2])) {
+  if (names[start - 1] === "(" && ["cast", "coalesce", "max"].includes(names[start - 2])) {
     return findAliasIndex(names, start - 2, scanArguments(names, start - 1).end);
   }
   if (names[end] === "as") {
@@ -44,6 +44,26 @@ function isRangeJoin(names, index, aliases) {
   }
   const pattern = names.slice(index, index + 7).map((name) => (aliases.has(name) ? "LEVEL" : name));
   return /^LEVEL ([<>]( =)?|between \S+ and)( \S+ \.)? LEVEL/.test(pattern.join(" "));
+}
+
+/** Returns the index of the column that the chart draws, or undefined. */
+function findCountIndex(columns, stepIndex) {
+  const numericIndexes = [...columns.keys()].filter((index) => isNumeric(columns[index]));
+  return numericIndexes.find((index) => index > stepIndex) ?? numericIndexes.findLast((index) => index < stepIndex);
+}
+
+/** Returns whether only calls of the aggregate count define `columnName`, so that no window function does. */
+function isPlainCount(names, columnName) {
+  const aliasIndexes = [...names.keys()]
+    .filter((index) => names[index] === "count" && names[index + 1] === "(")
+    .map((index) => [index, scanArguments(names, index + 1).end])
+    .filter(([, end]) => names[end] !== "over")
+    .map(([start, end]) => findAliasIndex(names, start, end));
+  const isAlias = (index) => ["as", ")"].includes(names[index - 1]) || ["over", "::"].includes(names[index - 2]);
+  return (
+    aliasIndexes.some((index) => (names[index] ?? "count") === columnName) &&
+    names.every((name, index) => name !== columnName || !isAlias(index) || aliasIndexes.includes(index))
+  );
 }
 
 /**
@@ -66,19 +86,20 @@ export function findLevelColumn(columns, sql) {
         aliasIndexes.add(findAliasIndex(names, index, index + 1));
       }
     }
+    const levelIndex = columns.findIndex((column) => isNumeric(column) && aliases.has(column.name));
+    const drawsPlainCount = isPlainCount(names, columns[findCountIndex(columns, levelIndex)]?.name);
     let isHistogram = true;
     for (const index of names.keys()) {
       const isRedefinition = names[index] === "as" && aliases.has(names[index + 1]) && !aliasIndexes.has(index + 1);
       if (isRedefinition || isRangeJoin(names, index, aliases)) {
         isHistogram = false;
-      } else if (names[index] === "over") {
+      } else if (names[index] === "over" && !drawsPlainCount) {
         const window = names.slice(index + 1, scanArguments(tokens, index + 1).end);
         isHistogram &&= window.length > 1 && !(window.includes("order") && window.some((name) => aliases.has(name)));
       }
     }
-    const index = columns.findIndex((column) => isNumeric(column) && aliases.has(column.name));
-    if (index >= 0) {
-      return { index, stepCount: count - 2, isHistogram };
+    if (levelIndex >= 0) {
+      return { index: levelIndex, stepCount: count - 2, isHistogram };
     }
   }
   return null;
@@ -137,7 +158,7 @@ export function extractFunnels(result, levelColumn, isHistogram) {
   if (stepIndex < 0) {
     return [{ title: "", steps: numericIndexes.map((index) => [columns[index].name, parseCount(rows[0][index])]) }];
   }
-  const countIndex = numericIndexes.find((index) => index > stepIndex) ?? numericIndexes.findLast((index) => index < stepIndex);
+  const countIndex = findCountIndex(columns, stepIndex);
   if (countIndex === undefined) {
     throw new RangeError("A funnel needs rows with a step and a count.");
   }
@@ -159,10 +180,12 @@ export function extractFunnels(result, levelColumn, isHistogram) {
       throw new RangeError(`A funnel needs one row per value of ${columns[stepIndex].name}. Add a GROUP BY, and select the group columns first.`);
     }
     const counts = group.map((row) => [row[stepIndex], parseCount(row[countIndex])]);
+    // Counts that rise with the level cannot be those of who reached a step.
+    const isRising = counts.some(([, count], index) => counts[index - 1]?.[0] > 0 && count > counts[index - 1][1]);
     return {
       title: [columns[countIndex].name, ...titleIndexes.map((index) => `${columns[index].name} = ${group[0][index] ?? "NULL"}`)].join(", "),
       steps:
-        isNumbered && (isHistogram || levelColumn)
+        isNumbered && (isHistogram || (levelColumn && !isRising))
           ? createLevelSteps(counts, stepCount, isHistogram)
           : group.map((row, rowIndex) => [labelIndexes.map((index) => row[index] ?? "NULL").join(" "), counts[rowIndex][1]]),
     };

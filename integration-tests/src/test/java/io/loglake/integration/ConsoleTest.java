@@ -269,6 +269,19 @@ class ConsoleTest {
         "3 2 0");
   }
 
+  @Test
+  void funnelChartIgnoresWindowsThatDoNotComputeTheCount() {
+    for (String sql :
+        List.of(
+            "count(*) AS users, sum(count(*)) OVER (ORDER BY level DESC) AS reached FROM levels GROUP BY 1",
+            "count(*), count(*) / sum(count(*)) OVER w AS share FROM levels GROUP BY 1 WINDOW w AS ()",
+            "sum(count(*)) OVER (ORDER BY level DESC) AS reached, count(*) AS users FROM levels GROUP BY 1",
+            "sum(users) OVER w users FROM (SELECT level, count(*) users FROM levels GROUP BY 1) c WINDOW w AS (ORDER BY level DESC)",
+            "count(*) FROM (SELECT max(level) AS level FROM (SELECT level, row_number() OVER () AS id FROM levels) s GROUP BY id) b GROUP BY 1")) {
+      assertFunnelCounts(LEVELS_SQL + "SELECT level, " + sql, "3 2 0");
+    }
+  }
+
   private static void assertFunnelCounts(String sql, String expectedCounts) {
     runQuery(sql, "funnel");
     assertThat(readTexts(".chart .count")).as(sql).containsExactly(expectedCounts.split(" "));
