@@ -57,6 +57,12 @@ final class CatalogRestorer {
     Optional<String> path = selectBackup(requestedPath);
     String storageId =
         path.map(CatalogBackups::parseStorageId).orElse(state.getHeader().storageId());
+    if (!storageId.equals(state.getHeader().storageId()) && !state.getLatestSnapshot().tables().isEmpty()) {
+      throw new LogLakeException(
+          ErrorCode.DUPLICATE_OBJECT,
+          ("The backup is of another catalog, and would replace this one's tables; omit --backup, or empty the"
+              + " catalog's directories first: storageId=%s, backupStorageId=%s").formatted(state.getHeader().storageId(), storageId));
+    }
     var claimStore = new ClaimStore(objectStore, storageId);
     List<Claim> earlierClaims = claimStore.listClaims();
     long earlierSequence = backups.findNewestSequence(storageId);
@@ -85,7 +91,7 @@ final class CatalogRestorer {
     Optional<String> finalPath = selectBackup(requestedPath);
     String replacedStorageId = state.getHeader().storageId();
     List<String> obsoletePaths =
-        replacedStorageId.equals(storageId) ? List.of() : backups.listBackupsOf(replacedStorageId);
+        replacedStorageId.equals(storageId) ? List.of() : listBackupsIfEmpty(replacedStorageId);
     if (requestedPath != null || !finalPath.equals(path)) {
       image = readImage(finalPath);
       if (requestedPath == null && finalPath.isPresent()) {
@@ -103,6 +109,15 @@ final class CatalogRestorer {
    */
   List<String> getOmissions() {
     return List.copyOf(omissions);
+  }
+
+  /**
+   * Returns the backups of {@code storageId} unless the newest has tables, as it may if a catalog was
+   * rolled back to before its first table.
+   */
+  private List<String> listBackupsIfEmpty(String storageId) {
+    List<String> paths = backups.listBackupsOf(storageId);
+    return paths.isEmpty() || backups.readBackup(paths.getLast()).baseSnapshot().tables().isEmpty() ? paths : List.of();
   }
 
   /** Concurrent restores get either the same number, which suspends both, or disjoint id ranges. */

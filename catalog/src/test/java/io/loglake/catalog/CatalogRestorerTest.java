@@ -1,5 +1,7 @@
 package io.loglake.catalog;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.loglake.catalog.TestTables.appendRows;
 import static io.loglake.catalog.TestTables.createTable;
 import static io.loglake.catalog.TestTables.readTable;
@@ -150,6 +152,46 @@ class CatalogRestorerTest {
       client.restoreBackup(path);
       assertThat(readTable(client, tableId).getDefinition().name()).isEqualTo("events");
     }
+  }
+
+  @ParameterizedTest(name = "hasTables={0}")
+  @ValueSource(booleans = {false, true})
+  void keepsBackupsOfSuspendedCatalogWhenAnotherIsNamed(boolean hasTables) throws IOException {
+    try (var cluster = startCluster()) {
+      String otherPath;
+      try (CatalogClient other = cluster.startClient("other")) {
+        createTable(other, "other");
+        otherPath = findNewestBackup(cluster, other);
+      }
+      emptyCatalog(cluster);
+      CatalogClient client = cluster.startClient("client");
+      client.synchronizeReplica();
+      if (hasTables) {
+        createTable(client, "early");
+      }
+      cluster.stopAll();
+      cluster.copyDisk(0);
+      cluster.startAll();
+      long tableId = createTable(client, "events");
+      String ownPath = findNewestBackup(cluster, client);
+      cluster.stopAll();
+      cluster.rollBackDisk(0);
+      CatalogClient tool = cluster.startAll().startClient("tool");
+
+      if (hasTables) {
+        assertThatThrownBy(() -> tool.restoreBackup(otherPath)).hasMessageContaining("another catalog");
+      } else {
+        tool.restoreBackup(otherPath);
+        emptyCatalog(cluster);
+      }
+
+      tool.restoreBackup(ownPath);
+      assertThat(readTable(tool, tableId).getDefinition().name()).isEqualTo("events");
+    }
+  }
+
+  private static String findNewestBackup(TestCluster cluster, CatalogClient client) {
+    return new CatalogBackups(cluster.objectStore).findNewestBackup(client.state.getHeader().storageId()).orElseThrow();
   }
 
   private TestCluster startCluster() {
