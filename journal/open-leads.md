@@ -5,19 +5,16 @@ was lost or repeated and no answer was wrong; the worst freshness was 38 s. The 
 while a majority was killed, which the promises allow.
 
 The same tester judged `freesFullStoreAndKeepsNewestBackupRestorable` **less strict** than the test of 451359f that it replaced: that one kept
-the files of a dropped table while a backup named them. Freeing a store that refuses every write (E11) conflicts with that.
+the files of a dropped table while a backup named them. Freeing a store that refuses every write (E11) conflicts with that;
+bug-E11-partial-table-after-restore.md describes the tests that now cover both.
 
 These leads were seen once or only read. None has a test.
 
 | Area | Lead |
 |---|---|
 | Restore | One of nine restores on 48cf409 stayed at 2,580 of 14,300 rows; the producer was not ruled out. |
-| Restore | Restoring another storage id's backup into a suspended catalog deletes that catalog's own backups. |
 | Catalog | A leftover `catalog.trust_local_state` applies again if every peer that saw it is down. |
-| Catalog | The history bound of E5 cannot expire snapshots while backups fail or one stays open. |
 | Kafka | Transactional producers got fatal state and sequence errors under faults. |
-| Blob | On a full store, a replacement disk stayed unready. A stop took 62 s with a very low `blob.repair_rate`. |
-| Retention | `PeerClocks` stalls it while all nodes on other hosts are down. |
 | SQL | After `ALTER COLUMN TYPE`, a prepared untyped parameter with an offset selects other rows than in PostgreSQL. |
 | Sessions | A 1.8 MB text parameter gets `53200` on a small node; 48cf409 accepted it. An error in a savepoint closes earlier cursors. |
 | Query | A full or hung spill disk is untested. Iceberg metadata for many snapshots reserves no memory. |

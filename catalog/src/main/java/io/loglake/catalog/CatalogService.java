@@ -409,6 +409,11 @@ public final class CatalogService implements AutoCloseable {
     }
 
     @Override
+    public @Nullable Long findLogId() {
+      return stateMachine.findLogId();
+    }
+
+    @Override
     public void clear() {
       stateMachine.loadImage(stateMachine.createEmptyImage());
     }

@@ -48,6 +48,7 @@ final class CatalogStateMachine {
   private volatile long catalogTimeMillis;
   private long wallTimeMillis;
   private long tableIdOffset;
+  private volatile @Nullable Long logId;
   private volatile long definitionSequence;
 
   /**
@@ -107,6 +108,11 @@ final class CatalogStateMachine {
     return catalogTimeMillis;
   }
 
+  /** Returns the random table id offset, which neither a suspension nor a restore changes. */
+  @Nullable Long findLogId() {
+    return logId;
+  }
+
   /** Returns the sequence of the last DDL statement, user change or restore. */
   long getDefinitionSequence() {
     return definitionSequence;
@@ -155,6 +161,7 @@ final class CatalogStateMachine {
     state.loadImage(image.state());
     catalogTimeMillis = image.catalogTimeMillis();
     tableIdOffset = image.tableIdOffset();
+    logId = image.state().header().isInitialized() ? tableIdOffset : null;
     definitionSequence = image.definitionSequence();
     leases.clear();
     leases.putAll(image.leases());
@@ -259,6 +266,7 @@ final class CatalogStateMachine {
       return CommandResult.APPLIED;
     }
     tableIdOffset = initialize.tableIdOffset();
+    logId = tableIdOffset;
     String catalogId = initialize.catalogId();
     return emitDelta(
         new Delta.HeaderChange(new Header(catalogId, catalogId, 0, 0, 0, 0, null, null)));

@@ -1,5 +1,6 @@
 package io.loglake.catalog;
 
+import java.util.stream.IntStream;
 import static io.loglake.catalog.TestCluster.waitUntil;
 import static io.loglake.catalog.TestTables.appendRows;
 import static io.loglake.catalog.TestTables.assertFailsWith;
@@ -328,6 +329,39 @@ class CatalogRecoveryTest {
                       .map(ObjectStore.ObjectInfo::path)
                       .min(Comparator.naturalOrder())
                       .orElseThrow()));
+    }
+  }
+
+  @ParameterizedTest(name = "isRebooted={0}")
+  @ValueSource(booleans = {false, true})
+  void replacesDiskFromBeforeTheMembersWereEmptied(boolean isRebooted) throws IOException {
+    try (var cluster = TestCluster.createWithShortTimeouts(directory, 3).startAll()) {
+      createTable(cluster.startClient("earlier"), "earlier");
+      // The election raises the term above that of a new catalog.
+      cluster.stopAll();
+      createTable(cluster.startAll().startClient("restarted"), "restarted");
+      waitUntil(() -> cluster.getSnapshotId(1) == 2);
+      cluster.stopAll();
+      cluster.copyDisk(1);
+      for (int index = 0; index < 3; index++) {
+        cluster.wipeDisk(index);
+      }
+      CatalogClient client = cluster.startAll().startClient("writer");
+      long tableId = createTable(client, "events");
+      waitUntil(() -> IntStream.range(0, 3).allMatch(index -> cluster.getSnapshotId(index) == 1));
+
+      cluster.stopMember(1);
+      cluster.rollBackDisk(1);
+      if (isRebooted) {
+        cluster.deleteWitness(1);
+      }
+      cluster.startMember(1);
+
+      appendRows(client, tableId, 0, 5);
+      waitUntil(() -> cluster.getSnapshotId(1) == 6);
+      assertThat(cluster.getDataDirectory(1).resolve("raft.damaged")).exists();
+      cluster.stopMember(0);
+      appendRows(client, tableId, 5, 6);
     }
   }
 

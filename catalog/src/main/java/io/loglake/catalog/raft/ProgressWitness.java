@@ -28,6 +28,9 @@ final class ProgressWitness implements AutoCloseable {
   private @Nullable RandomAccessFile file;
   private boolean isDisabled;
 
+  /** {@code logId} is null if the member knew none, or ran an earlier version. */
+  record Content(Progress progress, @Nullable Long logId) {}
+
   ProgressWitness(Path witnessDirectory, Path dataDirectory, String memberAddress) {
     this.path =
         witnessDirectory.resolve(
@@ -38,24 +41,24 @@ final class ProgressWitness implements AutoCloseable {
     this.lostPath = path.resolveSibling(path.getFileName() + ".lost");
   }
 
-  Optional<Progress> readProgress() {
+  Optional<Content> readProgress() {
     return readFile(path);
   }
 
   /** Returns the progress that {@link #markProgressLost} kept. */
-  Optional<Progress> readLostProgress() {
+  Optional<Content> readLostProgress() {
     return readFile(lostPath);
   }
 
-  private static Optional<Progress> readFile(Path path) {
+  private static Optional<Content> readFile(Path path) {
     try {
       ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(path));
-      return content.remaining() == SIZE_BYTES
+      return (content.remaining() == SIZE_BYTES || content.remaining() == SIZE_BYTES + Long.BYTES)
               && content.getLong() == FORMAT_VERSION
               && Files.getOwner(path).getName().equals(System.getProperty("user.name"))
           ? Optional.of(
-              new Progress(
-                  content.getLong(), new LogPosition(content.getLong(), content.getLong())))
+              new Content(new Progress(
+                  content.getLong(), new LogPosition(content.getLong(), content.getLong())), content.hasRemaining() ? content.getLong() : null))
           : Optional.empty();
     } catch (IOException _) {
       return Optional.empty();
@@ -67,17 +70,19 @@ final class ProgressWitness implements AutoCloseable {
     Files.move(path, lostPath, StandardCopyOption.REPLACE_EXISTING);
   }
 
-  void writeProgress(Progress progress) throws IOException {
+  void writeProgress(Progress progress, @Nullable Long logId) throws IOException {
     if (isDisabled) {
       return;
     }
-    byte[] content =
-        ByteBuffer.allocate(SIZE_BYTES)
+    ByteBuffer content =
+        ByteBuffer.allocate(SIZE_BYTES + Long.BYTES)
             .putLong(FORMAT_VERSION)
             .putLong(progress.term())
             .putLong(progress.lastEntry().term())
-            .putLong(progress.lastEntry().index())
-            .array();
+            .putLong(progress.lastEntry().index());
+    if (logId != null) {
+      content.putLong(logId);
+    }
     try {
       if (file == null) {
         Files.deleteIfExists(lostPath);
@@ -85,7 +90,7 @@ final class ProgressWitness implements AutoCloseable {
         file = new RandomAccessFile(Files.createFile(path).toFile(), "rw");
       }
       file.seek(0);
-      file.write(content);
+      file.write(content.array(), 0, content.position());
     } catch (IOException exception) {
       LOGGER.warn(
           "Cannot write the catalog witness; a restart will wait for the other members: path={}, cause={}",

@@ -1,5 +1,7 @@
 package io.loglake.catalog.raft;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
 import com.google.common.io.MoreFiles;
@@ -90,7 +92,7 @@ public final class RaftMember implements AutoCloseable {
     member.registerHandler(
         rpcServer,
         PROBE,
-        (running, _) -> Json.encode(running.getGate().createStatus(running.getProgress())));
+        (running, _) -> Json.encode(running.getGate().createStatus(running.getProgress()).withLogId(running.findLogId())));
     member.registerHandler(
         rpcServer,
         TrustOverride.ANNOUNCE_START,
@@ -279,15 +281,47 @@ public final class RaftMember implements AutoCloseable {
         hasRecovered = false;
       }
     } catch (IOException | RuntimeException exception) {
-      if (!hasStarted && isDamage(exception)) {
+      if (exception instanceof ForeignLogException || (!hasStarted && isDamage(exception))) {
         quarantineStorage();
       }
       throw exception;
     }
   }
 
-  private boolean tryOpenGate(RatisInstance running) {
-    List<RecoveryGate.Status> peers = probePeers();
+  /** The directory has another log than a majority of the members. */
+  private static final class ForeignLogException extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    ForeignLogException(@Nullable Long logId, long majorityLogId) {
+      super("The directory does not have the log of the other members: logId=%s, majorityLogId=%d".formatted(logId, majorityLogId));
+    }
+  }
+
+  /**
+   * Omits the peers whose terms and positions are not comparable, because their log is another one.
+   * A log without an id may be the same, so only a majority that has recovered replaces it.
+   */
+  private List<RecoveryGate.Status> selectPeersOfSameLog(RatisInstance running, List<RecoveryGate.Status> peers) throws ForeignLogException {
+    Long logId = running.findLogId();
+    Set<Long> otherIds = peers.stream().map(RecoveryGate.Status::logId).filter(id -> id != null && !id.equals(logId)).collect(Collectors.toSet());
+    for (Long otherId : otherIds) {
+      long memberCount = peers.stream().filter(peer -> otherId.equals(peer.logId()) && (logId != null || (peer.hasLowerBound() && peer.warning() == null))).count();
+      if (memberCount > options.addresses().size() / 2 && !running.getProgress().lastEntry().equals(LogPosition.EMPTY)) {
+        throw new ForeignLogException(logId, otherId);
+      }
+    }
+    if (otherIds.size() <= (logId == null ? 1 : 0)) {
+      return peers;
+    }
+    if (warningLimiter.tryAcquire()) {
+      LOGGER.warn(
+          "Some catalog members have a directory from before the catalog was emptied; if this lasts, empty those: logId={}, otherLogIds={}", logId, otherIds);
+    }
+    return peers.stream().filter(peer -> peer.logId() == null || !otherIds.contains(peer.logId())).toList();
+  }
+
+  private boolean tryOpenGate(RatisInstance running) throws ForeignLogException {
+    List<RecoveryGate.Status> peers = selectPeersOfSameLog(running, probePeers());
     if (running.getGate().tryOpen(running.getProgress(), peers)) {
       LOGGER.info("The catalog member joins: local={}, peers={}", running.getProgress(), peers);
     } else if (trustOverride.confirmFirstUse()) {

@@ -1,5 +1,7 @@
 package io.loglake.catalog.raft;
 
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 import com.google.common.io.MoreFiles;
 import java.io.File;
 import java.io.IOException;
@@ -28,6 +30,7 @@ final class RatisDirectory {
   private final Path groupDirectory;
   private final Path logDirectory;
   private final Path snapshotDirectory;
+  private final Path logIdFile;
 
   RatisDirectory(RaftOptions options) {
     this.options = options;
@@ -35,6 +38,7 @@ final class RatisDirectory {
         options.getStorageDirectory().resolve(RaftOptions.GROUP_ID.getUuid().toString());
     this.logDirectory = groupDirectory.resolve("current");
     this.snapshotDirectory = groupDirectory.resolve("sm");
+    this.logIdFile = groupDirectory.resolve("log-id");
   }
 
   static void forceToDisk(Path path) throws IOException {
@@ -83,6 +87,19 @@ final class RatisDirectory {
               .getBytes(StandardCharsets.UTF_8));
       LOGGER.warn("Rebuilt the vote file after a failed write: path={}, term={}", voteFile, term);
     }
+  }
+
+  /** Returns null if the file is missing or damaged. */
+  @Nullable Long readLogId() throws IOException {
+    if (Files.notExists(logIdFile)) {
+      return null;
+    }
+    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(logIdFile));
+    return content.remaining() == 2 * Long.BYTES && content.getLong(0) == ~content.getLong(Long.BYTES) ? content.getLong(0) : null;
+  }
+
+  void writeLogId(long logId) throws IOException {
+    replaceFile(logIdFile.toFile(), ByteBuffer.allocate(2 * Long.BYTES).putLong(logId).putLong(~logId).array());
   }
 
   /** Ratis keeps the chunks of every failed installation, which would keep the disk full. */

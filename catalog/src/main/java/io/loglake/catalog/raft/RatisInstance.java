@@ -58,6 +58,8 @@ final class RatisInstance implements AutoCloseable {
   private final StallDetector logFlushes = new StallDetector();
   private final StallDetector directoryFlushes = new StallDetector();
   private final StallDetector appliedEntries = new StallDetector();
+  private final ReplicatedState state;
+  private volatile @Nullable Long storedLogId;
   private volatile boolean isStalled;
   private boolean isClosed;
   private Progress persistedProgress = Progress.EMPTY;
@@ -66,6 +68,7 @@ final class RatisInstance implements AutoCloseable {
   RatisInstance(RaftOptions options, RpcClient rpcClient, ReplicatedState state)
       throws IOException {
     this.options = options;
+    this.state = state;
     this.directory = new RatisDirectory(options);
     this.gate = new RecoveryGate(options.addresses().size());
     this.electionMonitor = new ElectionMonitor(options.addresses().size());
@@ -94,19 +97,20 @@ final class RatisInstance implements AutoCloseable {
   }
 
   void start() throws IOException {
-    Optional<Progress> witnessed = witness.readProgress();
+    Optional<ProgressWitness.Content> witnessed = witness.readProgress();
     boolean isEmpty =
         MoreFiles.listFiles(Files.createDirectories(options.getStorageDirectory())).isEmpty();
-    directory.repairFailedWrites(witnessed.orElse(Progress.EMPTY).term());
+    directory.repairFailedWrites(witnessed.map(ProgressWitness.Content::progress).orElse(Progress.EMPTY).term());
     directory.deletePartialSnapshots();
+    storedLogId = directory.readLogId();
     server.start();
     validateStorage();
     directory.forceStorage();
     Progress local = getProgress();
     // A sole member needs no vote, so its log may already end with an entry of a new term.
     boolean isSoleMember = options.addresses().size() == 1;
-    Predicate<Progress> isStored =
-        progress -> isSoleMember ? holdsEntry(progress.lastEntry()) : local.isAtLeast(progress);
+    Predicate<ProgressWitness.Content> isStored =
+        content -> (content.logId() == null || content.logId().equals(findLogId())) && (isSoleMember ? holdsEntry(content.progress().lastEntry()) : local.isAtLeast(content.progress()));
     if ((isSoleMember && isEmpty) || witnessed.filter(isStored).isPresent()) {
       gate.trustLocalState(local);
     } else if (witnessed.isPresent()) {
@@ -119,7 +123,12 @@ final class RatisInstance implements AutoCloseable {
     witness
         .readLostProgress()
         .filter(isStored.negate())
-        .ifPresent(lost -> gate.recordLostEntry(lost.lastEntry()));
+        .ifPresent(lost -> gate.recordLostEntry(lost.progress().lastEntry()));
+  }
+
+  /** Returns {@link ReplicatedState#findLogId}, also before the log is applied again. */
+  @Nullable Long findLogId() {
+    return state.findLogId() instanceof Long logId ? logId : storedLogId;
   }
 
   private boolean holdsEntry(LogPosition entry) {
@@ -300,9 +309,13 @@ final class RatisInstance implements AutoCloseable {
         directory.forceLogDirectory();
         persistedProgress = progress;
       }
+      if (state.findLogId() instanceof Long logId && !logId.equals(storedLogId)) {
+        directory.writeLogId(logId);
+        storedLogId = logId;
+      }
       // The gate can open, or its warning end, without any further progress.
       if (!progress.equals(witnessedProgress) && gate.isCaughtUp(progress)) {
-        witness.writeProgress(progress);
+        witness.writeProgress(progress, storedLogId);
         witnessedProgress = progress;
       }
     } finally {

@@ -27,12 +27,21 @@ final class RecoveryGate {
    * A member's answer to a probe. If {@code hasLowerBound}, {@code progress} includes its bound.
    *
    * @param lostEntry the last entry of a witness that is ahead of the member's disk
+   * @param logId see {@link ReplicatedState#findLogId}
    */
   record Status(
       Progress progress,
       boolean hasLowerBound,
       @Nullable LogPosition lostEntry,
-      @Nullable Warning warning) {}
+      @Nullable Warning warning, @Nullable Long logId) {
+    Status(Progress progress, boolean hasLowerBound, @Nullable LogPosition lostEntry, @Nullable Warning warning) {
+      this(progress, hasLowerBound, lostEntry, warning, null);
+    }
+
+    Status withLogId(@Nullable Long newLogId) {
+      return new Status(progress, hasLowerBound, lostEntry, warning, newLogId);
+    }
+  }
 
   /** Committed entries after {@code lastEntry} may be missing. */
   record Warning(LogIntegrity integrity, LogPosition lastEntry) {}

@@ -1,5 +1,6 @@
 package io.loglake.catalog.raft;
 
+import org.jspecify.annotations.Nullable;
 /** The deterministic state that a {@link RaftMember} replicates. One thread calls it at a time. */
 public interface ReplicatedState {
   /** Applies a committed entry and returns the reply to its proposer. */
@@ -12,4 +13,12 @@ public interface ReplicatedState {
 
   /** Returns to the state before the first entry. */
   void clear();
+
+  /**
+   * Returns the id that tells this log from one that the members had before they were emptied, or
+   * null until an applied entry has set it. Any thread may call it.
+   */
+  default @Nullable Long findLogId() {
+    return null;
+  }
 }
