@@ -54,7 +54,7 @@ public final class BlobDisk {
             context.nodeId(),
             state.isCaughtUp() && previousNodeId.equals(context.nodeId()),
             state.hasMarkers() && previousNodeId.equals(context.nodeId()),
-            state.members());
+            state.members(), state.expectsPeers());
     saveState();
   }
 
@@ -135,12 +135,12 @@ public final class BlobDisk {
   }
 
   synchronized void markCaughtUp() {
-    updateState(new DiskState(state.diskId(), state.nodeId(), true, true, state.members()));
+    updateState(new DiskState(state.diskId(), state.nodeId(), true, true, state.members(), state.expectsPeers()));
   }
 
   synchronized void recordMarkersCopied() {
     updateState(
-        new DiskState(state.diskId(), state.nodeId(), state.isCaughtUp(), true, state.members()));
+        new DiskState(state.diskId(), state.nodeId(), state.isCaughtUp(), true, state.members(), state.expectsPeers()));
   }
 
   private void updateState(DiskState updated) {
@@ -189,6 +189,6 @@ public final class BlobDisk {
     } catch (IOException exception) {
       LOGGER.warn("Cannot read {}: {}", stateFile, exception.toString());
     }
-    return new DiskState(UUID.randomUUID().toString(), nodeId, isCaughtUp, false, Map.of());
+    return new DiskState(UUID.randomUUID().toString(), nodeId, isCaughtUp, false, Map.of(), !isCaughtUp);
   }
 }

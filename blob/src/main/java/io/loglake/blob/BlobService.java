@@ -75,7 +75,7 @@ public final class BlobService implements AutoCloseable {
       Setting.ofBoolean(
           "blob.single_node",
           "false",
-          "Lets a blob node that knows no other one save files with one replica. On by default in a local cluster of one blob node, and in a process that is also the only catalog member.");
+          "Lets a blob node that knows no other one save files with one replica. On by default in a local cluster of one blob node, and in any other cluster with one catalog member.");
   public static final List<Setting<?>> SETTINGS =
       List.of(
           MAX_SIZE,
@@ -121,7 +121,7 @@ public final class BlobService implements AutoCloseable {
     store = disk.getStore();
     placement = new Placement(membership);
     maxBufferedBytes = Math.clamp(context.heapBytes() / 3, 32L << 20, 256L << 20);
-    minMemberCount = context.settings().get(SINGLE_NODE) ? 1 : 2;
+    minMemberCount = disk.getState().expectsPeers() && !context.settings().get(SINGLE_NODE) ? 2 : 1;
     int threadCount = Math.clamp(2L * context.coreCount(), 4, 16);
     lookupPool = createPool("lookup", threadCount);
     readPool = createPool("read", threadCount);
@@ -255,7 +255,7 @@ public final class BlobService implements AutoCloseable {
         new ObjectList(
             store.listObjects(prefix),
             new DiskState(
-                state.diskId(), state.nodeId(), state.isCaughtUp(), state.hasMarkers(), members)));
+                state.diskId(), state.nodeId(), state.isCaughtUp(), state.hasMarkers(), members, state.expectsPeers())));
   }
 
   private byte[] handleListShare(NodeInfo caller) throws IOException {

@@ -129,6 +129,20 @@ class BlobRecoveryTest {
   }
 
   @Test
+  void onlyNodeOfEarlierVersionKeepsAcceptingWrites() throws Exception {
+    cluster.startSingleNode();
+    writeObject("a");
+    cluster.stopNode(0);
+    Files.delete(cluster.getReplicaFile(0, ".disk-state"));
+    cluster.settings.remove("blob.single_node");
+
+    cluster.startNode(0);
+    writeObject("b");
+
+    assertThat(cluster.listHolders("b")).containsExactly(0);
+  }
+
+  @Test
   void fullReplacedDiskIsReadyOnceNoObjectHasOneReplica() throws Exception {
     cluster.settings.put("blob.repair_interval", "1h");
     startNodes(3);

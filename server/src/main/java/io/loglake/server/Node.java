@@ -101,7 +101,7 @@ public final class Node implements AutoCloseable {
 
   public Node(Set<Role> roles, Settings settings) {
     this.roles = Set.copyOf(roles);
-    this.settings = addRoleDefaults(roles, settings);
+    this.settings = addDerivedDefaults(settings);
     this.nodeId = getNodeId(settings);
     this.resources = ResourcePlan.create(this.roles, settings);
     this.dataDirectory = Path.of(settings.get(ServerSettings.DATA_DIRECTORY)).toAbsolutePath();
@@ -117,10 +117,10 @@ public final class Node implements AutoCloseable {
     }
   }
 
-  /** A cluster that keeps its only catalog on the blob disk tolerates no loss of that disk. */
-  private static Settings addRoleDefaults(Set<Role> roles, Settings settings) {
+  /** A cluster with one catalog member tolerates no fault, and often has one blob node. */
+  private static Settings addDerivedDefaults(Settings settings) {
     Map<String, String> values = new HashMap<>(settings.values());
-    if (roles.contains(Role.CATALOG) && settings.get(CatalogSettings.ADDRESSES).size() == 1) {
+    if (settings.get(CatalogSettings.ADDRESSES).size() == 1) {
       values.putIfAbsent(BlobService.SINGLE_NODE.key(), "true");
     }
     return new Settings(values);

@@ -336,8 +336,8 @@ public final class LocalCluster {
             if (isSelected.test(node.id()) && launcher.findProcess().isEmpty()) {
               Map<String, String> values = new HashMap<>(layout.getResourceSettings(node));
               values.put(NodeSettings.BIND_HOST.key(), node.host());
-              if (layout.getNodes(Role.BLOB).equals(List.of(node))) {
-                values.put(BlobService.SINGLE_NODE.key(), "true");
+              if (node.role() == Role.BLOB) {
+                values.put(BlobService.SINGLE_NODE.key(), String.valueOf(layout.getNodes(Role.BLOB).size() == 1));
               }
               values.putAll(readSavedSettings().values());
               values.putAll(LocalSettings.createNodeSettings(node, launcher.getDataDirectory()));
