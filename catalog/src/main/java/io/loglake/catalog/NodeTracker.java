@@ -24,6 +24,7 @@ final class NodeTracker {
 
   private long listeningSinceMillis;
   private long lastCheckMillis;
+  private boolean hasListenedForUsageTimeout;
 
   private record Report(@Nullable NodeInfo node, Usage usage, long receivedAtMillis) {}
 
@@ -61,6 +62,7 @@ final class NodeTracker {
       listeningSinceMillis = nowMillis;
     }
     lastCheckMillis = nowMillis;
+    hasListenedForUsageTimeout |= nowMillis - listeningSinceMillis > usageTimeoutMillis;
     reports
         .values()
         .removeIf(
@@ -101,13 +103,13 @@ final class NodeTracker {
   }
 
   /**
-   * Combines all reports. A live node that has not reported to this leader may read any snapshot.
+   * Combines all reports. A live node that has not reported to this leader may read any snapshot. So may a silent one, until its last report to the previous leader has timed out.
    */
   synchronized Usage getUsage(CatalogState state) {
     if (state.getNodes().stream()
         .anyMatch(
             node ->
-                node.state() != NodeInfo.State.DOWN
+                (node.state() != NodeInfo.State.DOWN || !hasListenedForUsageTimeout)
                     && !reports.containsKey(createKey(node.nodeId(), node)))) {
       return Usage.UNKNOWN;
     }

@@ -1,5 +1,9 @@
 package io.loglake.catalog;
 
+import java.util.Map;
+import java.util.Set;
+import io.loglake.core.cluster.Role;
+import io.loglake.core.cluster.NodeInfo;
 import static io.loglake.catalog.TestCluster.waitUntil;
 import static io.loglake.catalog.TestTables.appendRows;
 import static io.loglake.catalog.TestTables.assertFailsWith;
@@ -67,6 +71,17 @@ class SnapshotHistoryTest {
       }
       waitUntil(() -> client.state.getHeader().firstRetainedSnapshotId() > 20);
       client.openSnapshot(38).close();
+    }
+  }
+
+  @Test
+  void newLeaderProtectsSnapshotsOfSilentNodeForUsageTimeout() {
+    catalog.updateNode(new NodeInfo("query", Set.of(Role.QUERY), "zone", "query:1", 1, NodeInfo.State.DOWN, Map.of()));
+    var tracker = new NodeTracker(0, 6000, 30_000);
+
+    for (long nowMillis = 0; nowMillis <= 31_000; nowMillis += 1000) {
+      assertThat(tracker.findChangedNodes(catalog.state, nowMillis)).isEmpty();
+      assertThat(tracker.getUsage(catalog.state).oldestOpenId()).isEqualTo(nowMillis <= 30_000 ? 0 : Long.MAX_VALUE);
     }
   }
 }

@@ -1,0 +1,8 @@
+# N78: a new leader expired the open snapshot of a paused node
+
+- **Found by:** an independent model tester, history check.
+- **Symptom:** After a 12 s pause of the leader's process, its transaction that was older than `catalog.snapshot_retention` failed with `72000`.
+- **Cause:** Reports of open snapshots are not replicated. A new leader waited for a node's report only until that node was down.
+- **Fix:** It waits for every registered node as long as a report stays valid.
+- **Test:** `SnapshotHistoryTest.newLeaderProtectsSnapshotsOfSilentNodeForUsageTimeout`.
+- **Cost:** While a node is down, expiry and collection pause for up to 5 minutes after an election.
