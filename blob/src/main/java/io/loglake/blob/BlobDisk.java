@@ -54,7 +54,8 @@ public final class BlobDisk {
             context.nodeId(),
             state.isCaughtUp() && previousNodeId.equals(context.nodeId()),
             state.hasMarkers() && previousNodeId.equals(context.nodeId()),
-            state.members(), state.expectsPeers());
+            state.members(),
+            state.expectsPeers());
     saveState();
   }
 
@@ -135,12 +136,20 @@ public final class BlobDisk {
   }
 
   synchronized void markCaughtUp() {
-    updateState(new DiskState(state.diskId(), state.nodeId(), true, true, state.members(), state.expectsPeers()));
+    updateState(
+        new DiskState(
+            state.diskId(), state.nodeId(), true, true, state.members(), state.expectsPeers()));
   }
 
   synchronized void recordMarkersCopied() {
     updateState(
-        new DiskState(state.diskId(), state.nodeId(), state.isCaughtUp(), true, state.members(), state.expectsPeers()));
+        new DiskState(
+            state.diskId(),
+            state.nodeId(),
+            state.isCaughtUp(),
+            true,
+            state.members(),
+            state.expectsPeers()));
   }
 
   private void updateState(DiskState updated) {
@@ -189,6 +198,7 @@ public final class BlobDisk {
     } catch (IOException exception) {
       LOGGER.warn("Cannot read {}: {}", stateFile, exception.toString());
     }
-    return new DiskState(UUID.randomUUID().toString(), nodeId, isCaughtUp, false, Map.of(), !isCaughtUp);
+    return new DiskState(
+        UUID.randomUUID().toString(), nodeId, isCaughtUp, false, Map.of(), !isCaughtUp);
   }
 }

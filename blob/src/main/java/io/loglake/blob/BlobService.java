@@ -255,7 +255,12 @@ public final class BlobService implements AutoCloseable {
         new ObjectList(
             store.listObjects(prefix),
             new DiskState(
-                state.diskId(), state.nodeId(), state.isCaughtUp(), state.hasMarkers(), members, state.expectsPeers())));
+                state.diskId(),
+                state.nodeId(),
+                state.isCaughtUp(),
+                state.hasMarkers(),
+                members,
+                state.expectsPeers())));
   }
 
   private byte[] handleListShare(NodeInfo caller) throws IOException {

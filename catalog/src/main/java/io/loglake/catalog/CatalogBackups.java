@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -83,8 +84,8 @@ final class CatalogBackups {
     List<String> paths = listBackups(prefix);
     ownership.checkOwnership();
     new BackupSeals(objectStore, image.header().storageId()).writeSealIfMissing();
-    // A failed deletion is repeated after the next backup.
-    deleteBackups(paths.reversed().stream().skip(RETAINED_BACKUP_COUNT).toList());
+    // DDL must not wait for a deletion. A failed one is repeated after the next backup.
+    var _ = deleteBackups(paths.reversed().stream().skip(RETAINED_BACKUP_COUNT).toList());
     return new Command.RecordBackup(
         image.header().catalogId(), image.baseSnapshot().snapshotId(), backupPath);
   }
@@ -114,8 +115,10 @@ final class CatalogBackups {
   }
 
   /** Ignores failures. */
-  void deleteBackups(List<String> paths) {
-    paths.forEach(path -> Futures.await(objectStore.deleteObject(path).exceptionally(_ -> null)));
+  CompletableFuture<Void> deleteBackups(List<String> paths) {
+    return CompletableFuture.allOf(
+            paths.stream().map(objectStore::deleteObject).toArray(CompletableFuture<?>[]::new))
+        .exceptionally(_ -> null);
   }
 
   List<String> listBackupsOf(String storageId) {

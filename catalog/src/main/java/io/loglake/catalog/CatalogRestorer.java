@@ -2,6 +2,7 @@ package io.loglake.catalog;
 
 import com.google.common.primitives.Longs;
 import io.loglake.core.ErrorCode;
+import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.storage.ObjectStore;
 import java.util.ArrayList;
@@ -57,11 +58,13 @@ final class CatalogRestorer {
     Optional<String> path = selectBackup(requestedPath);
     String storageId =
         path.map(CatalogBackups::parseStorageId).orElse(state.getHeader().storageId());
-    if (!storageId.equals(state.getHeader().storageId()) && !state.getLatestSnapshot().tables().isEmpty()) {
+    if (!storageId.equals(state.getHeader().storageId())
+        && !state.getLatestSnapshot().tables().isEmpty()) {
       throw new LogLakeException(
           ErrorCode.DUPLICATE_OBJECT,
           ("The backup is of another catalog, and would replace this one's tables; omit --backup, or empty the"
-              + " catalog's directories first: storageId=%s, backupStorageId=%s").formatted(state.getHeader().storageId(), storageId));
+                  + " catalog's directories first: storageId=%s, backupStorageId=%s")
+              .formatted(state.getHeader().storageId(), storageId));
     }
     var claimStore = new ClaimStore(objectStore, storageId);
     List<Claim> earlierClaims = claimStore.listClaims();
@@ -100,7 +103,7 @@ final class CatalogRestorer {
     }
     submitImage(image, claim);
     // The replaced catalog had no tables. Its backups would make the next restore ambiguous.
-    backups.deleteBackups(obsoletePaths);
+    Futures.await(backups.deleteBackups(obsoletePaths));
     return finalPath;
   }
 
@@ -112,12 +115,14 @@ final class CatalogRestorer {
   }
 
   /**
-   * Returns the backups of {@code storageId} unless the newest has tables, as it may if a catalog was
-   * rolled back to before its first table.
+   * Returns the backups of {@code storageId} unless the newest has tables, as it may if a catalog
+   * was rolled back to before its first table.
    */
   private List<String> listBackupsIfEmpty(String storageId) {
     List<String> paths = backups.listBackupsOf(storageId);
-    return paths.isEmpty() || backups.readBackup(paths.getLast()).baseSnapshot().tables().isEmpty() ? paths : List.of();
+    return paths.isEmpty() || backups.readBackup(paths.getLast()).baseSnapshot().tables().isEmpty()
+        ? paths
+        : List.of();
   }
 
   /** Concurrent restores get either the same number, which suspends both, or disjoint id ranges. */

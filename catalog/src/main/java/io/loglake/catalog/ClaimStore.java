@@ -24,10 +24,16 @@ record ClaimStore(ObjectStore objectStore, String storageId) {
             claim.formatPath(storageId), new byte[] {CatalogCodec.FORMAT_VERSION}));
   }
 
-  /** Deletes all but the newest of {@code claims}, a result of {@link #listClaims}. */
+  /**
+   * Starts to delete all but the newest of {@code claims}, a result of {@link #listClaims}. The
+   * next call repeats a failed deletion.
+   */
   void deleteOldClaims(List<Claim> claims) {
     claims.reversed().stream()
         .skip(RETAINED_CLAIM_COUNT)
-        .forEach(claim -> Futures.await(objectStore.deleteObject(claim.formatPath(storageId))));
+        .forEach(
+            claim -> {
+              var _ = objectStore.deleteObject(claim.formatPath(storageId));
+            });
   }
 }

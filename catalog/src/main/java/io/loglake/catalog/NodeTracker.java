@@ -103,7 +103,8 @@ final class NodeTracker {
   }
 
   /**
-   * Combines all reports. A live node that has not reported to this leader may read any snapshot. So may a silent one, until its last report to the previous leader has timed out.
+   * Combines all reports. A live node that has not reported to this leader may read any snapshot.
+   * So may a silent one, until its last report to the previous leader has timed out.
    */
   synchronized Usage getUsage(CatalogState state) {
     if (state.getNodes().stream()

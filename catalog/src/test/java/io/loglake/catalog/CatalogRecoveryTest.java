@@ -1,6 +1,5 @@
 package io.loglake.catalog;
 
-import java.util.stream.IntStream;
 import static io.loglake.catalog.TestCluster.waitUntil;
 import static io.loglake.catalog.TestTables.appendRows;
 import static io.loglake.catalog.TestTables.assertFailsWith;
@@ -19,6 +18,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -1,7 +1,5 @@
 package io.loglake.catalog;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.loglake.catalog.TestTables.appendRows;
 import static io.loglake.catalog.TestTables.createTable;
 import static io.loglake.catalog.TestTables.readTable;
@@ -31,6 +29,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore brings back everything that was acknowledged, and nothing else. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -179,7 +179,8 @@ class CatalogRestorerTest {
       CatalogClient tool = cluster.startAll().startClient("tool");
 
       if (hasTables) {
-        assertThatThrownBy(() -> tool.restoreBackup(otherPath)).hasMessageContaining("another catalog");
+        assertThatThrownBy(() -> tool.restoreBackup(otherPath))
+            .hasMessageContaining("another catalog");
       } else {
         tool.restoreBackup(otherPath);
         emptyCatalog(cluster);
@@ -190,8 +191,32 @@ class CatalogRestorerTest {
     }
   }
 
+  @Test
+  void backsUpDefinitionsWhileDeletionsHang() {
+    ObjectStore store =
+        new ForwardingObjectStore(new MemoryObjectStore()) {
+          @Override
+          public CompletableFuture<Void> deleteObject(String path) {
+            return new CompletableFuture<>();
+          }
+        };
+    try (var cluster = startCluster(store)) {
+      CatalogClient client = cluster.startClient("client");
+      int tableCount = ClaimStore.RETAINED_CLAIM_COUNT + 2;
+
+      for (int index = 0; index < tableCount; index++) {
+        createTable(client, "table_" + index);
+      }
+
+      client.synchronizeReplica();
+      assertThat(client.getBackupSnapshotId()).isEqualTo(tableCount);
+    }
+  }
+
   private static String findNewestBackup(TestCluster cluster, CatalogClient client) {
-    return new CatalogBackups(cluster.objectStore).findNewestBackup(client.state.getHeader().storageId()).orElseThrow();
+    return new CatalogBackups(cluster.objectStore)
+        .findNewestBackup(client.state.getHeader().storageId())
+        .orElseThrow();
   }
 
   private TestCluster startCluster() {

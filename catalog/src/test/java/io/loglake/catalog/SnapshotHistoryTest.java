@@ -1,9 +1,5 @@
 package io.loglake.catalog;
 
-import java.util.Map;
-import java.util.Set;
-import io.loglake.core.cluster.Role;
-import io.loglake.core.cluster.NodeInfo;
 import static io.loglake.catalog.TestCluster.waitUntil;
 import static io.loglake.catalog.TestTables.appendRows;
 import static io.loglake.catalog.TestTables.assertFailsWith;
@@ -12,10 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import io.loglake.core.ErrorCode;
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.cluster.Role;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -76,12 +76,15 @@ class SnapshotHistoryTest {
 
   @Test
   void newLeaderProtectsSnapshotsOfSilentNodeForUsageTimeout() {
-    catalog.updateNode(new NodeInfo("query", Set.of(Role.QUERY), "zone", "query:1", 1, NodeInfo.State.DOWN, Map.of()));
+    catalog.updateNode(
+        new NodeInfo(
+            "query", Set.of(Role.QUERY), "zone", "query:1", 1, NodeInfo.State.DOWN, Map.of()));
     var tracker = new NodeTracker(0, 6000, 30_000);
 
     for (long nowMillis = 0; nowMillis <= 31_000; nowMillis += 1000) {
       assertThat(tracker.findChangedNodes(catalog.state, nowMillis)).isEmpty();
-      assertThat(tracker.getUsage(catalog.state).oldestOpenId()).isEqualTo(nowMillis <= 30_000 ? 0 : Long.MAX_VALUE);
+      assertThat(tracker.getUsage(catalog.state).oldestOpenId())
+          .isEqualTo(nowMillis <= 30_000 ? 0 : Long.MAX_VALUE);
     }
   }
 }

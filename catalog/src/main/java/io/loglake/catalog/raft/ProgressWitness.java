@@ -57,8 +57,10 @@ final class ProgressWitness implements AutoCloseable {
               && content.getLong() == FORMAT_VERSION
               && Files.getOwner(path).getName().equals(System.getProperty("user.name"))
           ? Optional.of(
-              new Content(new Progress(
-                  content.getLong(), new LogPosition(content.getLong(), content.getLong())), content.hasRemaining() ? content.getLong() : null))
+              new Content(
+                  new Progress(
+                      content.getLong(), new LogPosition(content.getLong(), content.getLong())),
+                  content.hasRemaining() ? content.getLong() : null))
           : Optional.empty();
     } catch (IOException _) {
       return Optional.empty();

@@ -1,7 +1,5 @@
 package io.loglake.catalog.raft;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
 import com.google.common.io.MoreFiles;
@@ -23,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -30,6 +29,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Collectors;
 import org.apache.ratis.server.DivisionInfo;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -92,7 +92,12 @@ public final class RaftMember implements AutoCloseable {
     member.registerHandler(
         rpcServer,
         PROBE,
-        (running, _) -> Json.encode(running.getGate().createStatus(running.getProgress()).withLogId(running.findLogId())));
+        (running, _) ->
+            Json.encode(
+                running
+                    .getGate()
+                    .createStatus(running.getProgress())
+                    .withLogId(running.findLogId())));
     member.registerHandler(
         rpcServer,
         TrustOverride.ANNOUNCE_START,
@@ -293,7 +298,9 @@ public final class RaftMember implements AutoCloseable {
     private static final long serialVersionUID = 1L;
 
     ForeignLogException(@Nullable Long logId, long majorityLogId) {
-      super("The directory does not have the log of the other members: logId=%s, majorityLogId=%d".formatted(logId, majorityLogId));
+      super(
+          "The directory does not have the log of the other members: logId=%s, majorityLogId=%d"
+              .formatted(logId, majorityLogId));
     }
   }
 
@@ -301,12 +308,24 @@ public final class RaftMember implements AutoCloseable {
    * Omits the peers whose terms and positions are not comparable, because their log is another one.
    * A log without an id may be the same, so only a majority that has recovered replaces it.
    */
-  private List<RecoveryGate.Status> selectPeersOfSameLog(RatisInstance running, List<RecoveryGate.Status> peers) throws ForeignLogException {
+  private List<RecoveryGate.Status> selectPeersOfSameLog(
+      RatisInstance running, List<RecoveryGate.Status> peers) throws ForeignLogException {
     Long logId = running.findLogId();
-    Set<Long> otherIds = peers.stream().map(RecoveryGate.Status::logId).filter(id -> id != null && !id.equals(logId)).collect(Collectors.toSet());
+    Set<Long> otherIds =
+        peers.stream()
+            .map(RecoveryGate.Status::logId)
+            .filter(id -> id != null && !id.equals(logId))
+            .collect(Collectors.toSet());
     for (Long otherId : otherIds) {
-      long memberCount = peers.stream().filter(peer -> otherId.equals(peer.logId()) && (logId != null || (peer.hasLowerBound() && peer.warning() == null))).count();
-      if (memberCount > options.addresses().size() / 2 && !running.getProgress().lastEntry().equals(LogPosition.EMPTY)) {
+      long memberCount =
+          peers.stream()
+              .filter(
+                  peer ->
+                      otherId.equals(peer.logId())
+                          && (logId != null || (peer.hasLowerBound() && peer.warning() == null)))
+              .count();
+      if (memberCount > options.addresses().size() / 2
+          && !running.getProgress().lastEntry().equals(LogPosition.EMPTY)) {
         throw new ForeignLogException(logId, otherId);
       }
     }
@@ -315,9 +334,13 @@ public final class RaftMember implements AutoCloseable {
     }
     if (warningLimiter.tryAcquire()) {
       LOGGER.warn(
-          "Some catalog members have a directory from before the catalog was emptied; if this lasts, empty those: logId={}, otherLogIds={}", logId, otherIds);
+          "Some catalog members have a directory from before the catalog was emptied; if this lasts, empty those: logId={}, otherLogIds={}",
+          logId,
+          otherIds);
     }
-    return peers.stream().filter(peer -> peer.logId() == null || !otherIds.contains(peer.logId())).toList();
+    return peers.stream()
+        .filter(peer -> peer.logId() == null || !otherIds.contains(peer.logId()))
+        .toList();
   }
 
   private boolean tryOpenGate(RatisInstance running) throws ForeignLogException {

@@ -1,10 +1,9 @@
 package io.loglake.catalog.raft;
 
-import java.nio.ByteBuffer;
-import org.jspecify.annotations.Nullable;
 import com.google.common.io.MoreFiles;
 import java.io.File;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -19,6 +18,7 @@ import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.util.AtomicFileOutputStream;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -95,11 +95,16 @@ final class RatisDirectory {
       return null;
     }
     ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(logIdFile));
-    return content.remaining() == 2 * Long.BYTES && content.getLong(0) == ~content.getLong(Long.BYTES) ? content.getLong(0) : null;
+    return content.remaining() == 2 * Long.BYTES
+            && content.getLong(0) == ~content.getLong(Long.BYTES)
+        ? content.getLong(0)
+        : null;
   }
 
   void writeLogId(long logId) throws IOException {
-    replaceFile(logIdFile.toFile(), ByteBuffer.allocate(2 * Long.BYTES).putLong(logId).putLong(~logId).array());
+    replaceFile(
+        logIdFile.toFile(),
+        ByteBuffer.allocate(2 * Long.BYTES).putLong(logId).putLong(~logId).array());
   }
 
   /** Ratis keeps the chunks of every failed installation, which would keep the disk full. */

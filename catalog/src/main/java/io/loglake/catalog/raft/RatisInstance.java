@@ -100,7 +100,8 @@ final class RatisInstance implements AutoCloseable {
     Optional<ProgressWitness.Content> witnessed = witness.readProgress();
     boolean isEmpty =
         MoreFiles.listFiles(Files.createDirectories(options.getStorageDirectory())).isEmpty();
-    directory.repairFailedWrites(witnessed.map(ProgressWitness.Content::progress).orElse(Progress.EMPTY).term());
+    directory.repairFailedWrites(
+        witnessed.map(ProgressWitness.Content::progress).orElse(Progress.EMPTY).term());
     directory.deletePartialSnapshots();
     storedLogId = directory.readLogId();
     server.start();
@@ -110,7 +111,11 @@ final class RatisInstance implements AutoCloseable {
     // A sole member needs no vote, so its log may already end with an entry of a new term.
     boolean isSoleMember = options.addresses().size() == 1;
     Predicate<ProgressWitness.Content> isStored =
-        content -> (content.logId() == null || content.logId().equals(findLogId())) && (isSoleMember ? holdsEntry(content.progress().lastEntry()) : local.isAtLeast(content.progress()));
+        content ->
+            (content.logId() == null || content.logId().equals(findLogId()))
+                && (isSoleMember
+                    ? holdsEntry(content.progress().lastEntry())
+                    : local.isAtLeast(content.progress()));
     if ((isSoleMember && isEmpty) || witnessed.filter(isStored).isPresent()) {
       gate.trustLocalState(local);
     } else if (witnessed.isPresent()) {

@@ -33,8 +33,13 @@ final class RecoveryGate {
       Progress progress,
       boolean hasLowerBound,
       @Nullable LogPosition lostEntry,
-      @Nullable Warning warning, @Nullable Long logId) {
-    Status(Progress progress, boolean hasLowerBound, @Nullable LogPosition lostEntry, @Nullable Warning warning) {
+      @Nullable Warning warning,
+      @Nullable Long logId) {
+    Status(
+        Progress progress,
+        boolean hasLowerBound,
+        @Nullable LogPosition lostEntry,
+        @Nullable Warning warning) {
       this(progress, hasLowerBound, lostEntry, warning, null);
     }
 

@@ -1,6 +1,7 @@
 package io.loglake.catalog.raft;
 
 import org.jspecify.annotations.Nullable;
+
 /** The deterministic state that a {@link RaftMember} replicates. One thread calls it at a time. */
 public interface ReplicatedState {
   /** Applies a committed entry and returns the reply to its proposer. */

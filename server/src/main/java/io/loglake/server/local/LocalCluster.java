@@ -337,7 +337,9 @@ public final class LocalCluster {
               Map<String, String> values = new HashMap<>(layout.getResourceSettings(node));
               values.put(NodeSettings.BIND_HOST.key(), node.host());
               if (node.role() == Role.BLOB) {
-                values.put(BlobService.SINGLE_NODE.key(), String.valueOf(layout.getNodes(Role.BLOB).size() == 1));
+                values.put(
+                    BlobService.SINGLE_NODE.key(),
+                    String.valueOf(layout.getNodes(Role.BLOB).size() == 1));
               }
               values.putAll(readSavedSettings().values());
               values.putAll(LocalSettings.createNodeSettings(node, launcher.getDataDirectory()));

@@ -1,0 +1,8 @@
+# N74: one hung blob disk slowed and failed DDL
+
+- **Found by:** an independent model tester, history check.
+- **Symptom:** With one of three disks frozen, each DDL statement took 5 s, and about once a minute one failed with `58030`.
+- **Cause:** The hung node kept listing old claims and backups. Every backup deleted each of them again, one after another, before it was recorded.
+- **Fix:** A backup starts those deletions and does not wait for them.
+- **Test:** `CatalogRestorerTest.backsUpDefinitionsWhileDeletionsHang`.
+- **Cost:** None. A write still waits 5 s for the hung node about once a minute.
