@@ -32,7 +32,6 @@ import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.KafkaStorageException;
 import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.storage.internals.checkpoint.LeaderEpochCheckpointFile;
 import org.apache.kafka.storage.internals.checkpoint.OffsetCheckpointFile;
 import org.apache.kafka.storage.internals.log.EpochEntry;
 import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
@@ -184,7 +183,7 @@ final class LogRepair {
       throws IOException {
     Path directory = logDirectory.getPartitionPath(partition);
     NavigableMap<Long, Path> segments = SegmentFiles.indexSegments(directory);
-    List<EpochEntry> checkpoint = readLeaderEpochs(directory);
+    List<EpochEntry> checkpoint = SegmentFiles.readLeaderEpochs(directory);
     // Kafka does not compact the last segment, but a follower copies gaps into it.
     long logEndOffset =
         hasPeers ? BatchHeaderRepair.UNKNOWN_OFFSET : BatchHeaderRepair.CONSECUTIVE_OFFSET;
@@ -281,18 +280,6 @@ final class LogRepair {
                 .orElse(0L);
     try (FileChannel channel = FileChannel.open(segment.getValue())) {
       return Utils.toArray(SegmentValidator.readBatch(channel, position));
-    }
-  }
-
-  private static List<EpochEntry> readLeaderEpochs(Path partitionDirectory) throws IOException {
-    try {
-      return new LeaderEpochCheckpointFile(
-              LeaderEpochCheckpointFile.newFile(partitionDirectory.toFile()),
-              new LogDirFailureChannel(1))
-          .read();
-    } catch (KafkaStorageException _) {
-      // Kafka reports the malformed file when it loads the log.
-      return List.of();
     }
   }
 

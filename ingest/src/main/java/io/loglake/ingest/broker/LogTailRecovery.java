@@ -101,6 +101,12 @@ final class LogTailRecovery {
       // Kafka would discard everything after a batch that was written in part.
       SegmentFiles.truncateLog(segments.getLast(), end.position());
     }
+    // An epoch in which this node led without a record must not cover the copied batches.
+    SegmentFiles.openEpochCheckpoint(directory)
+        .write(
+            SegmentFiles.readLeaderEpochs(directory).stream()
+                .filter(entry -> entry.startOffset() < end.nextOffset())
+                .toList());
     long baseOffset = ByteBuffer.wrap(batches).getLong();
     DurableFiles.writeFile(LogFileUtils.logFile(directory.toFile(), baseOffset).toPath(), batches);
     if (baseOffset > end.nextOffset()) {

@@ -17,8 +17,12 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.KafkaStorageException;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.storage.internals.checkpoint.LeaderEpochCheckpointFile;
+import org.apache.kafka.storage.internals.log.EpochEntry;
+import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /** Reads a partition's segment files without Kafka, which may be stopped. */
@@ -63,6 +67,20 @@ final class SegmentFiles {
   static String readPartitionMetadata(Path partitionDirectory) throws IOException {
     Path file = partitionDirectory.resolve("partition.metadata");
     return Files.exists(file) ? Files.readString(file) : "";
+  }
+
+  static LeaderEpochCheckpointFile openEpochCheckpoint(Path partitionDirectory) throws IOException {
+    return new LeaderEpochCheckpointFile(
+        LeaderEpochCheckpointFile.newFile(partitionDirectory.toFile()), new LogDirFailureChannel(1));
+  }
+
+  static List<EpochEntry> readLeaderEpochs(Path partitionDirectory) throws IOException {
+    try {
+      return openEpochCheckpoint(partitionDirectory).read();
+    } catch (KafkaStorageException _) {
+      // Kafka reports the malformed file when it loads the log.
+      return List.of();
+    }
   }
 
   /** Ends the log at {@code position} of {@code segment}, whose indexes Kafka then rebuilds. */

@@ -116,6 +116,27 @@ class CorruptBatchTest {
   }
 
   @Test
+  void replicatesATailThatWasCopiedBelowAnEpochWithoutRecords() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
+      byte[] log = createLogs(cluster, 1).getFirst();
+      // Node 1 had two unreplicated batches when epoch 1 began.
+      crashNodes(cluster, 1);
+      cluster.waitForInSyncReplicas(2, 3);
+      crashNodes(cluster, 2, 3);
+      for (int number = 2; number <= 3; number++) {
+        Path segment = cluster.getFirstSegment(number, 0);
+        Files.write(segment, Arrays.copyOf(log, 2 * BATCH_BYTES));
+        Files.writeString(segment.resolveSibling("leader-epoch-checkpoint"), "0\n2\n0 0\n1 2\n");
+      }
+
+      cluster.startNodes(1, 2, 3);
+
+      cluster.waitForInSyncReplicas(1, 2, 3);
+      cluster.produceRecords(0, 1, 10);
+    }
+  }
+
+  @Test
   void waitsForTheOnlyIntactCopy() throws IOException {
     try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
       createLogs(cluster, 1);
