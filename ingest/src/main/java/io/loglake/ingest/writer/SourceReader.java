@@ -16,6 +16,7 @@ import io.loglake.ingest.json.RecordConverter;
 import io.micrometer.core.instrument.Counter;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -37,6 +38,11 @@ import org.slf4j.LoggerFactory;
  */
 final class SourceReader {
   private static final Logger LOG = LoggerFactory.getLogger(SourceReader.class);
+
+  // A producer may pass any number as a timestamp, such as nanoseconds.
+  private static final long MIN_TIMESTAMP_MILLIS = Instant.parse("0001-01-01T00:00:00Z").toEpochMilli();
+  private static final long MAX_TIMESTAMP_MILLIS = Instant.parse("9999-12-31T23:59:59.999Z").toEpochMilli();
+
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
   private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
   private static final Duration WAIT_INTERVAL = Duration.ofMillis(10);
@@ -300,7 +306,9 @@ final class SourceReader {
           (offset, timestampMillis, bytes, start, length) -> {
             if (offset >= startOffset && offset < stripeEnd) {
               inputBytes += length;
-              long arrivalMillis = Math.max(timestampMillis, minArrivalMillis);
+              long arrivalMillis = timestampMillis < MIN_TIMESTAMP_MILLIS || timestampMillis > MAX_TIMESTAMP_MILLIS
+                      ? context.node().clock().millis()
+                      : Math.max(timestampMillis, minArrivalMillis);
               if (decoder.getRejectionKey() instanceof RejectionKey key
                   && key.findRejectionReason(table.tableId()) instanceof String reason) {
                 converter.rejectRecord(
