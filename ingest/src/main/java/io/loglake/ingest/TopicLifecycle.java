@@ -42,6 +42,7 @@ public final class TopicLifecycle {
     SourceTopics.Topic topic = topics.findTopic(options.kafkaTopic()).orElse(null);
     if (topic == null) {
       topics.createTopicIfMissing(table);
+      storeInitialOffsets(table, topics.findTopic(options.kafkaTopic()).map(created -> new InitialOffsets(created.topicId(), Map.of())).orElse(null));
       return;
     }
     if (!options.allowsCompactedTopic() && topics.isKnownToBeCompacted(topic)) {
@@ -86,9 +87,8 @@ public final class TopicLifecycle {
         topics.listOffsets(topic, OffsetSpec.earliest(), OFFSET_TIMEOUT);
     storeInitialOffsets(
         table,
-        requiredOffsets.isEmpty() && earliestOffsets.size() == topic.partitionCount()
-            ? new InitialOffsets(topic.topicId(), earliestOffsets)
-            : null);
+        new InitialOffsets(topic.topicId(), !topics.isOwnedTopic(topic) && earliestOffsets.size() == topic.partitionCount()
+            ? earliestOffsets : Map.of()));
     long missingCount =
         earliestOffsets.entrySet().stream()
             .mapToLong(
@@ -120,6 +120,13 @@ public final class TopicLifecycle {
    */
   public boolean commitStartOffsets(TableSnapshot table, SourceTopics.Topic topic) {
     Map<Integer, SourcePosition> positions = table.getSourcePositions();
+    // Positions in the topic of CREATE TABLE stop a table whose topic was replaced since.
+    String topicId =
+        positions.isEmpty()
+                && InitialOffsets.openProperty(catalog, table.getDefinition()).read().value()
+                    instanceof InitialOffsets initial
+            ? initial.topicId()
+            : topic.topicId();
     Optional<Map<Integer, Long>> requiredOffsets =
         findRequiredStartOffsets(table.getDefinition(), topic);
     Map<Integer, Long> offsets = requiredOffsets.orElse(Map.of());
@@ -134,7 +141,7 @@ public final class TopicLifecycle {
       if (!positions.containsKey(partition)) {
         startPositions.put(
             partition,
-            new SourcePosition(topic.topicId(), offsets.getOrDefault(partition, 0L), -1));
+            new SourcePosition(topicId, offsets.getOrDefault(partition, 0L), -1));
       }
     }
     boolean hasUnreachablePartition = false;
@@ -161,9 +168,9 @@ public final class TopicLifecycle {
   /** Returns null if a partition has no reachable leader. */
   private @Nullable Map<Integer, Long> findEarliestOffsets(
       TableDefinition table, SourceTopics.Topic topic) {
-    if (!TableOptions.parse(table).startsAtEarliest()
-        && InitialOffsets.openProperty(catalog, table).read().value()
+    if (InitialOffsets.openProperty(catalog, table).read().value()
             instanceof InitialOffsets initial
+        && !initial.offsetsByPartition().isEmpty()
         && initial.topicId().equals(topic.topicId())) {
       return initial.offsetsByPartition();
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.catalog.Catalog;
 import io.loglake.core.ErrorCode;
+import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Settings;
 import io.loglake.core.table.TableSnapshot;
@@ -99,13 +100,35 @@ class StartOffsetTest {
   }
 
   @Test
-  void stopsAtOffsetsThatExpireBetweenCreateTableAndTheFirstRead() {
-    SourceTopics.Topic topic = cluster.createForeignTopic("unread", Map.of());
-    cluster.produceIds("unread", 1, 0, 10);
-    cluster.topics.deleteRecords(topic, Map.of(0, 2L));
-    cluster.createTable("unread", 1);
+  void stopsAtATopicThatWasRecreatedBeforeTheFirstRead() {
+    cluster.createTable("replaced", 1);
     new TopicLifecycle(cluster.catalog, cluster.topics)
-        .prepareCreate(cluster.getTable("unread").getDefinition(), _ -> {});
+        .prepareCreate(cluster.getTable("replaced").getDefinition(), _ -> {});
+    Futures.await(cluster.topics.getAdmin().deleteTopics(List.of("replaced")).all());
+    waitUntil("the deletion", () -> cluster.topics.findTopic("replaced").isEmpty());
+    cluster.createForeignTopic("replaced", Map.of());
+    cluster.produceIds("replaced", 1, 0, 3);
+
+    cluster.startWriter("a");
+
+    WriterTest.waitUntilStopped(cluster, "was re-created");
+    cluster.admin.resumePartitions("replaced", _ -> {});
+    cluster.assertIds("replaced", LongStream.range(0, 3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopsAtOffsetsThatExpireBetweenCreateTableAndTheFirstRead(boolean startsAtEarliest) {
+    String name = "unread_" + startsAtEarliest;
+    SourceTopics.Topic topic = cluster.createForeignTopic(name, Map.of());
+    cluster.produceIds(name, 1, 0, 10);
+    cluster.topics.deleteRecords(topic, Map.of(0, 2L));
+    cluster.createTable(name, 1);
+    if (startsAtEarliest) {
+      cluster.catalog.setTableOptions(name, Map.of("kafka_start", "earliest"));
+    }
+    new TopicLifecycle(cluster.catalog, cluster.topics)
+        .prepareCreate(cluster.getTable(name).getDefinition(), _ -> {});
     cluster.topics.deleteRecords(topic, Map.of(0, 5L));
 
     cluster.startWriter("a");
