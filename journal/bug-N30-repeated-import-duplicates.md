@@ -13,5 +13,6 @@
 
 **Cost.** An appended file is parsed twice more, and a state grows by at most 31 numbers. A different, shorter file with the same
 first half needs `--import-id`. The hashes are of converted records, so they miss a CSV copy if `--null`, `--decimal-comma`
-or an added column changed its records in between. A resent record is a rejected record in the topic's other tables, also in
+or an added column changed its records in between. A copy that is cut within the last record counts as a new file: comparing
+byte counts alone refused a CSV export of the rows of a loaded JSON file. A resent record is a rejected record in the topic's other tables, also in
 one that rejected its first copy.

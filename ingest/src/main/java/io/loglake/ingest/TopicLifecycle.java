@@ -42,7 +42,12 @@ public final class TopicLifecycle {
     SourceTopics.Topic topic = topics.findTopic(options.kafkaTopic()).orElse(null);
     if (topic == null) {
       topics.createTopicIfMissing(table);
-      storeInitialOffsets(table, topics.findTopic(options.kafkaTopic()).map(created -> new InitialOffsets(created.topicId(), Map.of())).orElse(null));
+      storeInitialOffsets(
+          table,
+          topics
+              .findTopic(options.kafkaTopic())
+              .map(created -> new InitialOffsets(created.topicId(), Map.of()))
+              .orElse(null));
       return;
     }
     if (!options.allowsCompactedTopic() && topics.isKnownToBeCompacted(topic)) {
@@ -87,8 +92,11 @@ public final class TopicLifecycle {
         topics.listOffsets(topic, OffsetSpec.earliest(), OFFSET_TIMEOUT);
     storeInitialOffsets(
         table,
-        new InitialOffsets(topic.topicId(), !topics.isOwnedTopic(topic) && earliestOffsets.size() == topic.partitionCount()
-            ? earliestOffsets : Map.of()));
+        new InitialOffsets(
+            topic.topicId(),
+            !topics.isOwnedTopic(topic) && earliestOffsets.size() == topic.partitionCount()
+                ? earliestOffsets
+                : Map.of()));
     long missingCount =
         earliestOffsets.entrySet().stream()
             .mapToLong(
@@ -140,8 +148,7 @@ public final class TopicLifecycle {
     for (int partition = 0; partition < topic.partitionCount(); partition++) {
       if (!positions.containsKey(partition)) {
         startPositions.put(
-            partition,
-            new SourcePosition(topicId, offsets.getOrDefault(partition, 0L), -1));
+            partition, new SourcePosition(topicId, offsets.getOrDefault(partition, 0L), -1));
       }
     }
     boolean hasUnreachablePartition = false;
@@ -168,8 +175,7 @@ public final class TopicLifecycle {
   /** Returns null if a partition has no reachable leader. */
   private @Nullable Map<Integer, Long> findEarliestOffsets(
       TableDefinition table, SourceTopics.Topic topic) {
-    if (InitialOffsets.openProperty(catalog, table).read().value()
-            instanceof InitialOffsets initial
+    if (InitialOffsets.openProperty(catalog, table).read().value() instanceof InitialOffsets initial
         && !initial.offsetsByPartition().isEmpty()
         && initial.topicId().equals(topic.topicId())) {
       return initial.offsetsByPartition();

@@ -435,7 +435,8 @@ class WriterTest {
     cluster.assertIds("nanoseconds", LongStream.of(0));
     assertThat(cluster.readRows(cluster.getFiles("nanoseconds"), List.of(Column.ARRIVAL_TIME)))
         .singleElement()
-        .satisfies(row -> assertThat((Long) row.getFirst()).isBetween(0L, System.currentTimeMillis()));
+        .satisfies(
+            row -> assertThat((Long) row.getFirst()).isBetween(0L, System.currentTimeMillis()));
   }
 
   @Test

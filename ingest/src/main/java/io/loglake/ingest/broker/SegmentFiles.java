@@ -71,7 +71,8 @@ final class SegmentFiles {
 
   static LeaderEpochCheckpointFile openEpochCheckpoint(Path partitionDirectory) throws IOException {
     return new LeaderEpochCheckpointFile(
-        LeaderEpochCheckpointFile.newFile(partitionDirectory.toFile()), new LogDirFailureChannel(1));
+        LeaderEpochCheckpointFile.newFile(partitionDirectory.toFile()),
+        new LogDirFailureChannel(1));
   }
 
   static List<EpochEntry> readLeaderEpochs(Path partitionDirectory) throws IOException {

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class ImportHistory {
   static final String NEW_ID_HINT = "to load the whole file again, pass a new --import-id";
 
+  /** CRLF in UTF-16. */
+  private static final int MAX_LINE_BREAK_BYTES = 4;
+
   private final Catalog catalog;
   private final TableDefinition table;
   private final String keyPrefix;
@@ -139,7 +142,13 @@ final class ImportHistory {
     for (ImportState longer :
         Iterables.concat(statesByByteCount.tailMap(content.byteCount(), false).values())) {
       List<Long> longerHashes = longer.content().prefixHashes();
-      if (longerHashes == null || longer.content().startIndex() != content.startIndex()) {
+      // As many records in fewer bytes are another export, unless just the last line break is gone.
+      boolean isShortened =
+          longer.content().recordCount() > content.recordCount()
+              || longer.content().byteCount() - content.byteCount() <= MAX_LINE_BREAK_BYTES;
+      if (!isShortened
+          || longerHashes == null
+          || longer.content().startIndex() != content.startIndex()) {
         continue;
       }
       int equalCount = RecordPrefixHasher.countEqualRecords(prefixHashes, longerHashes);

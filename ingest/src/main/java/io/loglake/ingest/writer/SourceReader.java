@@ -40,8 +40,10 @@ final class SourceReader {
   private static final Logger LOG = LoggerFactory.getLogger(SourceReader.class);
 
   // A producer may pass any number as a timestamp, such as nanoseconds.
-  private static final long MIN_TIMESTAMP_MILLIS = Instant.parse("0001-01-01T00:00:00Z").toEpochMilli();
-  private static final long MAX_TIMESTAMP_MILLIS = Instant.parse("9999-12-31T23:59:59.999Z").toEpochMilli();
+  private static final long MIN_TIMESTAMP_MILLIS =
+      Instant.parse("0001-01-01T00:00:00Z").toEpochMilli();
+  private static final long MAX_TIMESTAMP_MILLIS =
+      Instant.parse("9999-12-31T23:59:59.999Z").toEpochMilli();
 
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
   private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
@@ -306,7 +308,8 @@ final class SourceReader {
           (offset, timestampMillis, bytes, start, length) -> {
             if (offset >= startOffset && offset < stripeEnd) {
               inputBytes += length;
-              long arrivalMillis = timestampMillis < MIN_TIMESTAMP_MILLIS || timestampMillis > MAX_TIMESTAMP_MILLIS
+              long arrivalMillis =
+                  timestampMillis < MIN_TIMESTAMP_MILLIS || timestampMillis > MAX_TIMESTAMP_MILLIS
                       ? context.node().clock().millis()
                       : Math.max(timestampMillis, minArrivalMillis);
               if (decoder.getRejectionKey() instanceof RejectionKey key
