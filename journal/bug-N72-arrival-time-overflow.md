@@ -9,6 +9,6 @@
 **Fix.** A timestamp before the year 1 or after 9999 is replaced by the time at which a writer reads the record. Saved rows
 are unchanged.
 
-**Test.** `WriterTest.replacesAKafkaTimestampThatIsOutOfRange`.
+**Test.** `StartOffsetTest.replacesAKafkaTimestampThatIsOutOfRange`.
 
 **Cost.** Two comparisons for each record.

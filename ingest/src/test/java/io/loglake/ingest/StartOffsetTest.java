@@ -8,11 +8,14 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Settings;
+import io.loglake.core.table.Column;
 import io.loglake.core.table.TableSnapshot;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -164,6 +167,25 @@ class StartOffsetTest {
 
     cluster.startWriter("a");
     cluster.assertIds("dropped", LongStream.range(4, 6));
+  }
+
+  @Test
+  void replacesAKafkaTimestampThatIsOutOfRange() {
+    cluster.createForeignTopic(
+        "nanoseconds", Map.of("message.timestamp.after.max.ms", Long.toString(Long.MAX_VALUE)));
+    cluster.createTable("nanoseconds", 1);
+    try (var producer = cluster.createProducer(Map.of())) {
+      byte[] value = "{\"id\":0}".getBytes(StandardCharsets.UTF_8);
+      Futures.await(producer.send(new ProducerRecord<>("nanoseconds", 0, 1L << 60, null, value)));
+    }
+
+    cluster.startWriter("a");
+
+    cluster.assertIds("nanoseconds", LongStream.of(0));
+    assertThat(cluster.readRows(cluster.getFiles("nanoseconds"), List.of(Column.ARRIVAL_TIME)))
+        .singleElement()
+        .satisfies(
+            row -> assertThat((Long) row.getFirst()).isBetween(0L, System.currentTimeMillis()));
   }
 
   private static void startWriterWithoutLease(String nodeId) {

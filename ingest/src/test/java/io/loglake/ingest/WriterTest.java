@@ -14,7 +14,6 @@ import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.storage.ObjectStore;
-import io.loglake.core.table.Column;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.type.DataType;
@@ -418,25 +417,6 @@ class WriterTest {
     isFull.set(false);
     cluster.assertIds("full", LongStream.range(0, 10));
     waitForStatus("running: null");
-  }
-
-  @Test
-  void replacesAKafkaTimestampThatIsOutOfRange() {
-    cluster.createForeignTopic(
-        "nanoseconds", Map.of("message.timestamp.after.max.ms", Long.toString(Long.MAX_VALUE)));
-    cluster.createTable("nanoseconds", 1);
-    try (var producer = cluster.createProducer(Map.of())) {
-      byte[] value = "{\"id\":0}".getBytes(StandardCharsets.UTF_8);
-      Futures.await(producer.send(new ProducerRecord<>("nanoseconds", 0, 1L << 60, null, value)));
-    }
-
-    cluster.startWriter("a");
-
-    cluster.assertIds("nanoseconds", LongStream.of(0));
-    assertThat(cluster.readRows(cluster.getFiles("nanoseconds"), List.of(Column.ARRIVAL_TIME)))
-        .singleElement()
-        .satisfies(
-            row -> assertThat((Long) row.getFirst()).isBetween(0L, System.currentTimeMillis()));
   }
 
   @Test
