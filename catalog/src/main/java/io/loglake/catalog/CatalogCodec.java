@@ -1,10 +1,13 @@
 package io.loglake.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.core.util.ByteArrayBuilder;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
@@ -12,7 +15,6 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 
 /**
  * The encoding of log entries, state images, manifests and messages: a version byte, a compression
@@ -22,6 +24,7 @@ final class CatalogCodec {
   static final byte FORMAT_VERSION = 1;
   private static final byte PLAIN = 0;
   private static final byte ZSTD = 1;
+  private static final int COMPRESSION_LEVEL = 1;
   private static final int HEADER_BYTES = 2;
   private static final int MIN_COMPRESSED_BYTES = 512;
   private static final ObjectMapper MAPPER = createMapper();
@@ -30,11 +33,31 @@ final class CatalogCodec {
 
   /** Encodes a value for a channel that has its own integrity check. */
   static byte[] encode(Object value) {
-    return encode(value, MIN_COMPRESSED_BYTES);
+    byte[] body = Json.encode(MAPPER, value);
+    boolean isCompressed = body.length >= MIN_COMPRESSED_BYTES;
+    if (isCompressed) {
+      try (var compressor = new ZstdCompressCtx()) {
+        body = compressor.setLevel(COMPRESSION_LEVEL).setChecksum(true).compress(body);
+      }
+    }
+    return ByteBuffer.allocate(HEADER_BYTES + body.length)
+        .put(FORMAT_VERSION)
+        .put(isCompressed ? ZSTD : PLAIN)
+        .put(body)
+        .array();
   }
 
+  /** Suits large values too, because only the compressed bytes are held in memory. */
   static byte[] encodeWithChecksum(Object value) {
-    return encode(value, 0);
+    var bytes = new ByteArrayBuilder();
+    bytes.append(FORMAT_VERSION);
+    bytes.append(ZSTD);
+    try (var output = new ZstdOutputStreamNoFinalizer(bytes, COMPRESSION_LEVEL)) {
+      MAPPER.writeValue(output.setChecksum(true), value);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    return bytes.toByteArray();
   }
 
   static <T> T decode(byte[] bytes, Class<T> type) {
@@ -44,13 +67,20 @@ final class CatalogCodec {
           "Unsupported catalog format: type=%s, version=%d, supportedVersion=%d"
               .formatted(type.getSimpleName(), bytes.length == 0 ? -1 : bytes[0], FORMAT_VERSION));
     }
-    byte[] body = Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length);
+    int bodyLength = bytes.length - HEADER_BYTES;
     try {
       if (bytes[1] == PLAIN) {
-        return MAPPER.readValue(body, type);
+        return MAPPER.readValue(bytes, HEADER_BYTES, bodyLength, type);
       }
-      try (var input = new ZstdInputStreamNoFinalizer(new ByteArrayInputStream(body))) {
-        return MAPPER.readValue(input.readAllBytes(), type);
+      try (var input =
+          new ZstdInputStreamNoFinalizer(
+              new ByteArrayInputStream(bytes, HEADER_BYTES, bodyLength))) {
+        // The check for trailing tokens reads to the end of the frame, which has the checksum.
+        return type.cast(
+            MAPPER
+                .readerFor(type)
+                .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                .readValue(input));
       }
     } catch (IOException | ZstdException exception) {
       throw new LogLakeException(
@@ -59,26 +89,6 @@ final class CatalogCodec {
               .formatted(type.getSimpleName(), bytes.length),
           exception);
     }
-  }
-
-  private static byte[] encode(Object value, int minCompressedBytes) {
-    byte[] body;
-    try {
-      body = MAPPER.writeValueAsBytes(value);
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
-    boolean isCompressed = body.length >= minCompressedBytes;
-    if (isCompressed) {
-      try (var compressor = new ZstdCompressCtx()) {
-        body = compressor.setLevel(1).setChecksum(true).compress(body);
-      }
-    }
-    return ByteBuffer.allocate(HEADER_BYTES + body.length)
-        .put(FORMAT_VERSION)
-        .put(isCompressed ? ZSTD : PLAIN)
-        .put(body)
-        .array();
   }
 
   private static ObjectMapper createMapper() {
