@@ -75,6 +75,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
   private final Supplier<ObjectStore> objectStore;
   private final PeriodicTasks tasks = new PeriodicTasks();
   private final LoadingCache<Long, SnapshotState> fetchedSnapshots;
+  private final SummaryFetcher summaryFetcher = new SummaryFetcher(this::requestSummaries);
   private final RelaySelector relaySelector;
   private final Relay relay;
   private final Semaphore readSignal = new Semaphore(0);
@@ -264,6 +265,10 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
   @Override
   public List<SnapshotSummary> listSnapshots() {
     synchronizeActiveReplica();
+    return summaryFetcher.fetchSummaries();
+  }
+
+  private List<SnapshotSummary> requestSummaries() {
     return List.of(
         this.<SnapshotSummary[]>retryOnLeader(
             leader ->

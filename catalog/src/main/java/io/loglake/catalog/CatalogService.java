@@ -169,14 +169,14 @@ public final class CatalogService implements AutoCloseable {
         CatalogProtocol.LIST_SNAPSHOTS,
         _ -> {
           getLeadership();
-          return encodeReply(stateMachine.getState().listSnapshots());
+          return encodeLargeReply(stateMachine.getState().listSnapshots());
         });
     registerHandler(
         rpcServer,
         CatalogProtocol.LIST_REPLACED_PATHS,
         _ -> {
           getLeadership();
-          return encodeReply(
+          return encodeLargeReply(
               GarbageCollector.listReplacedPaths(stateMachine.getState().getHistory()));
         });
     registerHandler(
@@ -376,6 +376,10 @@ public final class CatalogService implements AutoCloseable {
     return CompletableFuture.completedFuture(CatalogCodec.encode(reply));
   }
 
+  private static CompletableFuture<byte[]> encodeLargeReply(Object reply) {
+    return CompletableFuture.completedFuture(CatalogCodec.encodeWithChecksum(reply));
+  }
+
   private void registerHandler(
       RpcServer rpcServer, RpcMethod method, Function<byte[], CompletableFuture<byte[]>> handler) {
     ExecutorService executor = method.isBulk() ? bulkExecutor : requestExecutor;
@@ -405,6 +409,8 @@ public final class CatalogService implements AutoCloseable {
 
     @Override
     public void loadImage(byte[] image) {
+      // A follower's own history and the one in the leader's image can each fill half of the heap.
+      clear();
       stateMachine.loadImage(CatalogCodec.decode(image, CatalogStateMachine.Image.class));
     }
 

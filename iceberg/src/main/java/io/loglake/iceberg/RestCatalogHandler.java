@@ -54,11 +54,14 @@ public final class RestCatalogHandler implements HttpHandler {
   public void handle(HttpExchange exchange) throws IOException {
     exchange.getResponseHeaders().set("Cache-Control", "no-store");
     try {
-      byte[] body = routeRequest(exchange, authenticator.apply(exchange));
+      Map<String, Object> body = routeRequest(exchange, authenticator.apply(exchange));
       if (exchange.getRequestMethod().equals("HEAD")) {
         exchange.sendResponseHeaders(204, -1);
       } else {
-        Responses.sendBody(exchange, 200, "application/json", body);
+        // A table's metadata grows with the snapshot history, so the body is streamed.
+        exchange.getResponseHeaders().set("Content-Type", "application/json");
+        exchange.sendResponseHeaders(200, 0);
+        Json.MAPPER.writeValue(exchange.getResponseBody(), body);
       }
     } catch (HttpFailure failure) {
       sendError(exchange, failure.getStatus(), failure.getCode(), failure);
@@ -87,7 +90,7 @@ public final class RestCatalogHandler implements HttpHandler {
             .getBytes(StandardCharsets.UTF_8));
   }
 
-  private byte[] routeRequest(HttpExchange exchange, S3Credentials.KeyOwner user) {
+  private Map<String, Object> routeRequest(HttpExchange exchange, S3Credentials.KeyOwner user) {
     if (!Responses.isRead(exchange)) {
       throw new HttpFailure(403, "ForbiddenException", "The Iceberg catalog is read-only");
     }
@@ -97,8 +100,7 @@ public final class RestCatalogHandler implements HttpHandler {
             .map(segment -> URLDecoder.decode(segment, StandardCharsets.UTF_8))
             .toList();
     if (path.equals(List.of("v1", "config"))) {
-      return Json.encode(
-          Map.of("defaults", Map.of(), "overrides", Map.of(), "endpoints", ENDPOINTS));
+      return Map.of("defaults", Map.of(), "overrides", Map.of(), "endpoints", ENDPOINTS);
     }
     if (path.size() < 2
         || path.size() > 5
@@ -117,33 +119,32 @@ public final class RestCatalogHandler implements HttpHandler {
     }
     return switch (path.size()) {
       case 2 ->
-          Json.encode(
-              Map.of(
-                  "namespaces",
-                  Objects.requireNonNullElse(exchange.getRequestURI().getQuery(), "")
-                          .matches("(.*&)?parent=[^&].*")
-                      ? List.of()
-                      : List.of(List.of(NAMESPACE))));
-      case 3 -> Json.encode(Map.of("namespace", List.of(NAMESPACE), "properties", Map.of()));
+          Map.of(
+              "namespaces",
+              Objects.requireNonNullElse(exchange.getRequestURI().getQuery(), "")
+                      .matches("(.*&)?parent=[^&].*")
+                  ? List.of()
+                  : List.of(List.of(NAMESPACE)));
+      case 3 -> Map.of("namespace", List.of(NAMESPACE), "properties", Map.of());
       case 4 -> listTables();
       default -> loadTable(exchange, path.get(4), user);
     };
   }
 
-  private byte[] listTables() {
+  private Map<String, Object> listTables() {
     try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
-      return Json.encode(
-          Map.of(
-              "identifiers",
-              snapshot.getTables().stream()
-                  .map(table -> table.getDefinition().name())
-                  .sorted()
-                  .map(name -> Map.of("namespace", List.of(NAMESPACE), "name", name))
-                  .toList()));
+      return Map.of(
+          "identifiers",
+          snapshot.getTables().stream()
+              .map(table -> table.getDefinition().name())
+              .sorted()
+              .map(name -> Map.of("namespace", List.of(NAMESPACE), "name", name))
+              .toList());
     }
   }
 
-  private byte[] loadTable(HttpExchange exchange, String tableName, S3Credentials.KeyOwner user) {
+  private Map<String, Object> loadTable(
+      HttpExchange exchange, String tableName, S3Credentials.KeyOwner user) {
     try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
       TableSnapshot table =
           snapshot
@@ -159,30 +160,29 @@ public final class RestCatalogHandler implements HttpHandler {
           (exchange instanceof HttpsExchange ? "https://" : "http://")
               + exchange.getRequestHeaders().getFirst("Host");
       long snapshotId = snapshot.getSnapshotId();
-      return Json.encode(
+      return Map.of(
+          // Iceberg's Java client ignores a refresh unless this location has changed.
+          "metadata-location",
+          IcebergMetadata.getSnapshotLocation(
+              table.getDefinition().tableId(), snapshotId, TableMetadataJson.FILE_NAME),
+          "metadata",
+          TableMetadataJson.createMetadata(
+              table.getDefinition(),
+              SnapshotHistory.listEntries(catalog, table, snapshotId, clock)),
+          "config",
           Map.of(
-              // Iceberg's Java client ignores a refresh unless this location has changed.
-              "metadata-location",
-              IcebergMetadata.getSnapshotLocation(
-                  table.getDefinition().tableId(), snapshotId, TableMetadataJson.FILE_NAME),
-              "metadata",
-              TableMetadataJson.createMetadata(
-                  table.getDefinition(),
-                  SnapshotHistory.listEntries(catalog, table, snapshotId, clock)),
-              "config",
-              Map.of(
-                  "s3.endpoint",
-                  endpoint,
-                  "s3.path-style-access",
-                  "true",
-                  "s3.region",
-                  "us-east-1",
-                  "client.region",
-                  "us-east-1",
-                  "s3.access-key-id",
-                  key.id(),
-                  "s3.secret-access-key",
-                  key.secret())));
+              "s3.endpoint",
+              endpoint,
+              "s3.path-style-access",
+              "true",
+              "s3.region",
+              "us-east-1",
+              "client.region",
+              "us-east-1",
+              "s3.access-key-id",
+              key.id(),
+              "s3.secret-access-key",
+              key.secret()));
     }
   }
 }

@@ -2,13 +2,13 @@ package io.loglake.iceberg;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.collect.Maps;
 import com.google.common.xml.XmlEscapers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.Futures;
-import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.storage.ByteRange;
 import io.loglake.core.storage.ObjectStore;
@@ -19,7 +19,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Clock;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,7 +49,7 @@ public final class S3ReadHandler implements HttpHandler {
   private final Catalog catalog;
   private final ObjectStore store;
   private final S3Credentials credentials;
-  private final LoadingCache<SnapshotKey, Map<String, byte[]>> manifests;
+  private final LoadingCache<SnapshotKey, Map<String, MetadataFile>> manifests;
   private final LoadingCache<FileKey, ServedFooter> footers =
       Caffeine.newBuilder()
           .maximumWeight(FOOTER_CACHE_BYTES)
@@ -73,23 +73,26 @@ public final class S3ReadHandler implements HttpHandler {
             .maximumWeight(MANIFEST_CACHE_BYTES)
             .expireAfterAccess(Duration.ofMinutes(5))
             .weigher(
-                (SnapshotKey _, Map<String, byte[]> files) ->
-                    files.values().stream().mapToInt(content -> content.length).sum())
+                (SnapshotKey _, Map<String, MetadataFile> files) ->
+                    files.values().stream().mapToInt(MetadataFile::heapBytes).sum())
             .build(this::createMetadataFiles);
   }
 
-  private Map<String, byte[]> createMetadataFiles(SnapshotKey key) {
+  private Map<String, MetadataFile> createMetadataFiles(SnapshotKey key) throws IOException {
     try (CatalogSnapshot snapshot = catalog.openSnapshot(key.snapshotId)) {
       TableSnapshot table =
           snapshot.findTable(key.tableId).orElseThrow(S3ReadHandler::createNoSuchKey);
       if (!key.isTableMetadata) {
-        return IcebergMetadata.createManifests(table, key.snapshotId);
+        return Map.copyOf(
+            Maps.transformValues(
+                IcebergMetadata.createManifests(table, key.snapshotId), MetadataFile::wrapBytes));
       }
-      List<SnapshotHistory.Entry> history =
+      Collection<SnapshotHistory.Entry> history =
           SnapshotHistory.listEntries(catalog, table, key.snapshotId, Clock.systemUTC());
       return Map.of(
           TableMetadataJson.FILE_NAME,
-          Json.encode(TableMetadataJson.createMetadata(table.getDefinition(), history)));
+          MetadataFile.compressJson(
+              TableMetadataJson.createMetadata(table.getDefinition(), history)));
     }
   }
 
@@ -141,7 +144,7 @@ public final class S3ReadHandler implements HttpHandler {
               key.group("path"), Long.parseLong(key.group("size")), listZonedFieldIds(tableId)));
       return;
     }
-    byte[] content =
+    MetadataFile content =
         manifests
             .get(
                 new SnapshotKey(
@@ -152,12 +155,7 @@ public final class S3ReadHandler implements HttpHandler {
     if (content == null) {
       throw createNoSuchKey();
     }
-    sendRange(
-        exchange,
-        content.length,
-        range ->
-            Arrays.copyOfRange(
-                content, (int) range.offset(), (int) range.offset() + range.length()));
+    sendRange(exchange, content.sizeBytes(), content.reader());
   }
 
   private Set<Integer> listZonedFieldIds(long tableId) {

@@ -1,59 +1,129 @@
 package io.loglake.iceberg;
 
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.Catalog.SnapshotSummary;
 import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TableSnapshot;
 import java.time.Clock;
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.AbstractCollection;
+import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Lists the snapshots at which SQL can read a table. Other tables' commits create some of them. */
-final class SnapshotHistory {
-  /** {@code rowCount} is null if the commit that set it has expired. */
-  record Entry(long snapshotId, long committedAtMillis, @Nullable Long rowCount) {}
+/**
+ * The snapshots at which SQL can read a table. Other tables' commits create some of them. Entries
+ * are computed during iteration, so a response that waits for its client holds no copy of them.
+ */
+final class SnapshotHistory extends AbstractCollection<SnapshotHistory.Entry> {
+  private final List<SnapshotSummary> summaries;
+  private final String tableName;
+  private final long firstSnapshotId;
+  private final long lastSnapshotId;
+  private final long lastCommitMillis;
+  private final @Nullable Long initialRowCount;
 
-  private SnapshotHistory() {}
+  /**
+   * The clocks of catalog leaders can differ. For each commit whose time is before that of its
+   * predecessor, this has the earliest time of that commit and all later ones.
+   */
+  private final NavigableMap<Long, Long> maxMillisById = new TreeMap<>();
+
+  /** {@code rowCount} is null if the commit that set it has expired. */
+  record Entry(
+      long snapshotId,
+      long committedAtMillis,
+      @Nullable Long rowCount,
+      boolean isLastInMillisecond) {}
+
+  private SnapshotHistory(Catalog catalog, TableSnapshot table, long lastSnapshotId, Clock clock) {
+    List<SnapshotSummary> allSummaries = catalog.listSnapshots();
+    int endIndex =
+        Iterables.indexOf(allSummaries, summary -> summary.snapshotId() > lastSnapshotId);
+    summaries = endIndex < 0 ? allSummaries : allSummaries.subList(0, endIndex);
+    tableName = table.getDefinition().name();
+    this.lastSnapshotId = lastSnapshotId;
+    long firstId = Math.min(catalog.getFirstRetainedSnapshotId(), lastSnapshotId);
+    boolean hasOwnCommit = false;
+    long millis = summaries.isEmpty() ? clock.millis() : Long.MIN_VALUE;
+    for (SnapshotSummary summary : summaries) {
+      if (summary.committedAtMillis() < millis) {
+        maxMillisById.put(summary.snapshotId(), summary.committedAtMillis());
+      }
+      millis = summary.committedAtMillis();
+      if (summary.tableName().equals(tableName)) {
+        hasOwnCommit = true;
+        // The name may have belonged to a dropped table.
+        if (summary.operation() == TableChange.Operation.CREATE) {
+          firstId = summary.snapshotId();
+        }
+      }
+    }
+    firstSnapshotId = firstId;
+    lastCommitMillis = millis;
+    initialRowCount = hasOwnCommit ? null : table.getRowCount();
+    for (Map.Entry<Long, Long> bound : maxMillisById.descendingMap().entrySet()) {
+      millis = Math.min(millis, bound.getValue());
+      bound.setValue(millis);
+    }
+  }
 
   /**
    * Returns the unexpired snapshots up to {@code lastSnapshotId}, at which {@code table} was read.
    * Their ids are consecutive and their times never decrease.
    */
-  static List<Entry> listEntries(
+  static Collection<Entry> listEntries(
       Catalog catalog, TableSnapshot table, long lastSnapshotId, Clock clock) {
-    List<SnapshotSummary> summaries =
-        catalog.listSnapshots().stream()
-            .filter(summary -> summary.snapshotId() <= lastSnapshotId)
-            .toList();
-    long firstSnapshotId = Math.min(catalog.getFirstRetainedSnapshotId(), lastSnapshotId);
-    Map<Long, Long> commitMillisById = new HashMap<>();
-    NavigableMap<Long, Long> rowCountsById = new TreeMap<>();
-    for (SnapshotSummary summary : summaries) {
-      commitMillisById.put(summary.snapshotId(), summary.committedAtMillis());
-      if (summary.tableName().equals(table.getDefinition().name())) {
-        rowCountsById.put(summary.snapshotId(), summary.rowCount());
-        // The name may have belonged to a dropped table.
-        if (summary.operation() == TableChange.Operation.CREATE) {
-          firstSnapshotId = summary.snapshotId();
+    return new SnapshotHistory(catalog, table, lastSnapshotId, clock);
+  }
+
+  @Override
+  public int size() {
+    return Math.toIntExact(lastSnapshotId - firstSnapshotId + 1);
+  }
+
+  @Override
+  public Iterator<Entry> iterator() {
+    return new EntryIterator();
+  }
+
+  private final class EntryIterator extends AbstractIterator<Entry> {
+    private final PeekingIterator<SnapshotSummary> remaining =
+        Iterators.peekingIterator(summaries.iterator());
+    private long nextSnapshotId = firstSnapshotId;
+    private @Nullable Long rowCount = initialRowCount;
+
+    @Override
+    protected @Nullable Entry computeNext() {
+      if (nextSnapshotId > lastSnapshotId) {
+        return endOfData();
+      }
+      long snapshotId = nextSnapshotId++;
+      long millis = advanceToSnapshot(snapshotId);
+      long nextMillis = advanceToSnapshot(nextSnapshotId);
+      return new Entry(
+          snapshotId, millis, rowCount, nextMillis > millis || snapshotId == lastSnapshotId);
+    }
+
+    /** Applies the commits before {@code snapshotId}, and returns the time of that snapshot. */
+    private long advanceToSnapshot(long snapshotId) {
+      while (remaining.hasNext() && remaining.peek().snapshotId() < snapshotId) {
+        SnapshotSummary summary = remaining.next();
+        if (summary.tableName().equals(tableName)) {
+          rowCount = summary.rowCount();
         }
       }
+      // A DROP TABLE or a restore has no summary, and takes the time of the next commit.
+      long millis = remaining.hasNext() ? remaining.peek().committedAtMillis() : lastCommitMillis;
+      Map.Entry<Long, Long> bound = maxMillisById.ceilingEntry(snapshotId);
+      return bound == null ? millis : Math.min(millis, bound.getValue());
     }
-    if (rowCountsById.isEmpty()) {
-      rowCountsById.put(firstSnapshotId, table.getRowCount());
-    }
-    List<Entry> entries = new ArrayList<>();
-    long millis = summaries.isEmpty() ? clock.millis() : summaries.getLast().committedAtMillis();
-    for (long snapshotId = lastSnapshotId; snapshotId >= firstSnapshotId; snapshotId--) {
-      // A DROP TABLE or a restore has no summary, and the clocks of catalog leaders can differ.
-      millis = Math.min(millis, commitMillisById.getOrDefault(snapshotId, millis));
-      Map.Entry<Long, Long> rowCount = rowCountsById.floorEntry(snapshotId);
-      entries.add(new Entry(snapshotId, millis, rowCount == null ? null : rowCount.getValue()));
-    }
-    return entries.reversed();
   }
 }

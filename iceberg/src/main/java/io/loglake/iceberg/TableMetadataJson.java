@@ -2,12 +2,11 @@ package io.loglake.iceberg;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.common.collect.Collections2;
-import com.google.common.collect.Lists;
+import com.google.common.collect.Iterables;
 import io.loglake.core.table.TableDefinition;
-import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Collection;
 import java.util.UUID;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -23,8 +22,11 @@ final class TableMetadataJson {
 
   private TableMetadataJson() {}
 
-  /** {@code history} is in commit order and ends with the current snapshot. */
-  static JsonNode createMetadata(TableDefinition table, List<SnapshotHistory.Entry> history) {
+  /**
+   * {@code history} is in commit order and ends with the current snapshot. It is read again
+   * whenever the result is serialized.
+   */
+  static JsonNode createMetadata(TableDefinition table, Collection<SnapshotHistory.Entry> history) {
     Schema schema = IcebergMetadata.createSchema(table.schema());
     TableMetadata emptyTable =
         TableMetadata.buildFromEmpty(IcebergMetadata.FORMAT_VERSION)
@@ -37,18 +39,21 @@ final class TableMetadataJson {
     // The library's builder would keep only the last entry of the log that time travel searches.
     ObjectNode metadata =
         JsonUtil.parse(TableMetadataParser.toJson(emptyTable), ObjectNode.class::cast);
-    SnapshotHistory.Entry current = history.getLast();
-    Map<Long, SnapshotHistory.Entry> lastEntriesByMillis = new TreeMap<>();
-    history.forEach(entry -> lastEntriesByMillis.put(entry.committedAtMillis(), entry));
+    // The tree of a wide schema is several times the size of its text.
+    metadata.putRawValue("schemas", new RawValue(metadata.required("schemas").toString()));
+    SnapshotHistory.Entry current = Iterables.getLast(history);
     metadata
         .put("current-snapshot-id", current.snapshotId())
         .put("last-sequence-number", current.snapshotId())
         .put("last-updated-ms", current.committedAtMillis())
         .putPOJO(
-            "snapshots", Lists.transform(history, entry -> createSnapshot(table.tableId(), entry)))
+            "snapshots",
+            Collections2.transform(history, entry -> createSnapshot(table.tableId(), entry)))
         .putPOJO(
             "snapshot-log",
-            Collections2.transform(lastEntriesByMillis.values(), TableMetadataJson::createLogEntry))
+            Collections2.transform(
+                Collections2.filter(history, SnapshotHistory.Entry::isLastInMillisecond),
+                TableMetadataJson::createLogEntry))
         .putObject("refs")
         .putObject(SnapshotRef.MAIN_BRANCH)
         .put("snapshot-id", current.snapshotId())

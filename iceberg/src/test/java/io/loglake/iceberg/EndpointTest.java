@@ -15,6 +15,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.Checkpoint;
 import io.loglake.catalog.LocalCatalog;
+import io.loglake.core.Json;
 import io.loglake.core.config.Settings;
 import io.loglake.core.storage.ByteRange;
 import io.loglake.core.storage.MemoryObjectStore;
@@ -24,6 +25,7 @@ import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TimeRange;
 import io.loglake.core.type.DataType;
 import io.loglake.s3.S3ObjectStore;
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
@@ -86,6 +88,7 @@ class EndpointTest {
           .tableId();
   private final String path = catalog.allocateFilePath(tableId);
   private final String dataKey = tableId + "/data/" + content.length + "/" + path;
+  private final AtomicLong maxRestWriteBytes = new AtomicLong();
   private HttpServer server;
 
   /**
@@ -148,7 +151,8 @@ class EndpointTest {
             new RestCatalogHandler(
                 catalog, createCredentials(clockOffset), _ -> READER, Clock.systemUTC()))
         .getFilters()
-        .add(closer);
+        .addAll(
+            List.of(closer, Filter.beforeHandler("Records write sizes", this::recordWriteSizes)));
     server
         .createContext(
             S3ReadHandler.PATH_PREFIX,
@@ -313,6 +317,41 @@ class EndpointTest {
       assertThatThrownBy(() -> table.newScan().asOfTime(START_MILLIS - 1))
           .hasMessageContaining("Cannot find a snapshot");
     }
+  }
+
+  @Test
+  void servesLongHistoryWithoutBufferingItsText() throws IOException {
+    String url = startServer(Duration.ZERO);
+    for (int index = 0; index < 5000; index++) {
+      catalogMillis.addAndGet(index % 100 == 99 ? -20 : 7);
+      createTable("other");
+      catalog.dropTable("other");
+    }
+    try (RESTCatalog rest = openRestCatalog(url);
+        S3ObjectStore client = createClient(url, Duration.ZERO)) {
+      Table table = rest.loadTable(EVENTS);
+      String location = ((BaseTable) table).operations().current().metadataFileLocation();
+      byte[] file = await(client.readObject(location.replace("s3://warehouse/", "")));
+
+      assertThat(table.snapshots()).hasSize(10_002).map(Snapshot::timestampMillis).isSorted();
+      assertThat(TableMetadataParser.fromJson(new String(file, UTF_8)).snapshots())
+          .isEqualTo(table.snapshots());
+      assertThat(MetadataFile.compressJson(Json.MAPPER.readTree(file)).heapBytes())
+          .isLessThan(file.length / 10);
+      assertThat(maxRestWriteBytes.get()).isBetween(1L, 64L << 10);
+    }
+  }
+
+  private void recordWriteSizes(HttpExchange exchange) {
+    exchange.setStreams(
+        null,
+        new FilterOutputStream(exchange.getResponseBody()) {
+          @Override
+          public void write(byte[] bytes, int offset, int length) throws IOException {
+            maxRestWriteBytes.accumulateAndGet(bytes.length, Math::max);
+            out.write(bytes, offset, length);
+          }
+        });
   }
 
   @Test

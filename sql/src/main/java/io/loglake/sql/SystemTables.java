@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
@@ -270,8 +271,11 @@ final class SystemTables {
 
   private Stream<List<@Nullable Object>> streamTableSummaries(StatementEnvironment environment) {
     List<TableSnapshot> snapshots = streamTables(environment).toList();
+    Set<Long> versions =
+        snapshots.stream().map(TableSnapshot::getVersion).collect(Collectors.toSet());
     Map<Long, Long> commitTimeBySnapshotId =
         catalog.listSnapshots().stream()
+            .filter(commit -> versions.contains(commit.snapshotId()))
             .collect(
                 Collectors.toMap(
                     Catalog.SnapshotSummary::snapshotId,

@@ -1,0 +1,11 @@
+# N84: Iceberg table loads and system.snapshots exhausted a query node's heap
+
+- **Found by:** an independent model tester, memory.
+- **Symptom:** With 45,000 retained snapshots, a 4 GiB node died from 71 clients that did not read a table load, from 100 concurrent loads, or from 300 concurrent queries of `system.snapshots`.
+- **Cause:** Each request fetched its own copy of all snapshot summaries. A table load also held its entries and its 12 MB response.
+- **Fix:** A node runs one request for the summaries at a time. Waiting callers share the next result, and successive results share equal segments.
+  The leader compresses the reply while it encodes it. A table load computes its entries while it streams the response, and the same metadata on the S3 endpoint is held compressed.
+  `system.tables` indexes only the commits that it shows.
+- **Alternative:** Memory reservations or a concurrency limit would let idle clients cause the refusal of others, and system tables must answer under overload.
+- **Test:** `SummaryFetcherTest`, `EndpointTest.servesLongHistoryWithoutBufferingItsText`.
+- **Cost:** A caller can wait for two requests. Successful REST responses are chunked. Each 1 MiB read of `table.metadata.json` decompresses from the start of the file.
