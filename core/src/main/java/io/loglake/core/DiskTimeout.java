@@ -26,6 +26,10 @@ public final class DiskTimeout {
             Thread.ofPlatform().daemon().name(threadNamePrefix, 0).factory());
   }
 
+  public boolean hasOverdueOperation() {
+    return overdueCount.get() > 0;
+  }
+
   /** Returns false if {@code operation} timed out or was skipped. */
   @CanIgnoreReturnValue
   public boolean tryRun(Runnable operation) {
@@ -34,7 +38,7 @@ public final class DiskTimeout {
 
   /** If it returns false, {@code onAbandoned} runs as soon as {@code operation} is not running. */
   public boolean tryRun(Runnable operation, Runnable onAbandoned) {
-    if (overdueCount.get() > 0) {
+    if (hasOverdueOperation()) {
       onAbandoned.run();
       return false;
     }

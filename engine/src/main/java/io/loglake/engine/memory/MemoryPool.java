@@ -16,9 +16,8 @@ public final class MemoryPool {
 
   private final long queryLimitBytes;
   private final long requestLimitBytes;
-  private final Path spillDirectory;
+  private final SpillDisk spillDisk;
   private final AtomicLong reservedBytes = new AtomicLong();
-  private final AtomicLong spilledBytes = new AtomicLong();
   private final Map<String, AtomicLong> bytesByQuery = new MapMaker().weakValues().makeMap();
   private final long capacityBytes;
 
@@ -46,10 +45,14 @@ public final class MemoryPool {
   }
 
   public MemoryPool(long capacityBytes, long queryLimitBytes, Path spillDirectory) {
+    this(capacityBytes, queryLimitBytes, new SpillDisk(spillDirectory, SpillDisk.DEFAULT_TIMEOUT));
+  }
+
+  public MemoryPool(long capacityBytes, long queryLimitBytes, SpillDisk spillDisk) {
     this.capacityBytes = capacityBytes;
     this.queryLimitBytes =
         Math.min(queryLimitBytes, (long) (capacityBytes * Priority.SCAN.largeShare));
-    this.spillDirectory = spillDirectory;
+    this.spillDisk = spillDisk;
     requestLimitBytes = (long) (capacityBytes * Priority.REQUEST.largeShare);
   }
 
@@ -66,9 +69,13 @@ public final class MemoryPool {
     return reservedBytes.get();
   }
 
+  public SpillDisk getSpillDisk() {
+    return spillDisk;
+  }
+
   /** Returns the size of the open spill files. */
   public long getSpilledBytes() {
-    return spilledBytes.get();
+    return spillDisk.getSpilledBytes();
   }
 
   /** All owners with one {@code queryId} share a limit, which {@code maxBytes} can lower. */
@@ -140,7 +147,7 @@ public final class MemoryPool {
     }
 
     public SpillFile createSpillFile() {
-      return new SpillFile(spillDirectory, spilledBytes);
+      return new SpillFile(spillDisk);
     }
 
     private String describeLimit() {

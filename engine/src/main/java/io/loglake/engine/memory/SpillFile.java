@@ -10,12 +10,8 @@ import io.loglake.engine.BatchCodec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Iterator;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
 
@@ -27,10 +23,10 @@ public final class SpillFile implements AutoCloseable {
   /** Bounds the direct buffer through which the JDK copies a heap array. */
   private static final int TRANSFER_BYTES = 256 << 10;
 
-  private final Path directory;
-  private final AtomicLong nodeSpilledBytes;
+  private final SpillDisk disk;
   private final FileChannel channel;
   private long sizeBytes;
+  private boolean isClosed;
 
   /** The rows of one call of {@link #writeRows}. */
   public record Extent(SpillFile file, long offset, int length, long checksum) {
@@ -39,21 +35,9 @@ public final class SpillFile implements AutoCloseable {
     }
   }
 
-  SpillFile(Path directory, AtomicLong nodeSpilledBytes) {
-    this.directory = directory;
-    this.nodeSpilledBytes = nodeSpilledBytes;
-    try {
-      channel =
-          FileChannel.open(
-              Files.createDirectories(directory).resolve(UUID.randomUUID() + ".spill"),
-              StandardOpenOption.CREATE_NEW,
-              StandardOpenOption.READ,
-              StandardOpenOption.WRITE,
-              StandardOpenOption.DELETE_ON_CLOSE);
-    } catch (IOException exception) {
-      throw new LogLakeException(
-          ErrorCode.DISK_FULL, "Cannot create a spill file: " + exception, exception);
-    }
+  SpillFile(SpillDisk disk) {
+    this.disk = disk;
+    channel = disk.openChannel();
   }
 
   /** Reads {@code extents} in order, one at a time. */
@@ -66,38 +50,56 @@ public final class SpillFile implements AutoCloseable {
   /**
    * Throws {@code DISK_FULL} if spill files would take over half of the space that others leave.
    */
-  public synchronized Extent writeRows(List<Batch> rows) {
+  public Extent writeRows(List<Batch> rows) {
     byte[] bytes = BatchCodec.encode(rows);
-    long usableBytes = directory.toFile().getUsableSpace();
-    if (nodeSpilledBytes.get() + 2L * bytes.length > usableBytes) {
-      throw new LogLakeException(
-          ErrorCode.DISK_FULL,
-          "Intermediate results fill half of a node's free disk: spilledBytes=%d, usableBytes=%d"
-              .formatted(nodeSpilledBytes.get(), usableBytes));
-    }
+    var offset = new AtomicLong();
+    disk.runOperation(() -> offset.set(appendBytes(bytes)));
+    return new Extent(this, offset.get(), bytes.length, computeChecksum(bytes));
+  }
+
+  /** Returns the offset of {@code bytes} in the file. */
+  private long appendBytes(byte[] bytes) {
+    disk.checkFreeSpace(bytes.length);
+    long offset = allocateExtent(bytes.length);
     try {
       for (int index = 0; index < bytes.length; ) {
-        index += channel.write(wrapChunk(bytes, index), sizeBytes + index);
+        index += channel.write(wrapChunk(bytes, index), offset + index);
       }
     } catch (IOException exception) {
+      checkOpen();
       throw new LogLakeException(
           ErrorCode.DISK_FULL, "Cannot write a spill file: " + exception, exception);
     }
-    sizeBytes += bytes.length;
-    nodeSpilledBytes.addAndGet(bytes.length);
-    return new Extent(this, sizeBytes - bytes.length, bytes.length, computeChecksum(bytes));
+    return offset;
   }
 
-  private List<Batch> readExtent(Extent extent) {
-    byte[] bytes = new byte[extent.length];
+  private synchronized long allocateExtent(int length) {
+    checkOpen();
+    sizeBytes += length;
+    disk.addSpilledBytes(length);
+    return sizeBytes - length;
+  }
+
+  private synchronized void checkOpen() {
+    if (isClosed) {
+      throw new LogLakeException(ErrorCode.UNAVAILABLE, "Cannot write a spill file: it is closed");
+    }
+  }
+
+  private void readBytes(byte[] bytes, long offset) {
     try {
       for (int index = 0, count = 0; index < bytes.length && count >= 0; index += count) {
-        count = channel.read(wrapChunk(bytes, index), extent.offset + index);
+        count = channel.read(wrapChunk(bytes, index), offset + index);
       }
     } catch (IOException exception) {
       throw new LogLakeException(
           ErrorCode.UNAVAILABLE, "Cannot read a spill file: " + exception, exception);
     }
+  }
+
+  private List<Batch> readExtent(Extent extent) {
+    byte[] bytes = new byte[extent.length];
+    disk.runOperation(() -> readBytes(bytes, extent.offset));
     if (computeChecksum(bytes) != extent.checksum) {
       throw new LogLakeException(
           ErrorCode.UNAVAILABLE, "Checksum mismatch in a spill file: offset=" + extent.offset);
@@ -105,14 +107,13 @@ public final class SpillFile implements AutoCloseable {
     return BatchCodec.decode(ByteBuffer.wrap(bytes));
   }
 
+  /** Does not wait for the disk. */
   @Override
   public synchronized void close() {
-    nodeSpilledBytes.addAndGet(-sizeBytes);
-    sizeBytes = 0;
-    try {
-      channel.close();
-    } catch (IOException _) {
-      // The descriptor is released anyway, and the content is no longer needed.
+    if (!isClosed) {
+      isClosed = true;
+      disk.addSpilledBytes(-sizeBytes);
+      disk.closeChannel(channel);
     }
   }
 

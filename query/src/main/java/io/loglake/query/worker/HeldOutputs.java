@@ -193,6 +193,10 @@ public final class HeldOutputs {
             null);
       }
     }
+    if (!request.isStreamed() && !request.coordinatorId().equals(nodeId)) {
+      // Partitioning can spill. It would fail the readers, and each attempt would return here.
+      memory.getSpillDisk().checkResponsive();
+    }
     GroupBounds bounds =
         ranking == null
             ? null

@@ -67,10 +67,18 @@ public final class QueryAccount implements QueryContext, Spiller, AutoCloseable 
   }
 
   @Override
-  public synchronized SpillFile createSpillFile() {
+  public SpillFile createSpillFile() {
     checkCanceled();
-    spillFiles.add(owner.createSpillFile());
-    return spillFiles.getLast();
+    // The monitor is not held while the disk is accessed, because RPC event loops call close.
+    SpillFile file = owner.createSpillFile();
+    synchronized (this) {
+      if (isClosed) {
+        file.close();
+        throw cancellation.join();
+      }
+      spillFiles.add(file);
+    }
+    return file;
   }
 
   /** Makes {@link #checkCanceled} and {@link #await} throw {@code cause}. The first cause wins. */
