@@ -120,14 +120,8 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
             .build(
                 snapshotId ->
                     SnapshotState.fromImage(
-                        retryOnLeader(
-                            leader ->
-                                call(
-                                    leader,
-                                    CatalogProtocol.FETCH_SNAPSHOT,
-                                    snapshotId,
-                                    BULK_TIMEOUT,
-                                    SnapshotState.Image.class)),
+                        fetchFromLeader(
+                            CatalogProtocol.FETCH_SNAPSHOT, snapshotId, SnapshotState.Image.class),
                         state.getManifestStore()));
   }
 
@@ -269,29 +263,13 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
   }
 
   private List<SnapshotSummary> requestSummaries() {
-    return List.of(
-        this.<SnapshotSummary[]>retryOnLeader(
-            leader ->
-                call(
-                    leader,
-                    CatalogProtocol.LIST_SNAPSHOTS,
-                    "",
-                    BULK_TIMEOUT,
-                    SnapshotSummary[].class)));
+    return List.of(fetchFromLeader(CatalogProtocol.LIST_SNAPSHOTS, "", SnapshotSummary[].class));
   }
 
   /** Returns the objects that a retained snapshot uses and the latest one does not. */
   public List<String> listReplacedPaths() {
     synchronizeActiveReplica();
-    return List.of(
-        this.<String[]>retryOnLeader(
-            leader ->
-                call(
-                    leader,
-                    CatalogProtocol.LIST_REPLACED_PATHS,
-                    "",
-                    BULK_TIMEOUT,
-                    String[].class)));
+    return List.of(fetchFromLeader(CatalogProtocol.LIST_REPLACED_PATHS, "", String[].class));
   }
 
   /**
@@ -631,6 +609,10 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
             timeout, leader -> call(leader, method, request.get(), timeout, Update.class)))) {
       var _ = requestRead();
     }
+  }
+
+  private <T> T fetchFromLeader(RpcMethod method, Object request, Class<T> replyType) {
+    return retryOnLeader(leader -> call(leader, method, request, BULK_TIMEOUT, replyType));
   }
 
   private <T> T retryOnLeader(Function<String, T> operation) {
