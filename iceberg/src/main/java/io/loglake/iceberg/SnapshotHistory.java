@@ -2,8 +2,6 @@ package io.loglake.iceberg;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Iterators;
-import com.google.common.collect.PeekingIterator;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.Catalog.SnapshotSummary;
 import io.loglake.core.table.TableChange;
@@ -95,8 +93,7 @@ final class SnapshotHistory extends AbstractCollection<SnapshotHistory.Entry> {
   }
 
   private final class EntryIterator extends AbstractIterator<Entry> {
-    private final PeekingIterator<SnapshotSummary> remaining =
-        Iterators.peekingIterator(summaries.iterator());
+    private int summaryIndex;
     private long nextSnapshotId = firstSnapshotId;
     private @Nullable Long rowCount = initialRowCount;
 
@@ -114,14 +111,18 @@ final class SnapshotHistory extends AbstractCollection<SnapshotHistory.Entry> {
 
     /** Applies the commits before {@code snapshotId}, and returns the time of that snapshot. */
     private long advanceToSnapshot(long snapshotId) {
-      while (remaining.hasNext() && remaining.peek().snapshotId() < snapshotId) {
-        SnapshotSummary summary = remaining.next();
+      while (summaryIndex < summaries.size()
+          && summaries.get(summaryIndex).snapshotId() < snapshotId) {
+        SnapshotSummary summary = summaries.get(summaryIndex++);
         if (summary.tableName().equals(tableName)) {
           rowCount = summary.rowCount();
         }
       }
       // A DROP TABLE or a restore has no summary, and takes the time of the next commit.
-      long millis = remaining.hasNext() ? remaining.peek().committedAtMillis() : lastCommitMillis;
+      long millis =
+          summaryIndex < summaries.size()
+              ? summaries.get(summaryIndex).committedAtMillis()
+              : lastCommitMillis;
       Map.Entry<Long, Long> bound = maxMillisById.ceilingEntry(snapshotId);
       return bound == null ? millis : Math.min(millis, bound.getValue());
     }

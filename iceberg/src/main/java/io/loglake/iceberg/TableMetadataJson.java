@@ -7,6 +7,7 @@ import com.google.common.collect.Collections2;
 import com.google.common.collect.Iterables;
 import io.loglake.core.table.TableDefinition;
 import java.util.Collection;
+import java.util.Objects;
 import java.util.UUID;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -41,7 +42,7 @@ final class TableMetadataJson {
         JsonUtil.parse(TableMetadataParser.toJson(emptyTable), ObjectNode.class::cast);
     // The tree of a wide schema is several times the size of its text.
     metadata.putRawValue("schemas", new RawValue(metadata.required("schemas").toString()));
-    SnapshotHistory.Entry current = Iterables.getLast(history);
+    SnapshotHistory.Entry current = Objects.requireNonNull(Iterables.getLast(history));
     metadata
         .put("current-snapshot-id", current.snapshotId())
         .put("last-sequence-number", current.snapshotId())
