@@ -17,6 +17,12 @@ public interface QueryContext {
   void releaseMemory(long bytes);
 
   /**
+   * Accounts for data that lives for one batch; negative {@code bytes} release it. A context that
+   * does not bound its running threads reserves the data, and throws as {@link #reserveMemory}.
+   */
+  default void addBatchBytes(long bytes) {}
+
+  /**
    * Returns the bytes past which an operator over a table scan should work in several passes, to
    * leave room for those on other cores.
    */

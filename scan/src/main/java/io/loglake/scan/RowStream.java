@@ -1,5 +1,6 @@
 package io.loglake.scan;
 
+import io.loglake.engine.memory.BatchMemory;
 import io.loglake.cache.SegmentReader;
 import io.loglake.cache.column.CachedColumn;
 import io.loglake.cache.column.FixedColumn;
@@ -40,6 +41,7 @@ final class RowStream implements BatchStream {
   private static final int MAX_PAGE_READ_RANGES = 32;
 
   private final ScanTask task;
+  private final BatchMemory batchMemory;
   private final List<Column> outputColumns;
   private final List<Column> allColumns;
   private final boolean expectsFewRows;
@@ -65,6 +67,7 @@ final class RowStream implements BatchStream {
 
   RowStream(ScanTask task, List<Column> outputColumns, Usage usage) {
     this.task = task;
+    batchMemory = new BatchMemory(task.context);
     this.outputColumns = outputColumns;
     expectsFewRows = usage == Usage.FEW_ROWS || task.isLookup();
     skipsDuplicates = usage == Usage.DISTINCT_ROWS;
@@ -106,10 +109,12 @@ final class RowStream implements BatchStream {
     pendingBatches.clear();
     pendingRowCount = 0;
     readyBatches.clear();
+    batchMemory.close();
   }
 
   /** Makes some progress; returns false at the end. */
   private boolean produceBatches() {
+    batchMemory.setSize(0);
     task.context.checkCanceled();
     if (cursor != null && pendingRowCount < BATCH_ROWS && cursor.advance()) {
       return true;
@@ -150,7 +155,7 @@ final class RowStream implements BatchStream {
     for (Condition condition : conditions) {
       int[] positions = new int[rows.rowCount];
       int count =
-          condition.getEvaluator().selectRows(rows.readBatch(condition.getColumns()), positions);
+          condition.getEvaluator().selectRows(decodeColumns(rows, condition.getColumns()), positions);
       if (count == 0) {
         return new Batch(List.of(), 0);
       }
@@ -158,7 +163,17 @@ final class RowStream implements BatchStream {
         rows.selectRows(positions, count);
       }
     }
-    return rows.readBatch(outputColumns);
+    return decodeColumns(rows, outputColumns);
+  }
+
+  private Batch decodeColumns(Rows rows, List<Column> columns) {
+    Batch batch = rows.readBatch(columns);
+    long sizeBytes = 0;
+    for (ColumnVector vector : rows.vectors.values()) {
+      sizeBytes += vector.getSizeBytes();
+    }
+    batchMemory.setSize(sizeBytes);
+    return batch;
   }
 
   /** Rows whose columns are read on first use. */

@@ -38,6 +38,7 @@ final class PlanRunner implements QueryContext, AutoCloseable {
   private final String queryId;
   private final long deadlineNanos;
   private final MemoryPool.Owner memory;
+  private final MemoryPool.BatchReservation batchReservation;
   private final List<PlanExecutor.Execution> executions = new CopyOnWriteArrayList<>();
   private final AtomicLong reservedBytes = new AtomicLong();
   private volatile @Nullable LogLakeException cancellationCause;
@@ -54,6 +55,7 @@ final class PlanRunner implements QueryContext, AutoCloseable {
         service
             .getMemory()
             .createQueryOwner(queryId, MemoryPool.Priority.LOOKUP, user.getMaxMemoryBytes());
+    batchReservation = memory.createBatchReservation();
   }
 
   static LogLakeException createCancelError() {
@@ -232,6 +234,11 @@ final class PlanRunner implements QueryContext, AutoCloseable {
     reservedBytes.addAndGet(-bytes);
   }
 
+  @Override
+  public void addBatchBytes(long bytes) {
+    batchReservation.addBytes(bytes);
+  }
+
   /** The counters describe work on stored tables, which a local plan does not do. */
   @Override
   public void addCount(Counter counter, long amount) {}
@@ -244,5 +251,6 @@ final class PlanRunner implements QueryContext, AutoCloseable {
   @Override
   public void close() {
     releaseMemory(reservedBytes.get());
+    batchReservation.close();
   }
 }

@@ -1,5 +1,7 @@
 package io.loglake.engine.function;
 
+import org.jspecify.annotations.Nullable;
+import io.loglake.engine.memory.BatchMemory;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
@@ -35,6 +37,9 @@ public final class ValueScope {
   private long resultBytes;
   private boolean hasPermit;
 
+  /** Covers the values up to the size that needs a permit. */
+  private @Nullable BatchMemory memory;
+
   private ValueScope() {}
 
   /** Evaluates a function and its operands. The {@code maxBytes} of the outermost call applies. */
@@ -50,9 +55,8 @@ public final class ValueScope {
     } finally {
       scope.operandBytes = outerBytes + scope.resultBytes;
       scope.resultBytes = 0;
-      if (--scope.depth == 0 && scope.hasPermit) {
-        scope.hasPermit = false;
-        PERMITS.release();
+      if (--scope.depth == 0) {
+        scope.releaseValues();
       }
     }
   }
@@ -70,6 +74,12 @@ public final class ValueScope {
     if (liveBytes > maxBytes) {
       throw new BatchTooLargeException(liveBytes, maxBytes);
     }
+    if (memory == null && Cancellation.CONTEXT.isBound()) {
+      memory = new BatchMemory(Cancellation.CONTEXT.get());
+    }
+    if (memory != null && liveBytes > memory.getSizeBytes()) {
+      memory.setSize(Math.min(liveBytes + liveBytes / 4, MIN_LARGE_BYTES));
+    }
     if (liveBytes >= MIN_LARGE_BYTES && !hasPermit) {
       hasPermit = acquirePermit();
       if (!hasPermit) {
@@ -77,6 +87,17 @@ public final class ValueScope {
             ErrorCode.OVERLOADED,
             "Other statements hold the memory for large values; retry later: bytes=" + liveBytes);
       }
+    }
+  }
+
+  private void releaseValues() {
+    if (hasPermit) {
+      hasPermit = false;
+      PERMITS.release();
+    }
+    if (memory != null) {
+      memory.close();
+      memory = null;
     }
   }
 

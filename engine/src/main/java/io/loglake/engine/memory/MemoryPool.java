@@ -91,9 +91,68 @@ public final class MemoryPool {
     return new Owner(new AtomicLong(), Priority.REQUEST, requestLimitBytes);
   }
 
+  private void reserveWithinLimit(long bytes, long maxTotalBytes) {
+    long maxBytes = maxTotalBytes - bytes;
+    // A refused reservation never counts, so it cannot cause the refusal of another.
+    if (reservedBytes.getAndUpdate(total -> total > maxBytes ? total : total + bytes) > maxBytes
+        && bytes > 0) {
+      throw new LogLakeException(
+          ErrorCode.OVERLOADED,
+          "Other statements hold the query memory of a node; retry later: capacityBytes="
+              + capacityBytes);
+    }
+  }
+
+  /**
+   * The current batches of one query. They do not count toward its limit, because the engine
+   * chooses their size. Thread-safe.
+   */
+  public final class BatchReservation implements AutoCloseable {
+    /** Covers a growing buffer, its final copy and the unused rest of their heap regions. */
+    private static final long HEAP_BYTES_PER_BYTE = 3;
+
+    private static final long MAX_SMALL_BYTES = 1 << 20;
+
+    private final Owner owner;
+    private long batchBytes;
+    private long heldBytes;
+    private boolean isClosed;
+
+    private BatchReservation(Owner owner) {
+      this.owner = owner;
+    }
+
+    /** Negative {@code bytes} release. Throws {@code OVERLOADED} if others hold the memory. */
+    public synchronized void addBytes(long bytes) {
+      long neededBytes = isClosed ? 0 : HEAP_BYTES_PER_BYTE * (batchBytes + bytes);
+      if (neededBytes <= heldBytes) {
+        reservedBytes.addAndGet(neededBytes - heldBytes);
+        owner.batchReservedBytes.addAndGet(neededBytes - heldBytes);
+        heldBytes = neededBytes;
+      } else if (bytes > 0) {
+        double share =
+            neededBytes <= MAX_SMALL_BYTES ? owner.priority.smallShare : owner.priority.largeShare;
+        // A query that fills the pool by itself must not be refused, because no retry would succeed.
+        long maxBytes = ((long) (capacityBytes * share) - owner.ownedBytes.get()) / 2;
+        long addedBytes = Math.max(0, Math.min(neededBytes, maxBytes) - heldBytes);
+        reserveWithinLimit(addedBytes, (long) (capacityBytes * share));
+        owner.batchReservedBytes.addAndGet(addedBytes);
+        heldBytes += addedBytes;
+      }
+      batchBytes += bytes;
+    }
+
+    @Override
+    public synchronized void close() {
+      isClosed = true;
+      addBytes(0);
+    }
+  }
+
   /** The reservations of one query or connection on this node. Thread-safe. */
   public final class Owner {
     private final AtomicLong ownedBytes;
+    private final AtomicLong batchReservedBytes = new AtomicLong();
     private final Priority priority;
     private final long limitBytes;
 
@@ -117,21 +176,17 @@ public final class MemoryPool {
       }
       double share =
           neededBytes <= priority.maxSmallBytes ? priority.smallShare : priority.largeShare;
-      long maxBytes = (long) (capacityBytes * share) - bytes;
-      // A refused reservation never counts, so it cannot cause the refusal of another.
-      if (reservedBytes.getAndUpdate(total -> total > maxBytes ? total : total + bytes) > maxBytes
-          && bytes > 0) {
-        throw new LogLakeException(
-            ErrorCode.OVERLOADED,
-            "Other statements hold the query memory of a node; retry later: capacityBytes="
-                + capacityBytes);
-      }
+      reserveWithinLimit(bytes, (long) (capacityBytes * share) + batchReservedBytes.get());
       ownedBytes.addAndGet(bytes);
     }
 
     public void release(long bytes) {
       ownedBytes.addAndGet(-bytes);
       reservedBytes.addAndGet(-bytes);
+    }
+
+    public BatchReservation createBatchReservation() {
+      return new BatchReservation(this);
     }
 
     public long getLimitBytes() {

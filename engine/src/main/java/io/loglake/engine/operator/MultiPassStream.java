@@ -232,6 +232,11 @@ final class MultiPassStream implements BatchStream {
     }
 
     @Override
+    public void addBatchBytes(long bytes) {
+      context.addBatchBytes(bytes);
+    }
+
+    @Override
     public long getOperatorMemoryShare() {
       return context.getOperatorMemoryShare();
     }

@@ -14,14 +14,18 @@ final class CpuScheduler {
   private static final int MAX_IO_WAITERS_PER_CORE = 16;
 
   private final int coreCount;
+  private final long maxSuspendedBytes;
   private final Executor threads;
   private final Comparator<Ticket> order = Comparator.comparingLong(Ticket::deadlineNanos);
   private final PriorityQueue<Ticket> newDrivers = new PriorityQueue<>(order);
   private final PriorityQueue<Ticket> suspendedDrivers = new PriorityQueue<>(order);
   private int runningCount;
   private int ioWaiterCount;
+  private long suspendedBytes;
 
-  CpuScheduler(int coreCount, Executor threads) {
+  /** {@code maxSuspendedBytes} bounds the batches that drivers hold while they have no core. */
+  CpuScheduler(int coreCount, long maxSuspendedBytes, Executor threads) {
+    this.maxSuspendedBytes = maxSuspendedBytes;
     this.coreCount = coreCount;
     this.threads = threads;
   }
@@ -50,6 +54,29 @@ final class CpuScheduler {
     dispatch(pollTicket(0, 0));
   }
 
+  /**
+   * Counts the batches of a driver that is about to yield, or returns false if it must finish them
+   * first. Each takes at most half of the free bytes, so drivers with smaller batches still yield.
+   */
+  synchronized boolean tryAddSuspendedBytes(long bytes) {
+    if (bytes > Math.max(0, maxSuspendedBytes - suspendedBytes) / 2) {
+      return false;
+    }
+    suspendedBytes += bytes;
+    return true;
+  }
+
+  /** Counts the batches of a driver that has to wait. Past the bound, no new driver starts. */
+  synchronized void addSuspendedBytes(long bytes) {
+    suspendedBytes += bytes;
+  }
+
+  /** Ends the count of a driver that has its core again. */
+  void removeSuspendedBytes(long bytes) {
+    addSuspendedBytes(-bytes);
+    dispatch(pollTicket(0, 0));
+  }
+
   synchronized boolean hasEarlierDeadline(long deadlineNanos) {
     Ticket next = selectQueue().peek();
     return next != null && next.deadlineNanos < deadlineNanos;
@@ -66,7 +93,7 @@ final class CpuScheduler {
   }
 
   private PriorityQueue<Ticket> selectQueue() {
-    boolean canStart = !newDrivers.isEmpty() && ioWaiterCount < MAX_IO_WAITERS_PER_CORE * coreCount;
+    boolean canStart = !newDrivers.isEmpty() && ioWaiterCount < MAX_IO_WAITERS_PER_CORE * coreCount && suspendedBytes <= maxSuspendedBytes;
     return canStart
             && (suspendedDrivers.isEmpty()
                 || order.compare(newDrivers.element(), suspendedDrivers.element()) < 0)

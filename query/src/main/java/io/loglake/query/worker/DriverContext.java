@@ -1,5 +1,6 @@
 package io.loglake.query.worker;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.loglake.engine.QueryContext;
 import io.loglake.engine.memory.Spiller;
 import java.lang.management.ManagementFactory;
@@ -24,6 +25,10 @@ final class DriverContext implements QueryContext {
   private long sliceStartNanos;
   private long sliceStartCpuNanos;
   private long busyNanos;
+  private final AtomicLong batchBytes = new AtomicLong();
+
+  /** The size of the batches that prevented the latest yield, or 0. */
+  private long refusedBytes;
 
   DriverContext(
       QueryAccount account, SchedulingPolicy.TaskSchedule schedule, long operatorShareBytes) {
@@ -45,16 +50,28 @@ final class DriverContext implements QueryContext {
   public void checkCanceled() {
     account.checkCanceled();
     if (thread.equals(Thread.currentThread())
-        && System.nanoTime() - sliceStartNanos > SchedulingPolicy.TIME_SLICE_NANOS) {
+        && (batchBytes.get() < refusedBytes || System.nanoTime() - sliceStartNanos > SchedulingPolicy.TIME_SLICE_NANOS)) {
+      refusedBytes = 0;
       finishSlice();
       if (schedule.isLong()) {
         // A long task starts with its pass, but must not hold up the other members.
         passDeadlineNanos = OptionalLong.empty();
       }
       if (scheduler.hasEarlierDeadline(getDeadlineNanos())) {
-        suspend(false, () -> true);
+        long bytes = batchBytes.get();
+        if (scheduler.tryAddSuspendedBytes(bytes)) {
+          suspend(false, bytes, () -> true);
+        } else {
+          refusedBytes = bytes;
+        }
       }
     }
+  }
+
+  /** The cores bound the batches of running drivers, and the scheduler those of suspended ones. */
+  @Override
+  public void addBatchBytes(long bytes) {
+    batchBytes.addAndGet(bytes);
   }
 
   @Override
@@ -89,14 +106,17 @@ final class DriverContext implements QueryContext {
     }
 
     finishSlice();
-    return suspend(true, () -> account.await(future));
+    long bytes = batchBytes.get();
+    scheduler.addSuspendedBytes(bytes);
+    return suspend(true, bytes, () -> account.await(future));
   }
 
   /** Waits until the consumer of the task's output has made room. */
   void awaitConsumer(CompletableFuture<Boolean> hasRoom) {
     if (!hasRoom.isDone()) {
       finishSlice();
-      suspend(false, () -> account.await(hasRoom));
+      // The full output buffer is reserved, and a stalled client must not delay other drivers.
+      suspend(false, 0, () -> account.await(hasRoom));
     }
   }
 
@@ -122,12 +142,13 @@ final class DriverContext implements QueryContext {
     return passDeadlineNanos.orElse(schedule.getDeadlineNanos());
   }
 
-  private <T> T suspend(boolean waitsForIo, Supplier<T> wait) {
+  private <T> T suspend(boolean waitsForIo, long suspendedBytes, Supplier<T> wait) {
     scheduler.releaseCore(waitsForIo);
     try {
       return wait.get();
     } finally {
       scheduler.acquireCore(getDeadlineNanos(), waitsForIo);
+      scheduler.removeSuspendedBytes(suspendedBytes);
       sliceStartNanos = System.nanoTime();
     }
   }

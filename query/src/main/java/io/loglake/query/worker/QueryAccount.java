@@ -22,6 +22,7 @@ public final class QueryAccount implements QueryContext, Spiller, AutoCloseable 
   private static final double SPILL_LIMIT_SHARE = 0.6;
 
   private final MemoryPool.Owner owner;
+  private final MemoryPool.BatchReservation batchReservation;
   private final List<SpillFile> spillFiles = new ArrayList<>();
   private final AtomicLongArray counts = new AtomicLongArray(Counter.values().length);
   private final CompletableFuture<LogLakeException> cancellation = new CompletableFuture<>();
@@ -31,6 +32,7 @@ public final class QueryAccount implements QueryContext, Spiller, AutoCloseable 
 
   public QueryAccount(MemoryPool.Owner owner) {
     this.owner = owner;
+    batchReservation = owner.createBatchReservation();
   }
 
   /** Creates an account for a part of the query that {@code request} belongs to. */
@@ -127,6 +129,11 @@ public final class QueryAccount implements QueryContext, Spiller, AutoCloseable 
   }
 
   @Override
+  public void addBatchBytes(long bytes) {
+    batchReservation.addBytes(bytes);
+  }
+
+  @Override
   public void addCount(Counter counter, long amount) {
     counts.addAndGet(counter.ordinal(), amount);
   }
@@ -152,6 +159,7 @@ public final class QueryAccount implements QueryContext, Spiller, AutoCloseable 
   @Override
   public void close() {
     cancel(Closed.CAUSE);
+    batchReservation.close();
     synchronized (this) {
       releaseMemory(reservedBytes);
       isClosed = true;

@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class SchedulingPolicy {
   static final long TIME_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long INTERACTIVE_NANOS_PER_CORE = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long MAX_SUSPENDED_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
   private final CpuScheduler scanScheduler;
   private final CpuScheduler lookupScheduler;
@@ -21,8 +22,8 @@ final class SchedulingPolicy {
 
   SchedulingPolicy(int coreCount, Executor scanThreads, Executor lookupThreads) {
     this.coreCount = coreCount;
-    scanScheduler = new CpuScheduler(coreCount, scanThreads);
-    lookupScheduler = new CpuScheduler(Math.max(2, coreCount), lookupThreads);
+    scanScheduler = new CpuScheduler(coreCount, MAX_SUSPENDED_BYTES, scanThreads);
+    lookupScheduler = new CpuScheduler(Math.max(2, coreCount), MAX_SUSPENDED_BYTES, lookupThreads);
   }
 
   int getCoreCount() {

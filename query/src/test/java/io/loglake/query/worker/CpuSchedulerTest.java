@@ -16,7 +16,7 @@ class CpuSchedulerTest {
   void runsTheEarliestDeadlineFirstWhileADriverWaitsForIo() throws InterruptedException {
     List<String> events = new CopyOnWriteArrayList<>();
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
-      CpuScheduler scheduler = new CpuScheduler(1, threads);
+      CpuScheduler scheduler = new CpuScheduler(1, 0, threads);
       Semaphore isQueued = new Semaphore(0);
       Semaphore isIoDone = new Semaphore(0);
       CountDownLatch isFinished = new CountDownLatch(1);

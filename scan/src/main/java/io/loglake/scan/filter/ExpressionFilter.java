@@ -1,5 +1,6 @@
 package io.loglake.scan.filter;
 
+import io.loglake.engine.memory.BatchMemory;
 import io.loglake.cache.SegmentReader;
 import io.loglake.cache.column.RowRanges;
 import io.loglake.cache.column.Runs;
@@ -37,7 +38,6 @@ final class ExpressionFilter implements RowFilter {
       }
       if (ranges.getRowCount() >= BATCH_ROWS
           || (run == runs.getRunCount() - 1 && ranges.getCount() > 0)) {
-        context.checkCanceled();
         evaluateRuns(ranges, anyRuns, allRuns);
         ranges.clear();
       }
@@ -76,6 +76,7 @@ final class ExpressionFilter implements RowFilter {
     int matchCount = 0;
     int partStart = 0;
     for (RowRanges part : reader.splitByTextBytes(ranges, condition.getColumns())) {
+      context.checkCanceled();
       int[] matches = new int[part.getRowCount()];
       Batch batch =
           new Batch(
@@ -83,10 +84,13 @@ final class ExpressionFilter implements RowFilter {
                   .map(column -> reader.getColumn(column).readValues(part))
                   .toList(),
               matches.length);
+      try (BatchMemory memory = new BatchMemory(context)) {
+ memory.setSize(batch.getSizeBytes());
       for (int index = 0, count = condition.getEvaluator().selectRows(batch, matches);
           index < count;
           index++) {
         positions[matchCount++] = partStart + matches[index];
+      }
       }
       partStart += matches.length;
     }
