@@ -1,5 +1,9 @@
 package io.loglake.sql;
 
+import io.loglake.format.RowRange;
+import io.loglake.core.table.DataFile;
+import io.loglake.engine.QueryContext;
+import io.loglake.engine.memory.BatchMemory;
 import io.loglake.core.Futures;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.BucketRange;
@@ -35,7 +39,12 @@ final class RejectedRecordStream implements BatchStream {
           Column.ARRIVAL_TIME);
 
   private static final int PREFETCHED_FILE_COUNT = 4;
+  private static final long MAX_WHOLE_FILE_BYTES = 1 << 20;
 
+  /** A page ends with the record, of up to 1 MiB, that takes it past 1 MiB. */
+  private static final long PAGE_BYTES = 2 << 20;
+
+  private final BatchMemory memory;
   private final List<Integer> columnIndexes;
   private final List<Column> fetchedColumns;
   private final Iterator<Supplier<PendingFile>> remainingFiles;
@@ -43,9 +52,8 @@ final class RejectedRecordStream implements BatchStream {
   private Iterator<FetchedRows> pages = Collections.emptyIterator();
   private String tableName = "";
 
-  private record PendingFile(String tableName, CompletableFuture<FetchedRows> rows) {}
-
-  RejectedRecordStream(ObjectStore store, List<TableSnapshot> tables, List<Integer> columnIndexes) {
+  RejectedRecordStream(ObjectStore store, List<TableSnapshot> tables, List<Integer> columnIndexes, QueryContext context) {
+    memory = new BatchMemory(context);
     this.columnIndexes = columnIndexes;
     fetchedColumns =
         Stream.concat(
@@ -61,34 +69,71 @@ final class RejectedRecordStream implements BatchStream {
                 table ->
                     table.getRejectedFiles().stream()
                         .<Supplier<PendingFile>>map(
-                            file ->
-                                () ->
-                                    new PendingFile(
-                                        table.getDefinition().name(),
-                                        DataFileReader.open(
-                                                store, file, ObjectStore.ReadPriority.SCAN)
-                                            .thenCompose(
-                                                reader ->
-                                                    reader.fetchBuckets(
-                                                        fetchedColumns,
-                                                        BucketRange.ALL,
-                                                        TimeRange.ALL,
-                                                        ObjectStore.ReadPriority.SCAN)))))
+                            file -> () -> openFile(store, table.getDefinition().name(), file)))
             .iterator();
+  }
+
+  private PendingFile openFile(ObjectStore store, String name, DataFile file) {
+    CompletableFuture<DataFileReader> reader = DataFileReader.open(store, file, ObjectStore.ReadPriority.SCAN);
+    CompletableFuture<List<RowRange>> parts =
+        file.sizeBytes() <= MAX_WHOLE_FILE_BYTES
+            ? CompletableFuture.completedFuture(List.of(new RowRange(0, Math.toIntExact(file.rowCount()))))
+            : reader.thenCompose(opened -> opened.findPages(BucketRange.ALL, ObjectStore.ReadPriority.SCAN));
+    return new PendingFile(name, reader, parts);
+  }
+
+  /** A file with one request in flight, for its next page or for all pages of a small file. */
+  private final class PendingFile {
+    private final String name;
+    private final CompletableFuture<DataFileReader> reader;
+    private final CompletableFuture<List<RowRange>> parts;
+    private CompletableFuture<FetchedRows> rows;
+    private int partIndex;
+
+    PendingFile(String name, CompletableFuture<DataFileReader> reader, CompletableFuture<List<RowRange>> parts) {
+      this.name = name;
+      this.reader = reader;
+      this.parts = parts;
+      rows = fetchPart(0);
+    }
+
+    /** Returns false after the last part. */
+    boolean requestNextPart() {
+      if (++partIndex == Futures.await(parts).size()) {
+        return false;
+      }
+      rows = fetchPart(partIndex);
+      return true;
+    }
+
+    private CompletableFuture<FetchedRows> fetchPart(int index) {
+      return reader.thenCompose(opened -> parts.thenCompose(ranges -> opened.fetchRows(fetchedColumns, List.of(ranges.get(index)), ObjectStore.ReadPriority.SCAN)));
+    }
+  }
+
+  @Override
+  public void close() {
+    pendingFiles.clear();
+    pages = Collections.emptyIterator();
+    memory.close();
   }
 
   @Override
   public @Nullable Batch readBatch() {
     while (!pages.hasNext()) {
       while (pendingFiles.size() < PREFETCHED_FILE_COUNT && remainingFiles.hasNext()) {
+        memory.setSize((pendingFiles.size() + 2) * PAGE_BYTES);
         pendingFiles.add(remainingFiles.next().get());
       }
-      PendingFile file = pendingFiles.poll();
+      PendingFile file = pendingFiles.peek();
       if (file == null) {
         return null;
       }
-      tableName = file.tableName();
-      pages = Futures.await(file.rows()).splitByPage().iterator();
+      tableName = file.name;
+      pages = Futures.await(file.rows).splitByPage().iterator();
+      if (!file.requestNextPart()) {
+        pendingFiles.remove();
+      }
     }
     FetchedRows page = pages.next();
     return new Batch(

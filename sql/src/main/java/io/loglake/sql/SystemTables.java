@@ -1,5 +1,6 @@
 package io.loglake.sql;
 
+import io.loglake.engine.Cancellation;
 import io.loglake.catalog.Catalog;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.BucketRange;
@@ -196,7 +197,7 @@ final class SystemTables {
                 false,
                 indexes ->
                     new RejectedRecordStream(
-                        objectStore, environment.getSnapshot().getTables(), indexes)));
+                        objectStore, environment.getSnapshot().getTables(), indexes, Cancellation.CONTEXT.get())));
   }
 
   private void defineQueryTable(String name, ClusterSessions sessions, int maxFinishedCount) {
