@@ -70,9 +70,11 @@ final class DictionaryNode implements ExpressionNode {
       evaluateNewEntries(encoded, count, slots);
       mapCodes(encoded.codes(), slots, positions);
     }
-    return type.kind() == TypeKind.VARCHAR
-        ? new DictionaryVector(positions, (BytesVector) results, count)
-        : results.gather(positions, count);
+    if (type.kind() == TypeKind.VARCHAR) {
+      return new DictionaryVector(positions, (BytesVector) results, count);
+    }
+    BatchTooLargeException.checkSize(Batches.measureCopiedBytes(results, positions, count));
+    return results.gather(positions, count);
   }
 
   /** Returns whether every entry has a result. */

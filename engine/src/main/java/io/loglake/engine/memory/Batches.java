@@ -140,6 +140,38 @@ public final class Batches {
     return Math.clamp(MAX_BATCH_BYTES / Math.max(1, rowBytes), 1, MAX_ROW_COUNT);
   }
 
+  /** Returns the bytes of text and map entries that gathering {@code positions[0..count)} copies. */
+  public static long measureCopiedBytes(ColumnVector vector, int[] positions, int count) {
+    long sizeBytes = 0;
+    if (vector instanceof BytesVector || vector instanceof MapVector) {
+      for (int index = 0; index < count; index++) {
+        int position = positions[index];
+        sizeBytes += position < 0 ? 0 : measureRangeBytes(vector, position, position + 1);
+      }
+    }
+    return sizeBytes;
+  }
+
+  /** Returns the bytes of text and map entries that {@link #gatherColumns} copies. */
+  public static long measureCopiedBytes(Batch batch, BitSet columns, int[] positions, int count) {
+    long sizeBytes = 0;
+    for (int index = 0; index < batch.columns().size(); index++) {
+      sizeBytes += columns.get(index) ? measureCopiedBytes(batch.getColumn(index), positions, count) : 0;
+    }
+    return sizeBytes;
+  }
+
+  private static long measureRangeBytes(ColumnVector vector, int start, int end) {
+    return (long) Integer.BYTES * (end - start)
+        + switch (vector) {
+          case BytesVector text -> (long) text.offsets()[end] - text.offsets()[start];
+          case MapVector(int[] offsets, ColumnVector keys, ColumnVector values, _, _) ->
+              measureRangeBytes(keys, offsets[start], offsets[end])
+                  + measureRangeBytes(values, offsets[start], offsets[end]);
+          default -> 0L;
+        };
+  }
+
   private static long computeMaxValueBytes(ColumnVector vector) {
     return switch (vector) {
       case BytesVector bytes -> computeMaxLength(bytes.offsets(), bytes.size());

@@ -208,11 +208,15 @@ final class JoinOperator extends Operator {
       for (int pair = 0; isIdentity && pair < count; pair++) {
         isIdentity = leftPositions[pair] == pair;
       }
+      BitSet rightColumns = columns.get(leftWidth, leftWidth + table.rows.columns().size());
+      outputMemory.setSize(
+          (isIdentity ? 0 : Batches.measureCopiedBytes(batch, columns, leftPositions, count))
+              + Batches.measureCopiedBytes(table.rows, rightColumns, rightPositions, count));
       return Batches.appendColumns(
           isIdentity ? batch : Batches.gatherColumns(batch, columns, leftPositions, count),
           Batches.gatherColumns(
                   table.rows,
-                  columns.get(leftWidth, leftWidth + table.rows.columns().size()),
+rightColumns,
                   rightPositions,
                   count)
               .columns());

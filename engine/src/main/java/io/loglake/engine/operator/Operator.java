@@ -1,5 +1,6 @@
 package io.loglake.engine.operator;
 
+import io.loglake.engine.memory.BatchMemory;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.QueryContext;
@@ -10,11 +11,16 @@ import org.jspecify.annotations.Nullable;
 abstract class Operator implements BatchStream {
   final BatchStream input;
   final MemoryAccount memory;
+
+  /** The output of an operator that repeats rows, which can be far larger than its input. */
+  final BatchMemory outputMemory;
+
   private boolean isClosed;
 
   Operator(BatchStream input, QueryContext context) {
     this.input = input;
     memory = new MemoryAccount(context);
+    outputMemory = new BatchMemory(context);
   }
 
   /** Returns the next batch, which may be empty, or null at the end. */
@@ -26,6 +32,7 @@ abstract class Operator implements BatchStream {
   @Override
   public final @Nullable Batch readBatch() {
     while (!isClosed) {
+      outputMemory.setSize(0);
       memory.getContext().checkCanceled();
       Batch batch = computeBatch();
       if (batch == null) {
@@ -48,6 +55,7 @@ abstract class Operator implements BatchStream {
     if (!isClosed) {
       isClosed = true;
       try (memory;
+ outputMemory;
           input) {
         clearState();
       }

@@ -1,5 +1,6 @@
 package io.loglake.engine.operator;
 
+import io.loglake.engine.memory.Batches;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.core.vector.ColumnVector;
@@ -11,11 +12,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Outputs the numbered copies of each row, in batches of bounded size. */
 final class ReplicateOperator extends Operator {
-  private static final int MAX_BATCH_ROW_COUNT = 4096;
-
   private final int countColumn;
   private @Nullable Batch batch;
   private int position;
+  private int outputRowLimit;
   private long copyCount;
 
   ReplicateOperator(BatchStream input, int countColumn, QueryContext context) {
@@ -28,15 +28,16 @@ final class ReplicateOperator extends Operator {
     if (batch == null || position == batch.rowCount()) {
       batch = readInput();
       position = 0;
+      outputRowLimit = batch == null ? 0 : Batches.computeRowLimit(batch);
     }
     if (batch == null) {
       return null;
     }
     LongVector counts = (LongVector) batch.getColumn(countColumn);
-    int[] positions = new int[MAX_BATCH_ROW_COUNT];
-    long[] numbers = new long[MAX_BATCH_ROW_COUNT];
+    int[] positions = new int[outputRowLimit];
+    long[] numbers = new long[outputRowLimit];
     int rowCount = 0;
-    while (rowCount < MAX_BATCH_ROW_COUNT && position < batch.rowCount()) {
+    while (rowCount < outputRowLimit && position < batch.rowCount()) {
       if (counts.isNull(position) || copyCount >= counts.values()[position]) {
         position++;
         copyCount = 0;
@@ -47,6 +48,7 @@ final class ReplicateOperator extends Operator {
     }
     List<ColumnVector> columns = new ArrayList<>();
     for (ColumnVector column : batch.columns()) {
+      outputMemory.setSize(outputMemory.getSizeBytes() + Batches.measureCopiedBytes(column, positions, rowCount));
       columns.add(column.gather(positions, rowCount));
     }
     columns.add(new LongVector(numbers, null, rowCount));

@@ -110,9 +110,12 @@ public final class WindowRows {
       return new DictionaryVector(
           codes, new BytesVector(text.bytes(), text.offsets(), null, text.size()), codes.length);
     }
-    memory.reserve(
-        vector instanceof MapVector ? vector.getSizeBytes() : (Long.BYTES + 1L) * positions.length);
-    return vector.gather(sourcePositions, positions.length);
+    long copiedBytes = Batches.measureCopiedBytes(vector, sourcePositions, positions.length);
+    // Gathering maps also lists the positions of their entries, which take at most half as much.
+    memory.reserve((Long.BYTES + 1L) * positions.length + MemoryAccount.checkArrayLength(copiedBytes) + copiedBytes / 2);
+    ColumnVector values = vector.gather(sourcePositions, positions.length);
+    memory.release(copiedBytes / 2);
+    return values;
   }
 
   /** Returns, for each index, the first index of its partition that has equal ORDER BY values. */
