@@ -127,13 +127,23 @@ public final class OperatorFactory {
     };
   }
 
+  /** Returns whether the operator of {@code node} may open its inputs again to save memory. */
+  public static boolean canRunInPasses(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Aggregate aggregate -> !aggregate.groupColumns().isEmpty();
+      case PlanNode.Join join -> !join.leftKeys().isEmpty();
+      case PlanNode.Window window -> !window.partitionColumns().isEmpty();
+      default -> false;
+    };
+  }
+
   private BatchStream openInPasses(
       PlanNode node,
       List<KeyedInput> inputs,
       Function<MultiPassStream.Pass, BatchStream> operatorFactory) {
     boolean isRepeatable = node.getChildren().stream().allMatch(PlanNode::isRepeatableScan);
     Spiller spiller = isRepeatable || !canReopen(node) ? null : context.getSpiller();
-    return !inputs.getFirst().keyColumns().isEmpty() && (isRepeatable || spiller != null)
+    return canRunInPasses(node) && (isRepeatable || spiller != null)
         ? new MultiPassStream(inputs, operatorFactory, spiller, context)
         : operatorFactory.apply(MultiPassStream.Pass.createSingle(inputs, context));
   }

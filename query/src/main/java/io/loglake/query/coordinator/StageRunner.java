@@ -1,5 +1,7 @@
 package io.loglake.query.coordinator;
 
+import io.loglake.engine.operator.OperatorFactory;
+import io.loglake.engine.PlanSource;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.loglake.core.LogLakeException;
@@ -113,14 +115,35 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
 
   /** Opens the fragment of {@code stage} on the calling thread, over all rows of its inputs. */
   BatchStream openLocally(Stage stage) {
-    startProducers(stage, true);
+    startLocalProducers(stage, stage.getFragment().plan(), true);
     return Engine.execute(
         stage.getFragment().plan(),
-        node ->
-            node instanceof PlanNode.Input input
+        new PlanSource() {
+          @Override
+          public boolean canReopenInputs() {
+            return true;
+          }
+
+          @Override
+          public @Nullable BatchStream tryOpen(PlanNode node) {
+            return node instanceof PlanNode.Input input
                 ? openInput(Objects.requireNonNull(stage.getInputs().get(input.inputId())))
-                : null,
+                : null;
+          }
+        },
         account);
+  }
+
+  /** An operator that spills reads its input again, so the producers below it do not stream. */
+  private void startLocalProducers(Stage stage, PlanNode node, boolean isStreamed) {
+    if (node instanceof PlanNode.Input input) {
+      Objects.requireNonNull(stage.getInputs().get(input.inputId()))
+          .producers()
+          .forEach(producer -> startStage(producer, isStreamed, null));
+    }
+    for (PlanNode child : node.getChildren()) {
+      startLocalProducers(stage, child, isStreamed && !OperatorFactory.canRunInPasses(node));
+    }
   }
 
   private BatchStream openInput(StageInput input) {
@@ -143,12 +166,12 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
     return new ConcatenatedStream(streams, MAX_PARALLEL_FETCH_COUNT);
   }
 
-  private void startProducers(Stage stage, boolean isStreamed) {
+  private void startProducers(Stage stage) {
     stage
         .getInputs()
         .values()
         .forEach(
-            input -> input.producers().forEach(producer -> startStage(producer, isStreamed, null)));
+            input -> input.producers().forEach(producer -> startStage(producer, false, null)));
   }
 
   /** Starts a stage unless it has run. A streamed output can be read once, by the coordinator. */
@@ -243,7 +266,7 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
 
   private List<TaskResult> runOnPartitions(
       Stage stage, boolean isStreamed, @Nullable Ranking ranking) {
-    startProducers(stage, false);
+    startProducers(stage);
     List<TaskResult> inputs =
         stage.getInputs().values().stream()
             .filter(StageInput.Partitioned.class::isInstance)
@@ -292,7 +315,7 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
       boolean isLookup,
       boolean isStreamed,
       @Nullable Ranking ranking) {
-    startProducers(stage, false);
+    startProducers(stage);
     byte[] json = stage.getFragment().encode();
     // A lookup sends its fragment once, so compression would cost more time than it saves.
     byte[] fragment = isLookup ? json : FrameCompression.compress(json);
