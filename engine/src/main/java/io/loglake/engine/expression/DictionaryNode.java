@@ -1,5 +1,6 @@
 package io.loglake.engine.expression;
 
+import io.loglake.engine.memory.Batches;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.Batch;
