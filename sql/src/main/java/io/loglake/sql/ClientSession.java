@@ -201,7 +201,7 @@ final class ClientSession implements SqlSession {
     service.getQueries().removeBackend(backend);
     cancelIdleTimeouts();
     discardDescription();
-    transaction.releaseSnapshot();
+    transaction.releaseResources();
     openQueries.listQueries().forEach(RunningQuery::close);
   }
 

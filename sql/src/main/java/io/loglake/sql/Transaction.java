@@ -1,5 +1,7 @@
 package io.loglake.sql;
 
+import java.util.function.ToLongFunction;
+import io.loglake.core.vector.ObjectVector;
 import com.google.common.collect.Maps;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.ErrorCode;
@@ -24,6 +26,7 @@ final class Transaction {
   private final SqlService service;
   private final DefinitionExecutor.Caller caller;
   private final SessionParameters parameters;
+  private final RequestMemory memory;
   private final List<PendingDefinition> pendingDefinitions = new ArrayList<>();
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final List<String> notices = new ArrayList<>();
@@ -38,9 +41,17 @@ final class Transaction {
   private boolean isInBlock;
   private boolean hasFailed;
 
+  /** The size of the savepoints and the pending definitions. */
+  private long entryBytes;
+
   /** {@code repeatCount} consecutive equal savepoints; pgjdbc's autosave creates one per query. */
   private record Savepoint(
       String name, int entryCount, SessionParameters.SavedValues values, long repeatCount) {
+    /** The parameter names are shared, but the values may have no other reference. */
+    long estimateBytes() {
+      return ObjectVector.estimateBytes(List.of(name, values.values().values(), values.localValues().values()));
+    }
+
     Savepoint withRepeatCount(long count) {
       return new Savepoint(name, entryCount, values, count);
     }
@@ -54,6 +65,7 @@ final class Transaction {
     this.service = service;
     caller = new DefinitionExecutor.Caller(user, notices::add, cancellationCheck);
     this.parameters = parameters;
+    memory = new RequestMemory(service.getMemory().createRequestOwner());
   }
 
   boolean isInBlock() {
@@ -194,6 +206,7 @@ final class Transaction {
       }
     } finally {
       pendingDefinitions.clear();
+      addEntryBytes(-entryBytes);
       parameters.endTransaction(!isCommitted);
     }
     return isCommitted ? "COMMIT" : "ROLLBACK";
@@ -213,7 +226,10 @@ final class Transaction {
       service
           .getDefinitions()
           .validateDefinition(pendingDefinitions, definition)
-          .ifPresent(pendingDefinitions::add);
+          .ifPresent(pending -> {
+ addEntryBytes(estimateBytes(pending));
+ pendingDefinitions.add(pending);
+});
     } else {
       applyDefinition(definition);
     }
@@ -256,27 +272,50 @@ final class Transaction {
         new Savepoint(name, pendingDefinitions.size(), parameters.saveValues(), 1);
     if (!savepoints.isEmpty() && savepoints.getLast().withRepeatCount(1).equals(savepoint)) {
       savepoint = savepoint.withRepeatCount(savepoints.removeLast().repeatCount() + 1);
+    } else {
+      checkEntryCount(savepoints, "savepoints");
+      addEntryBytes(savepoint.estimateBytes());
     }
-    checkEntryCount(savepoints, "savepoints");
     savepoints.add(savepoint);
   }
 
   void releaseSavepoint(String name) {
     checkNotFailed();
-    savepoints.subList(findSavepointIndex(name) + 1, savepoints.size()).clear();
+    removeEntries(savepoints, findSavepointIndex(name) + 1, Savepoint::estimateBytes);
     Savepoint released = savepoints.removeLast();
     if (released.repeatCount() > 1) {
       savepoints.add(released.withRepeatCount(released.repeatCount() - 1));
+    } else {
+      addEntryBytes(-released.estimateBytes());
     }
   }
 
   void rollBackToSavepoint(String name) {
-    savepoints.subList(findSavepointIndex(name) + 1, savepoints.size()).clear();
-    pendingDefinitions
-        .subList(savepoints.getLast().entryCount(), pendingDefinitions.size())
-        .clear();
+    removeEntries(savepoints, findSavepointIndex(name) + 1, Savepoint::estimateBytes);
+    removeEntries(pendingDefinitions, savepoints.getLast().entryCount(), Transaction::estimateBytes);
     parameters.restoreSavedValues(savepoints.getLast().values());
     hasFailed = false;
+  }
+
+  /** Frees what an open transaction holds when its session ends. Thread-safe. */
+  void releaseResources() {
+    releaseSnapshot();
+    memory.close();
+  }
+
+  private <T> void removeEntries(List<T> entries, int startIndex, ToLongFunction<T> getBytes) {
+    while (entries.size() > startIndex) {
+      addEntryBytes(-getBytes.applyAsLong(entries.removeLast()));
+    }
+  }
+
+  private void addEntryBytes(long bytes) {
+    memory.resizeReservation(entryBytes + bytes);
+    entryBytes += bytes;
+  }
+
+  private static long estimateBytes(PendingDefinition pending) {
+    return ObjectVector.estimateBytes(pending.toString());
   }
 
   private int findSavepointIndex(String name) {

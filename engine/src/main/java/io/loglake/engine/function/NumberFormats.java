@@ -51,6 +51,7 @@ final class NumberFormats {
   }
 
   private static Matcher parseTemplate(String template) {
+    TemplateToken.checkTemplateLength(template);
     Matcher parts = TEMPLATE_PATTERN.matcher(template);
     if (!parts.matches()) {
       throw new LogLakeException(

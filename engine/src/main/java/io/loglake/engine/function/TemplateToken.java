@@ -1,5 +1,8 @@
 package io.loglake.engine.function;
 
+import com.google.common.collect.Interners;
+import com.google.common.collect.Interner;
+import io.loglake.core.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -31,7 +34,23 @@ record TemplateToken(String field, String text, String prefix, String suffix) {
               + ")(?<suffix>TH|th|SP|)|\"(?<quoted>(?:\\\\.|[^\"])*+)\"?|(?:\\\\(?=\"))?(?<literal>.)|\\z)",
           Pattern.DOTALL);
 
+  private static final int MAX_TEMPLATE_LENGTH = 4096;
+
+  /** Kernels keep their tokens, which take one reference each when they are shared. */
+  private static final Interner<TemplateToken> INTERNER = Interners.newWeakInterner();
+
+  static void checkTemplateLength(String template) {
+    if (template.length() > MAX_TEMPLATE_LENGTH) {
+      throw Kernels.createError(
+          ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+          "Format template is too long: length=%d, maxLength=%d",
+          template.length(),
+          MAX_TEMPLATE_LENGTH);
+    }
+  }
+
   static List<TemplateToken> parseTemplate(String template) {
+    checkTemplateLength(template);
     List<TemplateToken> tokens = new ArrayList<>();
     for (Matcher matcher = TOKEN_PATTERN.matcher(template); matcher.find(); ) {
       String field = matcher.group("field");
@@ -54,7 +73,7 @@ record TemplateToken(String field, String text, String prefix, String suffix) {
         tokens.add(new TemplateToken("", matcher.group("literal"), "", ""));
       }
     }
-    return tokens;
+    return tokens.stream().map(INTERNER::intern).toList();
   }
 
   boolean isLiteral() {

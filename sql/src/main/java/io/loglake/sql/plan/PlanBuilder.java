@@ -27,7 +27,8 @@ public final class PlanBuilder {
   private static final int MAX_INLINED_NODE_COUNT = 200;
 
   private final List<QueryPlan.Input> inputs = new ArrayList<>();
-  private final PredicatePushdown pushdown = new PredicatePushdown();
+  private final PlanMemory memory = new PlanMemory();
+  private final PredicatePushdown pushdown = new PredicatePushdown(memory);
   private final Map<Integer, Integer> inputIdBySharedId = new HashMap<>();
 
   private PlanBuilder() {}
@@ -111,6 +112,7 @@ public final class PlanBuilder {
   }
 
   private Fragment buildFragment(Relation relation, BitSet neededIds) {
+    memory.reserveExpressions(relation.getExpressions());
     return switch (relation) {
       case Relation.Scan scan -> {
         List<Integer> indexes = findNeededIndexes(scan.outputs(), neededIds);

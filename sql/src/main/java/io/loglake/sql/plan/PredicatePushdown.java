@@ -39,6 +39,11 @@ final class PredicatePushdown {
 
   private final NavigableMap<Integer, SharedFilters> filtersBySharedId = new TreeMap<>();
   private final Map<Integer, Relation> inputBySharedId = new HashMap<>();
+  private final PlanMemory memory;
+
+  PredicatePushdown(PlanMemory memory) {
+    this.memory = memory;
+  }
 
   /** Rewrites {@code root}, and the inputs that {@link #getSharedInput} returns. */
   Relation rewritePlan(Relation root) {
@@ -49,6 +54,7 @@ final class PredicatePushdown {
       Relation.Shared shared = filters.getShared();
       inputBySharedId.put(shared.id(), pushPredicates(shared.input(), filters.deriveConjuncts()));
     }
+    memory.restartCount();
     return result;
   }
 
@@ -64,6 +70,7 @@ final class PredicatePushdown {
     }
     return switch (relation) {
       case Filter filter -> {
+        memory.reserveExpressions(filter.getExpressions());
         List<Expression> all = new ArrayList<>(Predicates.splitFilter(filter.predicate()));
         all.addAll(conjuncts);
         yield pushPredicates(filter.input(), all);
@@ -170,6 +177,9 @@ final class PredicatePushdown {
           ScalarExpressions.replaceColumns(
               Predicates.createAnd(byMovability.getOrDefault(true, List.of())),
               definitions.get(index));
+      if (index > 0) {
+        memory.reserveExpressions(List.of(predicate));
+      }
       inputs.add(pushPredicates(union.inputs().get(index), Predicates.splitFilter(predicate)));
     }
     return new Union(union.outputs(), inputs, union.projections())
