@@ -341,6 +341,8 @@ class DistributedQueryTest {
               "SELECT id, count(*) AS n FROM %s GROUP BY 1 ORDER BY n DESC, 1 LIMIT 5",
               "SELECT count(*) FROM %s JOIN events ON id = repeat(md5(events.event_id::text), 12)",
               "SELECT sum(n), count(*) FROM (SELECT count(*) AS n FROM (SELECT user_id, id, row_number() OVER (PARTITION BY user_id, id) AS rank FROM %s) AS ranked GROUP BY user_id, id, rank) AS counted",
+              "SELECT count(*) FROM (SELECT id FROM %1$s EXCEPT ALL SELECT reverse(id) FROM %1$s) AS remaining",
+              "SELECT count(*) FROM (SELECT id, count(*) FROM %1$s GROUP BY 1 EXCEPT SELECT reverse(id), count(*) FROM %1$s GROUP BY 1) AS remaining",
               "SELECT event_id FROM %s ORDER BY id DESC OFFSET 50000 LIMIT 9000",
               "SELECT event_id FROM %s ORDER BY platform, id OFFSET 70000")) {
         assertThat(assertMatchesReference(smallCluster, sql.formatted(rows))).isNotEmpty();

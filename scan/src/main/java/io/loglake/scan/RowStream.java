@@ -1,6 +1,5 @@
 package io.loglake.scan;
 
-import io.loglake.engine.memory.BatchMemory;
 import io.loglake.cache.SegmentReader;
 import io.loglake.cache.column.CachedColumn;
 import io.loglake.cache.column.FixedColumn;
@@ -11,6 +10,7 @@ import io.loglake.core.table.Shard;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.core.vector.ColumnVector;
+import io.loglake.engine.memory.BatchMemory;
 import io.loglake.scan.ScanTask.ShardReader;
 import io.loglake.scan.filter.Condition;
 import io.loglake.scan.filter.ScanFilter;
@@ -155,7 +155,9 @@ final class RowStream implements BatchStream {
     for (Condition condition : conditions) {
       int[] positions = new int[rows.rowCount];
       int count =
-          condition.getEvaluator().selectRows(decodeColumns(rows, condition.getColumns()), positions);
+          condition
+              .getEvaluator()
+              .selectRows(decodeColumns(rows, condition.getColumns()), positions);
       if (count == 0) {
         return new Batch(List.of(), 0);
       }

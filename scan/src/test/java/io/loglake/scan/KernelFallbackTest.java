@@ -3,6 +3,7 @@ package io.loglake.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import io.loglake.cache.column.Runs;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
@@ -13,6 +14,7 @@ import io.loglake.core.table.TableSchema;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.Vectors;
+import io.loglake.engine.QueryContext;
 import io.loglake.engine.SimpleQueryContext;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Literal;
@@ -201,6 +203,36 @@ class KernelFallbackTest {
 
     assertThat(batches.stream().mapToInt(Batch::rowCount).sum()).isEqualTo(500);
     assertThat(batches).allSatisfy(batch -> assertThat(batch.getSizeBytes()).isLessThan(8 << 20));
+  }
+
+  @Test
+  void accountsForDecodedTextUntilItsBatchEnds() {
+    IntStream.range(0, 500).forEach(row -> addRow(1, row, row + "x".repeat(100_000), row));
+    execute(Plans.aggregate(plans.scan(List.of()), List.of(), List.of(Measure.of("count"))));
+    for (PlanNode plan :
+        List.of(
+            plans.scan(List.of()),
+            Plans.aggregate(
+                plans.scan(List.of(plans.compare("kind", ">=", "7"))),
+                List.of(),
+                List.of(Measure.of("count"))))) {
+      List<Long> changes = new ArrayList<>();
+      QueryContext delegate = new SimpleQueryContext();
+      QueryContext context =
+          Reflection.newProxy(
+              QueryContext.class,
+              (_, method, arguments) -> {
+                if (method.getName().equals("addBatchBytes")) {
+                  changes.add((Long) arguments[0]);
+                }
+                return method.invoke(delegate, arguments);
+              });
+
+      table.execute(plan, table.getSnapshot(), SHARDS, context);
+
+      assertThat(changes).anyMatch(bytes -> bytes > 1 << 20);
+      assertThat(changes.stream().mapToLong(Long::longValue).sum()).isZero();
+    }
   }
 
   private void addRow(long key, long timeMillis, String kind, long number) {

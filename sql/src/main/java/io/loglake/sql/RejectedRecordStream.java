@@ -1,22 +1,21 @@
 package io.loglake.sql;
 
-import io.loglake.format.RowRange;
-import io.loglake.core.table.DataFile;
-import io.loglake.engine.QueryContext;
-import io.loglake.engine.memory.BatchMemory;
 import io.loglake.core.Futures;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TableSnapshot;
-import io.loglake.core.table.TimeRange;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.core.vector.Vectors;
+import io.loglake.engine.QueryContext;
+import io.loglake.engine.memory.BatchMemory;
 import io.loglake.format.DataFileReader;
 import io.loglake.format.FetchedRows;
+import io.loglake.format.RowRange;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
@@ -52,7 +51,11 @@ final class RejectedRecordStream implements BatchStream {
   private Iterator<FetchedRows> pages = Collections.emptyIterator();
   private String tableName = "";
 
-  RejectedRecordStream(ObjectStore store, List<TableSnapshot> tables, List<Integer> columnIndexes, QueryContext context) {
+  RejectedRecordStream(
+      ObjectStore store,
+      List<TableSnapshot> tables,
+      List<Integer> columnIndexes,
+      QueryContext context) {
     memory = new BatchMemory(context);
     this.columnIndexes = columnIndexes;
     fetchedColumns =
@@ -74,11 +77,14 @@ final class RejectedRecordStream implements BatchStream {
   }
 
   private PendingFile openFile(ObjectStore store, String name, DataFile file) {
-    CompletableFuture<DataFileReader> reader = DataFileReader.open(store, file, ObjectStore.ReadPriority.SCAN);
+    CompletableFuture<DataFileReader> reader =
+        DataFileReader.open(store, file, ObjectStore.ReadPriority.SCAN);
     CompletableFuture<List<RowRange>> parts =
         file.sizeBytes() <= MAX_WHOLE_FILE_BYTES
-            ? CompletableFuture.completedFuture(List.of(new RowRange(0, Math.toIntExact(file.rowCount()))))
-            : reader.thenCompose(opened -> opened.findPages(BucketRange.ALL, ObjectStore.ReadPriority.SCAN));
+            ? CompletableFuture.completedFuture(
+                List.of(new RowRange(0, Math.toIntExact(file.rowCount()))))
+            : reader.thenCompose(
+                opened -> opened.findPages(BucketRange.ALL, ObjectStore.ReadPriority.SCAN));
     return new PendingFile(name, reader, parts);
   }
 
@@ -90,7 +96,10 @@ final class RejectedRecordStream implements BatchStream {
     private CompletableFuture<FetchedRows> rows;
     private int partIndex;
 
-    PendingFile(String name, CompletableFuture<DataFileReader> reader, CompletableFuture<List<RowRange>> parts) {
+    PendingFile(
+        String name,
+        CompletableFuture<DataFileReader> reader,
+        CompletableFuture<List<RowRange>> parts) {
       this.name = name;
       this.reader = reader;
       this.parts = parts;
@@ -107,7 +116,14 @@ final class RejectedRecordStream implements BatchStream {
     }
 
     private CompletableFuture<FetchedRows> fetchPart(int index) {
-      return reader.thenCompose(opened -> parts.thenCompose(ranges -> opened.fetchRows(fetchedColumns, List.of(ranges.get(index)), ObjectStore.ReadPriority.SCAN)));
+      return reader.thenCompose(
+          opened ->
+              parts.thenCompose(
+                  ranges ->
+                      opened.fetchRows(
+                          fetchedColumns,
+                          List.of(ranges.get(index)),
+                          ObjectStore.ReadPriority.SCAN)));
     }
   }
 

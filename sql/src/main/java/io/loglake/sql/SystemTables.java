@@ -1,6 +1,5 @@
 package io.loglake.sql;
 
-import io.loglake.engine.Cancellation;
 import io.loglake.catalog.Catalog;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.BucketRange;
@@ -12,6 +11,7 @@ import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TimeRange;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.PostgresType;
+import io.loglake.engine.Cancellation;
 import io.loglake.engine.QueryContext.Counter;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.sql.binder.BoundQuery;
@@ -197,7 +197,10 @@ final class SystemTables {
                 false,
                 indexes ->
                     new RejectedRecordStream(
-                        objectStore, environment.getSnapshot().getTables(), indexes, Cancellation.CONTEXT.get())));
+                        objectStore,
+                        environment.getSnapshot().getTables(),
+                        indexes,
+                        Cancellation.CONTEXT.get())));
   }
 
   private void defineQueryTable(String name, ClusterSessions sessions, int maxFinishedCount) {

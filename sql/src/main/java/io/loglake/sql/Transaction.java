@@ -1,11 +1,10 @@
 package io.loglake.sql;
 
-import java.util.function.ToLongFunction;
-import io.loglake.core.vector.ObjectVector;
 import com.google.common.collect.Maps;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.vector.ObjectVector;
 import io.loglake.sql.DefinitionExecutor.PendingDefinition;
 import io.loglake.sql.parser.Command;
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +49,8 @@ final class Transaction {
       String name, int entryCount, SessionParameters.SavedValues values, long repeatCount) {
     /** The parameter names are shared, but the values may have no other reference. */
     long estimateBytes() {
-      return ObjectVector.estimateBytes(List.of(name, values.values().values(), values.localValues().values()));
+      return ObjectVector.estimateBytes(
+          List.of(name, values.values().values(), values.localValues().values()));
     }
 
     Savepoint withRepeatCount(long count) {
@@ -226,10 +227,11 @@ final class Transaction {
       service
           .getDefinitions()
           .validateDefinition(pendingDefinitions, definition)
-          .ifPresent(pending -> {
- addEntryBytes(estimateBytes(pending));
- pendingDefinitions.add(pending);
-});
+          .ifPresent(
+              pending -> {
+                addEntryBytes(estimateBytes(pending));
+                pendingDefinitions.add(pending);
+              });
     } else {
       applyDefinition(definition);
     }
@@ -292,7 +294,8 @@ final class Transaction {
 
   void rollBackToSavepoint(String name) {
     removeEntries(savepoints, findSavepointIndex(name) + 1, Savepoint::estimateBytes);
-    removeEntries(pendingDefinitions, savepoints.getLast().entryCount(), Transaction::estimateBytes);
+    removeEntries(
+        pendingDefinitions, savepoints.getLast().entryCount(), Transaction::estimateBytes);
     parameters.restoreSavedValues(savepoints.getLast().values());
     hasFailed = false;
   }
@@ -310,6 +313,14 @@ final class Transaction {
   }
 
   private void addEntryBytes(long bytes) {
+    // Half of the memory for requests, so that the session's next statement still has room.
+    long maxBytes = service.getMemory().getCapacityBytes() / 4;
+    if (entryBytes + bytes > maxBytes) {
+      throw new LogLakeException(
+          ErrorCode.OUT_OF_MEMORY,
+          "The savepoints and DDL statements of one transaction need too much memory: maxBytes="
+              + maxBytes);
+    }
     memory.resizeReservation(entryBytes + bytes);
     entryBytes += bytes;
   }

@@ -19,7 +19,8 @@ public record MapVector(
     for (int index = 0; index < count; index++) {
       int position = positions[index];
       resultOffsets[index + 1] =
-          Math.addExact(resultOffsets[index], position < 0 ? 0 : offsets[position + 1] - offsets[position]);
+          Math.addExact(
+              resultOffsets[index], position < 0 ? 0 : offsets[position + 1] - offsets[position]);
     }
     int[] entries = new int[resultOffsets[count]];
     for (int index = 0; index < count; index++) {

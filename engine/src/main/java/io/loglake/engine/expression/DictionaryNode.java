@@ -1,6 +1,5 @@
 package io.loglake.engine.expression;
 
-import io.loglake.engine.memory.Batches;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.Batch;
@@ -10,6 +9,7 @@ import io.loglake.core.vector.DictionaryVector;
 import io.loglake.core.vector.VectorBuilder;
 import io.loglake.engine.function.BatchTooLargeException;
 import io.loglake.engine.hash.DictionaryCache;
+import io.loglake.engine.memory.Batches;
 import io.loglake.engine.memory.VectorConcatenation;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;

@@ -1,7 +1,7 @@
 package io.loglake.engine.function;
 
-import com.google.common.collect.Interners;
 import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import io.loglake.core.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;

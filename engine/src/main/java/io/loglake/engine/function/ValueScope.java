@@ -1,15 +1,15 @@
 package io.loglake.engine.function;
 
-import org.jspecify.annotations.Nullable;
-import io.loglake.engine.memory.BatchMemory;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.engine.Cancellation;
+import io.loglake.engine.memory.BatchMemory;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the intermediate values of the expression that a thread is evaluating, whose size is

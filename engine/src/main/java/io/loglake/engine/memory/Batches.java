@@ -140,7 +140,9 @@ public final class Batches {
     return Math.clamp(MAX_BATCH_BYTES / Math.max(1, rowBytes), 1, MAX_ROW_COUNT);
   }
 
-  /** Returns the bytes of text and map entries that gathering {@code positions[0..count)} copies. */
+  /**
+   * Returns the bytes of text and map entries that gathering {@code positions[0..count)} copies.
+   */
   public static long measureCopiedBytes(ColumnVector vector, int[] positions, int count) {
     long sizeBytes = 0;
     if (vector instanceof BytesVector || vector instanceof MapVector) {
@@ -156,7 +158,8 @@ public final class Batches {
   public static long measureCopiedBytes(Batch batch, BitSet columns, int[] positions, int count) {
     long sizeBytes = 0;
     for (int index = 0; index < batch.columns().size(); index++) {
-      sizeBytes += columns.get(index) ? measureCopiedBytes(batch.getColumn(index), positions, count) : 0;
+      sizeBytes +=
+          columns.get(index) ? measureCopiedBytes(batch.getColumn(index), positions, count) : 0;
     }
     return sizeBytes;
   }

@@ -132,7 +132,8 @@ public final class MemoryPool {
       } else if (bytes > 0) {
         double share =
             neededBytes <= MAX_SMALL_BYTES ? owner.priority.smallShare : owner.priority.largeShare;
-        // A query that fills the pool by itself must not be refused, because no retry would succeed.
+        // A query that fills the pool by itself must not be refused, because no retry would
+        // succeed.
         long maxBytes = ((long) (capacityBytes * share) - owner.ownedBytes.get()) / 2;
         long addedBytes = Math.max(0, Math.min(neededBytes, maxBytes) - heldBytes);
         reserveWithinLimit(addedBytes, (long) (capacityBytes * share));

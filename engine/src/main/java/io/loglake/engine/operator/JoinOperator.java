@@ -214,12 +214,7 @@ final class JoinOperator extends Operator {
               + Batches.measureCopiedBytes(table.rows, rightColumns, rightPositions, count));
       return Batches.appendColumns(
           isIdentity ? batch : Batches.gatherColumns(batch, columns, leftPositions, count),
-          Batches.gatherColumns(
-                  table.rows,
-rightColumns,
-                  rightPositions,
-                  count)
-              .columns());
+          Batches.gatherColumns(table.rows, rightColumns, rightPositions, count).columns());
     }
 
     private @Nullable Batch selectUnmatchedRight() {

@@ -1,9 +1,9 @@
 package io.loglake.engine.operator;
 
-import io.loglake.engine.memory.BatchMemory;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.QueryContext;
+import io.loglake.engine.memory.BatchMemory;
 import io.loglake.engine.memory.MemoryAccount;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +55,7 @@ abstract class Operator implements BatchStream {
     if (!isClosed) {
       isClosed = true;
       try (memory;
- outputMemory;
+          outputMemory;
           input) {
         clearState();
       }

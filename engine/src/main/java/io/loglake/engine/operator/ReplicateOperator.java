@@ -1,11 +1,11 @@
 package io.loglake.engine.operator;
 
-import io.loglake.engine.memory.Batches;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.LongVector;
 import io.loglake.engine.QueryContext;
+import io.loglake.engine.memory.Batches;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +48,8 @@ final class ReplicateOperator extends Operator {
     }
     List<ColumnVector> columns = new ArrayList<>();
     for (ColumnVector column : batch.columns()) {
-      outputMemory.setSize(outputMemory.getSizeBytes() + Batches.measureCopiedBytes(column, positions, rowCount));
+      outputMemory.setSize(
+          outputMemory.getSizeBytes() + Batches.measureCopiedBytes(column, positions, rowCount));
       columns.add(column.gather(positions, rowCount));
     }
     columns.add(new LongVector(numbers, null, rowCount));

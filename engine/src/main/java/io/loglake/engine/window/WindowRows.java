@@ -10,7 +10,6 @@ import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DictionaryVector;
 import io.loglake.core.vector.DoubleVector;
 import io.loglake.core.vector.LongVector;
-import io.loglake.core.vector.MapVector;
 import io.loglake.core.vector.ObjectVector;
 import io.loglake.engine.hash.GroupIndex;
 import io.loglake.engine.hash.GroupTable;
@@ -112,7 +111,10 @@ public final class WindowRows {
     }
     long copiedBytes = Batches.measureCopiedBytes(vector, sourcePositions, positions.length);
     // Gathering maps also lists the positions of their entries, which take at most half as much.
-    memory.reserve((Long.BYTES + 1L) * positions.length + MemoryAccount.checkArrayLength(copiedBytes) + copiedBytes / 2);
+    memory.reserve(
+        (Long.BYTES + 1L) * positions.length
+            + MemoryAccount.checkArrayLength(copiedBytes)
+            + copiedBytes / 2);
     ColumnVector values = vector.gather(sourcePositions, positions.length);
     memory.release(copiedBytes / 2);
     return values;

@@ -1,7 +1,5 @@
 package io.loglake.query.coordinator;
 
-import io.loglake.engine.operator.OperatorFactory;
-import io.loglake.engine.PlanSource;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.loglake.core.LogLakeException;
@@ -11,7 +9,9 @@ import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.BatchCodec;
 import io.loglake.engine.Engine;
+import io.loglake.engine.PlanSource;
 import io.loglake.engine.QueryContext;
+import io.loglake.engine.operator.OperatorFactory;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.query.layout.ShardLayout;
 import io.loglake.query.plan.Fragmenter;
@@ -170,8 +170,7 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
     stage
         .getInputs()
         .values()
-        .forEach(
-            input -> input.producers().forEach(producer -> startStage(producer, false, null)));
+        .forEach(input -> input.producers().forEach(producer -> startStage(producer, false, null)));
   }
 
   /** Starts a stage unless it has run. A streamed output can be read once, by the coordinator. */

@@ -93,7 +93,10 @@ final class CpuScheduler {
   }
 
   private PriorityQueue<Ticket> selectQueue() {
-    boolean canStart = !newDrivers.isEmpty() && ioWaiterCount < MAX_IO_WAITERS_PER_CORE * coreCount && suspendedBytes <= maxSuspendedBytes;
+    boolean canStart =
+        !newDrivers.isEmpty()
+            && ioWaiterCount < MAX_IO_WAITERS_PER_CORE * coreCount
+            && suspendedBytes <= maxSuspendedBytes;
     return canStart
             && (suspendedDrivers.isEmpty()
                 || order.compare(newDrivers.element(), suspendedDrivers.element()) < 0)

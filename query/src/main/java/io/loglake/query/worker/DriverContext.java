@@ -1,12 +1,12 @@
 package io.loglake.query.worker;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.loglake.engine.QueryContext;
 import io.loglake.engine.memory.Spiller;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
@@ -50,7 +50,8 @@ final class DriverContext implements QueryContext {
   public void checkCanceled() {
     account.checkCanceled();
     if (thread.equals(Thread.currentThread())
-        && (batchBytes.get() < refusedBytes || System.nanoTime() - sliceStartNanos > SchedulingPolicy.TIME_SLICE_NANOS)) {
+        && (batchBytes.get() < refusedBytes
+            || System.nanoTime() - sliceStartNanos > SchedulingPolicy.TIME_SLICE_NANOS)) {
       refusedBytes = 0;
       finishSlice();
       if (schedule.isLong()) {

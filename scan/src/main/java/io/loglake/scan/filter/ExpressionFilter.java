@@ -1,11 +1,11 @@
 package io.loglake.scan.filter;
 
-import io.loglake.engine.memory.BatchMemory;
 import io.loglake.cache.SegmentReader;
 import io.loglake.cache.column.RowRanges;
 import io.loglake.cache.column.Runs;
 import io.loglake.core.vector.Batch;
 import io.loglake.engine.QueryContext;
+import io.loglake.engine.memory.BatchMemory;
 import java.util.Arrays;
 
 /** Evaluates any predicate with the engine, on the decoded rows of the candidate runs. */
@@ -85,12 +85,12 @@ final class ExpressionFilter implements RowFilter {
                   .toList(),
               matches.length);
       try (BatchMemory memory = new BatchMemory(context)) {
- memory.setSize(batch.getSizeBytes());
-      for (int index = 0, count = condition.getEvaluator().selectRows(batch, matches);
-          index < count;
-          index++) {
-        positions[matchCount++] = partStart + matches[index];
-      }
+        memory.setSize(batch.getSizeBytes());
+        for (int index = 0, count = condition.getEvaluator().selectRows(batch, matches);
+            index < count;
+            index++) {
+          positions[matchCount++] = partStart + matches[index];
+        }
       }
       partStart += matches.length;
     }

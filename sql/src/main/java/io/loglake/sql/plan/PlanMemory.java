@@ -1,11 +1,11 @@
 package io.loglake.sql.plan;
 
-import io.loglake.core.vector.ObjectVector;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
-import io.loglake.engine.plan.Expression;
+import io.loglake.core.vector.ObjectVector;
 import io.loglake.engine.Cancellation;
 import io.loglake.engine.memory.MemoryAccount;
+import io.loglake.engine.plan.Expression;
 import java.util.List;
 
 /**
@@ -37,7 +37,8 @@ final class PlanMemory {
     if (totalBytes - largestBytes > MAX_BYTES) {
       throw new LogLakeException(
           ErrorCode.OUT_OF_MEMORY,
-          "The expressions of the query need too much memory after expansion: maxBytes=" + MAX_BYTES);
+          "The expressions of the query need too much memory after expansion: maxBytes="
+              + MAX_BYTES);
     }
     memory.updateUsage(totalBytes - largestBytes);
   }

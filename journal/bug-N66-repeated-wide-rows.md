@@ -1,0 +1,13 @@
+# N66: repeating one wide row ends a query node
+
+**Found by.** Independent model tester, memory.
+
+**How it showed.** A row source in `FROM` over a 400 KB text, or `first_value` of a map with 5,000 entries: `OutOfMemoryError`.
+
+**Cause.** `ReplicateOperator` copied a row 4,096 times whatever its size. A window reserved the size of its input maps, not of their copies.
+
+**Fix.** `ReplicateOperator` limits its batches by bytes. Windows, and maps computed from a dictionary, measure the copies first.
+
+**Test.** `StatementMemoryTest.repeatsAWideRowInBatchesOfBoundedSize` and `reservesEveryCopyOfAMapInAWindow`.
+
+**Cost.** A window partition whose map results exceed `query.max_memory` fails with `53200`.
