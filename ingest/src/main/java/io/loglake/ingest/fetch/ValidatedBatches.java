@@ -47,6 +47,7 @@ record ValidatedBatches(List<FetchResult.SourceBatch> batches, @Nullable String 
         batch.ensureValid();
         // Message formats 0 and 1 have no record count.
         if (batch.countOrNull() instanceof Integer recordCount) {
+          boolean repeatsOffsets = batch.baseOffset() < nextOffset && (startsAtBatch || !batches.isEmpty());
           if (batches.size() == 1
               && batches.getFirst().header().baseOffset() < offset
               && (allowsGaps
@@ -55,7 +56,7 @@ record ValidatedBatches(List<FetchResult.SourceBatch> batches, @Nullable String 
             // Nothing confirms the first base offset, so it may be the corrupt one.
             batches.clear();
           }
-          if (batch.baseOffset() < nextOffset && (startsAtBatch || !batches.isEmpty())) {
+          if (repeatsOffsets) {
             throw new CorruptRecordException("its base offset is " + batch.baseOffset());
           }
           if (!allowsGaps
