@@ -223,7 +223,8 @@ final class LogDirectory {
                 (partition, position) -> {
                   long endOffset =
                       readLogEnd(new TopicPartition(topicName, partition)).nextOffset();
-                  if (Files.exists(path.resolve(topicName + "-" + partition))
+                  // Writers detect a missing topic, but not an added partition that is missing.
+                  if (Files.exists(path.resolve(topicName + "-0"))
                       && endOffset < position.nextOffset()) {
                     StoppedPartition.ofTruncation(partition, position, endOffset)
                         .publish(catalog, table);

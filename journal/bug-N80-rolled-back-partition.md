@@ -1,0 +1,13 @@
+# N80: a partition that a rollback removed was not stopped
+
+**Found by.** An independent model tester, Kafka.
+
+**How it showed.** Once the partition was added again, its first 100 records were skipped.
+
+**Cause.** The only Kafka node checked only partitions that had a directory.
+
+**Fix.** It checks every partition of a topic that still exists.
+
+**Test.** `LogDirectoryTest`.
+
+**Cost.** None.
