@@ -161,8 +161,7 @@ public final class SourceTopics implements AutoCloseable {
     try {
       retryReplicaPlacement(() -> getAdmin().createTopics(List.of(topic)).all());
       // The result holds the topic id only with the DescribeConfigs permission.
-      waitForPartitions(name, 1);
-      findTopic(name)
+      waitForPartitions(name, 1)
           .ifPresent(
               created -> {
                 ownership.recordOwnedTopic(name, created.topicId());
@@ -176,8 +175,7 @@ public final class SourceTopics implements AutoCloseable {
         throw exception;
       }
     }
-    waitForPartitions(name, 1);
-    findTopic(name).ifPresent(this::waitForLeaders);
+    waitForPartitions(name, 1).ifPresent(this::waitForLeaders);
   }
 
   /**
@@ -209,8 +207,7 @@ public final class SourceTopics implements AutoCloseable {
             getAdmin()
                 .createPartitions(Map.of(topic.name(), NewPartitions.increaseTo(partitionCount)))
                 .all());
-    waitForPartitions(topic.name(), partitionCount);
-    findTopic(topic.name()).ifPresent(this::waitForLeaders);
+    waitForPartitions(topic.name(), partitionCount).ifPresent(this::waitForLeaders);
   }
 
   /** Kafka places replicas on a broker that is up or down, but not on one that is shutting down. */
@@ -244,13 +241,16 @@ public final class SourceTopics implements AutoCloseable {
   }
 
   /** Brokers learn of partitions shortly after the controller has created them. */
-  private void waitForPartitions(String name, int minPartitionCount) {
+  private Optional<Topic> waitForPartitions(String name, int minPartitionCount) {
+    // The caller must use this result, because another call may reach a broker that lags.
+    Optional<Topic> topic = findTopic(name);
     for (int attempt = 0;
-        attempt < MAX_VISIBILITY_ATTEMPTS
-            && findTopic(name).map(Topic::partitionCount).orElse(0) < minPartitionCount;
+        attempt < MAX_VISIBILITY_ATTEMPTS && topic.map(Topic::partitionCount).orElse(0) < minPartitionCount;
         attempt++) {
       Uninterruptibles.sleepUninterruptibly(VISIBILITY_DELAY);
+      topic = findTopic(name);
     }
+    return topic;
   }
 
   /** Without a unique id, the options tell the topic from one that a user re-created. */

@@ -240,6 +240,7 @@ public final class TopicLifecycle {
         topicId = topic.get().topicId();
         endOffsets.putAll(
             topics.listUncommittedOffsets(topic.get(), OffsetSpec.latest(), FAILOVER_TIMEOUT));
+        topics.completeCreation(topic.get());
       }
     } catch (LogLakeException exception) {
       LOG.warn(

@@ -188,6 +188,19 @@ class StartOffsetTest {
             row -> assertThat((Long) row.getFirst()).isBetween(0L, System.currentTimeMillis()));
   }
 
+  @Test
+  void recordsTheDropOfATableWhoseTopicCreationIsPending() {
+    cluster.createTable("pending", 1);
+    SourceTopics.Topic topic = cluster.topics.findTopic("pending").orElseThrow();
+    cluster.catalog.getProperties("ingest/owned_topic/" + topic.topicId())
+        .forEach((key, property) -> cluster.catalog.compareAndSetProperty(key, property.version(), null));
+    new TopicOwnership(cluster.catalog).beginCreation("pending");
+
+    new TopicLifecycle(cluster.catalog, cluster.topics).prepareDrop(cluster.getTable("pending"));
+
+    assertThat(DroppedRecords.hasDroppedTable(cluster.catalog, topic)).isTrue();
+  }
+
   private static void startWriterWithoutLease(String nodeId) {
     cluster.startWriter(
         nodeId,
