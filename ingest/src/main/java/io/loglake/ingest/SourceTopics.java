@@ -245,7 +245,8 @@ public final class SourceTopics implements AutoCloseable {
     // The caller must use this result, because another call may reach a broker that lags.
     Optional<Topic> topic = findTopic(name);
     for (int attempt = 0;
-        attempt < MAX_VISIBILITY_ATTEMPTS && topic.map(Topic::partitionCount).orElse(0) < minPartitionCount;
+        attempt < MAX_VISIBILITY_ATTEMPTS
+            && topic.map(Topic::partitionCount).orElse(0) < minPartitionCount;
         attempt++) {
       Uninterruptibles.sleepUninterruptibly(VISIBILITY_DELAY);
       topic = findTopic(name);

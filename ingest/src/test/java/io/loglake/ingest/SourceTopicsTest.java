@@ -102,8 +102,6 @@ class SourceTopicsTest {
                 cluster.topics.getBootstrapServers(),
                 "kafka.trim_delay",
                 "0s"))) {
-      new VersionedProperty<>(clone.catalog, "ingest/trim_ownership", Object.class)
-          .compareAndSet(0, Map.of("incarnationId", "other", "storeAddresses", List.of("/other")));
       clone.createTable("cloned", 1);
       clone.produceIds("cloned", 1, 0, 10);
       // The coordinator lists these properties after each round of trimming.
@@ -111,7 +109,8 @@ class SourceTopicsTest {
       Catalog observed =
           WriterTest.intercept(
               Catalog.class,
-              clone.catalog.createClient("a"),
+              WriterTest.intercept(
+                  Catalog.class, clone.catalog.createClient("a"), "isRestored", (_, _) -> true),
               "getProperties",
               (call, arguments) -> {
                 roundCount.addAndGet(arguments[0].equals("ingest/table/") ? 1 : 0);

@@ -192,8 +192,12 @@ class StartOffsetTest {
   void recordsTheDropOfATableWhoseTopicCreationIsPending() {
     cluster.createTable("pending", 1);
     SourceTopics.Topic topic = cluster.topics.findTopic("pending").orElseThrow();
-    cluster.catalog.getProperties("ingest/owned_topic/" + topic.topicId())
-        .forEach((key, property) -> cluster.catalog.compareAndSetProperty(key, property.version(), null));
+    cluster
+        .catalog
+        .getProperties("ingest/owned_topic/" + topic.topicId())
+        .forEach(
+            (key, property) ->
+                cluster.catalog.compareAndSetProperty(key, property.version(), null));
     new TopicOwnership(cluster.catalog).beginCreation("pending");
 
     new TopicLifecycle(cluster.catalog, cluster.topics).prepareDrop(cluster.getTable("pending"));

@@ -47,7 +47,8 @@ record ValidatedBatches(List<FetchResult.SourceBatch> batches, @Nullable String 
         batch.ensureValid();
         // Message formats 0 and 1 have no record count.
         if (batch.countOrNull() instanceof Integer recordCount) {
-          boolean repeatsOffsets = batch.baseOffset() < nextOffset && (startsAtBatch || !batches.isEmpty());
+          boolean repeatsOffsets =
+              batch.baseOffset() < nextOffset && (startsAtBatch || !batches.isEmpty());
           if (batches.size() == 1
               && batches.getFirst().header().baseOffset() < offset
               && (allowsGaps

@@ -34,7 +34,8 @@ class LogDirectoryTest {
     }
 
     try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
-      assertThat(StoppedPartition.findAll(catalog, snapshot.getTable("events"))).containsOnlyKeys(1);
+      assertThat(StoppedPartition.findAll(catalog, snapshot.getTable("events")))
+          .containsOnlyKeys(1);
     }
   }
 }

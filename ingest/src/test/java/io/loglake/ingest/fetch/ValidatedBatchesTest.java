@@ -39,7 +39,8 @@ class ValidatedBatchesTest {
     MemoryRecords records = createRecords(List.of(List.of(0L, 1L, 2L), List.of(2L, 3L)));
 
     for (boolean allowsGaps : List.of(false, true)) {
-      ValidatedBatches result = ValidatedBatches.splitRecords(records, List.of(), 1, false, allowsGaps);
+      ValidatedBatches result =
+          ValidatedBatches.splitRecords(records, List.of(), 1, false, allowsGaps);
 
       assertThat(result.batches()).isEmpty();
       assertThat(result.error()).contains("offset 3 is corrupt");
