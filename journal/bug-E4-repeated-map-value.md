@@ -15,6 +15,13 @@ records the row width of its densest 16 MiB, up to 32 times the mean, by which q
 
 **Cost.** One pass over the codes for each estimate; not measured. Files with a run of wide rows become more cache segments.
 
-**Open.** Cache segments are still cut by row count. They can exhaust the heap if gigabytes of text lie in far under a
-thirty-second of a file's rows, and files of the earlier version keep their low estimate until they are merged. Cutting by bytes
-needs decoded page sizes in the index. `WideTextTest.reportsTheWidthOfFewVeryWideAdjacentRows` is expected to fail.
+**Second fix.** Segments were still cut by row count, so gigabytes of text in a few adjacent rows went into one. Pages have bounded
+text, so the parts of a wide file now get equal shares of rows and pages together. Lookups in such a file use these parts, and
+estimate a direct page read from the row counts of its pages. `KernelFallbackTest.readsFewVeryWideAdjacentRowsInBoundedRequests`
+replaces a test that expected an uncapped width, which would have divided its file into 60,000 segments.
+
+**Its cost.** The disk cache starts cold once. A first lookup in a file whose width times row count passes 1 GiB loads the row order
+of its whole shard; not measured.
+
+**Open.** Files of 48cf409 record only their mean width until they are merged. One with under 1 GiB of text, most of it in a few
+adjacent rows, cannot be told from an ordinary file without reading its index before its segments are defined.

@@ -12,5 +12,3 @@
 
 **Cost.** Two offset reads for each row range and text column. Output text columns are acquired even if the remaining conditions reject the whole
 batch.
-
-**Open.** Lookups that read pages directly still rely on the file's recorded width.

@@ -19,6 +19,7 @@ final class FileSet {
 
   private static final int WIDE_COLUMN_BYTES_PER_WEIGHT = 32;
 
+  private static final long MIN_WIDE_RUN_FILE_BYTES = 1 << 30;
   private static final long SORT_BYTES_PER_RUN = 100;
 
   /** The buffer of the keys doubles as it grows, and is then gathered by run. */
@@ -89,6 +90,15 @@ final class FileSet {
     return file.widestColumnBytes() > WIDE_COLUMN_BYTES
         ? file.widestColumnBytes() / WIDE_COLUMN_BYTES_PER_WEIGHT
         : 1;
+  }
+
+  /**
+   * Returns whether a few adjacent rows of {@code file} may hold over 32 MiB of text although its
+   * width says less. The width is then 32 times the mean.
+   */
+  static boolean mayHaveWideRun(DataFile file) {
+    return computeRowWeight(file) > 1
+        && file.widestColumnBytes() * file.rowCount() > MIN_WIDE_RUN_FILE_BYTES;
   }
 
   private static long estimateRowCount(DataFile file, Shard shard) {

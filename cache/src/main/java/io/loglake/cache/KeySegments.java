@@ -121,6 +121,7 @@ final class KeySegments {
                 : 0;
       }
     }
-    return rowCount > SegmentLoader.SMALL_SEGMENT_ROWS;
+    return rowCount > SegmentLoader.SMALL_SEGMENT_ROWS
+        || set.files.stream().anyMatch(FileSet::mayHaveWideRun);
   }
 }

@@ -12,6 +12,7 @@ import io.loglake.core.Futures;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.ColumnVector;
@@ -229,7 +230,16 @@ final class SegmentBuilder {
         segment.files.stream()
             .map(file -> table.readers.openReader(file).thenCompose(this::findRows))
             .toList();
-    return requests.stream().map(request -> selectPart(Futures.await(request))).toList();
+    List<RowRange> pages = findWidePages();
+    return requests.stream().map(request -> selectPart(Futures.await(request), pages)).toList();
+  }
+
+  /** Returns the shard's pages if the segment is a part of a file with wide rows, or else none. */
+  private List<RowRange> findWidePages() {
+    DataFile file = segment.files.getFirst();
+    return segment.partCount > 1 && FileSet.computeRowWeight(file) > 1
+        ? Futures.await(SourceRows.findPages(segment, file))
+        : List.of();
   }
 
   private CompletableFuture<List<RowRange>> findRows(DataFileReader reader) {
@@ -244,10 +254,15 @@ final class SegmentBuilder {
                 .toList());
   }
 
-  private List<RowRange> selectPart(List<RowRange> ranges) {
-    long rowCount = RowRange.countRows(ranges);
-    int from = (int) (rowCount * segment.partIndex / segment.partCount);
-    int to = (int) (rowCount * (segment.partIndex + 1) / segment.partCount);
+  private List<RowRange> selectPart(List<RowRange> ranges, List<RowRange> pages) {
+    int[] rowCounts =
+        pages.isEmpty()
+            ? new int[] {RowRange.countRows(ranges)}
+            : IntStream.of(SourceRows.countRowsByPage(ranges, pages))
+                .filter(count -> count > 0)
+                .toArray();
+    int from = findPartStart(rowCounts, segment.partIndex);
+    int to = findPartStart(rowCounts, segment.partIndex + 1);
     List<RowRange> part = new ArrayList<>();
     for (RowRange range : ranges) {
       int start = Math.max(0, from);
@@ -259,6 +274,24 @@ final class SegmentBuilder {
       to -= range.getRowCount();
     }
     return part;
+  }
+
+  /**
+   * Returns the number of rows before a part. Rows and pages each make up half of a part's size: a
+   * page has bounded text, so a run of wide rows is divided among many parts.
+   */
+  private int findPartStart(int[] pageRowCounts, int partIndex) {
+    long rowCount = IntStream.of(pageRowCounts).sum();
+    long pageWeight = rowCount / Math.max(1, pageRowCounts.length);
+    long remainingWeight =
+        (rowCount + pageWeight * pageRowCounts.length) * partIndex / segment.partCount;
+    int start = 0;
+    for (int page = 0; remainingWeight > 0; page++) {
+      long weight = pageRowCounts[page] + pageWeight;
+      start += (int) (pageRowCounts[page] * Math.min(remainingWeight, weight) / weight);
+      remainingWeight -= weight;
+    }
+    return start;
   }
 
   /**

@@ -15,6 +15,7 @@ import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.format.FetchedRows;
+import io.loglake.format.RowRange;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -36,6 +37,9 @@ public final class SegmentReader implements AutoCloseable {
   private static final float DERIVED_BLOCK_SCORE = 1.95f;
 
   private static final long MAX_BATCH_TEXT_BYTES = 6 << 20;
+
+  /** The text past which a file's page ends. */
+  private static final long PAGE_TEXT_BYTES = 1 << 20;
 
   private final Segment segment;
   private final TableCache table;
@@ -183,6 +187,32 @@ public final class SegmentReader implements AutoCloseable {
                       sourceRows))
           .toList();
     };
+  }
+
+  /**
+   * Estimates the text that {@link #fetchValues} decodes from large files with wide rows, whose
+   * recorded width can be far below that of some rows. The fewer rows a page has, the wider they
+   * are.
+   */
+  public long estimateWideTextBytes(RowRanges ranges) {
+    if (segment.files.stream().noneMatch(FileSet::mayHaveWideRun)) {
+      return 0;
+    }
+    List<List<RowRange>> fileRows =
+        SourceRows.selectFileRows(
+            getOrigin().fileRows(), IntStream.of(readSourceRows(ranges)).sorted().toArray());
+    long sizeBytes = 0;
+    for (int index = 0; index < fileRows.size(); index++) {
+      DataFile file = segment.files.get(index);
+      if (FileSet.mayHaveWideRun(file)) {
+        List<RowRange> pages = context.await(SourceRows.findPages(segment, file));
+        int[] rowCounts = SourceRows.countRowsByPage(fileRows.get(index), pages);
+        for (int page = 0; page < rowCounts.length; page++) {
+          sizeBytes += PAGE_TEXT_BYTES * rowCounts[page] / pages.get(page).getRowCount();
+        }
+      }
+    }
+    return sizeBytes;
   }
 
   /** Returns the mean decoded bytes a row of the widest column in any file of the segment. */

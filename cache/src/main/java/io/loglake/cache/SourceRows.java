@@ -2,6 +2,7 @@ package io.loglake.cache;
 
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.DataFile;
 import io.loglake.format.FetchedRows;
 import io.loglake.format.RowRange;
 import java.util.ArrayList;
@@ -83,5 +84,33 @@ final class SourceRows {
             .toList();
     return CompletableFuture.allOf(requests.toArray(CompletableFuture[]::new))
         .thenApply(_ -> requests.stream().map(CompletableFuture::join).toList());
+  }
+
+  /** Returns the rows of the buckets of {@code segment} in each page of {@code file}. */
+  static CompletableFuture<List<RowRange>> findPages(Segment segment, DataFile file) {
+    return segment
+        .table
+        .readers
+        .openReader(file)
+        .thenCompose(
+            reader -> reader.findPages(segment.shard.buckets(), FileReaders.INDEX_PRIORITY));
+  }
+
+  /** Returns how many rows of {@code ranges} each page has. Both lists ascend and are disjoint. */
+  static int[] countRowsByPage(List<RowRange> ranges, List<RowRange> pages) {
+    int[] rowCounts = new int[pages.size()];
+    for (int rangeIndex = 0, pageIndex = 0;
+        rangeIndex < ranges.size() && pageIndex < pages.size(); ) {
+      RowRange range = ranges.get(rangeIndex);
+      RowRange page = pages.get(pageIndex);
+      rowCounts[pageIndex] +=
+          Math.max(0, Math.min(range.end(), page.end()) - Math.max(range.start(), page.start()));
+      if (range.end() < page.end()) {
+        rangeIndex++;
+      } else {
+        pageIndex++;
+      }
+    }
+    return rowCounts;
   }
 }

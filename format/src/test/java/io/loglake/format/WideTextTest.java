@@ -18,7 +18,6 @@ import io.loglake.core.vector.DictionaryVector;
 import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.MapVector;
 import io.loglake.core.vector.Vectors;
-import io.loglake.testing.ExpectedFailure;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -110,17 +109,6 @@ class WideTextTest {
 
     assertThat(DataFileWriter.writeFile(SCHEMA, 0, "file", batches).file().rowChecksum())
         .isEqualTo(computeChecksum(batches.stream()));
-  }
-
-  @Test
-  @ExpectedFailure("E4")
-  void reportsTheWidthOfFewVeryWideAdjacentRows() {
-    ColumnWidth width = new ColumnWidth();
-    width.addPage(4_000_000, 0);
-    for (int page = 0; page < 2000; page++) {
-      width.addPage(1, 1_000_000);
-    }
-    assertThat(width.computeRowBytes()).isEqualTo(1_000_000);
   }
 
   private static long computeChecksum(Stream<Batch> batches) {

@@ -319,13 +319,19 @@ final class RowStream implements BatchStream {
           mayReadPages
               ? allColumns.stream().filter(column -> !rows.reader.isQuickToRead(column)).toList()
               : List.of();
-      if (missing.isEmpty()) {
+      long weightedRowCount =
+          missing.isEmpty()
+              ? 0
+              : Math.max(
+                  (long) rows.rowCount * rowWeight,
+                  rows.reader.estimateWideTextBytes(rows.ranges) / ROW_BYTES);
+      if (missing.isEmpty() || weightedRowCount > 2 * BATCH_ROWS) {
         unreadParts.addAll(rows.reader.splitByTextBytes(rows.ranges, allColumns));
         return;
       }
       Supplier<List<ColumnVector>> pages = rows.reader.fetchValues(missing, rows.ranges);
       rows.readBatch(allColumns.stream().filter(column -> !missing.contains(column)).toList());
-      pendingRowCount += rows.rowCount * rowWeight;
+      pendingRowCount += (int) weightedRowCount;
       pendingBatches.add(
           () -> {
             List<ColumnVector> vectors = pages.get();

@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class CountingStore extends ForwardingObjectStore {
   final AtomicLong readCount = new AtomicLong();
   final AtomicLong readBytes = new AtomicLong();
+  final AtomicLong maxReadBytes = new AtomicLong();
   final Semaphore blockedReads = new Semaphore(0);
   volatile CompletableFuture<Void> scanGate = CompletableFuture.completedFuture(null);
 
@@ -24,7 +25,9 @@ final class CountingStore extends ForwardingObjectStore {
   public CompletableFuture<List<byte[]>> readRanges(
       String path, List<ByteRange> ranges, ReadPriority priority) {
     readCount.incrementAndGet();
-    readBytes.addAndGet(ranges.stream().mapToLong(ByteRange::length).sum());
+    long sizeBytes = ranges.stream().mapToLong(ByteRange::length).sum();
+    readBytes.addAndGet(sizeBytes);
+    maxReadBytes.accumulateAndGet(sizeBytes, Math::max);
     if (priority == ReadPriority.LOOKUP || scanGate.isDone()) {
       return super.readRanges(path, ranges, priority);
     }

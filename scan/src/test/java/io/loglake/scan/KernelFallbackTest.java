@@ -9,7 +9,9 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.DataFile;
 import io.loglake.core.table.Shard;
+import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
@@ -20,18 +22,24 @@ import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.scan.Plans.Measure;
+import io.loglake.testing.ExpectedFailure;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cases in which a kernel's shortcut does not hold, and it must start again or decline. */
 class KernelFallbackTest {
@@ -233,6 +241,63 @@ class KernelFallbackTest {
       assertThat(changes).anyMatch(bytes -> bytes > 1 << 20);
       assertThat(changes.stream().mapToLong(Long::longValue).sum()).isZero();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsFewVeryWideAdjacentRowsInBoundedRequests(boolean isLookup) {
+    assertWideRunIsDivided(isLookup, file -> file);
+  }
+
+  @Test
+  @ExpectedFailure("E4")
+  void dividesAWideRunInAFileThatRecordsItsMeanWidth() {
+    assertWideRunIsDivided(
+        true,
+        file ->
+            new DataFile(
+                file.path(),
+                file.level(),
+                file.rowCount(),
+                file.sizeBytes(),
+                file.footerBytes(),
+                file.buckets(),
+                file.times(),
+                file.rowChecksum(),
+                file.hotBucketRowCounts(),
+                (int) (48_000_000 / file.rowCount())));
+  }
+
+  private void assertWideRunIsDivided(boolean isLookup, UnaryOperator<DataFile> describeFile) {
+    Random random = new Random(1);
+    byte[] bytes = new byte[750_000];
+    IntStream.range(0, 300_000).forEach(row -> addRow(2 + row, row, "", row));
+    for (int row = 0; row < 48; row++) {
+      random.nextBytes(bytes);
+      addRow(1, row, Base64.getEncoder().encodeToString(bytes), row);
+    }
+    table.commitChange(
+        TableChange.Operation.APPEND,
+        List.of(
+            describeFile.apply(
+                table.writeFile(
+                    1,
+                    List.of(
+                        Vectors.createBatch(
+                            SCHEMA.columns().stream().map(Column::type).toList(), rows))))),
+        List.of());
+    Expression length =
+        new Expression.Call("length", List.of(plans.column("kind")), DataType.INTEGER);
+
+    assertThat(
+            execute(
+                Plans.aggregate(
+                    plans.scan(isLookup ? List.of(plans.compare("user_id", "=", 1L)) : List.of()),
+                    List.of(),
+                    List.of(Measure.of("sum", length), Measure.of("count")))))
+        .containsExactly(List.of(48_000_000L, isLookup ? 48L : 300_048L));
+
+    assertThat(table.store.maxReadBytes.get()).isLessThan(16 << 20);
   }
 
   private void addRow(long key, long timeMillis, String kind, long number) {
