@@ -1,10 +1,9 @@
-# N48: a new cluster saved files with one replica
+# N48: a new cluster saves files with one replica (open)
 
 - **Found by:** a model that read the code.
-- **Symptom:** Until the second blob node had started once, commits succeeded and Kafka was trimmed, so the loss of one disk lost saved records.
-- **Cause:** The write quorum followed the known nodes, so the first node of a cluster looked like a cluster of one node.
-- **Fix:** A blob node reports at least two members to writers, unless it has `blob.single_node`. That is the default in a local cluster of one blob node, and in any other cluster with one catalog member, which tolerates no fault. Disks of earlier versions keep their rule.
-- **Test:** `BlobRecoveryTest.refusesWritesUntilSecondNodeOfNewClusterStarts`. `SecureServerTest` and `ClusterOperationsTest` run the two kinds of one-node cluster.
-- **Cost:** A new cluster with several catalog members and one blob node needs the setting. Others save nothing before their second blob node starts.
-- **Limit:** Nothing tells the first of several blob nodes from an only one. With one catalog member and several blob nodes, `loglake server` needs `blob.single_node=false`.
-  A first version of the fix refused those too, and broke existing scripts that start one catalog and one blob process.
+- **Symptom:** Until the second blob node has started once, commits succeed and Kafka is trimmed, so the loss of that one disk loses saved records.
+- **Cause:** The write quorum follows the known nodes, and nothing tells the first of several blob nodes from an only one.
+- **Attempt:** In d63534a and 4755431, a new blob disk counted a second node unless a new setting, or the cluster's layout, said that there would be none.
+  That was undone: a new cluster with three catalog members and one blob node, a documented layout, saved nothing without the setting.
+- **Test:** `BlobRecoveryTest.refusesWritesUntilSecondNodeOfNewClusterStarts`, expected to fail.
+- **Workaround:** Start two blob nodes before the first `CREATE TABLE`.

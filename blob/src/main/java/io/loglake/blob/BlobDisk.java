@@ -54,8 +54,7 @@ public final class BlobDisk {
             context.nodeId(),
             state.isCaughtUp() && previousNodeId.equals(context.nodeId()),
             state.hasMarkers() && previousNodeId.equals(context.nodeId()),
-            state.members(),
-            state.expectsPeers());
+            state.members());
     saveState();
   }
 
@@ -136,20 +135,12 @@ public final class BlobDisk {
   }
 
   synchronized void markCaughtUp() {
-    updateState(
-        new DiskState(
-            state.diskId(), state.nodeId(), true, true, state.members(), state.expectsPeers()));
+    updateState(new DiskState(state.diskId(), state.nodeId(), true, true, state.members()));
   }
 
   synchronized void recordMarkersCopied() {
     updateState(
-        new DiskState(
-            state.diskId(),
-            state.nodeId(),
-            state.isCaughtUp(),
-            true,
-            state.members(),
-            state.expectsPeers()));
+        new DiskState(state.diskId(), state.nodeId(), state.isCaughtUp(), true, state.members()));
   }
 
   private void updateState(DiskState updated) {
@@ -198,7 +189,6 @@ public final class BlobDisk {
     } catch (IOException exception) {
       LOGGER.warn("Cannot read {}: {}", stateFile, exception.toString());
     }
-    return new DiskState(
-        UUID.randomUUID().toString(), nodeId, isCaughtUp, false, Map.of(), !isCaughtUp);
+    return new DiskState(UUID.randomUUID().toString(), nodeId, isCaughtUp, false, Map.of());
   }
 }

@@ -100,7 +100,7 @@ final class BlobProtocol {
 
     /** A node of an earlier version counts as caught up, and records no members. */
     DiskState getDiskState() {
-      return disk == null ? new DiskState("", "", true, true, Map.of(), false) : disk;
+      return disk == null ? new DiskState("", "", true, true, Map.of()) : disk;
     }
   }
 

@@ -71,11 +71,6 @@ public final class BlobService implements AutoCloseable {
   public static final Setting<Long> SCRUB_RATE =
       Setting.ofBytes("blob.scrub_rate", "4MiB", "Bytes per second that a scrub reads.")
           .requirePositive();
-  public static final Setting<Boolean> SINGLE_NODE =
-      Setting.ofBoolean(
-          "blob.single_node",
-          "false",
-          "Lets a blob node that knows no other one save files with one replica. On by default in a local cluster of one blob node, and in any other cluster with one catalog member.");
   public static final List<Setting<?>> SETTINGS =
       List.of(
           MAX_SIZE,
@@ -84,8 +79,7 @@ public final class BlobService implements AutoCloseable {
           REPAIR_DELAY,
           REPAIR_RATE,
           SCRUB_INTERVAL,
-          SCRUB_RATE,
-          SINGLE_NODE);
+          SCRUB_RATE);
 
   /** How long this node's view of the membership may lag behind that of a caller. */
   private static final Duration MEMBERSHIP_TIMEOUT = Duration.ofSeconds(10);
@@ -99,10 +93,6 @@ public final class BlobService implements AutoCloseable {
   private final ReplicaFetcher fetcher;
   private final RepairCoordinator repair;
   private final long maxBufferedBytes;
-
-  /** The first node of a new cluster must count a second one before that has started. */
-  private final int minMemberCount;
-
   private final AtomicLong queuedWriteBytes = new AtomicLong();
   private final AtomicLong taskSequence = new AtomicLong();
   private final ExecutorService lookupPool;
@@ -121,7 +111,6 @@ public final class BlobService implements AutoCloseable {
     store = disk.getStore();
     placement = new Placement(membership);
     maxBufferedBytes = Math.clamp(context.heapBytes() / 3, 32L << 20, 256L << 20);
-    minMemberCount = disk.getState().expectsPeers() && !context.settings().get(SINGLE_NODE) ? 2 : 1;
     int threadCount = Math.clamp(2L * context.coreCount(), 4, 16);
     lookupPool = createPool("lookup", threadCount);
     readPool = createPool("read", threadCount);
@@ -255,12 +244,7 @@ public final class BlobService implements AutoCloseable {
         new ObjectList(
             store.listObjects(prefix),
             new DiskState(
-                state.diskId(),
-                state.nodeId(),
-                state.isCaughtUp(),
-                state.hasMarkers(),
-                members,
-                state.expectsPeers())));
+                state.diskId(), state.nodeId(), state.isCaughtUp(), state.hasMarkers(), members)));
   }
 
   private byte[] handleListShare(NodeInfo caller) throws IOException {
@@ -311,8 +295,7 @@ public final class BlobService implements AutoCloseable {
               try {
                 store.writePart(WritePart.decode(bytes), isReplacement);
                 DiskState state = disk.getState();
-                int memberCount = Math.max(minMemberCount, state.getMemberIds().size());
-                return Json.encode(new WriteResponse(state.nodeId(), memberCount));
+                return Json.encode(new WriteResponse(state.nodeId(), state.getMemberIds().size()));
               } finally {
                 queuedWriteBytes.addAndGet(-bytes.length);
               }

@@ -14,16 +14,13 @@ import java.util.TreeMap;
  * @param isCaughtUp whether the disk has copied its share of the objects that are older than it
  * @param hasMarkers whether it has copied the markers that are older than it, which takes less time
  * @param members every node that the disk has seen in the store, by node id
- * @param expectsPeers false for a disk of an earlier version, which may be the only one of its
- *     store
  */
 record DiskState(
     String diskId,
     String nodeId,
     boolean isCaughtUp,
     boolean hasMarkers,
-    Map<String, Member> members,
-    boolean expectsPeers) {
+    Map<String, Member> members) {
   DiskState {
     hasMarkers |= isCaughtUp;
   }
@@ -61,6 +58,6 @@ record DiskState(
         (memberId, member) ->
             merged.merge(
                 memberId, member, (own, other) -> other.version() > own.version() ? other : own));
-    return new DiskState(diskId, nodeId, isCaughtUp, hasMarkers, merged, expectsPeers);
+    return new DiskState(diskId, nodeId, isCaughtUp, hasMarkers, merged);
   }
 }

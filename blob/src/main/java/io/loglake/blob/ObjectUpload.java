@@ -85,18 +85,14 @@ final class ObjectUpload {
       pendingTransfers.forEach(transfer -> transfer.thread.interrupt());
     }
     if (writtenCount < getRequiredCount()) {
-      String hint =
-          writtenCount == 1 && placement.getNodes().size() == 1
-              ? "; start a second one, or set blob.single_node=true if there will be no other"
-              : "";
       throw BlobProtocol.createCallError(
-          "Too few blob nodes stored the object%s: path=%s, writtenCount=%d, requiredCount=%d"
-              .formatted(hint, path, writtenCount, getRequiredCount()),
+          "Too few blob nodes stored the object: path=%s, writtenCount=%d, requiredCount=%d"
+              .formatted(path, writtenCount, getRequiredCount()),
           failuresByNodeId);
     }
   }
 
-  /** One replica suffices only if neither the catalog nor that node counts a second node. */
+  /** One replica suffices only if neither the catalog nor that node knows a second node. */
   private int getRequiredCount() {
     return Math.clamp(memberCount, 1, MIN_REPLICA_COUNT);
   }

@@ -150,7 +150,7 @@ final class StoreListing {
 
   private static Set<String> mergeMemberIds(
       Set<String> expectedNodeIds, Map<String, ObjectList> lists) {
-    DiskState merged = new DiskState("", "", false, false, Map.of(), false);
+    DiskState merged = new DiskState("", "", false, false, Map.of());
     for (ObjectList list : lists.values()) {
       merged = merged.mergeMembers(list.getDiskState().members());
     }

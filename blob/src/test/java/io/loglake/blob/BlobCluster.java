@@ -62,11 +62,6 @@ final class BlobCluster implements AutoCloseable {
     IntStream.range(0, count).forEach(this::startNode);
   }
 
-  void startSingleNode() {
-    settings.put("blob.single_node", "true");
-    startNode(0);
-  }
-
   void startNode(int index) {
     startNode(index, getDirectory(index));
   }

@@ -126,7 +126,7 @@ class BlobServiceTest {
 
   @Test
   void rejectsInvalidRequests() {
-    cluster.startSingleNode();
+    cluster.startNodes(1);
     byte[] content = writeObject("a", 10);
     Futures.await(cluster.store.writeObject("a", content));
     assertFails(() -> writeObject("a", 10), ErrorCode.DUPLICATE_OBJECT);
@@ -255,7 +255,7 @@ class BlobServiceTest {
   @Test
   void failsReadWhenEveryReplicaIsCorruptInTheSameBlock() throws Exception {
     cluster.settings.put("blob.repair_interval", "1h");
-    cluster.startSingleNode();
+    cluster.startNodes(1);
     writeObject("a", 100);
     flipBit(0, "a", 5);
     assertFails(this::assertAllReadable, ErrorCode.UNAVAILABLE);

@@ -5,7 +5,6 @@ import io.loglake.blob.BlobDisk;
 import io.loglake.blob.BlobService;
 import io.loglake.catalog.CatalogClient;
 import io.loglake.catalog.CatalogService;
-import io.loglake.catalog.CatalogSettings;
 import io.loglake.compaction.ClusterClock;
 import io.loglake.compaction.CompactionService;
 import io.loglake.compaction.PeerClocks;
@@ -101,7 +100,7 @@ public final class Node implements AutoCloseable {
 
   public Node(Set<Role> roles, Settings settings) {
     this.roles = Set.copyOf(roles);
-    this.settings = addDerivedDefaults(settings);
+    this.settings = settings;
     this.nodeId = getNodeId(settings);
     this.resources = ResourcePlan.create(this.roles, settings);
     this.dataDirectory = Path.of(settings.get(ServerSettings.DATA_DIRECTORY)).toAbsolutePath();
@@ -115,15 +114,6 @@ public final class Node implements AutoCloseable {
           ErrorCode.INVALID_CONFIGURATION,
           "The setting node.advertised_host is required when node.bind_host is a wildcard address");
     }
-  }
-
-  /** A cluster with one catalog member tolerates no fault, and often has one blob node. */
-  private static Settings addDerivedDefaults(Settings settings) {
-    Map<String, String> values = new HashMap<>(settings.values());
-    if (settings.get(CatalogSettings.ADDRESSES).size() == 1) {
-      values.putIfAbsent(BlobService.SINGLE_NODE.key(), "true");
-    }
-    return new Settings(values);
   }
 
   static String getNodeId(Settings settings) {

@@ -3,7 +3,6 @@ package io.loglake.server.local;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.loglake.blob.BlobService;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.Json;
@@ -336,11 +335,6 @@ public final class LocalCluster {
             if (isSelected.test(node.id()) && launcher.findProcess().isEmpty()) {
               Map<String, String> values = new HashMap<>(layout.getResourceSettings(node));
               values.put(NodeSettings.BIND_HOST.key(), node.host());
-              if (node.role() == Role.BLOB) {
-                values.put(
-                    BlobService.SINGLE_NODE.key(),
-                    String.valueOf(layout.getNodes(Role.BLOB).size() == 1));
-              }
               values.putAll(readSavedSettings().values());
               values.putAll(LocalSettings.createNodeSettings(node, launcher.getDataDirectory()));
               values.putAll(customizer.getSettings(node.id()));
