@@ -11,7 +11,6 @@
 
 **Test.** `BlobOperationsTest.refusesToRemoveAStoppedNodeWithTheLastCopyOfAFile`.
 
-**Cost.** The check asks every blob node about every file. It also refuses if the file is on another stopped node. It does not
-read the copies, so corruption that no scrub has found yet counts as a copy.
+**Cost.** The check asks every blob node about every file. It also refuses if the file is on another stopped node. N75 and N89 extend it.
 
 **Retest.** A new independent model tester (storage) found N45.

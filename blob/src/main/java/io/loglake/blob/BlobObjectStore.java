@@ -18,6 +18,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -28,6 +29,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Gatherers;
 
 /**
  * The client of the blob service. It keeps no state that correctness depends on, and needs no
@@ -38,6 +40,7 @@ public final class BlobObjectStore implements ObjectStore {
   static final int NEARBY_NODE_COUNT = 2 * Placement.REPLICA_COUNT;
 
   private static final int MAX_CONCURRENT_UPLOADS = 8;
+  private static final int MAX_CONCURRENT_VERIFICATIONS = 8;
   private static final int MAX_RANGES_PER_PART = 256;
   private static final int STAT_BATCH_SIZE = 2000;
   private static final Duration DELETE_TIMEOUT = Duration.ofSeconds(2);
@@ -294,30 +297,58 @@ public final class BlobObjectStore implements ObjectStore {
         });
   }
 
-  /** Returns those of {@code paths} that no live node holds, or holds only as a corrupt replica. */
+  /**
+   * Returns those of {@code paths} that have no intact replica on a live node. Checksums are
+   * verified for the objects with fewer than three live replicas, which excludes most of a large
+   * store.
+   */
   public CompletableFuture<Set<String>> findUnavailableObjects(Set<String> paths) {
     return runBlocking(
         () -> {
           Set<String> unavailablePaths = new TreeSet<>(paths);
           for (List<String> batch : Iterables.partition(paths, STAT_BATCH_SIZE)) {
-            var request = new StatRequest(batch, false);
-            NodeResponses<StatResponse> responses =
-                NodeResponses.collect(
-                    placement.getLiveNodes(),
-                    node ->
-                        BlobProtocol.callJson(
-                            client, node, BlobProtocol.STAT, request, StatResponse.class));
-            for (StatResponse response : responses.values().values()) {
-              for (int index = 0; index < batch.size(); index++) {
-                ReplicaState state = response.states().get(index);
-                if (state.hasBytes() && state != ReplicaState.CORRUPT) {
-                  unavailablePaths.remove(batch.get(index));
-                }
-              }
-            }
+            findHolders(batch).entrySet().stream()
+                .gather(
+                    Gatherers.mapConcurrent(
+                        MAX_CONCURRENT_VERIFICATIONS,
+                        entry ->
+                            Map.entry(
+                                entry.getKey(), isAvailable(entry.getKey(), entry.getValue()))))
+                .filter(Map.Entry::getValue)
+                .forEach(entry -> unavailablePaths.remove(entry.getKey()));
           }
           return unavailablePaths;
         });
+  }
+
+  /** Returns by path the live nodes with a replica that is not known to be corrupt. */
+  private Map<String, List<NodeInfo>> findHolders(List<String> paths) throws InterruptedException {
+    var request = new StatRequest(paths, false);
+    List<NodeInfo> nodes = placement.getLiveNodes();
+    Map<String, StatResponse> responses =
+        NodeResponses.collect(
+                nodes,
+                node ->
+                    BlobProtocol.callJson(
+                        client, node, BlobProtocol.STAT, request, StatResponse.class))
+            .values();
+    Map<String, List<NodeInfo>> holdersByPath = new HashMap<>();
+    for (NodeInfo node : nodes) {
+      StatResponse response = responses.get(node.nodeId());
+      for (int index = 0; response != null && index < paths.size(); index++) {
+        ReplicaState state = response.states().get(index);
+        if (state.hasBytes() && state != ReplicaState.CORRUPT) {
+          holdersByPath.computeIfAbsent(paths.get(index), _ -> new ArrayList<>()).add(node);
+        }
+      }
+    }
+    return holdersByPath;
+  }
+
+  private boolean isAvailable(String path, List<NodeInfo> holders) {
+    return holders.size() >= Placement.REPLICA_COUNT
+        || holders.stream()
+            .anyMatch(node -> !checkNodes(path, List.of(node)).intactNodeIds().isEmpty());
   }
 
   /**

@@ -477,6 +477,28 @@ class BlobRecoveryTest {
   }
 
   @Test
+  void countsNoCorruptReplicaAsASurvivingCopy() throws Exception {
+    cluster.settings.put("blob.scrub_interval", "1h");
+    startNodes(3);
+    List<String> paths = writeObjects(2);
+    for (String path : paths) {
+      waitUntilReplicated(path);
+    }
+    // A repair that is still in flight must not replace the corrupt files.
+    stopNodes(0, 1, 2);
+    byte[] corruptContent = new byte[10_000];
+    corruptContent[5000] = 1;
+    Files.write(cluster.getReplicaFile(1, "t/0"), corruptContent);
+    Files.write(cluster.getReplicaFile(2, "t/0"), corruptContent);
+    Files.write(cluster.getReplicaFile(1, "t/1"), corruptContent);
+    cluster.startNode(1);
+    cluster.startNode(2);
+
+    assertThat(Futures.await(cluster.store.findUnavailableObjects(Set.copyOf(paths))))
+        .containsExactly("t/0");
+  }
+
+  @Test
   void acceptsWhatFreesSpaceOnFullNodes() throws Exception {
     cluster.settings.putAll(Map.of("blob.max_size", "10000", "blob.min_free_space", "20000"));
     // With one node, no repair competes for the space.

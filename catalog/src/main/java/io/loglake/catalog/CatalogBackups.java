@@ -114,6 +114,15 @@ final class CatalogBackups {
     return List.copyOf(newestByStorageId.values());
   }
 
+  /** Returns {@code backupPath} and the path of every object that the backup refers to. */
+  List<String> listObjectPaths(String backupPath, ManifestStore manifestStore) {
+    List<String> paths = new ArrayList<>(List.of(backupPath));
+    for (TableState.Image table : readBackup(backupPath).baseSnapshot().tables()) {
+      TableState.fromImage(table, manifestStore).visitObjectPaths(paths::add);
+    }
+    return paths;
+  }
+
   /** Ignores failures. */
   CompletableFuture<Void> deleteBackups(List<String> paths) {
     return CompletableFuture.allOf(

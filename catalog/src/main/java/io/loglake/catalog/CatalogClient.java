@@ -273,6 +273,17 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
   }
 
   /**
+   * Returns the objects that a restore of each other catalog in the store needs. Throws {@code
+   * UNAVAILABLE} if too few blob nodes answer to find every backup.
+   */
+  public List<String> listPathsOfOtherCatalogs() {
+    var backups = new CatalogBackups(getObjectStore());
+    return backups.findBackupsOfOtherCatalogs(state.getHeader().storageId()).stream()
+        .flatMap(path -> backups.listObjectPaths(path, state.getManifestStore()).stream())
+        .toList();
+  }
+
+  /**
    * Stops following, and reports this node as DOWN so that others need not wait for its timeout.
    */
   @Override

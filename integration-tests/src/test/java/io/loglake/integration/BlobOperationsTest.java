@@ -14,6 +14,7 @@ import io.loglake.server.Decommissioner;
 import io.loglake.server.local.ClusterOptions;
 import io.loglake.server.local.LaunchCustomizer;
 import io.loglake.server.local.LocalCluster;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -116,13 +117,7 @@ class BlobOperationsTest {
       decommissioner.decommissionNode("blob-5", false, _ -> {});
 
       stopNode(connection, "blob-1");
-      // Repair must not copy the file while its replicas are deleted.
-      List<String> otherIds = List.of("blob-2", "blob-3", "blob-4");
-      nodes.stopNodes(otherIds);
-      for (String nodeId : otherIds) {
-        Files.deleteIfExists(getBlobDirectory(nodeId).resolve("objects", paths.getFirst()));
-      }
-      nodes.startNodes(otherIds);
+      deleteReplicas(List.of("blob-2", "blob-3", "blob-4"), paths.getFirst());
     }
     try (ClusterConnection connection = cluster.connectAsTool()) {
       Decommissioner decommissioner = new Decommissioner(connection);
@@ -138,6 +133,38 @@ class BlobOperationsTest {
       decommissioner.decommissionNode("blob-1", true, _ -> {});
       assertThat(findNode(connection, "blob-1")).isEmpty();
     }
+  }
+
+  @Test
+  void refusesToRemoveTheLastCopyWhileTheCatalogAwaitsItsRestore() throws Exception {
+    nodes.start(ClusterOptions.DEFAULTS.withNodeCount(Role.BLOB, 4));
+    // DDL returns once a backup holds it, and with it the files.
+    cluster.execute("CREATE TABLE later (id VARCHAR) WITH (kafka_partitions = '1')");
+    nodes.killAllNodes();
+    settingsByNodeId.put(
+        "catalog-1", Map.of("node.data_dir", cluster.getDirectory().resolve("emptied").toString()));
+    List<String> otherIds = List.of("blob-2", "blob-3", "blob-4");
+    nodes.startNodes(List.of("catalog-1", "blob-1", "blob-2", "blob-3", "blob-4"));
+    try (ClusterConnection connection = cluster.connectAsTool()) {
+      stopNode(connection, "blob-1");
+    }
+    deleteReplicas(otherIds, paths.getFirst());
+
+    try (ClusterConnection connection = cluster.connectAsTool()) {
+      assertThatThrownBy(
+              () -> new Decommissioner(connection).decommissionNode("blob-1", false, _ -> {}))
+          .hasMessageContainingAll("last copy", paths.getFirst());
+      assertThat(findNode(connection, "blob-1")).hasSize(1);
+    }
+  }
+
+  private void deleteReplicas(List<String> nodeIds, String path) throws IOException {
+    // Repair must not copy the file while its replicas are deleted.
+    nodes.stopNodes(nodeIds);
+    for (String nodeId : nodeIds) {
+      Files.deleteIfExists(getBlobDirectory(nodeId).resolve("objects", path));
+    }
+    nodes.startNodes(nodeIds);
   }
 
   private void stopNode(ClusterConnection connection, String nodeId) {

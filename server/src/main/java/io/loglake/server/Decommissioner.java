@@ -124,6 +124,8 @@ public final class Decommissioner {
       catalog.findBackupPath().ifPresent(paths::add);
       // The snapshot of the newest backup is among the retained ones.
       paths.addAll(catalog.listReplacedPaths());
+      // An emptied catalog does not know the files that its restore will need.
+      paths.addAll(catalog.listPathsOfOtherCatalogs());
       checkAvailable(store, paths);
     } catch (LogLakeException failure) {
       throw new LogLakeException(
