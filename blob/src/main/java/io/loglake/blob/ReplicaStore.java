@@ -63,7 +63,13 @@ final class ReplicaStore {
 
   private volatile long writeErrorUntilNanos = System.nanoTime();
 
-  private record Upload(long remainingBytes, long lastPartNanos) {}
+  /**
+   * The sizes of the objects that are being uploaded and are not yet in {@code usedBytes}. Changes
+   * only under the lock of {@code uploads}.
+   */
+  private final Map<String, Long> pendingBytesByPath = new ConcurrentHashMap<>();
+
+  private record Upload(String path, long remainingBytes, long lastPartNanos) {}
 
   ReplicaStore(Path directory, long maxBytes, long minFreeBytes) throws IOException {
     this.maxBytes = maxBytes == 0 ? Long.MAX_VALUE : maxBytes;
@@ -99,10 +105,13 @@ final class ReplicaStore {
 
   /** Returns the size of the largest object that this node accepts now. */
   long getAvailableBytes() {
+    long pendingBytes = pendingBytesByPath.values().stream().mapToLong(Long::longValue).sum();
+    return Math.min(maxBytes - pendingBytes - usedBytes.get(), getAvailableDiskBytes());
+  }
+
+  private long getAvailableDiskBytes() {
     long reservedBytes = uploads.values().stream().mapToLong(Upload::remainingBytes).sum();
-    return Math.min(
-            maxBytes - usedBytes.get(), objectDirectory.toFile().getUsableSpace() - minFreeBytes)
-        - reservedBytes;
+    return objectDirectory.toFile().getUsableSpace() - minFreeBytes - reservedBytes;
   }
 
   /** Returns the part of {@link #getAvailableBytes} that handoff copies must leave free. */
@@ -117,13 +126,18 @@ final class ReplicaStore {
 
   /**
    * Throws {@code DISK_FULL} unless the object fits. The limits apply neither to a catalog object,
-   * without which no space is freed, nor to the replacement of a corrupt replica.
+   * without which no space is freed, nor to the replacement of a corrupt replica. An object that a
+   * client and repair both upload counts once against {@code maxBytes}.
    */
   void checkSpace(String path, long sizeBytes) {
-    long availableBytes =
-        path.startsWith(ObjectStore.CATALOG_PREFIX) || corruptPaths.contains(path)
-            ? objectDirectory.toFile().getUsableSpace()
-            : getAvailableBytes();
+    long availableBytes;
+    if (path.startsWith(ObjectStore.CATALOG_PREFIX) || corruptPaths.contains(path)) {
+      availableBytes = objectDirectory.toFile().getUsableSpace();
+    } else if (pendingBytesByPath.containsKey(path) || Files.exists(resolvePath(path))) {
+      availableBytes = getAvailableDiskBytes();
+    } else {
+      availableBytes = getAvailableBytes();
+    }
     if (sizeBytes > availableBytes) {
       throw new LogLakeException(
           ErrorCode.DISK_FULL,
@@ -153,7 +167,9 @@ final class ReplicaStore {
       if (part.offset() == 0) {
         startUpload(part, uploadFile, isReplacement ? minFreeBytes / 2 : 0);
       }
-      if (uploads.replace(part.uploadId(), new Upload(remainingBytes, System.nanoTime())) == null
+      if (uploads.replace(
+                  part.uploadId(), new Upload(part.path(), remainingBytes, System.nanoTime()))
+              == null
           || Files.size(uploadFile) != part.offset()) {
         throw new LogLakeException(
             ErrorCode.UNAVAILABLE,
@@ -179,7 +195,10 @@ final class ReplicaStore {
   private void startUpload(WritePart part, Path uploadFile, long extraBytes) throws IOException {
     synchronized (uploads) {
       checkSpace(part.path(), part.sizeBytes() - extraBytes);
-      uploads.put(part.uploadId(), new Upload(part.sizeBytes(), System.nanoTime()));
+      uploads.put(part.uploadId(), new Upload(part.path(), part.sizeBytes(), System.nanoTime()));
+      if (!Files.exists(resolvePath(part.path()))) {
+        pendingBytesByPath.merge(part.path(), part.sizeBytes(), Math::max);
+      }
     }
     Files.createFile(uploadFile);
     appendBytes(
@@ -215,7 +234,10 @@ final class ReplicaStore {
       Files.move(uploadFile, target, StandardCopyOption.ATOMIC_MOVE);
       corruptPaths.remove(part.path());
       evictingPaths.remove(part.path());
-      usedBytes.addAndGet(part.sizeBytes() - previousBytes);
+      synchronized (uploads) {
+        usedBytes.addAndGet(part.sizeBytes() - previousBytes);
+        pendingBytesByPath.remove(part.path());
+      }
       objectCount.addAndGet(exists || BlobProtocol.isMarker(part.path()) ? 0 : 1);
     } finally {
       lock.unlock();
@@ -232,7 +254,13 @@ final class ReplicaStore {
   }
 
   void abortUpload(long uploadId) throws IOException {
-    uploads.remove(uploadId);
+    synchronized (uploads) {
+      Upload removed = uploads.remove(uploadId);
+      if (removed != null
+          && uploads.values().stream().noneMatch(upload -> upload.path().equals(removed.path()))) {
+        pendingBytesByPath.remove(removed.path());
+      }
+    }
     deleteFiles(getUploadFile(uploadId));
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
+import io.loglake.blob.BlobProtocol.WritePart;
 import io.loglake.core.Futures;
 import io.loglake.core.Json;
 import io.loglake.core.cluster.NodeInfo;
@@ -13,6 +14,7 @@ import io.loglake.core.config.Settings;
 import io.loglake.core.storage.ObjectStore.ObjectInfo;
 import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,6 +27,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replaced, renamed, stalled, failing and full disks. */
 class BlobRecoveryTest {
@@ -499,10 +503,31 @@ class BlobRecoveryTest {
   }
 
   @Test
-  void acceptsWhatFreesSpaceOnFullNodes() throws Exception {
+  void countsEachUploadedObjectOnceAgainstTheSizeLimit(@TempDir Path directory) throws IOException {
+    int partBytes = BlobProtocol.PART_BYTES;
+    var store = new ReplicaStore(directory, 2L * partBytes, 0);
+    ByteBuffer data = ByteBuffer.allocate(partBytes);
+    store.writePart(WritePart.create(1, "a", 2L * partBytes, 0, data));
+    assertThatThrownBy(() -> store.writePart(WritePart.create(2, "b", partBytes, 0, data)))
+        .hasMessageContaining("disk is full");
+
+    store.writePart(WritePart.create(3, "a", 2L * partBytes, 0, data));
+    store.abortUpload(1);
+    assertThat(store.getAvailableBytes()).isZero();
+    store.abortUpload(3);
+    assertThat(store.getAvailableBytes()).isEqualTo(2L * partBytes);
+
+    store.writePart(WritePart.create(4, "a", 2L * partBytes, 0, data));
+    store.writePart(WritePart.create(5, "a", 2L * partBytes, 0, data));
+    store.writePart(WritePart.create(4, "a", 2L * partBytes, partBytes, data));
+    assertThat(store.getAvailableBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void acceptsWhatFreesSpaceOnFullNodes(int nodeCount) throws Exception {
     cluster.settings.putAll(Map.of("blob.max_size", "10000", "blob.min_free_space", "20000"));
-    // With one node, no repair competes for the space.
-    startNodes(1);
+    startNodes(nodeCount);
     writeObject("a");
     assertThatThrownBy(() -> writeObject("b")).hasMessageContaining("disk is full");
     Futures.await(cluster.store.writeReplacement("b", new byte[9000]));
