@@ -113,11 +113,17 @@ final class StoreListing {
                     && !lists.isEmpty(),
             GRACE_TIMEOUT);
     Set<String> blockingNodeIds = findBlockingNodeIds(prefix, expectedNodeIds, responses.values());
-    if (!blockingNodeIds.isEmpty() || responses.values().isEmpty()) {
+    if (blockingNodeIds.isEmpty() && responses.values().isEmpty()) {
+      throw new LogLakeException(
+          ErrorCode.UNAVAILABLE,
+          "No blob node has registered with the catalog yet; retry once loglake node list shows them: prefix="
+              + prefix);
+    }
+    if (!blockingNodeIds.isEmpty()) {
       throw new LogLakeException(
           ErrorCode.UNAVAILABLE,
           ("Too few blob nodes have answered and caught up for a complete listing; start the"
-                  + " others, or decommission those that are lost: prefix=%s, nodeIds=%s")
+                  + " others and retry, or decommission those that are lost: prefix=%s, nodeIds=%s")
               .formatted(prefix, Iterables.limit(blockingNodeIds, 10)));
     }
     return mergeLists(responses.values(), true);

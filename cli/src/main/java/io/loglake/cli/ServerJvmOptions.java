@@ -7,8 +7,8 @@ import java.util.List;
 import picocli.CommandLine;
 
 /**
- * Prints the JVM flags for the arguments of {@code loglake server}, one a line. The launcher runs
- * it first.
+ * Prints the JVM flags for the arguments of {@code loglake server} on one line, with a prefix that
+ * distinguishes it from the output of the JVM. The launcher runs it first.
  */
 public final class ServerJvmOptions {
   private ServerJvmOptions() {}
@@ -26,6 +26,6 @@ public final class ServerJvmOptions {
     } catch (CommandLine.ParameterException | LogLakeException reportedByMain) {
       options = List.of();
     }
-    options.forEach(System.out::println);
+    System.out.print("\nloglake-jvm-options: " + String.join(" ", options) + "\n");
   }
 }

@@ -1,6 +1,7 @@
 package io.loglake.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.loglake.core.cluster.Role;
@@ -20,6 +21,7 @@ import java.sql.SQLException;
 import java.util.List;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -98,6 +100,54 @@ class ClusterStartTest {
           .requireSuccess();
 
       assertIngests(cluster);
+    }
+  }
+
+  @Test
+  void restartAppliesACertificateThatWasRenewedInPlace(@TempDir Path directory) {
+    String certificate = directory.resolve("node.pem").toString();
+    String key = directory.resolve("node.key").toString();
+    Programs.createCertificate(certificate, key);
+    try (TestCluster cluster =
+        TestCluster.start(
+            TestCluster.SMALL
+                .withSetting("tls.certificate_file", certificate)
+                .withSetting("tls.key_file", key)
+                .withSetting("tls.ca_file", certificate))) {
+      LocalCluster nodes = cluster.getLocalCluster();
+      Programs.createCertificate(certificate, key);
+      assertThat(nodes.getRestartGroups()).containsExactly(nodes.getNodeIds());
+      assertThat(nodes.getStatus().nodes()).allMatch(node -> node.state().equals("up"));
+
+      Programs.runLogLake("cluster", "restart", "--dir", cluster.getDirectory().toString())
+          .requireSuccess();
+
+      assertThat(nodes.getRestartGroups()).hasSameSizeAs(nodes.getNodeIds());
+    }
+  }
+
+  @Test
+  void invalidSettingsLeaveNoClusterPartlyStopped() throws IOException {
+    try (TestCluster cluster = TestCluster.start(TestCluster.SMALL)) {
+      LocalCluster nodes = cluster.getLocalCluster();
+      Path file = nodes.getConfigurationFile();
+      String validContent = Files.readString(file);
+      for (String key : List.of("cluster.secret", "tls.key_file")) {
+        assertThatThrownBy(() -> nodes.start(ClusterOptions.DEFAULTS.withSetting(key, "short")))
+            .hasMessageContaining(key);
+        assertThat(file).hasContent(validContent);
+      }
+
+      Files.writeString(file, validContent + "cluster.secret=short\n");
+      assertThat(
+              Programs.runLogLake("cluster", "restart", "--dir", cluster.getDirectory().toString())
+                  .errorOutput())
+          .contains("cluster.secret");
+      assertThat(nodes.getNodeIds()).allMatch(id -> nodes.findProcess(id).isPresent());
+
+      Files.writeString(file, validContent + "misspelled.key=1\n");
+      nodes.stop();
+      assertThat(nodes.getNodeIds()).allMatch(id -> nodes.findProcess(id).isEmpty());
     }
   }
 

@@ -46,26 +46,7 @@ class SecureServerTest {
     certificate = directory.resolve("node.pem").toString();
     configurationFile = directory.resolve("loglake.properties").toString();
     String key = directory.resolve("node.key").toString();
-    Programs.run(
-            List.of(
-                "openssl",
-                "req",
-                "-x509",
-                "-newkey",
-                "rsa:2048",
-                "-nodes",
-                "-days",
-                "2",
-                "-subj",
-                "/CN=loglake",
-                "-addext",
-                "subjectAltName=IP:127.0.0.1",
-                "-keyout",
-                key,
-                "-out",
-                certificate),
-            "")
-        .requireSuccess();
+    Programs.createCertificate(certificate, key);
     List<String> arguments =
         new ArrayList<>(
             List.of(

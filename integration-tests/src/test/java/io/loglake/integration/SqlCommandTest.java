@@ -99,6 +99,25 @@ final class SqlCommandTest {
         .contains("Usage: loglake server");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "JAVA_TOOL_OPTIONS=-verbose:gc",
+        "_JAVA_OPTIONS=-Xlog:gc",
+        "JAVA_TOOL_OPTIONS=-XX:+UseG1GC",
+        "LOGLAKE_JAVA_OPTS=-XX:+UseZGC",
+        "LOGLAKE_JAVA_OPTS=-Xmx200m"
+      })
+  void launcherCombinesTheUsersFlagsWithTheComputedOnes(String variable) {
+    assertThat(
+            runShell(
+                    "export JDK_JAVA_OPTIONS=-XX:+PrintCommandLineFlags "
+                        + variable
+                        + "; loglake server --role writer --node.memory=1GiB --help && loglake node --help")
+                .requireSuccess())
+        .contains("-XX:+ExitOnOutOfMemoryError", "Usage: loglake server", "Usage: loglake node");
+  }
+
   private static Programs.Outcome runShell(String script) {
     return Programs.run(
         List.of(

@@ -30,7 +30,7 @@ public final class Tls {
   public static Tls create(Settings settings) {
     String certificateFile = settings.get(NodeSettings.TLS_CERTIFICATE_FILE);
     String keyFile = settings.get(NodeSettings.TLS_KEY_FILE);
-    String trustFile = settings.get(NodeSettings.TLS_CA_FILE);
+    String trustFile = getTrustFile(settings);
     if (certificateFile.isEmpty() && keyFile.isEmpty() && trustFile.isEmpty()) {
       return DISABLED;
     }
@@ -46,7 +46,7 @@ public final class Tls {
           SslContextBuilder.forClient()
               .sslProvider(SslProvider.JDK)
               .endpointIdentificationAlgorithm("HTTPS")
-              .trustManager(new File(trustFile.isEmpty() ? certificateFile : trustFile))
+              .trustManager(new File(trustFile))
               .build());
     } catch (SSLException | IllegalArgumentException exception) {
       throw new LogLakeException(
@@ -54,6 +54,12 @@ public final class Tls {
           "Cannot load the TLS files: " + exception.getMessage(),
           exception);
     }
+  }
+
+  /** Returns the path of the certificates that clients trust, which is empty without TLS. */
+  public static String getTrustFile(Settings settings) {
+    String caFile = settings.get(NodeSettings.TLS_CA_FILE);
+    return caFile.isEmpty() ? settings.get(NodeSettings.TLS_CERTIFICATE_FILE) : caFile;
   }
 
   public boolean isEnabled() {

@@ -70,14 +70,22 @@ public final class ClusterConnection implements AutoCloseable {
   }
 
   static RpcOptions createRpcOptions(NodeContext context) {
-    String secret = context.settings().get(NodeSettings.CLUSTER_SECRET);
+    return RpcOptions.create(
+        requireSecret(context.settings()),
+        context.settings(),
+        context.coreCount(),
+        context.meterRegistry());
+  }
+
+  /** Returns {@code cluster.secret}; throws {@code INVALID_CONFIGURATION} if it is too short. */
+  public static String requireSecret(Settings settings) {
+    String secret = settings.get(NodeSettings.CLUSTER_SECRET);
     if (secret.length() < 16) {
       throw new LogLakeException(
           ErrorCode.INVALID_CONFIGURATION,
           "The setting cluster.secret needs at least 16 characters; loglake config generate makes one");
     }
-    return RpcOptions.create(
-        secret, context.settings(), context.coreCount(), context.meterRegistry());
+    return secret;
   }
 
   private ObjectStore createObjectStore(Membership membership, String localAddress) {

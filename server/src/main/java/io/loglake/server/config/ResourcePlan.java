@@ -7,6 +7,8 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Divides a process's cores and memory among its roles. Memory given to no role is left to the JVM
@@ -100,7 +102,6 @@ public record ResourcePlan(Set<Role> roles, int coreCount, long memoryBytes) {
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-Xmx" + heapBytes / MIB + "m",
-                "-Xms" + minHeapBytes / MIB + "m",
                 "-XX:MaxDirectMemorySize=" + directBytes / MIB + "m",
                 "-XX:ActiveProcessorCount=" + coreCount,
                 "-XX:+UseCompactObjectHeaders",
@@ -110,6 +111,10 @@ public record ResourcePlan(Set<Role> roles, int coreCount, long memoryBytes) {
                 "-XX:SweeperThreshold=50",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:+PerfDisableSharedMem"));
+    // The JVM refuses an initial heap above the user's maximum.
+    if (!System.getenv().getOrDefault("LOGLAKE_JAVA_OPTS", "").contains("-Xmx")) {
+      options.add("-Xms" + minHeapBytes / MIB + "m");
+    }
     if (roles.contains(Role.QUERY) || roles.contains(Role.WRITER)) {
       options.add("-XX:+UseTransparentHugePages");
     }
@@ -127,6 +132,9 @@ public record ResourcePlan(Set<Role> roles, int coreCount, long memoryBytes) {
       // lookahead.
       options.add("-XX:CompileCommand=quiet");
       options.add("-XX:CompileCommand=dontinline,io.loglake.sql.parser.generated.*::jj_*");
+    }
+    if (isCollectorSelected()) {
+      return options;
     }
     if (coreCount == 1 && heapBytes <= 3 * GIB) {
       options.add("-XX:+UseSerialGC");
@@ -161,6 +169,13 @@ public record ResourcePlan(Set<Role> roles, int coreCount, long memoryBytes) {
       options.add("-XX:+AlwaysPreTouch");
     }
     return options;
+  }
+
+  /** Returns whether the environment names a collector. The JVM refuses to start with two. */
+  private static boolean isCollectorSelected() {
+    return Stream.of("LOGLAKE_JAVA_OPTS", "JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS")
+        .map(name -> System.getenv().getOrDefault(name, ""))
+        .anyMatch(Pattern.compile("-XX:\\+Use(Serial|Parallel|G1|Z|Shenandoah)GC").asPredicate());
   }
 
   private long planHeapBytes(Role role) {

@@ -12,6 +12,7 @@ import io.loglake.core.config.NodeSettings;
 import io.loglake.core.config.Settings;
 import io.loglake.ingest.IngestSettings;
 import io.loglake.rpc.Tls;
+import io.loglake.server.ClusterConnection;
 import io.loglake.server.auth.Authenticator;
 import io.loglake.server.config.Configuration;
 import io.loglake.server.config.ServerSettings;
@@ -130,7 +131,14 @@ public final class LocalCluster {
 
   /** Returns the node ids in restart order. The nodes of a group must be stopped together. */
   public List<List<String>> getRestartGroups() {
+    checkStartable(readSavedSettings());
     return RestartPlan.createGroups(readLayout(), readRunningSettings(), readSavedSettings());
+  }
+
+  /** Throws if no node could start with the secret or the TLS files of {@code settings}. */
+  private static void checkStartable(Settings settings) {
+    var _ = ClusterConnection.requireSecret(settings);
+    var _ = Tls.create(settings);
   }
 
   /** Starts those of {@code nodeIds} that are not running, and waits until they serve. */
@@ -197,6 +205,11 @@ public final class LocalCluster {
    * timeout is killed.
    */
   public void stopNodes(Collection<String> nodeIds) {
+    Duration shutdownTimeout =
+        readRunningSettings().stream()
+            .map(settings -> settings.get(ServerSettings.SHUTDOWN_TIMEOUT))
+            .max(Duration::compareTo)
+            .orElse(Duration.ZERO);
     List<ProcessHandle> processes =
         nodeIds.stream().flatMap(id -> findProcess(id).stream()).toList();
     processes.forEach(
@@ -207,8 +220,7 @@ public final class LocalCluster {
             process.destroy();
           }
         });
-    waitForExit(
-        processes, readSavedSettings().get(ServerSettings.SHUTDOWN_TIMEOUT).plusSeconds(30));
+    waitForExit(processes, shutdownTimeout.plusSeconds(30));
     killNodes(nodeIds);
   }
 
@@ -368,6 +380,7 @@ public final class LocalCluster {
           new HashMap<>(
               exists ? readSavedSettings().values() : LocalSettings.createClusterSettings(layout));
       values.putAll(LocalSettings.removeOverrides(options.settings()));
+      checkStartable(new Settings(values));
       PrivateFiles.writeFile(getConfigurationFile(), Configuration.formatFile(values));
     }
     writeLayout(layout);

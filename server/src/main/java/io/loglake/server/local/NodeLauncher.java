@@ -2,7 +2,9 @@ package io.loglake.server.local;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Streams;
+import io.loglake.core.config.NodeSettings;
 import io.loglake.core.config.Settings;
+import io.loglake.rpc.Tls;
 import io.loglake.server.NodeProcess;
 import io.loglake.server.config.Configuration;
 import io.loglake.server.config.ResourcePlan;
@@ -48,9 +50,20 @@ final class NodeLauncher {
     return directory.resolve("run").resolve(node.id() + extension);
   }
 
-  /** Returns the settings of the node's last launch. */
+  /**
+   * Returns the settings of the node's last launch. If the trusted certificates have changed since,
+   * {@code tls.ca_file} names a copy of those that the node loaded.
+   */
   Settings readLaunchSettings() {
-    return new Settings(Configuration.readFile(getRunFile(".properties")));
+    Map<String, String> values = Configuration.readFile(getRunFile(".properties"));
+    Settings settings = new Settings(values);
+    Path copy = getRunFile(".ca.pem");
+    if (NodeSettings.isTlsEnabled(settings)
+        && Files.exists(copy)
+        && !RestartPlan.hasSameContent(Tls.getTrustFile(settings), copy.toString())) {
+      values.put(NodeSettings.TLS_CA_FILE.key(), copy.toString());
+    }
+    return new Settings(values);
   }
 
   /**
@@ -60,6 +73,10 @@ final class NodeLauncher {
   Process launch(Settings settings, Map<String, String> overrides, LaunchCustomizer customizer)
       throws IOException {
     PrivateFiles.writeFile(getRunFile(".properties"), Configuration.formatFile(settings.values()));
+    if (NodeSettings.isTlsEnabled(settings)) {
+      Files.write(
+          getRunFile(".ca.pem"), Files.readAllBytes(directory.resolve(Tls.getTrustFile(settings))));
+    }
     PrivateFiles.createDirectory(directory.resolve("logs"));
     List<String> command = new ArrayList<>(List.of("setsid"));
     command.addAll(customizer.getCommandPrefix(node.id()));

@@ -5,6 +5,10 @@ import io.loglake.core.config.NodeSettings;
 import io.loglake.core.config.Setting;
 import io.loglake.core.config.Settings;
 import io.loglake.ingest.IngestSettings;
+import io.loglake.rpc.Tls;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,7 +28,17 @@ final class RestartPlan {
    * Returns whether a node or tool with {@code current} can call a node that has {@code running}.
    */
   static boolean canConnect(Settings running, Settings current) {
-    return areEqual(CLUSTER_WIDE_SETTINGS, running, current);
+    return areEqual(List.of(NodeSettings.CLUSTER_SECRET), running, current)
+        && hasSameContent(Tls.getTrustFile(running), Tls.getTrustFile(current));
+  }
+
+  /** Returns whether the paths are equal, or name readable files with equal content. */
+  static boolean hasSameContent(String firstPath, String secondPath) {
+    try {
+      return Files.mismatch(Path.of(firstPath), Path.of(secondPath)) < 0;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /**
