@@ -3,10 +3,11 @@
 - **Found by:** an independent model tester, runtime.
 - **Symptom:** Two starts after the setting was given, one rolled-back disk of three lost a table with 1,000 rows.
 - **Cause:** A member obeyed the setting at each start, even when its witness showed the rollback.
-- **Fix:** It is ignored for an empty directory, for one behind its witness, and if the member's previous start had the same value. A record on the member's own disk
-  would be rolled back with it, so each start is also recorded by the other members (`TrustOverride`). The setting applies only once a majority has recorded it as new.
+- **Fix:** It is ignored for an empty directory and for one behind its witness. Otherwise it applies only if the previous start since the machine's boot had another value or none.
+  That record is beside the witness, so no rollback of the disk restores an old one (`TrustOverride`).
+- **Failed attempt:** The other members recorded each start. A leftover value then applied again after a reboot from an old copy, if every member that had seen it was down (found in N76).
+  To the running members that start is identical to a first use, so no value can apply at the first start after a reboot.
 - **Test:** `TrustOverrideTest`.
-- **Cost:** One more RPC method, so the setting needs a majority that runs this version. A second use in a row needs a new label.
-- **Limit:** A value left in a file applies again if the machine reboots from a copy older than its first use, and every member that was reachable since is down.
+- **Cost:** After a reboot the member must start once before the value is set, and its witness directory must outlast the restart. A second use in a row needs a new label.
 
 **Retest.** A new independent model tester (operator tools) found no new bug in a brief trial, which may not have covered every part of C4.

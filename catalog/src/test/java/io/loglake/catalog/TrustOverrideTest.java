@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.core.ErrorCode;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -29,7 +28,7 @@ class TrustOverrideTest {
   enum Evidence {
     WITNESS,
     EMPTY_DIRECTORY,
-    TOKEN_AT_PEER
+    REPEATED_TOKEN
   }
 
   /** Members 0 and 1 commit a row that member 2 lacks, and then member 1 loses it. */
@@ -41,9 +40,8 @@ class TrustOverrideTest {
       long tableId = createReplicatedTable(cluster, client);
       cluster.stopMember(1);
       cluster.copyDisk(1);
-      if (evidence == Evidence.TOKEN_AT_PEER) {
+      if (evidence == Evidence.REPEATED_TOKEN) {
         cluster.startMember(1, Map.of(KEY, "true"));
-        waitUntil(() -> Files.exists(cluster.getDataDirectory(2).resolve("trust-token-1")));
       } else {
         cluster.startMember(1);
       }
@@ -56,6 +54,11 @@ class TrustOverrideTest {
       }
       if (evidence != Evidence.WITNESS) {
         cluster.deleteWitness(1);
+      }
+      if (evidence == Evidence.EMPTY_DIRECTORY) {
+        // The value is then new, so that only the empty directory disables it.
+        cluster.startMember(1);
+        cluster.stopMember(1);
       }
 
       cluster.startMember(1, Map.of(KEY, "true"));
@@ -73,15 +76,48 @@ class TrustOverrideTest {
       CatalogClient client = cluster.startClient("writer");
       long tableId = createReplicatedTable(cluster, client);
       cluster.stopMember(0);
-      rebootMember(cluster, "true");
+      rebootMember(cluster, "false");
+      restartMember(cluster, "true");
       appendRows(client, tableId, 0, 1);
 
       rebootMember(cluster, "true");
+      restartMember(cluster, "true");
       assertUnavailable(cluster);
 
-      rebootMember(cluster, "true:second");
+      restartMember(cluster, "true:second");
       appendRows(client, tableId, 1, 2);
     }
+  }
+
+  @Test
+  void ignoresLeftoverValueThatNoRunningPeerHasSeen() throws IOException {
+    try (var cluster = new TestCluster(directory, 3).startAll()) {
+      long tableId;
+      try (CatalogClient client = cluster.startClient("writer")) {
+        tableId = createReplicatedTable(cluster, client);
+        cluster.stopMember(2);
+        rebootMember(cluster, "false");
+        cluster.stopMember(1);
+        cluster.copyDisk(1);
+        cluster.startMember(1, Map.of(KEY, "true"));
+        appendRows(client, tableId, 0, 1);
+      }
+      cluster.stopAll();
+      cluster.rollBackDisk(1);
+      cluster.deleteWitness(1);
+
+      cluster.startMember(1, Map.of(KEY, "true"));
+      cluster.startMember(2);
+
+      assertUnavailable(cluster);
+      cluster.startMember(0);
+      assertThat(readTable(cluster.startClient("query"), tableId).getRowCount()).isEqualTo(1);
+    }
+  }
+
+  private static void restartMember(TestCluster cluster, String token) {
+    cluster.stopMember(1);
+    cluster.startMember(1, Map.of(KEY, token));
   }
 
   private static long createReplicatedTable(TestCluster cluster, CatalogClient client) {

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,7 +56,7 @@ final class ProgressWitness implements AutoCloseable {
       ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(path));
       return (content.remaining() == SIZE_BYTES || content.remaining() == SIZE_BYTES + Long.BYTES)
               && content.getLong() == FORMAT_VERSION
-              && Files.getOwner(path).getName().equals(System.getProperty("user.name"))
+              && isOwnFile(path)
           ? Optional.of(
               new Content(
                   new Progress(
@@ -65,6 +66,23 @@ final class ProgressWitness implements AutoCloseable {
     } catch (IOException _) {
       return Optional.empty();
     }
+  }
+
+  private static boolean isOwnFile(Path path) throws IOException {
+    return Files.getOwner(path).getName().equals(System.getProperty("user.name"));
+  }
+
+  /** Stores {@code token}, and returns that of the previous start since the machine's boot. */
+  Optional<String> replaceTrustToken(String token) throws IOException {
+    Path tokenPath = path.resolveSibling(path.getFileName() + ".trust-token");
+    String stored =
+        Files.exists(tokenPath) && isOwnFile(tokenPath) ? Files.readString(tokenPath) : "";
+    Files.deleteIfExists(tokenPath);
+    Files.writeString(tokenPath, token + "\n", StandardOpenOption.CREATE_NEW);
+    // A failed write leaves no line terminator.
+    return stored.endsWith("\n")
+        ? Optional.of(stored.substring(0, stored.length() - 1))
+        : Optional.empty();
   }
 
   /** Invalidates the witness, and keeps it as evidence until the member has recovered. */

@@ -98,12 +98,6 @@ public final class RaftMember implements AutoCloseable {
                     .getGate()
                     .createStatus(running.getProgress())
                     .withLogId(running.findLogId())));
-    member.registerHandler(
-        rpcServer,
-        TrustOverride.ANNOUNCE_START,
-        (_, request) ->
-            Json.encode(
-                member.trustOverride.recordStart(Json.decode(request, TrustOverride.Start.class))));
     member.supervisor.start();
     return member;
   }
@@ -249,11 +243,9 @@ public final class RaftMember implements AutoCloseable {
             state)) {
       running.start();
       hasStarted = true;
-      trustOverride.recordLocalStart();
       instance = running;
       try {
         do {
-          trustOverride.announceStartIfDue();
           if (running.getGate().isOpen() || tryOpenGate(running)) {
             trustOverride.disable();
           }
@@ -347,7 +339,7 @@ public final class RaftMember implements AutoCloseable {
     List<RecoveryGate.Status> peers = selectPeersOfSameLog(running, probePeers());
     if (running.getGate().tryOpen(running.getProgress(), peers)) {
       LOGGER.info("The catalog member joins: local={}, peers={}", running.getProgress(), peers);
-    } else if (trustOverride.confirmFirstUse()) {
+    } else if (trustOverride.isEnabled() && peers.size() >= options.addresses().size() / 2) {
       applyTrustOverride(running);
     } else if (warningLimiter.tryAcquire()) {
       LOGGER.info(
