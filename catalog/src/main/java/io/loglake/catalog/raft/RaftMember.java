@@ -71,7 +71,7 @@ public final class RaftMember implements AutoCloseable {
     this.options = options;
     this.rpcClient = rpcClient;
     this.state = state;
-    this.trustOverride = new TrustOverride(options, rpcClient);
+    this.trustOverride = new TrustOverride(options);
     this.supervisor =
         Thread.ofPlatform()
             .daemon()
