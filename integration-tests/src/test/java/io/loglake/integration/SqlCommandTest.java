@@ -109,13 +109,19 @@ final class SqlCommandTest {
         "LOGLAKE_JAVA_OPTS=-Xmx200m"
       })
   void launcherCombinesTheUsersFlagsWithTheComputedOnes(String variable) {
-    assertThat(
-            runShell(
-                    "export JDK_JAVA_OPTIONS=-XX:+PrintCommandLineFlags "
-                        + variable
-                        + "; loglake server --role writer --node.memory=1GiB --help && loglake node --help")
-                .requireSuccess())
-        .contains("-XX:+ExitOnOutOfMemoryError", "Usage: loglake server", "Usage: loglake node");
+    // Without a secret, the server exits before it binds a port.
+    Programs.Outcome outcome =
+        runShell(
+            """
+            export JDK_JAVA_OPTIONS=-XX:+PrintCommandLineFlags %s
+            loglake server --role writer --node.memory=1GiB --node.data_dir="$2/data" --catalog.addresses=127.0.0.1:1
+            loglake node --help
+            """
+                .formatted(variable));
+
+    assertThat(outcome.requireSuccess())
+        .contains("-XX:+ExitOnOutOfMemoryError", "Usage: loglake node");
+    assertThat(outcome.errorOutput()).contains("cluster.secret needs");
   }
 
   private static Programs.Outcome runShell(String script) {
