@@ -132,7 +132,7 @@ class ClusterStartTest {
       LocalCluster nodes = cluster.getLocalCluster();
       Path file = nodes.getConfigurationFile();
       String validContent = Files.readString(file);
-      for (String key : List.of("cluster.secret", "tls.key_file")) {
+      for (String key : List.of("cluster.secret", "auth.admin_password", "tls.key_file")) {
         assertThatThrownBy(() -> nodes.start(ClusterOptions.DEFAULTS.withSetting(key, "short")))
             .hasMessageContaining(key);
         assertThat(file).hasContent(validContent);

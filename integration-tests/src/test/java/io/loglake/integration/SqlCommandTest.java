@@ -109,7 +109,7 @@ final class SqlCommandTest {
         "LOGLAKE_JAVA_OPTS=-Xmx200m"
       })
   void launcherCombinesTheUsersFlagsWithTheComputedOnes(String variable) {
-    // Without a secret, the server exits before it binds a port.
+    // Without a password, the server exits before it binds a port.
     Programs.Outcome outcome =
         runShell(
             """
@@ -121,7 +121,7 @@ final class SqlCommandTest {
 
     assertThat(outcome.requireSuccess())
         .contains("-XX:+ExitOnOutOfMemoryError", "Usage: loglake node");
-    assertThat(outcome.errorOutput()).contains("cluster.secret needs");
+    assertThat(outcome.errorOutput()).contains("auth.admin_password needs");
   }
 
   private static Programs.Outcome runShell(String script) {

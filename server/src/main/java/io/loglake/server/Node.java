@@ -104,11 +104,7 @@ public final class Node implements AutoCloseable {
     this.nodeId = getNodeId(settings);
     this.resources = ResourcePlan.create(this.roles, settings);
     this.dataDirectory = Path.of(settings.get(ServerSettings.DATA_DIRECTORY)).toAbsolutePath();
-    if (settings.get(ServerSettings.ADMIN_PASSWORD).length() < 8) {
-      throw new LogLakeException(
-          ErrorCode.INVALID_CONFIGURATION,
-          "The setting auth.admin_password needs at least 8 characters; loglake config generate makes one");
-    }
+    ServerSettings.checkAdminPassword(settings);
     if (Set.of("0.0.0.0", "::").contains(NodeSettings.getAdvertisedHost(settings))) {
       throw new LogLakeException(
           ErrorCode.INVALID_CONFIGURATION,

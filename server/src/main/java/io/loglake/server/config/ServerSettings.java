@@ -3,6 +3,7 @@ package io.loglake.server.config;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Setting;
+import io.loglake.core.config.Settings;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -96,6 +97,15 @@ public final class ServerSettings {
           LOG_LEVEL);
 
   private ServerSettings() {}
+
+  /** Throws {@code INVALID_CONFIGURATION} if {@code auth.admin_password} is too short. */
+  public static void checkAdminPassword(Settings settings) {
+    if (settings.get(ADMIN_PASSWORD).length() < 8) {
+      throw new LogLakeException(
+          ErrorCode.INVALID_CONFIGURATION,
+          "The setting auth.admin_password needs at least 8 characters; loglake config generate makes one");
+    }
+  }
 
   private static Setting<String> ofChoice(String key, List<String> choices, String description) {
     return new Setting<>(

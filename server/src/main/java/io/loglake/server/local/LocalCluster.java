@@ -135,9 +135,10 @@ public final class LocalCluster {
     return RestartPlan.createGroups(readLayout(), readRunningSettings(), readSavedSettings());
   }
 
-  /** Throws if no node could start with the secret or the TLS files of {@code settings}. */
+  /** Throws if no node could start with the secrets or the TLS files of {@code settings}. */
   private static void checkStartable(Settings settings) {
     var _ = ClusterConnection.requireSecret(settings);
+    ServerSettings.checkAdminPassword(settings);
     var _ = Tls.create(settings);
   }
 
