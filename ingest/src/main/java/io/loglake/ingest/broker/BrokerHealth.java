@@ -10,6 +10,7 @@ import java.net.InetSocketAddress;
 import java.nio.channels.ServerSocketChannel;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,6 +35,8 @@ final class BrokerHealth {
     DISK_STALLED(30, "no write to its disk completes"),
     METADATA_STALLED(30, "it receives no metadata from a controller majority"),
     UNREACHABLE(20, "the other Kafka nodes cannot connect to its kafka.port"),
+    // Longer than the faults above, so that a node which they stop is the only one to stop.
+    PARTIAL_CUT(45, "it is cut off from another Kafka node or from most writers"),
     REQUESTS_STALLED(60, "requests that clients do not finish sending hold all request memory"),
     CONTROLLER_MOVED(5, "a controller has a new address"),
     DISK_FULL(5, "its disk is full");
@@ -54,6 +57,7 @@ final class BrokerHealth {
   private final NodeContext context;
   private final KafkaDisk disk;
   private final KafkaPeers peers;
+  private final WriterReports writers;
   private final Duration checkInterval;
   private final AtomicBoolean hasDiskProgress = new AtomicBoolean();
   private final Map<Fault, Integer> failedCheckCounts = new EnumMap<>(Fault.class);
@@ -63,15 +67,26 @@ final class BrokerHealth {
   private volatile boolean isFull;
   private volatile boolean isNearlyFull;
 
-  BrokerHealth(NodeContext context, KafkaDisk disk, KafkaPeers peers, Duration checkInterval) {
+  BrokerHealth(
+      NodeContext context,
+      KafkaDisk disk,
+      KafkaPeers peers,
+      WriterReports writers,
+      Duration checkInterval) {
     this.context = context;
     this.disk = disk;
     this.peers = peers;
+    this.writers = writers;
     this.checkInterval = checkInterval;
   }
 
   KafkaPeers.Status getStatus(boolean isRunning) {
-    return new KafkaPeers.Status(isRunning, isFull, isNearlyFull, peers.getUnreachableNodeIds());
+    return new KafkaPeers.Status(
+        isRunning,
+        isFull,
+        isNearlyFull,
+        peers.getUnreachableNodeIds(),
+        writers.getUnreachableNodeIds());
   }
 
   /** Must be called from one thread, at least once per check. Blocks while the disk hangs. */
@@ -101,12 +116,18 @@ final class BrokerHealth {
       KafkaRegistry registry,
       @Nullable KafkaRegistry latestRegistry,
       long metadataOffset,
-      boolean areRequestsStalled) {
+      boolean areRequestsStalled,
+      boolean isOnlyInSyncReplica) {
     boolean isRedundant = isRedundant(registry);
     countCheck(Fault.DISK_STALLED, !hasDiskProgress.getAndSet(false) && isRedundant);
     // An idle controller appends a record twice a second.
     countCheck(Fault.METADATA_STALLED, metadataOffset == lastMetadataOffset && isRedundant);
     countCheck(Fault.UNREACHABLE, isUnreachable() && isRedundant);
+    // Both endpoints of a cut link compute the same list, and only the last one stops.
+    List<String> endpointIds = listCutEndpoints(latestRegistry);
+    countCheck(
+        Fault.PARTIAL_CUT,
+        !endpointIds.isEmpty() && endpointIds.getLast().equals(context.nodeId()));
     countCheck(Fault.REQUESTS_STALLED, areRequestsStalled);
     countCheck(Fault.DISK_FULL, isFull && canPeersTakeOver(registry));
     // Kafka reads the controllers' addresses only when it starts.
@@ -125,6 +146,7 @@ final class BrokerHealth {
             fault ->
                 failedCheckCounts.getOrDefault(fault, 0)
                     >= fault.checkCount + (fault == Fault.CONTROLLER_MOVED ? restartDelay : 0))
+        .filter(fault -> fault != Fault.PARTIAL_CUT || !isOnlyInSyncReplica)
         .findFirst();
   }
 
@@ -153,8 +175,12 @@ final class BrokerHealth {
     }
   }
 
-  /** Listens on {@code kafka.port} in place of the stopped broker until the peers can connect. */
-  void waitUntilReachable() throws IOException, InterruptedException {
+  /**
+   * Listens on {@code kafka.port} in place of the stopped broker until the peers can connect. A
+   * partial cut prolongs the wait only while all other nodes run Kafka.
+   */
+  void waitUntilReachable(Supplier<@Nullable KafkaRegistry> registry)
+      throws IOException, InterruptedException {
     failedCheckCounts.clear();
     Settings settings = context.settings();
     try (ServerSocketChannel listener = ServerSocketChannel.open()) {
@@ -164,8 +190,10 @@ final class BrokerHealth {
                   settings.get(NodeSettings.BIND_HOST), settings.get(IngestSettings.PORT)),
               Short.MAX_VALUE)
           .configureBlocking(false);
-      for (int checkCount = 1; isUnreachable(); checkCount++) {
-        logWait(checkCount, Fault.UNREACHABLE.description);
+      for (int checkCount = 1;
+          isUnreachable() || listCutEndpoints(registry.get()).contains(context.nodeId());
+          checkCount++) {
+        logWait(checkCount, (isUnreachable() ? Fault.UNREACHABLE : Fault.PARTIAL_CUT).description);
         Thread.sleep(checkInterval);
         for (var connection = listener.accept();
             connection != null;
@@ -201,6 +229,16 @@ final class BrokerHealth {
             .filter(peer -> peer.unreachableNodeIds().contains(context.nodeId()))
             .count();
     return reportCount >= 2 && 2 * reportCount > statuses.size();
+  }
+
+  /** Returns no node if the cluster needs this one. */
+  private List<String> listCutEndpoints(@Nullable KafkaRegistry registry) {
+    if (registry == null || !isRedundant(registry)) {
+      return List.of();
+    }
+    Map<String, KafkaPeers.Status> statuses = new HashMap<>(peers.getRecentStatuses());
+    statuses.put(context.nodeId(), getStatus(true));
+    return NetworkCuts.listCommonEndpoints(registry, statuses);
   }
 
   private static void logWait(int checkCount, String cause) {

@@ -35,6 +35,14 @@ record KafkaMetadata(MetadataImage image) {
     return findPartition(partition).filter(state -> Ints.contains(state.isr, brokerId)).isPresent();
   }
 
+  /** Returns whether a partition with several replicas would have no leader without the broker. */
+  boolean isOnlyInSyncReplica(int brokerId) {
+    return getPartitions().values().stream()
+        .anyMatch(
+            state ->
+                state.replicas.length > 1 && state.isr.length == 1 && state.isr[0] == brokerId);
+  }
+
   /** Returns whether the controller can make the broker a leader. */
   boolean isBrokerActive(int brokerId) {
     var broker = image.cluster().broker(brokerId);

@@ -22,6 +22,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import kafka.server.KafkaConfig;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.utils.internals.Exit;
@@ -42,7 +43,7 @@ public final class KafkaService implements AutoCloseable {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(50);
 
   /** One thread per task, because a task may block on the disk, the catalog or a peer. */
-  private static final int TASK_COUNT = 7;
+  private static final int TASK_COUNT = 8;
 
   private final NodeContext context;
   private final Duration checkInterval;
@@ -103,10 +104,13 @@ public final class KafkaService implements AutoCloseable {
     tailRecovery = new LogTailRecovery(logDirectory, this::isInSync, rpcServer, rpcClient);
     repair = new LogRepair(logDirectory, recovery, this::getOpenLogs, rpcServer, rpcClient);
     KafkaPeers peers = new KafkaPeers(context.nodeId(), catalog, rpcClient);
-    health = new BrokerHealth(context, disk, peers, checkInterval);
-    KafkaPeers.registerHandler(rpcServer, () -> health.getStatus(isBrokerRunning()));
+    WriterReports writers = new WriterReports(catalog, rpcClient);
+    health = new BrokerHealth(context, disk, peers, writers, checkInterval);
+    Supplier<KafkaPeers.Status> status = () -> health.getStatus(isBrokerRunning());
+    peers.registerHandlers(rpcServer, status);
     LeaderElection election = new LeaderElection(catalog, logDirectory);
-    scheduleRepeatedly(checkInterval.dividedBy(2), peers::pollPeers);
+    scheduleRepeatedly(checkInterval.dividedBy(2), () -> peers.pollPeers(status));
+    scheduleRepeatedly(MAINTENANCE_INTERVAL, writers::pollWriters);
     scheduleRepeatedly(checkInterval.dividedBy(2), health::probeDisk);
     scheduleRepeatedly(checkInterval.dividedBy(2), this::updateReplication);
     scheduleRepeatedly(POLL_INTERVAL, () -> disk.rollLargeSegments(getOpenLogs()));
@@ -196,7 +200,7 @@ public final class KafkaService implements AutoCloseable {
         if (firstStart.isDone()) {
           Thread.sleep(checkInterval);
           health.waitForDiskProgress();
-          health.waitUntilReachable();
+          health.waitUntilReachable(() -> registryProperty.read().value());
         }
         health.waitForSpace(
             () -> registryProperty.read().value(),
@@ -280,13 +284,14 @@ public final class KafkaService implements AutoCloseable {
 
   private void waitForFault(Run current) throws InterruptedException {
     while (!current.stopRequest().await(checkInterval.toMillis(), TimeUnit.MILLISECONDS)) {
-      long metadataOffset = current.kafka().findBrokerMetadata().orElseThrow().image().offset();
+      KafkaMetadata metadata = current.kafka().findBrokerMetadata().orElseThrow();
       Optional<BrokerHealth.Fault> fault =
           health.findFault(
               current.registry(),
               registryProperty.read().value(),
-              metadataOffset,
-              current.kafka().areRequestsStalled());
+              metadata.image().offset(),
+              current.kafka().areRequestsStalled(),
+              metadata.isOnlyInSyncReplica(current.registry().findBrokerId(context.nodeId())));
       if (fault.isPresent()) {
         LOG.warn("Stopping Kafka on this node, because {}", fault.get().getDescription());
         return;

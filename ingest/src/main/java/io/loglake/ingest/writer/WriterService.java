@@ -12,6 +12,7 @@ import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.ingest.Assignment;
+import io.loglake.ingest.BrokerProbe;
 import io.loglake.ingest.CheckpointWriter;
 import io.loglake.ingest.IngestSettings;
 import io.loglake.ingest.SourceTopics;
@@ -87,6 +88,7 @@ public final class WriterService implements AutoCloseable {
             Math.min(
                 settings.get(IngestSettings.CHECKPOINT_SIZE), rowBytes / MIN_CHECKPOINTS_IN_MEMORY),
             settings.get(IngestSettings.CHECKPOINT_INTERVAL));
+    BrokerProbe.registerHandler(rpcServer, catalog);
     WriterService service = new WriterService(context);
     node.meterRegistry()
         .gauge("loglake.ingest.buffered.bytes", context.memory(), MemoryBudget::getUsedBytes);

@@ -6,12 +6,20 @@ import static io.loglake.ingest.broker.KafkaTestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.loglake.catalog.LocalCatalog;
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.cluster.Role;
+import io.loglake.ingest.BrokerProbe;
+import io.loglake.ingest.KafkaRegistry;
+import io.loglake.rpc.NettyRpcServer;
+import io.loglake.rpc.RpcOptions;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -51,6 +59,35 @@ class BrokerHealthTest {
 
       cluster.acceptConnections(1);
       cluster.waitForInSyncReplicas(1, 2, 3);
+    }
+  }
+
+  @Test
+  void stopsKafkaWhileTheWritersCannotReachItAndTheOthersRun() throws IOException {
+    try (KafkaTestCluster cluster = startThreeNodes();
+        NettyRpcServer writer = new NettyRpcServer(RpcOptions.create("secret"))) {
+      // Only the writer's registry has a closed port for node 1.
+      LocalCatalog writerCatalog = new LocalCatalog();
+      var closedBroker = new KafkaRegistry.Broker("kafka-1", cluster.getBindHost(1) + ":0", "", "");
+      KafkaRegistry.openProperty(writerCatalog)
+          .compareAndSet(0, cluster.getRegistry().withBroker(closedBroker));
+      BrokerProbe.registerHandler(writer, writerCatalog);
+      cluster.catalog.updateNode(
+          new NodeInfo(
+              "writer",
+              Set.of(Role.WRITER),
+              "zone",
+              writer.getAddress(),
+              1,
+              NodeInfo.State.UP,
+              Map.of()));
+
+      assertOthersTakeOver(cluster);
+
+      cluster.stopNodes(2);
+      cluster.waitUntilReady();
+      cluster.produceRecords(0, 10, 100);
+      cluster.waitForRecordCount(0, 30);
     }
   }
 
