@@ -60,7 +60,9 @@ final class RatisInstance implements AutoCloseable {
   private final StallDetector appliedEntries = new StallDetector();
   private final ReplicatedState state;
   private volatile @Nullable Long storedLogId;
+  private final SlowDiskDetector slowDisk = new SlowDiskDetector();
   private volatile boolean isStalled;
+  private volatile boolean isResigning;
   private boolean isClosed;
   private Progress persistedProgress = Progress.EMPTY;
   private Progress witnessedProgress = Progress.EMPTY;
@@ -178,6 +180,11 @@ final class RatisInstance implements AutoCloseable {
         completedCount, completedCount + (persistLock.isLocked() ? 1 : 0));
     appliedEntries.recordSample(
         appliedIndex, stateMachine.isCreatingImage() ? appliedIndex : log.getLastCommittedIndex());
+    slowDisk.recordSample(logFlushes.isSlow() || directoryFlushes.isSlow(), options.addresses().size() > 1 && getDivision().getInfo().isLeader());
+    if (slowDisk.isResigning() && !isResigning) {
+      LOGGER.error("The catalog member's disk is too slow, so another member must lead: directory={}", options.dataDirectory());
+    }
+    isResigning = slowDisk.isResigning();
     boolean wasStalled = isStalled;
     isStalled =
         Stream.of(termWrites, logFlushes, directoryFlushes, appliedEntries)
@@ -197,11 +204,11 @@ final class RatisInstance implements AutoCloseable {
   }
 
   /**
-   * Keeps a member with a stalled disk from sending heartbeats and from asking for votes, so that
+   * Keeps a member with a stalled or slow disk from sending heartbeats and from asking for votes, so that
    * the others elect a leader. Closing Ratis instead would free a buffer that its log thread uses.
    */
   void checkNotStalled() throws IOException {
-    if (isStalled) {
+    if (isStalled || isResigning) {
       throw new RatisTransport.PeerException(
           "The local disk makes no progress: directory=" + options.dataDirectory());
     }

@@ -8,6 +8,9 @@ final class StallDetector {
   /** At least 10 seconds, at the supervision interval of {@link RaftMember}. */
   static final int MAX_SAMPLE_COUNT = 100;
 
+  /** The 4 seconds in which a command must reach the log. */
+  private static final int SLOW_SAMPLE_COUNT = 40;
+
   private long lastPosition;
   private long sampleCount;
 
@@ -18,5 +21,9 @@ final class StallDetector {
 
   boolean isStalled() {
     return sampleCount > MAX_SAMPLE_COUNT;
+  }
+
+  boolean isSlow() {
+    return sampleCount >= SLOW_SAMPLE_COUNT;
   }
 }

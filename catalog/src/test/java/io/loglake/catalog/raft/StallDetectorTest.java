@@ -30,6 +30,27 @@ class StallDetectorTest {
     assertThat(detector.isStalled()).isFalse();
   }
 
+  @Test
+  void resignsOnlyLeaderWithRepeatedSlowWrites() {
+    assertThat(isResigningAfter(true, 80, 80, 80)).isTrue();
+    assertThat(isResigningAfter(true, 80, 1, 50, 1, 99)).isTrue();
+    assertThat(isResigningAfter(false, 80, 80, 80)).isFalse();
+    assertThat(isResigningAfter(true, 80, 80, 30, 30)).isFalse();
+    assertThat(isResigningAfter(true, 80, 80, 80, 30, 30, 30)).isFalse();
+  }
+
+  private static boolean isResigningAfter(boolean isLeader, int... sampleCountsPerWrite) {
+    var writes = new StallDetector();
+    var slowDisk = new SlowDiskDetector();
+    for (int position = 0; position < sampleCountsPerWrite.length; position++) {
+      for (int index = 0; index < sampleCountsPerWrite[position]; index++) {
+        writes.recordSample(position, position + 1);
+        slowDisk.recordSample(writes.isSlow(), isLeader);
+      }
+    }
+    return slowDisk.isResigning();
+  }
+
   private void recordSamples(long position, long target) {
     for (int index = 0; index < SAMPLE_COUNT; index++) {
       detector.recordSample(position, target);

@@ -1,0 +1,8 @@
+# N87: a catalog leader with a very slow disk committed nothing
+
+- **Found by:** an independent model tester, history check.
+- **Symptom:** While the leader's disk completed writes only every 8 s, no checkpoint committed for 328 s, although both followers were healthy.
+- **Cause:** A command must reach the log in 4 s, but a leader was replaced only after 10 s without progress.
+- **Fix:** After three flushes of 4 s or more within 30 s, a leader sends nothing to the other members for 10 s, so they elect another.
+- **Test:** `StallDetectorTest.resignsOnlyLeaderWithRepeatedSlowWrites` covers the rule, not the election.
+- **Cost:** If all disks are that slow, or another member is down, the election gains nothing and adds to the outage.
