@@ -66,7 +66,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
 
   private final List<String> addresses;
   private final @Nullable NodeInfo self;
-  private final RpcClient rpcClient;
+  private final MemberRouter rpcClient;
   private final QuorumReader quorumReader;
   private final Duration requestTimeout;
   private final Duration heartbeatInterval;
@@ -104,9 +104,9 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
     this.self = self;
     this.relaySelector = new RelaySelector(nodeId);
     this.relay = new Relay(state);
-    this.rpcClient = rpcClient;
+    this.rpcClient = new MemberRouter(addresses, rpcClient);
     this.objectStore = objectStore;
-    this.quorumReader = new QuorumReader(addresses, rpcClient);
+    this.quorumReader = new QuorumReader(addresses, this.rpcClient);
     this.requestTimeout = context.settings().get(CatalogSettings.REQUEST_TIMEOUT);
     this.claimInterval = context.settings().get(CatalogSettings.CLAIM_INTERVAL);
     this.heartbeatInterval =

@@ -103,6 +103,11 @@ public final class CatalogService implements AutoCloseable {
       NodeContext context, RpcServer rpcServer, RpcClient rpcClient, ObjectStore objectStore) {
     var service = new CatalogService(context, rpcServer, rpcClient, objectStore);
     service.registerHandlers(rpcServer);
+    MemberRouter.registerHandlers(
+        rpcServer,
+        rpcClient,
+        CatalogSettings.getMemberAddresses(context.settings()),
+        service.requestExecutor);
     service.startTasks();
     return service;
   }

@@ -5,7 +5,6 @@ import io.loglake.catalog.CatalogProtocol.Update;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
-import io.loglake.rpc.RpcClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,7 +23,7 @@ final class QuorumReader {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
 
   private final List<String> addresses;
-  private final RpcClient rpcClient;
+  private final MemberRouter rpcClient;
 
   record LeaderUpdate(String leaderAddress, Update update, LeaderClock clock) {}
 
@@ -39,7 +38,7 @@ final class QuorumReader {
     }
   }
 
-  QuorumReader(List<String> addresses, RpcClient rpcClient) {
+  QuorumReader(List<String> addresses, MemberRouter rpcClient) {
     this.addresses = addresses;
     this.rpcClient = rpcClient;
   }
@@ -54,7 +53,9 @@ final class QuorumReader {
               .thenApply(reply -> CatalogCodec.decode(reply, ReadReply.class))
               .whenComplete((reply, failure) -> round.addOutcome(address, reply, failure));
     }
-    return Futures.await(round.result);
+    LeaderUpdate leader = Futures.await(round.result);
+    rpcClient.recordLeader(leader.leaderAddress());
+    return leader;
   }
 
   private final class Round {
@@ -86,6 +87,7 @@ final class QuorumReader {
         return;
       }
       if (replies.size() + failures.size() == addresses.size()) {
+        rpcClient.recordFailedRead(replies.keySet());
         result.completeExceptionally(
             new LogLakeException(
                 ErrorCode.UNAVAILABLE,

@@ -233,4 +233,18 @@ class ReplicatedCatalogTest {
           ErrorCode.SNAPSHOT_EXPIRED, () -> reader.openSnapshot(snapshot.getSnapshotId()));
     }
   }
+
+  @Test
+  void servesClientThatIsCutOnlyFromLeader() {
+    try (var cluster = new TestCluster(directory, 3).startAll()) {
+      long tableId = createTable(cluster.startClient("reader"), "events");
+      cluster.cutLink("writer", cluster.awaitLeader());
+
+      CatalogClient writer = cluster.startClient("writer");
+      waitUntil(writer::isReady);
+      appendRows(writer, tableId, 0, 3);
+
+      assertThat(readTable(writer, tableId).getRowCount()).isEqualTo(3);
+    }
+  }
 }

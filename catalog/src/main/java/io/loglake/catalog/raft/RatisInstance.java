@@ -180,9 +180,13 @@ final class RatisInstance implements AutoCloseable {
         completedCount, completedCount + (persistLock.isLocked() ? 1 : 0));
     appliedEntries.recordSample(
         appliedIndex, stateMachine.isCreatingImage() ? appliedIndex : log.getLastCommittedIndex());
-    slowDisk.recordSample(logFlushes.isSlow() || directoryFlushes.isSlow(), options.addresses().size() > 1 && getDivision().getInfo().isLeader());
+    slowDisk.recordSample(
+        logFlushes.isSlow() || directoryFlushes.isSlow(),
+        options.addresses().size() > 1 && getDivision().getInfo().isLeader());
     if (slowDisk.isResigning() && !isResigning) {
-      LOGGER.error("The catalog member's disk is too slow, so another member must lead: directory={}", options.dataDirectory());
+      LOGGER.error(
+          "The catalog member's disk is too slow, so another member must lead: directory={}",
+          options.dataDirectory());
     }
     isResigning = slowDisk.isResigning();
     boolean wasStalled = isStalled;
@@ -204,8 +208,9 @@ final class RatisInstance implements AutoCloseable {
   }
 
   /**
-   * Keeps a member with a stalled or slow disk from sending heartbeats and from asking for votes, so that
-   * the others elect a leader. Closing Ratis instead would free a buffer that its log thread uses.
+   * Keeps a member with a stalled or slow disk from sending heartbeats and from asking for votes,
+   * so that the others elect a leader. Closing Ratis instead would free a buffer that its log
+   * thread uses.
    */
   void checkNotStalled() throws IOException {
     if (isStalled || isResigning) {

@@ -1,0 +1,8 @@
+# N88: a catalog leader that was cut only from the writers stopped ingest
+
+- **Found by:** an independent model tester, history check.
+- **Symptom:** No partition committed for over 300 s, although the writers reached both followers.
+- **Cause:** The members still reached the leader, so it stayed in office, and clients could only call it directly.
+- **Fix:** After a read finds no leader, a client calls the silent members through one that answered (`MemberRouter`). Each read also tries the direct route, and returns to it once it works.
+- **Test:** `ReplicatedCatalogTest.servesClientThatIsCutOnlyFromLeader`.
+- **Cost:** Two new calls, and one more hop during such a cut.
