@@ -137,6 +137,20 @@ final class SessionStatementTest {
   }
 
   @Test
+  void keepsEarlierCursorAfterAnErrorInASavepoint() throws SQLException {
+    try (Connection connection = cluster.connect();
+        Statement statement = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      statement.setFetchSize(10);
+      ResultSet rows = statement.executeQuery("SELECT * FROM generate_series(1, 100)");
+      var savepoint = connection.setSavepoint();
+      assertThat(executeStatement(connection, "SELECT 1 / 0").sqlState()).isEqualTo("22012");
+      connection.rollback(savepoint);
+      assertThat(TestCluster.readRows(rows)).hasSize(100);
+    }
+  }
+
+  @Test
   void letsDriverPrepareAgainAfterAddColumn() throws SQLException {
     cluster.execute("CREATE TABLE prepared_table (a INTEGER)");
     try (Connection connection =

@@ -81,7 +81,7 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
             case 'D' -> describeObject(message);
             case 'E' -> {
               session.beginBatch();
-              getPortal(message.readString()).sendRows(writer, message.readInt());
+              executePortal(message.readString(), message.readInt());
             }
             case 'C' -> closeObject(message);
             case 'H' -> {
@@ -95,6 +95,16 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
                     "Unsupported message: type=0x%02x".formatted((int) message.getType()));
           }
         });
+  }
+
+  private void executePortal(String name, int maxRowCount) {
+    try {
+      getPortal(name).sendRows(writer, maxRowCount);
+    } catch (RuntimeException failure) {
+      // A portal that failed must not later report a complete result.
+      closePortal(name);
+      throw failure;
+    }
   }
 
   void rejectMessage(char type, LogLakeException cause) {
@@ -120,8 +130,11 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
     try {
       request.run();
     } catch (RuntimeException failure) {
-      // A portal that failed must not later report a complete result.
-      closePortals();
+      if (session.isInTransaction()) {
+        closePortal("");
+      } else {
+        closePortals();
+      }
       session.recordFailure();
       if (isAbandoned) {
         return;
