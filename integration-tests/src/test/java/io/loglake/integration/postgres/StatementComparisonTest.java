@@ -1,4 +1,5 @@
 package io.loglake.integration.postgres;
+import io.loglake.testing.ExpectedFailure;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -82,5 +83,13 @@ RETURNING row_to_json(day_sales)""")
     if (!StatementResult.executeStatement(comparison.logLake(), sql).isUnsupported()) {
       comparison.assertSameResults(sql);
     }
+  }
+
+  @ParameterizedTest
+  @ExpectedFailure("N52")
+  @ValueSource(strings = {"SELECT set_config('jit', 'off', false)",
+   "WITH RECURSIVE t (id) AS (SELECT 1016::oid UNION ALL SELECT typelem FROM pg_type, t WHERE oid = id) SELECT id FROM t ORDER BY 1"})
+  void supportsTheTypeIntrospectionOfAsyncpg(String sql) {
+    comparison.assertSameResults(sql);
   }
 }

@@ -18,6 +18,8 @@ CREATE FUNCTION current_schema() AS 'public'::text;
 CREATE FUNCTION current_schemas(includes_implicit) AS
   CASE WHEN includes_implicit THEN ARRAY['pg_catalog', 'public'] ELSE ARRAY['public'] END;
 CREATE FUNCTION pg_is_in_recovery() AS false;
+-- No session can hold an advisory lock. Connection pools call this on release.
+CREATE FUNCTION pg_advisory_unlock_all() AS ''::text;
 
 CREATE FUNCTION pg_size_pretty(bytes) AS
   CASE WHEN abs(bytes) < 10240 THEN bytes || ' bytes'
