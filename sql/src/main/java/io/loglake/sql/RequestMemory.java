@@ -20,7 +20,7 @@ public final class RequestMemory implements AutoCloseable {
     this.owner = owner;
   }
 
-  /** Estimates the heap for parsing and planning {@code request}, which is SQL or parameters. */
+  /** Estimates the heap for parsing and planning {@code request}, which is SQL or a binary array. */
   public static long estimatePlanningBytes(byte[] request) {
     long tokenCount = 0;
     boolean isInWord = false;
@@ -32,6 +32,18 @@ public final class RequestMemory implements AutoCloseable {
       isInWord = isWordByte;
     }
     return BYTES_PER_INPUT_BYTE * request.length + BYTES_PER_TOKEN * tokenCount;
+  }
+
+  /**
+   * Estimates the heap for parameter values in text form. Their words are no tokens, but a cast to
+   * an array or a map makes an element of each comma.
+   */
+  public static long estimateValueBytes(byte[] values) {
+    long elementCount = 1;
+    for (byte value : values) {
+      elementCount += value == ',' ? 1 : 0;
+    }
+    return BYTES_PER_INPUT_BYTE * values.length + BYTES_PER_TOKEN * elementCount;
   }
 
   /** Sets the reservation to {@code sizeBytes}. If the pool refuses, it stays unchanged. */

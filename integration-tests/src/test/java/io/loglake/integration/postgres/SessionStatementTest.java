@@ -152,6 +152,15 @@ final class SessionStatementTest {
   }
 
   @Test
+  void acceptsTextParameterOfManyWords() throws SQLException {
+    try (Connection connection = cluster.connect();
+        PreparedStatement statement = connection.prepareStatement("SELECT length(?)")) {
+      statement.setString(1, "a ".repeat(1_000_000));
+      assertThat(TestCluster.readRows(statement.executeQuery())).containsExactly("2000000");
+    }
+  }
+
+  @Test
   void letsDriverPrepareAgainAfterAddColumn() throws SQLException {
     cluster.execute("CREATE TABLE prepared_table (a INTEGER)");
     try (Connection connection =

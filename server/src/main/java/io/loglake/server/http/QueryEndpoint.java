@@ -1,4 +1,5 @@
 package io.loglake.server.http;
+import java.nio.charset.StandardCharsets;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -139,11 +140,14 @@ public final class QueryEndpoint {
           ErrorCode.PROGRAM_LIMIT_EXCEEDED,
           "The request body exceeds server.max_request_size=" + maxRequestBytes);
     }
-    requestMemory.resizeReservation(RequestMemory.estimatePlanningBytes(body));
+    requestMemory.resizeReservation(RequestMemory.estimateValueBytes(body));
     String problem = "the body is null";
     try {
       Request request = REQUEST_READER.readValue(body);
       if (request != null) {
+        byte[] sql = Objects.requireNonNullElse(request.sql(), "").getBytes(StandardCharsets.UTF_8);
+        requestMemory.resizeReservation(
+            RequestMemory.estimateValueBytes(body) - RequestMemory.estimateValueBytes(sql) + RequestMemory.estimatePlanningBytes(sql));
         return request;
       }
     } catch (JsonProcessingException exception) {

@@ -72,7 +72,7 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
     runRequest(
         message.getType(),
         () -> {
-          long planningBytes = RequestMemory.estimatePlanningBytes(message.getBody());
+          long planningBytes = message.getType() == 'B' ? RequestMemory.estimateValueBytes(message.getBody()) : RequestMemory.estimatePlanningBytes(message.getBody());
           resizeMemory(planningBytes);
           switch (message.getType()) {
             case 'Q' -> executeSimpleQuery(message.readString(), planningBytes);
@@ -327,6 +327,10 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
       int length = message.readInt();
       byte[] bytes = length == -1 ? null : message.readBytes(length);
       if (index < types.size()) {
+        if (bytes != null && isParameterBinary[index] && types.get(index).elementType() != null) {
+          planningBytes += Math.max(0, RequestMemory.estimatePlanningBytes(bytes) - RequestMemory.estimateValueBytes(bytes));
+          resizeMemory(planningBytes);
+        }
         parameters.add(
             bytes == null
                 ? null
