@@ -164,3 +164,8 @@ SELECT day, note, (day, note) < ANY (SELECT day, note FROM day_sales WHERE day =
 SELECT day = 1, count(*) FROM day_sales GROUP BY GROUPING SETS (1 = day, day) ORDER BY 1, 2 -- refused
 SELECT day <= 1, count(*) FROM day_sales GROUP BY GROUPING SETS (NOT day > 1, day) ORDER BY 1, 2 -- refused
 SELECT s.day = 1, count(*) FILTER (WHERE 1 = day) FROM day_sales s GROUP BY GROUPING SETS (day = 1, day) ORDER BY 1, 2
+SELECT NOT (c > 5), c FROM (VALUES (1), (9)) t (c) GROUP BY GROUPING SETS (c > 5, c) -- refused
+SELECT c IS NOT NULL FROM (VALUES (1), (9)) t (c) GROUP BY CUBE (c IS NULL, c) -- refused
+SELECT coalesce(current_date::text, 'total') FROM (VALUES (1)) t (c) GROUP BY ROLLUP (current_date) -- refused
+SELECT coalesce(upper('a'), 'total') FROM (VALUES (1)) t (c) GROUP BY ROLLUP (upper('a')) -- refused
+SELECT floor(random() * 3) IN (0, 1, 2, c) FROM (VALUES (1), (9)) t (c) -- refused

@@ -1,4 +1,5 @@
 package io.loglake.sql.binder;
+import io.loglake.sql.plan.Predicates;
 
 import com.google.common.collect.Sets;
 import io.loglake.core.ErrorCode;
@@ -135,10 +136,30 @@ final class GroupingBinder {
         GroupKeyMarkers.removeMarkers(expression),
         node -> {
           ColumnReference keyColumn = node instanceof Literal ? null : columnByKey.get(node);
+          if (keyColumn == null && negatesOptionalKey(node)) {
+            throw BindErrors.createUnsupportedError(select, "negating a condition that only some grouping sets contain");
+          }
           return keyColumn == null && node instanceof ColumnReference column
               ? rewriteColumn(column)
               : keyColumn;
         });
+  }
+
+  /** Returns whether some grouping sets contain {@code key} and others do not. */
+  boolean isOptionalKey(Expression key) {
+    long count = groupingSets.stream().filter(keys -> keys.contains(key)).count();
+    return count > 0 && count < groupingSets.size();
+  }
+
+  /** PostgreSQL simplifies such a negation first, and so computes it from the key's operands. */
+  private boolean negatesOptionalKey(Expression node) {
+    return node instanceof Expression.Call call
+        && (call.function().equals("not")
+            || (call.function().equals("=") && call.arguments().contains(Predicates.FALSE))
+            || (call.function().equals("<>") && call.arguments().contains(Predicates.TRUE)))
+        && call.arguments().getFirst() instanceof Expression.Call key
+        && isOptionalKey(key)
+        && ScalarExpressions.readsOnly(key, ScalarExpressions.findColumns(Sets.difference(columnByKey.keySet(), Set.of(key))));
   }
 
   private Expression rewriteColumn(ColumnReference column) {

@@ -91,7 +91,7 @@ final class PredicateBinder {
           DeclaredTypes.Type.REAL,
           "an IN list of mixed types");
     }
-    return createIn(value, candidates);
+    return createIn(candidates.size() == 1 || candidates.stream().allMatch(Literal.class::isInstance) ? value : requireStable(value), candidates);
   }
 
   private Expression createIn(Expression value, List<Expression> candidates) {

@@ -1,4 +1,6 @@
 package io.loglake.sql.binder;
+import org.apache.calcite.util.Litmus;
+import java.util.stream.Stream;
 
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
@@ -103,9 +105,18 @@ final class SelectBinder {
     if (select.getGroup() != null
         || select.getHaving() != null
         || !deferred.listDefinitions(DeferredColumns.GroupAggregate.class).isEmpty()) {
-      GroupingBinder grouping =
-          new GroupingBinder(
-              binder, deferred, scope, select, key -> bindGroupKey(key, expressions, scope));
+      Map<SqlNode, Expression> keyBySyntax = new LinkedHashMap<>();
+      GroupingBinder grouping = new GroupingBinder(binder, deferred, scope, select,
+          key -> {
+            Expression bound = bindGroupKey(key, expressions, scope);
+            keyBySyntax.put(GroupKeyMarkers.resolveOutputReference(key, select.getSelectList(), scope), bound);
+            return bound;
+          });
+      keyBySyntax.forEach((syntax, key) -> {
+        if (key instanceof Literal && !(syntax instanceof SqlLiteral) && grouping.isOptionalKey(key)) {
+          checkConstantKey(select, syntax);
+        }
+      });
       checkRepeatedKeys(select, grouping.hasSeveralSets());
       relation = grouping.createAggregate(relation);
       items.replaceAll(
@@ -252,6 +263,15 @@ final class SelectBinder {
       groupedItemIndexes.set(itemIndex);
     }
     return expression;
+  }
+
+  /** Constant folding hides {@code key}, such as {@code current_date}, in a larger expression. */
+  private void checkConstantKey(SqlSelect select, SqlNode key) {
+    if (Stream.concat(boundTerms.keySet().stream(), Stream.ofNullable(select.getHaving()))
+        .flatMap(term -> SyntaxTrees.streamNodes(term).skip(1))
+        .anyMatch(node -> key.equalsDeep(node, Litmus.IGNORE))) {
+      throw BindErrors.createUnsupportedError(key, "an expression over a constant that only some grouping sets contain");
+    }
   }
 
   /** Keys are matched by expression, whereas PostgreSQL tells equal select items apart. */
