@@ -28,6 +28,14 @@ public final class TemporalText {
               + "(?: *(?<meridiem>[AP]M)\\b)?"
               + " *(?<zone>[+-] *\\d[\\d:]*+|(?!BC$|AD$)[A-Z][\\w/:+-]*+)?(?<era> *BC| *AD)?",
           Pattern.CASE_INSENSITIVE);
+  
+  /** The beginnings of the other forms that PostgreSQL reads. */
+  private static final Pattern UNSUPPORTED_PATTERN =
+      Pattern.compile(
+          "-?infinity$|\\d{1,2}[-/.]\\d{1,2}[-/.]\\d|\\d{4}\\.\\d{1,2}\\.\\d"
+              + "|.{0,20}\\b(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}[-/., ]{1,2}\\d",
+          Pattern.CASE_INSENSITIVE);
+
   private static final int MAX_TEXT_LENGTH = 128;
 
   private TemporalText() {}
@@ -116,6 +124,11 @@ public final class TemporalText {
     if (trimmed.length() > MAX_TEXT_LENGTH
         || !matcher.matches()
         || matcher.group("separator").isEmpty()) {
+      if (UNSUPPORTED_PATTERN.matcher(trimmed).lookingAt()) {
+        throw new LogLakeException(
+            ErrorCode.FEATURE_NOT_SUPPORTED,
+            "Only finite ISO 8601 values are supported for type %s: \"%s\". Use to_date or to_timestamp".formatted(type, text));
+      }
       throw new LogLakeException(
           ErrorCode.INVALID_DATETIME_FORMAT,
           "Invalid input syntax for type %s: \"%s\"".formatted(type, text));

@@ -169,3 +169,8 @@ SELECT c IS NOT NULL FROM (VALUES (1), (9)) t (c) GROUP BY CUBE (c IS NULL, c) -
 SELECT coalesce(current_date::text, 'total') FROM (VALUES (1)) t (c) GROUP BY ROLLUP (current_date) -- refused
 SELECT coalesce(upper('a'), 'total') FROM (VALUES (1)) t (c) GROUP BY ROLLUP (upper('a')) -- refused
 SELECT floor(random() * 3) IN (0, 1, 2, c) FROM (VALUES (1), (9)) t (c) -- refused
+SELECT date '11/01/2026' -- refused
+SELECT date 'Nov 1 2026' -- refused
+SELECT timestamptz 'infinity' -- refused
+SELECT * FROM unnest(ARRAY[1], ARRAY[2]) -- refused
+SELECT array_agg(ARRAY[1]) -- refused

@@ -230,8 +230,10 @@ final class TableFunctions {
     if (name.equals("generate_series") && (arguments.size() == 2 || arguments.size() == 3)) {
       return bindSeries(call, arguments);
     }
-    if (name.equals("generate_series")
-        || arguments.size() != (name.equals("unnest") ? 1 : 2)
+    if (name.equals("unnest") && arguments.size() > 1) {
+      throw BindErrors.createUnsupportedError(call, "unnest of several arrays");
+    }
+    if (name.equals("generate_series") || arguments.size() != (name.equals("unnest") ? 1 : 2)
         || arguments.getFirst().type().kind() != TypeKind.ARRAY) {
       throw BindErrors.createError(
           ErrorCode.UNDEFINED_FUNCTION,

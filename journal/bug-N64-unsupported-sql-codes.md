@@ -1,0 +1,9 @@
+# N64: unsupported SQL was reported as the user's mistake
+
+- **Found by:** independent model tester, clients.
+- **How it showed:** `date 'Nov 1 2026'` and `'infinity'` failed with `22007`; `map @> ...`, `unnest` of two arrays and `array_agg` of arrays with `42883`.
+- **Cause:** Nothing told these valid forms from invalid ones.
+- **Fix:** They fail with `0A000`.
+- **Test:** `StatementComparisonTest`.
+- **Cost:** An invalid date in such a form is `0A000` too.
+- **Open:** Spark cannot read a table's `manifests`, probably because the manifest list omits the optional field `partitions`. No fix was tried, and there is no test.
