@@ -15,8 +15,7 @@ These leads were seen once or only read. None has a test.
 | Restore | One of nine restores on 48cf409 stayed at 2,580 of 14,300 rows; the producer was not ruled out. |
 | Catalog | A leftover `catalog.trust_local_state` applies again if every peer that saw it is down. |
 | Kafka | Transactional producers got fatal state and sequence errors under faults. |
-| SQL | After `ALTER COLUMN TYPE`, a prepared untyped parameter with an offset selects other rows than in PostgreSQL. |
-| Sessions | A 1.8 MB text parameter gets `53200` on a small node; 48cf409 accepted it. An error in a savepoint closes earlier cursors. |
+| SQL | After `ALTER COLUMN TYPE`, a prepared untyped parameter with an offset selects other rows than in PostgreSQL. Not reproduced with libpq or pgjdbc, in both directions and two zones: both servers keep the prepared type. |
 | Query | A full or hung spill disk is untested. Iceberg metadata for many snapshots reserves no memory. |
 
 No new tester has tried the fixes of A3, A7, A9, A17, A18, B1, B6, B8, B9, C7, C15 to C17, C23, E3, E9, E12, E14, E15, F3, F11, most of

@@ -20,7 +20,9 @@ public final class RequestMemory implements AutoCloseable {
     this.owner = owner;
   }
 
-  /** Estimates the heap for parsing and planning {@code request}, which is SQL or a binary array. */
+  /**
+   * Estimates the heap for parsing and planning {@code request}, which is SQL or a binary array.
+   */
   public static long estimatePlanningBytes(byte[] request) {
     long tokenCount = 0;
     boolean isInWord = false;

@@ -312,7 +312,7 @@ final class SessionTest {
         "CREATE TABLE t (id int PRIMARY KEY)",
         "CREATE TABLE t (id numeric)",
         "CREATE TABLE t (price real)",
-"CREATE TABLE t (code char(5))",
+        "CREATE TABLE t (code char(5))",
         "CREATE TABLE t (price float(24))",
         "SELECT sum(amount) OVER (ORDER BY user_id GROUPS 1 PRECEDING) FROM events"
       })

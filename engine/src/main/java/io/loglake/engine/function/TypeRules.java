@@ -176,9 +176,12 @@ public final class TypeRules {
     List<TypeKind> kinds = types.stream().filter(Objects::nonNull).map(DataType::kind).toList();
     if ((kinds.contains(TypeKind.MAP) && Set.of("@>", "<@", "-").contains(name))
         || (kinds.contains(TypeKind.ARRAY) && Set.of("array", "array_agg").contains(name))) {
-      return new LogLakeException(ErrorCode.FEATURE_NOT_SUPPORTED, "%s is not supported for the types %s".formatted(name, kinds));
+      return new LogLakeException(
+          ErrorCode.FEATURE_NOT_SUPPORTED,
+          "%s is not supported for the types %s".formatted(name, kinds));
     }
-    List<String> names = types.stream().map(type -> type == null ? "UNKNOWN" : type.toString()).toList();
+    List<String> names =
+        types.stream().map(type -> type == null ? "UNKNOWN" : type.toString()).toList();
     return new LogLakeException(
         ErrorCode.UNDEFINED_FUNCTION,
         !Character.isLetter(name.charAt(0)) && names.size() == 2

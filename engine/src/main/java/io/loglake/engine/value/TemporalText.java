@@ -28,7 +28,7 @@ public final class TemporalText {
               + "(?: *(?<meridiem>[AP]M)\\b)?"
               + " *(?<zone>[+-] *\\d[\\d:]*+|(?!BC$|AD$)[A-Z][\\w/:+-]*+)?(?<era> *BC| *AD)?",
           Pattern.CASE_INSENSITIVE);
-  
+
   /** The beginnings of the other forms that PostgreSQL reads. */
   private static final Pattern UNSUPPORTED_PATTERN =
       Pattern.compile(
@@ -127,7 +127,8 @@ public final class TemporalText {
       if (UNSUPPORTED_PATTERN.matcher(trimmed).lookingAt()) {
         throw new LogLakeException(
             ErrorCode.FEATURE_NOT_SUPPORTED,
-            "Only finite ISO 8601 values are supported for type %s: \"%s\". Use to_date or to_timestamp".formatted(type, text));
+            "Only finite ISO 8601 values are supported for type %s: \"%s\". Use to_date or to_timestamp"
+                .formatted(type, text));
       }
       throw new LogLakeException(
           ErrorCode.INVALID_DATETIME_FORMAT,

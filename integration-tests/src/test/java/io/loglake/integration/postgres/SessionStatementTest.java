@@ -49,7 +49,7 @@ final class SessionStatementTest {
         "SET default_transaction_read_only = 'YES'|SHOW transaction_read_only|SET default_transaction_isolation = 'Serializable'|SHOW transaction_isolation",
         "SET extra_float_digits = 2|SELECT 0.1::float8 + 0.2::float8|SET extra_float_digits = 4",
         "SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL",
-"DEALLOCATE missing|CLOSE missing|CLOSE ALL|UNLISTEN *|DISCARD PLANS|DISCARD everything|BEGIN|DISCARD ALL"
+        "DEALLOCATE missing|CLOSE missing|CLOSE ALL|UNLISTEN *|DISCARD PLANS|DISCARD everything|BEGIN|DISCARD ALL"
       })
   void behavesAsPostgresInBothProtocols(String script) throws SQLException {
     for (String options : new String[] {"", "?preferQueryMode=simple"}) {

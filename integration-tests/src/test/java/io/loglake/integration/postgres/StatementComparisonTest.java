@@ -1,10 +1,10 @@
 package io.loglake.integration.postgres;
-import io.loglake.testing.ExpectedFailure;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Resources;
 import io.loglake.integration.TestCluster;
+import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
@@ -87,8 +87,11 @@ RETURNING row_to_json(day_sales)""")
 
   @ParameterizedTest
   @ExpectedFailure("N52")
-  @ValueSource(strings = {"SELECT set_config('jit', 'off', false)",
-   "WITH RECURSIVE t (id) AS (SELECT 1016::oid UNION ALL SELECT typelem FROM pg_type, t WHERE oid = id) SELECT id FROM t ORDER BY 1"})
+  @ValueSource(
+      strings = {
+        "SELECT set_config('jit', 'off', false)",
+        "WITH RECURSIVE t (id) AS (SELECT 1016::oid UNION ALL SELECT typelem FROM pg_type, t WHERE oid = id) SELECT id FROM t ORDER BY 1"
+      })
   void supportsTheTypeIntrospectionOfAsyncpg(String sql) {
     comparison.assertSameResults(sql);
   }

@@ -1,5 +1,4 @@
 package io.loglake.server.http;
-import java.nio.charset.StandardCharsets;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -29,6 +28,7 @@ import io.loglake.sql.UserIdentity;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -147,7 +147,9 @@ public final class QueryEndpoint {
       if (request != null) {
         byte[] sql = Objects.requireNonNullElse(request.sql(), "").getBytes(StandardCharsets.UTF_8);
         requestMemory.resizeReservation(
-            RequestMemory.estimateValueBytes(body) - RequestMemory.estimateValueBytes(sql) + RequestMemory.estimatePlanningBytes(sql));
+            RequestMemory.estimateValueBytes(body)
+                - RequestMemory.estimateValueBytes(sql)
+                + RequestMemory.estimatePlanningBytes(sql));
         return request;
       }
     } catch (JsonProcessingException exception) {

@@ -72,7 +72,10 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
     runRequest(
         message.getType(),
         () -> {
-          long planningBytes = message.getType() == 'B' ? RequestMemory.estimateValueBytes(message.getBody()) : RequestMemory.estimatePlanningBytes(message.getBody());
+          long planningBytes =
+              message.getType() == 'B'
+                  ? RequestMemory.estimateValueBytes(message.getBody())
+                  : RequestMemory.estimatePlanningBytes(message.getBody());
           resizeMemory(planningBytes);
           switch (message.getType()) {
             case 'Q' -> executeSimpleQuery(message.readString(), planningBytes);
@@ -328,7 +331,11 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
       byte[] bytes = length == -1 ? null : message.readBytes(length);
       if (index < types.size()) {
         if (bytes != null && isParameterBinary[index] && types.get(index).elementType() != null) {
-          planningBytes += Math.max(0, RequestMemory.estimatePlanningBytes(bytes) - RequestMemory.estimateValueBytes(bytes));
+          planningBytes +=
+              Math.max(
+                  0,
+                  RequestMemory.estimatePlanningBytes(bytes)
+                      - RequestMemory.estimateValueBytes(bytes));
           resizeMemory(planningBytes);
         }
         parameters.add(

@@ -133,8 +133,7 @@ final class GroupKeyMarkers {
                 : null);
   }
 
-  static SqlNode resolveOutputReference(
-      SqlNode key, List<SqlNode> selectItems, Scope scope) {
+  static SqlNode resolveOutputReference(SqlNode key, List<SqlNode> selectItems, Scope scope) {
     for (int index = 0; index < selectItems.size(); index++) {
       SqlNode item = selectItems.get(index);
       boolean isReferenced =

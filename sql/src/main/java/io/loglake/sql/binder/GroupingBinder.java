@@ -1,5 +1,4 @@
 package io.loglake.sql.binder;
-import io.loglake.sql.plan.Predicates;
 
 import com.google.common.collect.Sets;
 import io.loglake.core.ErrorCode;
@@ -9,6 +8,7 @@ import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.sql.plan.AggregateFunction;
 import io.loglake.sql.plan.ColumnAllocator;
+import io.loglake.sql.plan.Predicates;
 import io.loglake.sql.plan.Relation;
 import io.loglake.sql.plan.ScalarExpressions;
 import java.util.ArrayList;
@@ -137,7 +137,8 @@ final class GroupingBinder {
         node -> {
           ColumnReference keyColumn = node instanceof Literal ? null : columnByKey.get(node);
           if (keyColumn == null && negatesOptionalKey(node)) {
-            throw BindErrors.createUnsupportedError(select, "negating a condition that only some grouping sets contain");
+            throw BindErrors.createUnsupportedError(
+                select, "negating a condition that only some grouping sets contain");
           }
           return keyColumn == null && node instanceof ColumnReference column
               ? rewriteColumn(column)
@@ -159,7 +160,8 @@ final class GroupingBinder {
             || (call.function().equals("<>") && call.arguments().contains(Predicates.TRUE)))
         && call.arguments().getFirst() instanceof Expression.Call key
         && isOptionalKey(key)
-        && ScalarExpressions.readsOnly(key, ScalarExpressions.findColumns(Sets.difference(columnByKey.keySet(), Set.of(key))));
+        && ScalarExpressions.readsOnly(
+            key, ScalarExpressions.findColumns(Sets.difference(columnByKey.keySet(), Set.of(key))));
   }
 
   private Expression rewriteColumn(ColumnReference column) {

@@ -91,7 +91,11 @@ final class PredicateBinder {
           DeclaredTypes.Type.REAL,
           "an IN list of mixed types");
     }
-    return createIn(candidates.size() == 1 || candidates.stream().allMatch(Literal.class::isInstance) ? value : requireStable(value), candidates);
+    return createIn(
+        candidates.size() == 1 || candidates.stream().allMatch(Literal.class::isInstance)
+            ? value
+            : requireStable(value),
+        candidates);
   }
 
   private Expression createIn(Expression value, List<Expression> candidates) {

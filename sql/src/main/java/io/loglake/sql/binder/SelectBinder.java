@@ -1,6 +1,4 @@
 package io.loglake.sql.binder;
-import org.apache.calcite.util.Litmus;
-import java.util.stream.Stream;
 
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
@@ -24,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlCharStringLiteral;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -35,6 +34,7 @@ import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.SqlOrderBy;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlWindow;
+import org.apache.calcite.util.Litmus;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the clauses of one SELECT in their order of evaluation. */
@@ -106,17 +106,27 @@ final class SelectBinder {
         || select.getHaving() != null
         || !deferred.listDefinitions(DeferredColumns.GroupAggregate.class).isEmpty()) {
       Map<SqlNode, Expression> keyBySyntax = new LinkedHashMap<>();
-      GroupingBinder grouping = new GroupingBinder(binder, deferred, scope, select,
-          key -> {
-            Expression bound = bindGroupKey(key, expressions, scope);
-            keyBySyntax.put(GroupKeyMarkers.resolveOutputReference(key, select.getSelectList(), scope), bound);
-            return bound;
+      GroupingBinder grouping =
+          new GroupingBinder(
+              binder,
+              deferred,
+              scope,
+              select,
+              key -> {
+                Expression bound = bindGroupKey(key, expressions, scope);
+                keyBySyntax.put(
+                    GroupKeyMarkers.resolveOutputReference(key, select.getSelectList(), scope),
+                    bound);
+                return bound;
+              });
+      keyBySyntax.forEach(
+          (syntax, key) -> {
+            if (key instanceof Literal
+                && !(syntax instanceof SqlLiteral)
+                && grouping.isOptionalKey(key)) {
+              checkConstantKey(select, syntax);
+            }
           });
-      keyBySyntax.forEach((syntax, key) -> {
-        if (key instanceof Literal && !(syntax instanceof SqlLiteral) && grouping.isOptionalKey(key)) {
-          checkConstantKey(select, syntax);
-        }
-      });
       checkRepeatedKeys(select, grouping.hasSeveralSets());
       relation = grouping.createAggregate(relation);
       items.replaceAll(
@@ -270,7 +280,8 @@ final class SelectBinder {
     if (Stream.concat(boundTerms.keySet().stream(), Stream.ofNullable(select.getHaving()))
         .flatMap(term -> SyntaxTrees.streamNodes(term).skip(1))
         .anyMatch(node -> key.equalsDeep(node, Litmus.IGNORE))) {
-      throw BindErrors.createUnsupportedError(key, "an expression over a constant that only some grouping sets contain");
+      throw BindErrors.createUnsupportedError(
+          key, "an expression over a constant that only some grouping sets contain");
     }
   }
 

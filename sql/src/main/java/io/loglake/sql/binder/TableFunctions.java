@@ -233,7 +233,8 @@ final class TableFunctions {
     if (name.equals("unnest") && arguments.size() > 1) {
       throw BindErrors.createUnsupportedError(call, "unnest of several arrays");
     }
-    if (name.equals("generate_series") || arguments.size() != (name.equals("unnest") ? 1 : 2)
+    if (name.equals("generate_series")
+        || arguments.size() != (name.equals("unnest") ? 1 : 2)
         || arguments.getFirst().type().kind() != TypeKind.ARRAY) {
       throw BindErrors.createError(
           ErrorCode.UNDEFINED_FUNCTION,

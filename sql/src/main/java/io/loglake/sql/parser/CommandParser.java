@@ -371,7 +371,7 @@ final class CommandParser {
         switch (type.kind()) {
           case NUMERIC, BINARY, INTERVAL, ARRAY -> false;
           case MAP -> typeName.equals("map");
- case VARCHAR -> !typeName.startsWith("bpchar");
+          case VARCHAR -> !typeName.startsWith("bpchar");
           case DOUBLE -> !TypeNames.isSinglePrecision(typeName);
           case TIMESTAMP ->
               TypeNames.getModifiers(typeName).stream().allMatch(precision -> precision == 3);
