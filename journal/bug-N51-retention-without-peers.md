@@ -1,8 +1,7 @@
-# N51: retention stalled while all nodes on other hosts were down
+# N51: retention waits while all nodes on other hosts are down (not changed)
 
 - **Found by:** a model that read the code.
-- **Symptom:** With one host left, no partition expired.
-- **Cause:** Retention needs a second host's clock, and a round without an answer reset that time to 0.
-- **Fix:** Every writer keeps the last confirmed time and advances it by its monotonic clock (`PeerTimeBound`).
-- **Test:** `PeerClocksTest.advancesConfirmedTimeWhileNoPeerAnswers`.
-- **Cost:** None. A writer that has never heard another host still waits, because one wrong clock must not delete rows.
+- **Symptom:** With one host left, no partition expires.
+- **Cause:** Retention needs a second host's clock.
+- **Failed attempt:** 068ed4a kept the last confirmed time and advanced it by the monotonic clock. That deleted new rows
+  ([N97](bug-N97-stale-peer-time.md)), so it was undone. Waiting loses nothing, and the manual states it.

@@ -46,7 +46,7 @@ public final class CompactionService implements AutoCloseable {
           3, Thread.ofPlatform().daemon().name("compaction-planner-", 0).factory());
 
   private volatile @Nullable CompactionPlanner planner;
-  private final PeerTimeBound peerTime = new PeerTimeBound(MONOTONIC_MILLIS);
+  private volatile long peerMillis;
 
   private CompactionService(
       NodeContext context, Catalog catalog, ObjectStore store, RpcClient client) {
@@ -65,7 +65,7 @@ public final class CompactionService implements AutoCloseable {
                 store,
                 client,
                 MONOTONIC_MILLIS,
-                () -> Math.min(retentionClock.readMillis(), peerTime.readMillis()));
+                () -> Math.min(retentionClock.readMillis(), peerMillis));
   }
 
   public static CompactionService start(
@@ -85,13 +85,11 @@ public final class CompactionService implements AutoCloseable {
           .register(context.meterRegistry());
       service.scheduleStep(service.lease::renewLease, PlannerLease.RENEWAL_INTERVAL);
       service.scheduleStep(
-          () -> {
-            // A writer may become the planner because its peers went down.
-            if (service.lease.isHeld() || !service.peerTime.isConfirmed()) {
-              service.peerTime.recordMedian(
-                  PeerClocks.readMedianMillis(client, server.getAddress(), catalog.getNodes()));
-            }
-          },
+          () ->
+              service.peerMillis =
+                  service.lease.isHeld()
+                      ? PeerClocks.readMedianMillis(client, server.getAddress(), catalog.getNodes())
+                      : 0,
           PEER_CLOCK_INTERVAL);
       service.scheduleStep(service::planJobs, PLANNING_INTERVAL);
     } else {

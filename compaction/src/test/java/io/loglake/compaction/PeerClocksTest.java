@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class PeerClocksTest {
@@ -47,22 +46,6 @@ class PeerClocksTest {
             readClusterMillis(
                 Map.of("a:1", 50_000L, "b:1", 0L, "b:2", 0L, "b:3", 0L, "c:1", 49_900L)))
         .isEqualTo(50_000);
-  }
-
-  @Test
-  void advancesConfirmedTimeWhileNoPeerAnswers() {
-    AtomicLong monotonicMillis = new AtomicLong();
-    var bound = new PeerTimeBound(monotonicMillis::get);
-    long silentMedianMillis = readMedianMillis(Map.of("a:1", 900L, "b:1", NO_ANSWER));
-    bound.recordMedian(readMedianMillis(Map.of("a:1", 900L)));
-    bound.recordMedian(silentMedianMillis);
-    assertThat(bound.readMillis()).isZero();
-
-    bound.recordMedian(readMedianMillis(Map.of("a:1", 900L, "b:1", 100L)));
-    monotonicMillis.addAndGet(50);
-    bound.recordMedian(silentMedianMillis);
-
-    assertThat(bound.readMillis()).isEqualTo(150);
   }
 
   private static long readClusterMillis(Map<String, Long> millisByAddress) {

@@ -1,0 +1,75 @@
+package io.loglake.compaction;
+
+import static io.loglake.compaction.CompactionHarness.DAY_MILLIS;
+import static io.loglake.compaction.CompactionHarness.NOW_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Longs;
+import com.google.common.reflect.Reflection;
+import io.loglake.catalog.Catalog;
+import io.loglake.core.cluster.NodeContext;
+import io.loglake.core.config.Settings;
+import io.loglake.core.table.DataFile;
+import io.loglake.rpc.RpcClient;
+import io.loglake.rpc.RpcServer;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+class CompactionServiceTest {
+  @Test
+  void expiresNothingByPeerTimeFromBeforeItBecameThePlanner() throws InterruptedException {
+    long fastMillis = NOW_MILLIS + 30 * DAY_MILLIS;
+    var arePeersUp = new AtomicBoolean(true);
+    var failedCalls = new CountDownLatch(9);
+    RpcClient client =
+        (_, _, _, _) -> {
+          if (arePeersUp.get()) {
+            return CompletableFuture.completedFuture(Longs.toByteArray(fastMillis));
+          }
+          failedCalls.countDown();
+          return CompletableFuture.failedFuture(new TimeoutException());
+        };
+    RpcServer server = Reflection.newProxy(RpcServer.class, (_, _, _) -> "standby");
+    try (var harness = new CompactionHarness(Map.of("retention", "3d"))) {
+      harness.stopPlanners();
+      DataFile file = harness.appendRows(100, NOW_MILLIS);
+      // Another writer holds the lease until the peers go down.
+      Catalog catalog =
+          Reflection.newProxy(
+              Catalog.class,
+              (_, method, arguments) ->
+                  method.getName().equals("tryAcquireLease")
+                      ? !arePeersUp.get()
+                      : method.invoke(harness.catalog, arguments));
+      var context =
+          new NodeContext(
+              "standby",
+              Path.of("unused"),
+              Settings.DEFAULTS,
+              2,
+              1L << 30,
+              0,
+              Clock.fixed(Instant.ofEpochMilli(fastMillis), ZoneOffset.UTC),
+              new SimpleMeterRegistry());
+
+      try (var _ = CompactionService.start(context, catalog, harness.store, server, client)) {
+        // A standby that samples its peers does so within this time.
+        Thread.sleep(500);
+        arePeersUp.set(false);
+        assertThat(failedCalls.await(2, TimeUnit.MINUTES)).isTrue();
+      }
+
+      assertThat(harness.listFiles()).containsExactly(file);
+    }
+  }
+}

@@ -1,0 +1,8 @@
+# N97: a new planner expired rows by an old reading of its peers' clocks
+
+- **Found by:** an independent model tester, storage, in the attempt at N51.
+- **Symptom:** One host of four was 30 days ahead and started first. When its second writer became the planner, it deleted 1,000 new rows.
+- **Cause:** A standby writer kept its first reading, which came from its own host.
+- **Fix:** The attempt is undone. A planner uses only the latest reading that it took as the planner.
+- **Test:** `CompactionServiceTest.expiresNothingByPeerTimeFromBeforeItBecameThePlanner`.
+- **Cost:** N51.
