@@ -46,6 +46,12 @@ public record KafkaRegistry(String clusterId, int controllerCount, List<Broker> 
     return brokers.stream().limit(controllerCount).map(Broker::controllerAddress).toList();
   }
 
+  /** Returns whether this is the cluster of {@code earlier} with another controller address. */
+  public boolean hasMovedController(KafkaRegistry earlier) {
+    return clusterId.equals(earlier.clusterId())
+        && !listControllerAddresses().equals(earlier.listControllerAddresses());
+  }
+
   public boolean isOnlyController(String nodeId) {
     return controllerCount == 1 && findBrokerId(nodeId) == 1;
   }

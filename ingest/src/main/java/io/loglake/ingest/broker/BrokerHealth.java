@@ -133,11 +133,7 @@ final class BrokerHealth {
     // Kafka reads the controllers' addresses only when it starts.
     countCheck(
         Fault.CONTROLLER_MOVED,
-        latestRegistry != null
-            && latestRegistry.clusterId().equals(registry.clusterId())
-            && !latestRegistry
-                .listControllerAddresses()
-                .equals(registry.listControllerAddresses()));
+        latestRegistry != null && latestRegistry.hasMovedController(registry));
     // Every node sees a new address at once, but controllers should restart in turn.
     int restartDelay = ((registry.findBrokerId(context.nodeId()) - 1) % 3) * CHECKS_PER_RESTART;
     lastMetadataOffset = metadataOffset;

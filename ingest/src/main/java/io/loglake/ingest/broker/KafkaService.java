@@ -43,7 +43,7 @@ public final class KafkaService implements AutoCloseable {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(50);
 
   /** One thread per task, because a task may block on the disk, the catalog or a peer. */
-  private static final int TASK_COUNT = 8;
+  private static final int TASK_COUNT = 9;
 
   private final NodeContext context;
   private final Duration checkInterval;
@@ -113,6 +113,7 @@ public final class KafkaService implements AutoCloseable {
     scheduleRepeatedly(MAINTENANCE_INTERVAL, writers::pollWriters);
     scheduleRepeatedly(checkInterval.dividedBy(2), health::probeDisk);
     scheduleRepeatedly(checkInterval.dividedBy(2), this::updateReplication);
+    scheduleRepeatedly(checkInterval, this::cancelOutdatedStart);
     scheduleRepeatedly(POLL_INTERVAL, () -> disk.rollLargeSegments(getOpenLogs()));
     scheduleRepeatedly(MAINTENANCE_INTERVAL, this::repairLogs);
     scheduleRepeatedly(MAINTENANCE_INTERVAL, this::updateCatalog);
@@ -264,6 +265,12 @@ public final class KafkaService implements AutoCloseable {
       runTask(disk::createBallast);
       firstStart.complete(null);
       waitForFault(current);
+    } catch (RuntimeException failure) {
+      if (isClosed || !hasControllerMoved(registry)) {
+        throw failure;
+      }
+      LOG.warn(
+          "Starting Kafka again, because a controller has a new address: {}", failure.toString());
     } finally {
       run = null;
       if (disk.isFull()) {
@@ -297,6 +304,18 @@ public final class KafkaService implements AutoCloseable {
         return;
       }
     }
+  }
+
+  /** A starting broker would wait forever for a controller at its previous address. */
+  private void cancelOutdatedStart() {
+    if (run instanceof Run current && hasControllerMoved(current.registry())) {
+      current.kafka().cancelBrokerStart();
+    }
+  }
+
+  private boolean hasControllerMoved(KafkaRegistry registry) {
+    return registryProperty.read().value() instanceof KafkaRegistry latest
+        && latest.hasMovedController(registry);
   }
 
   private void updateCatalog() throws IOException {

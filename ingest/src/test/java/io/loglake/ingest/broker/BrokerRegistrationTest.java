@@ -4,6 +4,7 @@ import static io.loglake.ingest.broker.KafkaTestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.net.HostAndPort;
 import io.loglake.catalog.LocalCatalog;
 import io.loglake.core.Futures;
 import io.loglake.core.config.Settings;
@@ -11,6 +12,8 @@ import io.loglake.ingest.KafkaRegistry;
 import io.loglake.ingest.SourceTopics;
 import io.loglake.ingest.VersionedProperty;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,6 +79,32 @@ class BrokerRegistrationTest {
       cluster.waitForInSyncReplicas(replicaIds.toArray(Integer[]::new));
       cluster.produceRecords(0, 1, 100);
       cluster.waitForRecordCount(0, 11);
+    }
+  }
+
+  @Test
+  void followsAControllerThatMovesWhileTheBrokerStarts() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 1)) {
+      cluster.startControllers();
+      cluster.startNodes(2);
+      cluster.stopNodes(2);
+      cluster.stopNodes(1);
+      cluster.refuseConnections(1);
+      HostAndPort address =
+          HostAndPort.fromString(cluster.getRegistry().getBroker(1).controllerAddress());
+      try (ServerSocket listener = new ServerSocket()) {
+        listener.bind(new InetSocketAddress(address.getHost(), address.getPort()));
+        listener.setSoTimeout(180_000);
+        cluster.launchNodes(2);
+        // Node 2 connects to the controller's previous address.
+        listener.accept().close();
+      }
+
+      cluster.launchNode(
+          1,
+          Map.of("node.advertised_host", cluster.getBindHost(1), "kafka.controller_port", "1094"));
+
+      cluster.waitUntilReady();
     }
   }
 
