@@ -401,7 +401,7 @@ public final class BatchFetcher implements AutoCloseable {
     if (requiresConfirmation(cursor, batches, data.lastStableOffset())) {
       batches = cursor.confirmation.confirmBatches(node.id(), batches);
       if (batches.isEmpty()) {
-        if (cursor.confirmation.getResponseCount() == 1) {
+        if (!cursor.confirmation.hasContradiction(node.id())) {
           cursor.failureCount++;
         } else {
           String cause =

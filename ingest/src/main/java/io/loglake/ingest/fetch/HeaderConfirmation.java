@@ -1,13 +1,19 @@
 package io.loglake.ingest.fetch;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the replicas' responses for one offset, because a batch's checksum covers neither its
- * base offset nor its leader epoch.
+ * base offset nor its leader epoch. Each replica compacts its log independently, so an intact one
+ * may lack batches of another, or hold them with fewer records or another delete horizon.
  */
 final class HeaderConfirmation {
   private static final int MAX_LAGGING_RESPONSE_COUNT = 30;
@@ -16,11 +22,21 @@ final class HeaderConfirmation {
   private int laggingResponseCount;
   private boolean awaitsLaggingReplica;
 
-  private record Header(long baseOffset, int leaderEpoch, long checksum) {}
+  /** {@code isRewritten} is whether log compaction changed the batch, and so its checksum. */
+  private record Header(
+      long baseOffset, long lastOffset, int leaderEpoch, long checksum, boolean isRewritten) {
+    boolean isSameBatch(@Nullable Header other) {
+      return other != null
+          && baseOffset == other.baseOffset
+          && lastOffset == other.lastOffset
+          && leaderEpoch == other.leaderEpoch
+          && (checksum == other.checksum || isRewritten || other.isRewritten);
+    }
+  }
 
   /**
-   * Records a response, and returns its leading batches that another replica returned too. Returns
-   * all if {@code nodeId} responds again and no other replica can.
+   * Records a response, and returns its leading batches that another replica confirms. Returns all
+   * if {@code nodeId} responds again and no other replica can.
    */
   List<FetchResult.SourceBatch> confirmBatches(int nodeId, List<FetchResult.SourceBatch> batches) {
     List<Header> headers = batches.stream().map(batch -> createHeader(batch.header())).toList();
@@ -29,15 +45,35 @@ final class HeaderConfirmation {
         isRepeated && headersByNodeId.isEmpty() && !awaitsLaggingReplica ? headers.size() : 0;
     awaitsLaggingReplica = false;
     for (List<Header> others : headersByNodeId.values()) {
-      int index = 0;
-      while (index < Math.min(headers.size(), others.size())
-          && headers.get(index).equals(others.get(index))) {
-        index++;
-      }
-      confirmedCount = Math.max(confirmedCount, index);
+      confirmedCount = Math.max(confirmedCount, countConfirmedHeaders(headers, others));
     }
     headersByNodeId.put(nodeId, headers);
     return batches.subList(0, confirmedCount);
+  }
+
+  /**
+   * A header is confirmed if {@code others} has it too, or if log compaction explains the
+   * difference and accepting it skips none of {@code others}.
+   */
+  private static int countConfirmedHeaders(List<Header> headers, List<Header> others) {
+    Map<Long, Header> headersByOffset = new HashMap<>();
+    headers.forEach(header -> headersByOffset.put(header.baseOffset(), header));
+    List<Header> missing =
+        others.stream()
+            .filter(other -> !other.isSameBatch(headersByOffset.get(other.baseOffset())))
+            .toList();
+    long endOffset =
+        missing.isEmpty() ? others.getLast().lastOffset() + 1 : missing.getFirst().baseOffset();
+    Set<Long> missingChecksums = missing.stream().map(Header::checksum).collect(Collectors.toSet());
+    Set<Header> otherHeaders = new HashSet<>(others);
+    return (int)
+        headers.stream()
+            .takeWhile(
+                header ->
+                    otherHeaders.contains(header)
+                        || (header.lastOffset() < endOffset
+                            && !missingChecksums.contains(header.checksum())))
+            .count();
   }
 
   /** Records that a follower does not serve the offset yet. */
@@ -45,8 +81,17 @@ final class HeaderConfirmation {
     awaitsLaggingReplica = ++laggingResponseCount <= MAX_LAGGING_RESPONSE_COUNT;
   }
 
-  int getResponseCount() {
-    return headersByNodeId.size();
+  /**
+   * Returns whether several replicas responded, and {@code nodeId} confirms no other's response.
+   */
+  boolean hasContradiction(int nodeId) {
+    List<Header> headers = Objects.requireNonNull(headersByNodeId.get(nodeId));
+    return headersByNodeId.size() > 1
+        && headersByNodeId.entrySet().stream()
+            .noneMatch(
+                other ->
+                    other.getKey() != nodeId
+                        && countConfirmedHeaders(other.getValue(), headers) > 0);
   }
 
   void clearResponses() {
@@ -55,6 +100,15 @@ final class HeaderConfirmation {
   }
 
   private static Header createHeader(RecordBatch batch) {
-    return new Header(batch.baseOffset(), batch.partitionLeaderEpoch(), batch.checksum());
+    boolean isRewritten =
+        batch.deleteHorizonMs().isPresent()
+            || (batch.countOrNull() instanceof Integer recordCount
+                && recordCount < batch.nextOffset() - batch.baseOffset());
+    return new Header(
+        batch.baseOffset(),
+        batch.lastOffset(),
+        batch.partitionLeaderEpoch(),
+        batch.checksum(),
+        isRewritten);
   }
 }
