@@ -37,7 +37,7 @@ final class KafkaInstance implements AutoCloseable {
   private volatile boolean isBrokerRunning;
   private long endOffsetSum;
 
-  KafkaInstance(KafkaConfig configuration) {
+  KafkaInstance(KafkaConfig configuration, ValidatingReplicaManager.LogValidator logValidator) {
     var storage =
         KafkaRaftServer.initializeLogDirs(
             configuration, LoggerFactory.getLogger(KafkaRaftServer.class), "");
@@ -53,7 +53,7 @@ final class KafkaInstance implements AutoCloseable {
             List.of(),
             new StandardFaultHandlerFactory(),
             ServerSocketFactory.INSTANCE);
-    broker = new MarkerRetainingBroker(sharedServer);
+    broker = new MarkerRetainingBroker(sharedServer, logValidator);
     controller =
         configuration.processRoles().contains(ProcessRole.ControllerRole)
             ? new ControllerServer(sharedServer, KafkaRaftServer.configSchema(), storage._2())

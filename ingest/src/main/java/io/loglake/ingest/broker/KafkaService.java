@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -254,7 +255,7 @@ public final class KafkaService implements AutoCloseable {
     if (!startsControllerFirst) {
       generation.markAsCurrent();
     }
-    Run current = createRun(configuration, registry);
+    Run current = createRun(configuration, registry, acceptsDataLoss);
     try (KafkaInstance kafka = current.kafka()) {
       kafka.startController();
       if (startsControllerFirst) {
@@ -280,12 +281,19 @@ public final class KafkaService implements AutoCloseable {
     }
   }
 
-  private synchronized Run createRun(KafkaConfig configuration, KafkaRegistry registry)
+  private synchronized Run createRun(
+      KafkaConfig configuration, KafkaRegistry registry, boolean acceptsDataLoss)
       throws InterruptedException {
     if (isClosed) {
       throw new InterruptedException("The kafka role is closed");
     }
-    run = new Run(new KafkaInstance(configuration), registry, new CountDownLatch(1));
+    run =
+        new Run(
+            new KafkaInstance(
+                configuration,
+                partition -> repair.repairAllSegments(partition, listPeers()) || acceptsDataLoss),
+            registry,
+            new CountDownLatch(1));
     return run;
   }
 
@@ -350,12 +358,17 @@ public final class KafkaService implements AutoCloseable {
   }
 
   private void repairLogs() throws IOException {
-    if (isBrokerRunning() && registryProperty.read().value() instanceof KafkaRegistry registry) {
-      repair.repairForStalledReplicas(
-          registry.brokers().stream()
-              .filter(broker -> !broker.nodeId().equals(context.nodeId()))
-              .toList());
+    if (isBrokerRunning()) {
+      repair.repairForStalledReplicas(listPeers());
     }
+  }
+
+  private List<KafkaRegistry.Broker> listPeers() {
+    return registryProperty.read().value() instanceof KafkaRegistry registry
+        ? registry.brokers().stream()
+            .filter(broker -> !broker.nodeId().equals(context.nodeId()))
+            .toList()
+        : List.of();
   }
 
   private Set<UnifiedLog> getOpenLogs() {

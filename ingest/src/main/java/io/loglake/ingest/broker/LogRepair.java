@@ -166,6 +166,19 @@ final class LogRepair {
     }
   }
 
+  /** Returns whether all batches are valid afterwards. Calls peers only for a corrupt segment. */
+  boolean repairAllSegments(TopicPartition partition, Collection<KafkaRegistry.Broker> allPeers)
+      throws IOException {
+    Set<KafkaRegistry.Broker> peers = new HashSet<>(allPeers);
+    for (Path segment : SegmentFiles.listSegments(logDirectory.getPartitionPath(partition))) {
+      if (SegmentValidator.repairSegment(segment, _ -> List.of()).isPresent()
+          && repairSegment(partition, segment, peers).isPresent()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Kafka recovers the segments from {@code startOffset} on, and those without an index. */
   private static List<Path> listRecoveredSegments(
       NavigableMap<Long, Path> segments, long startOffset) {

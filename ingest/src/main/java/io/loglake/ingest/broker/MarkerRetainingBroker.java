@@ -1,5 +1,6 @@
 package io.loglake.ingest.broker;
 
+import java.time.Duration;
 import java.util.Optional;
 import kafka.server.BrokerServer;
 import kafka.server.ReplicaManager;
@@ -17,10 +18,21 @@ import org.jspecify.annotations.Nullable;
  * transaction decides whether those records count.
  */
 final class MarkerRetainingBroker extends BrokerServer {
-  private volatile @Nullable ReplicaManager validatingManager;
+  private final ValidatingReplicaManager.LogValidator logValidator;
+  private volatile @Nullable ValidatingReplicaManager validatingManager;
 
-  MarkerRetainingBroker(SharedServer sharedServer) {
+  MarkerRetainingBroker(
+      SharedServer sharedServer, ValidatingReplicaManager.LogValidator logValidator) {
     super(sharedServer);
+    this.logValidator = logValidator;
+  }
+
+  @Override
+  public void shutdown(Duration timeout) {
+    if (validatingManager instanceof ValidatingReplicaManager manager) {
+      manager.cancelRepairs();
+    }
+    super.shutdown(timeout);
   }
 
   /** {@link #startup} creates its manager without a setter, and then passes on this result. */
@@ -28,7 +40,7 @@ final class MarkerRetainingBroker extends BrokerServer {
   public @Nullable ReplicaManager replicaManager() {
     if (validatingManager == null && super.replicaManager() instanceof ReplicaManager original) {
       original.removeMetrics();
-      validatingManager = new ValidatingReplicaManager(this, original);
+      validatingManager = new ValidatingReplicaManager(this, original, logValidator);
     }
     return validatingManager;
   }

@@ -45,7 +45,11 @@ final class SegmentValidator {
         if (batch == null || batch.baseOffset() != offset) {
           for (ByteBuffer copy : source.fetchCopies(offset)) {
             if (parseValidBatch(copy) instanceof RecordBatch replacement
-                && replacement.baseOffset() == offset
+                && (replacement.baseOffset() == offset
+                    || (batch == null
+                        && bytes.hasRemaining()
+                        && replacement.baseOffset() > offset
+                        && replacement.baseOffset() == bytes.getLong(0)))
                 && isSameBatch(copy, readBytes(channel, position, copy.remaining()))) {
               LOG.warn("Repairing the corrupt batch at offset {} of {}", offset, segment);
               Utils.writeFully(channel.position(position), copy.duplicate());

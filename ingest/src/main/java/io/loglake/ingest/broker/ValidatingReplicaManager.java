@@ -1,17 +1,22 @@
 package io.loglake.ingest.broker;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.StampedLock;
 import kafka.cluster.Partition;
 import kafka.server.BrokerServer;
 import kafka.server.ReplicaManager;
 import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchRequest.PartitionData;
 import org.apache.kafka.server.quota.ReplicaQuota;
@@ -35,6 +40,7 @@ import scala.jdk.javaapi.CollectionConverters;
  */
 final class ValidatingReplicaManager extends ReplicaManager {
   private static final Logger LOG = LoggerFactory.getLogger(ValidatingReplicaManager.class);
+  private static final Duration REPAIR_RETRY_DELAY = Duration.ofSeconds(2);
 
   /** The errors of a seek that meets a corrupt length or magic byte. */
   private static final Set<Errors> CORRUPTION_ERRORS =
@@ -43,8 +49,17 @@ final class ValidatingReplicaManager extends ReplicaManager {
   /** A repair invalidates every concurrent read, whose seek may have used the corrupt header. */
   private final StampedLock repairLock = new StampedLock();
 
+  private final LogValidator logValidator;
+  private final CountDownLatch shutdownRequest = new CountDownLatch(1);
+
+  interface LogValidator {
+    /** Repairs the batches with a wrong checksum, and returns whether the log may be loaded. */
+    boolean validateLog(TopicPartition partition) throws IOException;
+  }
+
   /** Takes over the threads of {@code original}, which must not have been used. */
-  ValidatingReplicaManager(BrokerServer broker, ReplicaManager original) {
+  ValidatingReplicaManager(
+      BrokerServer broker, ReplicaManager original, LogValidator logValidator) {
     super(
         broker.config(),
         broker.metrics(),
@@ -67,6 +82,53 @@ final class ValidatingReplicaManager extends ReplicaManager {
         getTransactionManager(original),
         original.directoryEventHandler(),
         original.defaultActionQueue());
+    this.logValidator = logValidator;
+  }
+
+  /**
+   * Blocks while a leader's log is corrupt. Only coordinators call this, on background threads, to
+   * load their state. They check no checksum, and may serve whatever precedes a corrupt batch.
+   */
+  @Override
+  public Option<UnifiedLog> getLog(TopicPartition name) {
+    while (getLogEndOffset(name).isDefined() && !repairLog(name)) {
+      if (Uninterruptibles.awaitUninterruptibly(shutdownRequest, REPAIR_RETRY_DELAY)) {
+        throw new CorruptRecordException("Kafka stopped before the repair of " + name);
+      }
+    }
+    return super.getLog(name);
+  }
+
+  /**
+   * Makes blocked {@link #getLog} calls throw, because Kafka's shutdown waits for their threads.
+   */
+  void cancelRepairs() {
+    shutdownRequest.countDown();
+  }
+
+  private boolean repairLog(TopicPartition name) {
+    try {
+      // The first pass may stop at a batch that only another node's copy repairs.
+      repairAllHeaders(name);
+      if (logValidator.validateLog(name)) {
+        repairAllHeaders(name);
+        return true;
+      }
+      LOG.error(
+          "The coordinator of {} waits, because no running Kafka node has a copy of a corrupt batch (see kafka.accept_data_loss)",
+          name);
+    } catch (IOException | RuntimeException exception) {
+      // Log compaction may have replaced a segment.
+      LOG.warn("The validation of {} will be retried", name, exception);
+    }
+    return false;
+  }
+
+  private void repairAllHeaders(TopicPartition name) throws IOException {
+    Partition partition = getPartitionOrException(name);
+    for (LogSegment segment : partition.localLogOrException().logSegments()) {
+      var _ = repairHeaders(partition, segment.baseOffset(), Integer.MAX_VALUE);
+    }
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.loglake.ingest.fetch.FetchResult;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,8 +22,10 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
@@ -235,6 +238,42 @@ class CorruptBatchTest {
                 List.of(
                     cluster.getFirstSegment(2, partition), cluster.getFirstSegment(3, partition)))
             .anySatisfy(segment -> assertThat(segment).hasSize((BATCH_COUNT + 1L) * BATCH_BYTES));
+      }
+    }
+  }
+
+  @Test
+  void repairsTheTransactionLogBeforeACoordinatorLoadsIt() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
+      cluster.startControllers();
+      try (Admin admin = cluster.createAdmin()) {
+        // Each call appends one batch with the next producer epoch.
+        for (int index = 0; index < BATCH_COUNT; index++) {
+          Futures.await(admin.fenceProducers(List.of("loader")).all());
+        }
+        var expected =
+            Futures.await(admin.describeTransactions(List.of("loader")).description("loader"));
+        String segmentName =
+            "log/__transaction_state-%d/%020d.log".formatted(Utils.abs("loader".hashCode()) % 4, 0);
+        int leaderId = expected.coordinatorId();
+        byte[] expectedLog =
+            Files.readAllBytes(cluster.getDataDirectory(leaderId).resolve(segmentName));
+        int batchBytes =
+            MemoryRecords.readableRecords(ByteBuffer.wrap(expectedLog)).firstBatchSize();
+        for (int index = 0; index < 2; index++) {
+          Path segment = cluster.getDataDirectory((leaderId + index) % 3 + 1).resolve(segmentName);
+          waitUntil("a complete " + segment, () -> Files.size(segment) == expectedLog.length);
+          flipBits(segment, (long) index * batchBytes + PAYLOAD_INDEX, 1);
+          flipBits(segment, expectedLog.length - batchBytes + MAGIC_INDEX, 64);
+        }
+
+        cluster.stopNodes(leaderId);
+
+        var actual =
+            Futures.await(admin.describeTransactions(List.of("loader")).description("loader"));
+        assertThat(actual.producerEpoch()).isEqualTo(expected.producerEpoch());
+        assertThat(cluster.getDataDirectory(actual.coordinatorId()).resolve(segmentName))
+            .hasBinaryContent(expectedLog);
       }
     }
   }
