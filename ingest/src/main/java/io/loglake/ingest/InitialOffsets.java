@@ -3,14 +3,26 @@ package io.loglake.ingest;
 import io.loglake.catalog.Catalog;
 import io.loglake.core.table.TableDefinition;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table's topic at CREATE TABLE. The table starts there, so records that leave Kafka before a
  * writer first reads the topic stop their partition.
  *
  * @param offsetsByPartition the earliest offsets; empty if unknown, or if LogLake trims the topic
+ * @param topicName null if an earlier version stored the value
  */
-record InitialOffsets(String topicId, Map<Integer, Long> offsetsByPartition) {
+record InitialOffsets(
+    String topicId, Map<Integer, Long> offsetsByPartition, @Nullable String topicName) {
+  /** Ignores the value of a failed CREATE TABLE with the same table name and another topic. */
+  static @Nullable InitialOffsets findOffsets(Catalog catalog, TableDefinition table) {
+    return openProperty(catalog, table).read().value() instanceof InitialOffsets initial
+            && (initial.topicName == null
+                || initial.topicName.equals(SourceTopics.getTopicName(table)))
+        ? initial
+        : null;
+  }
+
   static VersionedProperty<InitialOffsets> openProperty(Catalog catalog, TableDefinition table) {
     return new VersionedProperty<>(
         catalog, "ingest/initial_offsets/" + table.name(), InitialOffsets.class);

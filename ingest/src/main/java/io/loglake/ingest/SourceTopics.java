@@ -8,8 +8,10 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Settings;
 import io.loglake.core.table.TableDefinition;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,13 +19,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
@@ -41,6 +44,7 @@ import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +76,7 @@ public final class SourceTopics implements AutoCloseable {
   private static final Duration AUTHENTICATION_RETRY_DELAY = Duration.ofSeconds(5);
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(30);
   private static final int CALL_TIMEOUT_MILLIS = 15_000;
+  private static final int ATTEMPT_TIMEOUT_MILLIS = 3_000;
 
   private final Settings settings;
   private final Catalog catalog;
@@ -159,7 +164,15 @@ public final class SourceTopics implements AutoCloseable {
     NewTopic topic = new NewTopic(name, partitionCount, (short) replicaCount).configs(options);
     ownership.beginCreation(name);
     try {
-      retryReplicaPlacement(() -> getAdmin().createTopics(List.of(topic)).all());
+      retryReplicaPlacement(
+          () ->
+              retryAfterTimeouts(
+                  CALL_TIMEOUT_MILLIS,
+                  timeoutMillis ->
+                      getAdmin()
+                          .createTopics(
+                              List.of(topic), new CreateTopicsOptions().timeoutMs(timeoutMillis))
+                          .all()));
       // The result holds the topic id only with the DescribeConfigs permission.
       waitForPartitions(name, 1)
           .ifPresent(
@@ -174,6 +187,8 @@ public final class SourceTopics implements AutoCloseable {
         }
         throw exception;
       }
+      // An attempt that timed out may have created the topic.
+      waitForPartitions(name, 1).ifPresent(this::completeCreation);
     }
     waitForPartitions(name, 1).ifPresent(this::waitForLeaders);
   }
@@ -204,18 +219,20 @@ public final class SourceTopics implements AutoCloseable {
   void increasePartitionCount(Topic topic, int partitionCount) {
     retryReplicaPlacement(
         () ->
-            getAdmin()
-                .createPartitions(Map.of(topic.name(), NewPartitions.increaseTo(partitionCount)))
-                .all());
+            awaitResult(
+                getAdmin()
+                    .createPartitions(
+                        Map.of(topic.name(), NewPartitions.increaseTo(partitionCount)))
+                    .all()));
     waitForPartitions(topic.name(), partitionCount).ifPresent(this::waitForLeaders);
   }
 
   /** Kafka places replicas on a broker that is up or down, but not on one that is shutting down. */
-  private void retryReplicaPlacement(Supplier<KafkaFuture<Void>> request) {
+  private void retryReplicaPlacement(Runnable request) {
     long deadlineNanos = System.nanoTime() + Duration.ofMillis(CALL_TIMEOUT_MILLIS).toNanos();
     while (true) {
       try {
-        awaitResult(request.get());
+        request.run();
         return;
       } catch (LogLakeException exception) {
         if (!(exception.getCause() instanceof InvalidReplicationFactorException)
@@ -273,7 +290,15 @@ public final class SourceTopics implements AutoCloseable {
   public Map<String, String> readTopicOptions(String topicName) {
     var resource = new ConfigResource(ConfigResource.Type.TOPIC, topicName);
     try {
-      return awaitResult(getAdmin().describeConfigs(List.of(resource)).all()).values().stream()
+      return retryAfterTimeouts(
+              CALL_TIMEOUT_MILLIS,
+              timeoutMillis ->
+                  getAdmin()
+                      .describeConfigs(
+                          List.of(resource), new DescribeConfigsOptions().timeoutMs(timeoutMillis))
+                      .all())
+          .values()
+          .stream()
           .flatMap(configuration -> configuration.entries().stream())
           .filter(entry -> entry.value() != null)
           .collect(Collectors.toMap(ConfigEntry::name, ConfigEntry::value));
@@ -290,10 +315,16 @@ public final class SourceTopics implements AutoCloseable {
   }
 
   public Optional<Topic> findTopic(String name, Duration timeout) {
-    var options = new DescribeTopicsOptions().timeoutMs((int) timeout.toMillis());
     try {
       TopicDescription description =
-          awaitResult(getAdmin().describeTopics(List.of(name), options).allTopicNames()).get(name);
+          retryAfterTimeouts(
+                  timeout.toMillis(),
+                  timeoutMillis ->
+                      getAdmin()
+                          .describeTopics(
+                              List.of(name), new DescribeTopicsOptions().timeoutMs(timeoutMillis))
+                          .allTopicNames())
+              .get(name);
       return Optional.ofNullable(description)
           .map(found -> new Topic(name, found.topicId().toString(), found.partitions().size()));
     } catch (LogLakeException exception) {
@@ -331,18 +362,28 @@ public final class SourceTopics implements AutoCloseable {
     Map<TopicPartition, OffsetSpec> request = new HashMap<>();
     partitions.forEach(
         partition -> request.put(new TopicPartition(topicName, partition), specification));
-    var result =
-        getAdmin()
-            .listOffsets(
-                request, new ListOffsetsOptions(isolation).timeoutMs((int) timeout.toMillis()));
     Map<Integer, Long> offsets = new HashMap<>();
-    for (TopicPartition partition : request.keySet()) {
-      try {
-        offsets.put(partition.partition(), awaitResult(result.partitionResult(partition)).offset());
-      } catch (LogLakeException exception) {
-        if (exception.getErrorCode() != ErrorCode.UNAVAILABLE) {
-          throw exception;
+    for (int timeoutMillis : splitTimeout(timeout.toMillis())) {
+      if (request.isEmpty()) {
+        break;
+      }
+      var result =
+          getAdmin()
+              .listOffsets(
+                  Map.copyOf(request), new ListOffsetsOptions(isolation).timeoutMs(timeoutMillis));
+      for (TopicPartition partition : List.copyOf(request.keySet())) {
+        try {
+          offsets.put(
+              partition.partition(), awaitResult(result.partitionResult(partition)).offset());
+        } catch (LogLakeException exception) {
+          if (exception.getCause() instanceof TimeoutException) {
+            continue;
+          }
+          if (exception.getErrorCode() != ErrorCode.UNAVAILABLE) {
+            throw exception;
+          }
         }
+        request.remove(partition);
       }
     }
     return offsets;
@@ -454,6 +495,35 @@ public final class SourceTopics implements AutoCloseable {
     return haveAddressesChanged(adminBootstrapServers)
         || (hasAuthenticationFailed
             && System.nanoTime() - adminCreationNanos > AUTHENTICATION_RETRY_DELAY.toNanos());
+  }
+
+  /**
+   * Returns the timeout of each attempt. One admin call may wait for a silent broker until its
+   * deadline, whereas a new call selects a broker again. The last attempt is the longest.
+   */
+  private static List<Integer> splitTimeout(long timeoutMillis) {
+    List<Integer> timeouts = new ArrayList<>();
+    long remainingMillis = timeoutMillis;
+    while (remainingMillis > 2 * ATTEMPT_TIMEOUT_MILLIS) {
+      timeouts.add(ATTEMPT_TIMEOUT_MILLIS);
+      remainingMillis -= ATTEMPT_TIMEOUT_MILLIS;
+    }
+    timeouts.add((int) remainingMillis);
+    return timeouts;
+  }
+
+  /** {@code request} receives the timeout of its attempt in milliseconds. */
+  private <T> T retryAfterTimeouts(long timeoutMillis, IntFunction<KafkaFuture<T>> request) {
+    Iterator<Integer> timeouts = splitTimeout(timeoutMillis).iterator();
+    while (true) {
+      try {
+        return awaitResult(request.apply(timeouts.next()));
+      } catch (LogLakeException exception) {
+        if (!(exception.getCause() instanceof TimeoutException) || !timeouts.hasNext()) {
+          throw exception;
+        }
+      }
+    }
   }
 
   private <T> T awaitResult(KafkaFuture<T> future) {

@@ -46,7 +46,7 @@ public final class TopicLifecycle {
           table,
           topics
               .findTopic(options.kafkaTopic())
-              .map(created -> new InitialOffsets(created.topicId(), Map.of()))
+              .map(created -> new InitialOffsets(created.topicId(), Map.of(), created.name()))
               .orElse(null));
       return;
     }
@@ -80,7 +80,7 @@ public final class TopicLifecycle {
           && snapshot.getTables().stream()
               .noneMatch(
                   table -> SourceTopics.getTopicName(table.getDefinition()).equals(topic.name()))
-          && topics.listOffsets(topic, OffsetSpec.latest(), OFFSET_TIMEOUT).values().stream()
+          && topics.listOffsets(topic, OffsetSpec.latest(), FAILOVER_TIMEOUT).values().stream()
               .anyMatch(offset -> offset > 0);
     }
   }
@@ -89,14 +89,15 @@ public final class TopicLifecycle {
       TableDefinition table, SourceTopics.Topic topic, Consumer<String> noticeConsumer) {
     Optional<Map<Integer, Long>> requiredOffsets = findRequiredStartOffsets(table, topic);
     Map<Integer, Long> earliestOffsets =
-        topics.listOffsets(topic, OffsetSpec.earliest(), OFFSET_TIMEOUT);
+        topics.listOffsets(topic, OffsetSpec.earliest(), FAILOVER_TIMEOUT);
     storeInitialOffsets(
         table,
         new InitialOffsets(
             topic.topicId(),
             !topics.isOwnedTopic(topic) && earliestOffsets.size() == topic.partitionCount()
                 ? earliestOffsets
-                : Map.of()));
+                : Map.of(),
+            topic.name()));
     long missingCount =
         earliestOffsets.entrySet().stream()
             .mapToLong(
@@ -131,7 +132,7 @@ public final class TopicLifecycle {
     // Positions in the topic of CREATE TABLE stop a table whose topic was replaced since.
     String topicId =
         positions.isEmpty()
-                && InitialOffsets.openProperty(catalog, table.getDefinition()).read().value()
+                && InitialOffsets.findOffsets(catalog, table.getDefinition())
                     instanceof InitialOffsets initial
             ? initial.topicId()
             : topic.topicId();
@@ -175,7 +176,7 @@ public final class TopicLifecycle {
   /** Returns null if a partition has no reachable leader. */
   private @Nullable Map<Integer, Long> findEarliestOffsets(
       TableDefinition table, SourceTopics.Topic topic) {
-    if (InitialOffsets.openProperty(catalog, table).read().value() instanceof InitialOffsets initial
+    if (InitialOffsets.findOffsets(catalog, table) instanceof InitialOffsets initial
         && !initial.offsetsByPartition().isEmpty()
         && initial.topicId().equals(topic.topicId())) {
       return initial.offsetsByPartition();

@@ -3,18 +3,29 @@ package io.loglake.ingest;
 import static io.loglake.ingest.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import io.loglake.catalog.Catalog;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Settings;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
+import io.loglake.core.type.DataType;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.AbstractOptions;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -27,14 +38,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** No record below the first committed range of a partition is skipped. */
 class StartOffsetTest {
   private static TestCluster cluster;
+  private static ServerSocket silentBroker;
+  private static Admin silentAdmin;
 
   @BeforeAll
-  static void startCluster(@TempDir Path directory) {
+  static void startCluster(@TempDir Path directory) throws IOException {
     cluster = new TestCluster(directory, Map.of());
+    silentBroker = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+    silentAdmin =
+        Admin.create(Map.of("bootstrap.servers", "localhost:" + silentBroker.getLocalPort()));
   }
 
   @AfterAll
-  static void stopCluster() {
+  static void stopCluster() throws IOException {
+    silentAdmin.close(Duration.ZERO);
+    silentBroker.close();
     cluster.close();
   }
 
@@ -169,6 +187,53 @@ class StartOffsetTest {
     cluster.assertIds("dropped", LongStream.range(4, 6));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"describeTopics", "listOffsets"})
+  void startsAfterUnsavedRecordsAlthoughACallOfDropTableTimedOut(String methodName) {
+    String name = methodName.toLowerCase(Locale.ROOT);
+    cluster.createTable(name, 1);
+    cluster.produceIds(name, 1, 0, 2);
+
+    try (SourceTopics topics = createTopicsWithTimeout(methodName)) {
+      new TopicLifecycle(cluster.catalog, topics).prepareDrop(cluster.getTable(name));
+    }
+
+    cluster.catalog.dropTable(name);
+    cluster.createTable(name, 1);
+    cluster.produceIds(name, 1, 2, 4);
+    cluster.startWriter("a");
+    cluster.assertIds(name, LongStream.range(2, 4));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"describeTopics", "createTopics", "describeConfigs"})
+  void createsATableAlthoughACallTimedOut(String methodName) {
+    TableDefinition table = createTableWithoutTopic("retried", "retried_" + methodName);
+
+    try (SourceTopics topics = createTopicsWithTimeout(methodName)) {
+      TopicLifecycle lifecycle = new TopicLifecycle(cluster.catalog, topics);
+      lifecycle.prepareCreate(table, _ -> {});
+      // The second call finds an existing topic.
+      lifecycle.prepareCreate(table, _ -> {});
+
+      assertThat(topics.findTopic("retried_" + methodName).filter(topics::isOwnedTopic))
+          .isPresent();
+    }
+  }
+
+  @Test
+  void ignoresTheTopicOfAFailedCreateTableOfTheSameName() {
+    TableDefinition uncommitted = createTableWithoutTopic("surviving", "other");
+    cluster.catalog.dropTable("surviving");
+    cluster.createTable("surviving", 1);
+    cluster.produceIds("surviving", 1, 0, 3);
+
+    new TopicLifecycle(cluster.catalog, cluster.topics).prepareCreate(uncommitted, _ -> {});
+
+    cluster.startWriter("a");
+    cluster.assertIds("surviving", LongStream.range(0, 3));
+  }
+
   @Test
   void replacesAKafkaTimestampThatIsOutOfRange() {
     cluster.createForeignTopic(
@@ -203,6 +268,35 @@ class StartOffsetTest {
     new TopicLifecycle(cluster.catalog, cluster.topics).prepareDrop(cluster.getTable("pending"));
 
     assertThat(DroppedRecords.hasDroppedTable(cluster.catalog, topic)).isTrue();
+  }
+
+  private static TableDefinition createTableWithoutTopic(String name, String topicName) {
+    return cluster.catalog.createTable(
+        name,
+        List.of(new Catalog.ColumnDefinition("id", DataType.BIGINT, false)),
+        Map.of("kafka_partitions", "1", "kafka_topic", topicName));
+  }
+
+  /** The first call of the admin client's {@code methodName} goes to {@link #silentBroker}. */
+  private static SourceTopics createTopicsWithTimeout(String methodName) {
+    AtomicBoolean isFirstCall = new AtomicBoolean(true);
+    return new SourceTopics(
+        Settings.DEFAULTS,
+        cluster.catalog,
+        properties -> {
+          Admin admin = Admin.create(properties);
+          return Reflection.newProxy(
+              Admin.class,
+              (_, method, arguments) -> {
+                boolean timesOut =
+                    method.getName().equals(methodName) && isFirstCall.getAndSet(false);
+                if (timesOut
+                    && arguments[arguments.length - 1] instanceof AbstractOptions<?> options) {
+                  options.timeoutMs(10);
+                }
+                return method.invoke(timesOut ? silentAdmin : admin, arguments);
+              });
+        });
   }
 
   private static void startWriterWithoutLease(String nodeId) {
