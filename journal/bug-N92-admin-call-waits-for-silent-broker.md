@@ -1,0 +1,17 @@
+# N92: unsaved records of a table that was dropped during a Kafka failover returned
+
+**Found by.** An independent model tester, in the fix of N65.
+
+**How it showed.** With one of three Kafka nodes paused during `DROP TABLE`, 20 or all 60 unsaved records appeared in the new
+table of that name.
+
+**Cause.** One admin call can wait for the silent broker until its deadline, however long that is.
+
+**Fix.** `SourceTopics` splits a timeout into attempts of 3 s when it describes or creates a topic, reads its options or
+lists offsets. `CREATE TABLE` waits as long for offsets as `DROP TABLE`.
+
+**Test.** `StartOffsetTest.startsAfterUnsavedRecordsAlthoughACallOfDropTableTimedOut` and
+`createsATableAlthoughACallTimedOut`.
+
+**Cost.** A broker must answer such a call within 5 to 6 s, the last attempt. `CREATE TABLE` on an existing topic waits 20 s,
+not 5 s, for a partition without a leader.

@@ -1,0 +1,16 @@
+# N95: a failed transaction stopped a table as re-created
+
+**Found by.** An independent model tester, in the fix of N71.
+
+**How it showed.** A transaction dropped a table without positions, created it on another topic and failed. The surviving
+table stopped, and `RESUME INGEST` then read a dropped predecessor's records.
+
+**Cause.** `InitialOffsets` is stored under the table name before the commit, so the surviving table took the other topic's
+id.
+
+**Fix.** The value names its topic, and a table on another topic ignores it. Values without a name apply as before.
+
+**Test.** `StartOffsetTest.ignoresTheTopicOfAFailedCreateTableOfTheSameName`.
+
+**Cost.** None. As after any failed `DROP TABLE`, such a table on a user's topic starts at the offsets that are the earliest
+at its first read.
