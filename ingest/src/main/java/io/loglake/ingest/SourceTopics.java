@@ -485,6 +485,8 @@ public final class SourceTopics implements AutoCloseable {
       properties.put("default.api.timeout.ms", CALL_TIMEOUT_MILLIS);
       properties.put("request.timeout.ms", CALL_TIMEOUT_MILLIS / 3);
       properties.put("socket.connection.setup.timeout.ms", CALL_TIMEOUT_MILLIS / 5);
+      // Calls for the controller go to the broker that the metadata names, even a silent one.
+      properties.put("metadata.max.age.ms", ATTEMPT_TIMEOUT_MILLIS);
       admin = adminFactory.apply(properties);
     }
     return admin;
