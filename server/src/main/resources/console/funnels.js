@@ -54,15 +54,17 @@ function findCountIndex(columns, stepIndex) {
 
 /** Returns whether only calls of the aggregate count define `columnName`, so that no window function does. */
 function isPlainCount(names, columnName) {
-  const aliasIndexes = [...names.keys()]
+  const calls = [...names.keys()]
     .filter((index) => names[index] === "count" && names[index + 1] === "(")
-    .map((index) => [index, scanArguments(names, index + 1).end])
-    .filter(([, end]) => names[end] !== "over")
-    .map(([start, end]) => findAliasIndex(names, start, end));
-  const isAlias = (index) => ["as", ")"].includes(names[index - 1]) || ["over", "::"].includes(names[index - 2]);
+    .map((start) => [start, scanArguments(names, start + 1).end])
+    .map(([start, end]) => [start, names[end] === "filter" ? scanArguments(names, end + 1).end : end]);
+  const aliasIndexes = calls.filter(([, end]) => names[end] !== "over").map(([start, end]) => findAliasIndex(names, start, end));
+  // A name that starts no expression is an alias.
+  const isReference = (index) => /^(select|distinct|by|[(,.*/+-])$/.test(names[index - 1]) || names[index + 1] === "(";
   return (
+    (columnName !== "count" || aliasIndexes.length === calls.length) &&
     aliasIndexes.some((index) => (names[index] ?? "count") === columnName) &&
-    names.every((name, index) => name !== columnName || !isAlias(index) || aliasIndexes.includes(index))
+    names.every((name, index) => name !== columnName || isReference(index) || aliasIndexes.includes(index))
   );
 }
 
