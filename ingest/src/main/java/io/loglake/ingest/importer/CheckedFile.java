@@ -54,7 +54,8 @@ final class CheckedFile {
                 () -> "%s: checked %,d records".formatted(input.getName(), file.recordCount));
           }
         },
-        warning -> reporter.reportMessage(input.getName() + ": " + warning));
+        warning -> reporter.reportMessage(input.getName() + ": " + warning),
+        file.prefixHasher::addSourceTexts);
     file.addRejections(converter.takeBatches().rejectedRows(), reporter);
     file.lineNumberHash = hasher.hash().asLong();
     return file;
@@ -86,7 +87,10 @@ final class CheckedFile {
     return hasher.hash().asLong();
   }
 
-  /** Hashes prefixes of the records from {@code startIndex} on, which may read the file again. */
+  /**
+   * Hashes prefixes of the records from {@code startIndex} on, with all that precedes them. May
+   * read the file again.
+   */
   List<Long> hashRecordPrefixes(TableDefinition table, int startIndex) {
     if (startIndex == 0) {
       return prefixHasher.getPrefixHashes();
@@ -98,9 +102,12 @@ final class CheckedFile {
         (record, _) -> {
           if (nextIndex.getAndIncrement() >= startIndex) {
             hasher.addRecord(record);
+          } else {
+            hasher.addContext(record);
           }
         },
-        _ -> {});
+        _ -> {},
+        hasher::addSourceTexts);
     return hasher.getPrefixHashes();
   }
 

@@ -30,6 +30,7 @@ final class CsvReader {
   private final InputFile file;
   private final ImportOptions options;
   private final Consumer<String> warningConsumer;
+  private final Consumer<List<String>> textConsumer;
   private final CsvRowEncoder encoder;
   private final CsvHeaderFinder headerFinder;
 
@@ -37,7 +38,9 @@ final class CsvReader {
       InputFile file,
       TableDefinition table,
       ImportOptions options,
-      Consumer<String> warningConsumer) {
+      Consumer<String> warningConsumer,
+      Consumer<List<String>> textConsumer) {
+    this.textConsumer = textConsumer;
     this.file = file;
     this.options = options;
     this.warningConsumer = warningConsumer;
@@ -58,6 +61,7 @@ final class CsvReader {
         hasHeader
             ? headerFinder.findFirstHeader(lines)
             : headerFinder.createHeader(options.columnNames(), lines);
+    textConsumer.accept(lines.stream().limit(header.lineNumber()).toList());
     String headerLine = hasHeader ? lines.get((int) header.lineNumber() - 1) : "";
     boolean hasQuoting =
         options.quoting() == null
@@ -120,6 +124,7 @@ final class CsvReader {
         } else {
           validateRow(header, cells, lineNumber);
           unnamedValueRowCount += header.hasUnnamedValue(cells) ? 1 : 0;
+          textConsumer.accept(cells);
           consumer.accept(
               encoder.encodeRow(
                   header,

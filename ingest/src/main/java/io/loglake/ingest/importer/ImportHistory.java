@@ -77,7 +77,8 @@ final class ImportHistory {
                     prefixHashes),
                 new ImportState.Progress(0, startIndex, 0, "", "", Map.of()),
                 null);
-        if (findLongerCopy(input, state.content(), prefixHashes) instanceof String fileName) {
+        if (findLongerCopy(input, state.content(), prefixHashes, prefix.endsLine())
+            instanceof String fileName) {
           reporter.reportMessage(
               "%s: already loaded, as the start of %s; %s"
                   .formatted(input.getName(), fileName, NEW_ID_HINT));
@@ -88,7 +89,7 @@ final class ImportHistory {
         addState(state);
       }
       ImportState.Content content = readEntry(key).state().content();
-      if (!prefix.endsLine()) {
+      if (!isWholeFile && !prefix.endsLine()) {
         throw input.createError(
             "it continues the last line of the imported file %s; %s"
                 .formatted(content.fileName(), NEW_ID_HINT));
@@ -136,7 +137,7 @@ final class ImportHistory {
    * longer file starts with at least half of them, because its hashes do not cover the rest.
    */
   private @Nullable String findLongerCopy(
-      InputFile input, ImportState.Content content, List<Long> prefixHashes) {
+      InputFile input, ImportState.Content content, List<Long> prefixHashes, boolean endsLine) {
     int recordCount = content.recordCount() - content.startIndex();
     String problem = null;
     for (ImportState longer :
@@ -155,7 +156,8 @@ final class ImportHistory {
       if (equalCount == recordCount && longer.areAllRecordsSaved()) {
         return longer.content().fileName();
       }
-      if (2L * equalCount >= recordCount) {
+      // At exactly half, the hash of all records differs, which a truncated last line can explain.
+      if (2L * equalCount > recordCount || (2L * equalCount == recordCount && !endsLine)) {
         problem =
             "it may be an earlier, shorter copy of the imported file %s, whose first %d records are the same; put any new lines in a file of their own, or, %s"
                 .formatted(

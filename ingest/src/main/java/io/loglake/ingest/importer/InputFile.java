@@ -80,10 +80,22 @@ final class InputFile {
   /** Passes each record and its line number to {@code consumer}. */
   void readRecords(
       TableDefinition table, ObjLongConsumer<byte[]> consumer, Consumer<String> warningConsumer) {
+    readRecords(table, consumer, warningConsumer, _ -> {});
+  }
+
+  /**
+   * {@code csvTextConsumer} receives the lines through the header, and each record's cells before
+   * it.
+   */
+  void readRecords(
+      TableDefinition table,
+      ObjLongConsumer<byte[]> consumer,
+      Consumer<String> warningConsumer,
+      Consumer<List<String>> csvTextConsumer) {
     try {
       String start = readStart();
       if (getFormat(start) == ImportOptions.Format.CSV) {
-        new CsvReader(this, table, options, warningConsumer).readRecords(consumer);
+        new CsvReader(this, table, options, warningConsumer, csvTextConsumer).readRecords(consumer);
       } else if (JSON_DOCUMENT_START.matcher(start).lookingAt()) {
         JsonDocumentReader.readRecords(openText(), consumer);
       } else {
@@ -129,7 +141,8 @@ final class InputFile {
         position += length;
         followsLineBreak = length >= charBytes && isLineBreak.test(length - charBytes);
       }
-      prefixes.add(new Prefix(position, HexFormat.of().formatHex(digest.digest()), true));
+      prefixes.add(
+          new Prefix(position, HexFormat.of().formatHex(digest.digest()), followsLineBreak));
       return prefixes;
     } catch (IOException exception) {
       throw createReadError(exception);

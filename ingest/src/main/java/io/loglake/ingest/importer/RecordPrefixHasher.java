@@ -1,6 +1,7 @@
 package io.loglake.ingest.importer;
 
 import com.google.common.hash.Hashing;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,8 +13,18 @@ final class RecordPrefixHasher {
   private int recordCount;
   private long hash;
 
+  /** Makes all later hashes depend on {@code bytes}, without counting a record. */
+  void addContext(byte[] bytes) {
+    hash = MULTIPLIER * hash + Hashing.farmHashFingerprint64().hashBytes(bytes).asLong();
+  }
+
+  /** Adds source text that records may omit, such as the cells of ignored columns. */
+  void addSourceTexts(List<String> texts) {
+    addContext(String.join("\0", texts).getBytes(StandardCharsets.UTF_8));
+  }
+
   void addRecord(byte[] record) {
-    hash = MULTIPLIER * hash + Hashing.farmHashFingerprint64().hashBytes(record).asLong();
+    addContext(record);
     if (Integer.bitCount(++recordCount) == 1) {
       prefixHashes.add(hash);
     }

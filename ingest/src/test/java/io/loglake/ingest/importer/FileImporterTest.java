@@ -3,6 +3,7 @@ package io.loglake.ingest.importer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
 import com.google.common.reflect.Reflection;
 import io.loglake.catalog.Catalog;
 import io.loglake.core.type.DataType;
@@ -163,6 +164,23 @@ class FileImporterTest {
     Files.writeString(file, "id\n7\n");
     assertThat(importFile(cluster.catalog)).isEqualTo(new Result(1, 0, 0));
     cluster.assertIds(tableName, LongStream.range(0, 8));
+  }
+
+  /** Files are separated by a space, and lines end with a slash. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id/10/ id/1/ id/10/2/ id/1/2/",
+        "id,host/1,web10/ id,host/1,web9/",
+        "Monday/id/1/2/ Friday/id/1/",
+        "id/1/2/3/ id/1/4/"
+      })
+  void loadsADifferentFileThatSharesRecordsWithALongerOne(String contents) throws Exception {
+    for (String content : Splitter.on(' ').split(contents)) {
+      Files.writeString(file, content.replace('/', '\n'));
+
+      assertThat(importFile(cluster.catalog).savedCount()).as(content).isPositive();
+    }
   }
 
   @Test
