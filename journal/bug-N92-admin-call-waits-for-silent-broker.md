@@ -10,6 +10,9 @@ table of that name.
 **Fix.** `SourceTopics` splits a timeout into attempts of 3 s when it describes or creates a topic, reads its options or
 lists offsets. `CREATE TABLE` waits as long for offsets as `DROP TABLE`.
 
+Retries alone kept sending the creation to the silent broker, so the admin client also refreshes its metadata every 3 s. With
+each node paused in turn, one `CREATE TABLE` of three still failed with a timeout after 18 s; the cause is not known.
+
 **Test.** `StartOffsetTest.startsAfterUnsavedRecordsAlthoughACallOfDropTableTimedOut` and
 `createsATableAlthoughACallTimedOut`.
 

@@ -1,11 +1,13 @@
 package io.loglake.ingest;
 
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.TableOptions;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Settings;
+import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,6 +31,7 @@ import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -75,6 +78,8 @@ public final class SourceTopics implements AutoCloseable {
   private static final Duration PLACEMENT_RETRY_DELAY = Duration.ofMillis(250);
   private static final Duration AUTHENTICATION_RETRY_DELAY = Duration.ofSeconds(5);
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration DEPOSED_LEADER_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration DEPOSED_LEADER_RETRY_DELAY = Duration.ofMillis(500);
   private static final int CALL_TIMEOUT_MILLIS = 15_000;
   private static final int ATTEMPT_TIMEOUT_MILLIS = 3_000;
 
@@ -359,10 +364,55 @@ public final class SourceTopics implements AutoCloseable {
       OffsetSpec specification,
       IsolationLevel isolation,
       Duration timeout) {
+    return extractOffsets(requestOffsets(topicName, partitions, specification, isolation, timeout));
+  }
+
+  /**
+   * Like {@link #listUncommittedOffsets} for the latest offsets, but asks again while a leader's
+   * epoch is older than that in {@code positions}. A deposed leader stops Kafka within {@link
+   * #DEPOSED_LEADER_TIMEOUT}; one that stays was rolled back, and its offset is right.
+   */
+  Map<Integer, Long> listCurrentEndOffsets(
+      Topic topic, Map<Integer, SourcePosition> positions, Duration timeout) {
+    long deadlineNanos = System.nanoTime() + DEPOSED_LEADER_TIMEOUT.toNanos();
+    List<Integer> partitions = IntStream.range(0, topic.partitionCount()).boxed().toList();
+    while (true) {
+      var responses =
+          requestOffsets(
+              topic.name(),
+              partitions,
+              OffsetSpec.latest(),
+              IsolationLevel.READ_UNCOMMITTED,
+              timeout);
+      boolean hasOutdatedLeader =
+          responses.entrySet().stream()
+              .anyMatch(
+                  response ->
+                      positions.get(response.getKey()) instanceof SourcePosition position
+                          && position.topicId().equals(topic.topicId())
+                          && response.getValue().leaderEpoch().orElse(Integer.MAX_VALUE)
+                              < position.leaderEpoch());
+      if (!hasOutdatedLeader || System.nanoTime() - deadlineNanos >= 0) {
+        return extractOffsets(responses);
+      }
+      Uninterruptibles.sleepUninterruptibly(DEPOSED_LEADER_RETRY_DELAY);
+    }
+  }
+
+  private static Map<Integer, Long> extractOffsets(Map<Integer, ListOffsetsResultInfo> responses) {
+    return new HashMap<>(Maps.transformValues(responses, ListOffsetsResultInfo::offset));
+  }
+
+  private Map<Integer, ListOffsetsResultInfo> requestOffsets(
+      String topicName,
+      List<Integer> partitions,
+      OffsetSpec specification,
+      IsolationLevel isolation,
+      Duration timeout) {
     Map<TopicPartition, OffsetSpec> request = new HashMap<>();
     partitions.forEach(
         partition -> request.put(new TopicPartition(topicName, partition), specification));
-    Map<Integer, Long> offsets = new HashMap<>();
+    Map<Integer, ListOffsetsResultInfo> offsets = new HashMap<>();
     for (int timeoutMillis : splitTimeout(timeout.toMillis())) {
       if (request.isEmpty()) {
         break;
@@ -373,8 +423,7 @@ public final class SourceTopics implements AutoCloseable {
                   Map.copyOf(request), new ListOffsetsOptions(isolation).timeoutMs(timeoutMillis));
       for (TopicPartition partition : List.copyOf(request.keySet())) {
         try {
-          offsets.put(
-              partition.partition(), awaitResult(result.partitionResult(partition)).offset());
+          offsets.put(partition.partition(), awaitResult(result.partitionResult(partition)));
         } catch (LogLakeException exception) {
           if (exception.getCause() instanceof TimeoutException) {
             continue;

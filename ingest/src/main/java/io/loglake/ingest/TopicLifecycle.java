@@ -239,8 +239,10 @@ public final class TopicLifecycle {
       Optional<SourceTopics.Topic> topic = topics.findTopic(SourceTopics.getTopicName(definition));
       if (topic.isPresent()) {
         topicId = topic.get().topicId();
-        endOffsets.putAll(
-            topics.listUncommittedOffsets(topic.get(), OffsetSpec.latest(), FAILOVER_TIMEOUT));
+        // A stopped partition may have been rolled back to an older leader epoch.
+        Map<Integer, SourcePosition> positions = new HashMap<>(table.getSourcePositions());
+        positions.keySet().removeAll(StoppedPartition.findAll(catalog, table).keySet());
+        endOffsets.putAll(topics.listCurrentEndOffsets(topic.get(), positions, FAILOVER_TIMEOUT));
         topics.completeCreation(topic.get());
       }
     } catch (LogLakeException exception) {

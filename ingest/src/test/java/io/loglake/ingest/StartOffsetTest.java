@@ -22,11 +22,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.AbstractOptions;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -219,6 +223,45 @@ class StartOffsetTest {
       assertThat(topics.findTopic("retried_" + methodName).filter(topics::isOwnedTopic))
           .isPresent();
     }
+  }
+
+  @Test
+  void ignoresTheEndOffsetOfADeposedLeaderAtDropTable() {
+    cluster.createTable("deposed", 1);
+    cluster.produceIds("deposed", 1, 0, 2);
+    cluster.startWriter("a");
+    cluster.assertIds("deposed", LongStream.range(0, 2));
+    cluster.stopWriter("a");
+    cluster.produceIds("deposed", 1, 2, 4);
+    TableSnapshot table = cluster.getTable("deposed");
+    int previousEpoch = table.getSourcePositions().get(0).leaderEpoch() - 1;
+    var outdatedResult =
+        new ListOffsetsResult(
+            Map.of(
+                new TopicPartition("deposed", 0),
+                KafkaFuture.completedFuture(
+                    new ListOffsetsResult.ListOffsetsResultInfo(
+                        1, -1, Optional.of(previousEpoch)))));
+    AtomicBoolean isFirstCall = new AtomicBoolean(true);
+
+    try (SourceTopics topics =
+        new SourceTopics(
+            Settings.DEFAULTS,
+            cluster.catalog,
+            properties ->
+                WriterTest.intercept(
+                    Admin.class,
+                    Admin.create(properties),
+                    "listOffsets",
+                    (call, _) -> isFirstCall.getAndSet(false) ? outdatedResult : call.call()))) {
+      new TopicLifecycle(cluster.catalog, topics).prepareDrop(table);
+    }
+
+    cluster.catalog.dropTable("deposed");
+    cluster.createTable("deposed", 1);
+    cluster.produceIds("deposed", 1, 4, 6);
+    cluster.startWriter("a");
+    cluster.assertIds("deposed", LongStream.range(4, 6));
   }
 
   @Test
