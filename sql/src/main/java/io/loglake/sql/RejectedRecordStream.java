@@ -22,7 +22,6 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,20 +42,30 @@ final class RejectedRecordStream implements BatchStream {
   /** A page ends with the record, of up to 1 MiB, that takes it past 1 MiB. */
   private static final long PAGE_BYTES = 2 << 20;
 
+  private final ObjectStore store;
   private final BatchMemory memory;
+  private final BatchMemory outputMemory;
   private final List<Integer> columnIndexes;
   private final List<Column> fetchedColumns;
-  private final Iterator<Supplier<PendingFile>> remainingFiles;
+  private final Iterator<RejectedFile> remainingFiles;
   private final Deque<PendingFile> pendingFiles = new ArrayDeque<>();
   private Iterator<FetchedRows> pages = Collections.emptyIterator();
   private String tableName = "";
+
+  private record RejectedFile(String tableName, DataFile file) {
+    long getMaxPartBytes() {
+      return Math.min(file.sizeBytes(), PAGE_BYTES);
+    }
+  }
 
   RejectedRecordStream(
       ObjectStore store,
       List<TableSnapshot> tables,
       List<Integer> columnIndexes,
       QueryContext context) {
+    this.store = store;
     memory = new BatchMemory(context);
+    outputMemory = new BatchMemory(context);
     this.columnIndexes = columnIndexes;
     fetchedColumns =
         Stream.concat(
@@ -71,12 +80,17 @@ final class RejectedRecordStream implements BatchStream {
             .flatMap(
                 table ->
                     table.getRejectedFiles().stream()
-                        .<Supplier<PendingFile>>map(
-                            file -> () -> openFile(store, table.getDefinition().name(), file)))
+                        .map(file -> new RejectedFile(table.getDefinition().name(), file)))
             .iterator();
   }
 
-  private PendingFile openFile(ObjectStore store, String name, DataFile file) {
+  private void reservePart(RejectedFile source) {
+    memory.setSize(memory.getSizeBytes() + source.getMaxPartBytes());
+  }
+
+  private PendingFile openFile(RejectedFile source) {
+    reservePart(source);
+    DataFile file = source.file();
     CompletableFuture<DataFileReader> reader =
         DataFileReader.open(store, file, ObjectStore.ReadPriority.SCAN);
     CompletableFuture<List<RowRange>> parts =
@@ -85,22 +99,22 @@ final class RejectedRecordStream implements BatchStream {
                 List.of(new RowRange(0, Math.toIntExact(file.rowCount()))))
             : reader.thenCompose(
                 opened -> opened.findPages(BucketRange.ALL, ObjectStore.ReadPriority.SCAN));
-    return new PendingFile(name, reader, parts);
+    return new PendingFile(source, reader, parts);
   }
 
   /** A file with one request in flight, for its next page or for all pages of a small file. */
   private final class PendingFile {
-    private final String name;
+    private final RejectedFile source;
     private final CompletableFuture<DataFileReader> reader;
     private final CompletableFuture<List<RowRange>> parts;
     private CompletableFuture<FetchedRows> rows;
     private int partIndex;
 
     PendingFile(
-        String name,
+        RejectedFile source,
         CompletableFuture<DataFileReader> reader,
         CompletableFuture<List<RowRange>> parts) {
-      this.name = name;
+      this.source = source;
       this.reader = reader;
       this.parts = parts;
       rows = fetchPart(0);
@@ -111,6 +125,7 @@ final class RejectedRecordStream implements BatchStream {
       if (++partIndex == Futures.await(parts).size()) {
         return false;
       }
+      reservePart(source);
       rows = fetchPart(partIndex);
       return true;
     }
@@ -132,35 +147,41 @@ final class RejectedRecordStream implements BatchStream {
     pendingFiles.clear();
     pages = Collections.emptyIterator();
     memory.close();
+    outputMemory.close();
   }
 
   @Override
   public @Nullable Batch readBatch() {
     while (!pages.hasNext()) {
+      memory.setSize(pendingFiles.stream().mapToLong(file -> file.source.getMaxPartBytes()).sum());
       while (pendingFiles.size() < PREFETCHED_FILE_COUNT && remainingFiles.hasNext()) {
-        memory.setSize((pendingFiles.size() + 2) * PAGE_BYTES);
-        pendingFiles.add(remainingFiles.next().get());
+        pendingFiles.add(openFile(remainingFiles.next()));
       }
       PendingFile file = pendingFiles.peek();
       if (file == null) {
         return null;
       }
-      tableName = file.name;
+      tableName = file.source.tableName();
       pages = Futures.await(file.rows).splitByPage().iterator();
       if (!file.requestNextPart()) {
         pendingFiles.remove();
       }
     }
     FetchedRows page = pages.next();
-    return new Batch(
-        columnIndexes.stream()
-            .map(
-                index ->
-                    index == 0
-                        ? Vectors.createVector(
-                            DataType.VARCHAR, Collections.nCopies(page.getRowCount(), tableName))
-                        : page.decodeColumn(fetchedColumns.indexOf(STORED_COLUMNS.get(index - 1))))
-            .toList(),
-        page.getRowCount());
+    Batch batch =
+        new Batch(
+            columnIndexes.stream()
+                .map(
+                    index ->
+                        index == 0
+                            ? Vectors.createVector(
+                                DataType.VARCHAR,
+                                Collections.nCopies(page.getRowCount(), tableName))
+                            : page.decodeColumn(
+                                fetchedColumns.indexOf(STORED_COLUMNS.get(index - 1))))
+                .toList(),
+            page.getRowCount());
+    outputMemory.setSize(batch.getSizeBytes());
+    return batch;
   }
 }

@@ -72,6 +72,18 @@ final class StatementMemoryTest {
   }
 
   @Test
+  void readsASmallRejectedFileWhileOthersHoldTheMemory() {
+    appendRejectedRecords(5);
+    MemoryPool.Owner other =
+        pool.createQueryOwner("other", MemoryPool.Priority.SCAN, Long.MAX_VALUE);
+    other.reserve(other.getLimitBytes());
+
+    assertThat(queryRows("SELECT * FROM system.rejected_records")).hasSize(5);
+
+    other.release(other.getLimitBytes());
+  }
+
+  @Test
   void repeatsAWideRowInBatchesOfBoundedSize() {
     assertThat(
             queryRows(
