@@ -33,6 +33,18 @@ final class EqualKeysTest {
   @ParameterizedTest
   @CsvSource(
       delimiter = ';',
+      value = {"-0,-0; -0|0", "NULL,-0; -0|0", "-0,0; 0|0", "-1,1; 0|0"})
+  void keepsNegativeZeroInSumsButNotInAverages(String values, String expected) {
+    String source =
+        " FROM (SELECT ('{%s}'::float8[])[campaign_id %% 2 + 1] v FROM events) t".formatted(values);
+    assertThat(fixture.queryRows("SELECT sum(v), avg(v)" + source)).containsExactly(expected);
+    assertThat(fixture.queryRows("SELECT sum(v) OVER (), avg(v) OVER ()" + source))
+        .containsOnly(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
       quoteCharacter = '`',
       textBlock =
           """

@@ -174,10 +174,14 @@ public final class AggregateRegistry {
 
   /** Returns the expression for {@code avg}; the sum is NULL where the count is 0. */
   public static Expression createAverage(Expression sum, Expression count) {
-    return FunctionCatalog.createCall(
-        "/",
-        List.of(
-            TypeRules.isExact(sum.type()) ? FunctionCatalog.createCast(sum, NUMERIC) : sum, count));
+    Expression dividend = sum;
+    if (TypeRules.isExact(sum.type())) {
+      dividend = FunctionCatalog.createCast(sum, NUMERIC);
+    } else if (sum.type().equals(DOUBLE)) {
+      // In PostgreSQL, the sum of -0 is -0, but its average is 0.
+      dividend = FunctionCatalog.createCall("+", List.of(sum, new Expression.Literal(0.0, DOUBLE)));
+    }
+    return FunctionCatalog.createCall("/", List.of(dividend, count));
   }
 
   /**

@@ -29,7 +29,9 @@ final class DoubleSumAccumulator implements Accumulator {
     DoubleVector input = (DoubleVector) arguments.getColumn(0);
     for (int row = 0; row < arguments.rowCount(); row++) {
       if (!input.isNull(row)) {
-        double sum = sums[groups[row]] + input.values()[row];
+        // Adding the first value to 0 would lose the sign of -0.
+        double sum =
+            hasSums[groups[row]] ? sums[groups[row]] + input.values()[row] : input.values()[row];
         if (Double.isInfinite(sum)
             && Double.isFinite(sums[groups[row]])
             && Double.isFinite(input.values()[row])) {

@@ -174,3 +174,9 @@ SELECT date 'Nov 1 2026' -- refused
 SELECT timestamptz 'infinity' -- refused
 SELECT * FROM unnest(ARRAY[1], ARRAY[2]) -- refused
 SELECT array_agg(ARRAY[1]) -- refused
+
+-- The sign of a zero sum
+SELECT sum(v)::text, avg(v)::text FROM (SELECT day * '-0'::float8 AS v FROM day_sales) t
+SELECT day, sum(v)::text, avg(v)::text FROM (SELECT day, day * '-0'::float8 AS v FROM day_sales) t GROUP BY day ORDER BY day
+SELECT s::text FROM (SELECT sum(day * '-0'::float8) AS s FROM day_sales WHERE day > 0 GROUP BY day ORDER BY 1 DESC LIMIT 2) t
+SELECT (sum(v) OVER w)::text, (avg(v) OVER w)::text FROM (SELECT day, day * '-0'::float8 AS v FROM day_sales) t WINDOW w AS (ORDER BY day ROWS 1 PRECEDING) ORDER BY day
