@@ -6,4 +6,4 @@
 - **Fix:** They fail with `0A000`.
 - **Test:** `StatementComparisonTest`.
 - **Cost:** An invalid date in such a form is `0A000` too.
-- **Open:** Spark cannot read a table's `manifests`, probably because the manifest list omits the optional field `partitions`. No fix was tried, and there is no test.
+- **Iceberg:** Spark threw a `NullPointerException` on a table's `manifests`. The manifest list omitted the optional field `partitions`, which Iceberg exposes there as a required column. It is now an empty list. Test: `EndpointTest.listsEmptyPartitionSummariesInTheManifestsTable`.

@@ -185,8 +185,11 @@ final class IcebergMetadata {
                     ManifestFile.DELETED_FILES_COUNT,
                     ManifestFile.ADDED_ROWS_COUNT,
                     ManifestFile.EXISTING_ROWS_COUNT,
-                    ManifestFile.DELETED_ROWS_COUNT)
-                .map(Types.NestedField::asRequired)
+                    ManifestFile.DELETED_ROWS_COUNT,
+                    ManifestFile.PARTITION_SUMMARIES)
+                .map(
+                    field ->
+                        field.equals(ManifestFile.PARTITION_SUMMARIES) ? field : field.asRequired())
                 .toList());
     List<Object> values =
         List.of(
@@ -202,7 +205,9 @@ final class IcebergMetadata {
             0,
             manifest.addedRowsCount(),
             0L,
-            0L);
+            0L,
+            // Optional here, but required in the manifests metadata table.
+            List.of());
     GenericRecord entry = GenericRecord.create(schema);
     for (int index = 0; index < values.size(); index++) {
       entry.set(index, values.get(index));

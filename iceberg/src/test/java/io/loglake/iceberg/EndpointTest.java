@@ -226,6 +226,26 @@ class EndpointTest {
     }
   }
 
+  @Test
+  void listsEmptyPartitionSummariesInTheManifestsTable() throws IOException {
+    String url = startServer(Duration.ZERO);
+    try (RESTCatalog rest = openRestCatalog(url);
+        S3ObjectStore client = createClient(url, Duration.ZERO)) {
+      Table manifests = rest.loadTable(TableIdentifier.of("public", "events", "manifests"));
+      String location = manifests.currentSnapshot().manifestListLocation();
+      ((InMemoryFileIO) manifests.io())
+          .addFile(location, await(client.readObject(location.replace("s3://warehouse/", ""))));
+      var summaries =
+          manifests
+              .schema()
+              .accessorForField(manifests.schema().findField("partition_summaries").fieldId());
+      try (var tasks = manifests.newScan().planFiles();
+          var rows = tasks.iterator().next().asDataTask().rows()) {
+        assertThat(rows).map(row -> summaries.get(row)).containsExactly(List.of());
+      }
+    }
+  }
+
   private static RESTCatalog openRestCatalog(String url) {
     RESTCatalog rest = new RESTCatalog();
     rest.initialize(
