@@ -54,7 +54,7 @@ final class MarkerRetainingBroker extends BrokerServer {
   @Override
   public void metadataCache_$eq(KRaftMetadataCache emptyCache) {
     super.metadataCache_$eq(
-        new KRaftMetadataCache(config().nodeId(), () -> raftManager().client().kraftVersion()) {
+        new NonEmptyMetadataCache(config().nodeId(), () -> raftManager().client().kraftVersion()) {
           @Override
           public Optional<Node> getPartitionLeaderEndpoint(
               String topic, int partition, ListenerName listener) {
