@@ -8,5 +8,6 @@
 - **Cost:** `sum(CASE WHEN ... THEN price ELSE 0 END)` takes [two to three times as long](function-semantics.md); `FILTER` and `ELSE 0.00` do not.
 - **Failures and limits:** Columns declared `VARCHAR(n)` or `smallint` still accept values that PostgreSQL rejects, and store them unchanged: enforcing the limits would reject log records. The refusals for `smallint`, `char(n)` and `json` at first saw only a cast that was the direct operand. A second attempt followed them through FROM and conditional expressions, but lost them in arithmetic, aggregates and scalar subqueries.
 - **Third attempt:** The binder records the declared type of each result, and `DeclaredTypeRules` resolves every call by it, so the engine needs no new type. Random nested expressions over `real`, `smallint`, `char` and `json`, compared with PostgreSQL 15, had a different value in 695 of 3,424 cases before. `pg_typeof` of these types is refused. A column compared with a `char` value is checked for trailing spaces, and so does not prune.
+- **Open:** The catalog stores a `smallint` column as `INTEGER`, so the binder cannot know its declared type, and `<<` does not wrap at 16 bits. Existing tables have lost that type; recording it for new ones changes the catalog format and was not tried. Expected failure: `StatementComparisonTest.keepsTheTypeOfASmallintColumn`.
 
 **Retest.** A new independent model tester (SQL) found no new bug in a brief trial, which may not have covered every part of C22.

@@ -25,4 +25,4 @@ a test that expected only an error. A first version missed that a magic byte of 
 separate processes showed.
 
 **Limit.** With one readable replica of an external Kafka, the writer withholds a first batch that the next one contradicts
-(`ValidatedBatchesTest`), but must accept a lone batch's base offset, and any epoch.
+(`ValidatedBatchesTest`), but must accept a lone batch's base offset, and any epoch. Expected failures: `ExternalCorruptBatchTest`.

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -80,6 +81,16 @@ RETURNING row_to_json(day_sales)""")
         "SELECT max(x) = 'a ' FROM (SELECT 'a'::char) t (x)"
       })
   void keepsNarrowTypesThroughArithmeticAndAggregates(String sql) {
+    if (!StatementResult.executeStatement(comparison.logLake(), sql).isUnsupported()) {
+      comparison.assertSameResults(sql);
+    }
+  }
+
+  @Test
+  @ExpectedFailure("C22")
+  void keepsTheTypeOfASmallintColumn() {
+    comparison.assertSameResults("CREATE TABLE small_numbers (n smallint)");
+    String sql = "SELECT coalesce(max(n), 2::smallint) << 14 FROM small_numbers";
     if (!StatementResult.executeStatement(comparison.logLake(), sql).isUnsupported()) {
       comparison.assertSameResults(sql);
     }

@@ -1,0 +1,150 @@
+package io.loglake.ingest.broker;
+
+import static io.loglake.ingest.broker.KafkaTestCluster.TOPIC;
+import static io.loglake.ingest.broker.KafkaTestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.loglake.core.Futures;
+import io.loglake.ingest.fetch.BatchFetcher;
+import io.loglake.ingest.fetch.FetchResult;
+import io.loglake.testing.ExpectedFailure;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import kafka.server.KafkaConfig;
+import kafka.server.KafkaRaftServer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.metadata.storage.Formatter;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Fetches from the only replica of an unmodified Kafka, which serves corrupt batch headers. */
+class ExternalCorruptBatchTest {
+  private static final int BASE_OFFSET_INDEX = 7;
+  private static final int EPOCH_INDEX = 15;
+  private static final String HOST =
+      "127.%d.%d.1"
+          .formatted(
+              ThreadLocalRandom.current().nextInt(1, 255),
+              ThreadLocalRandom.current().nextInt(256));
+  private static final String CLIENT_ADDRESS = HOST + ":1094";
+  private static final String CONTROLLER_ADDRESS = HOST + ":1095";
+
+  @TempDir private static Path directory;
+  private static KafkaRaftServer server;
+
+  @BeforeAll
+  static void startKafka() throws Exception {
+    new Formatter()
+        .setNodeId(1)
+        .setClusterId(Uuid.randomUuid().toString())
+        .addDirectory(directory.toString())
+        .setMetadataLogDirectory(directory.toString())
+        .setControllerListenerName("CONTROLLER")
+        .run();
+    server =
+        new KafkaRaftServer(
+            new KafkaConfig(
+                Map.of(
+                    "node.id", "1",
+                    "process.roles", "broker,controller",
+                    "listeners",
+                        "PLAINTEXT://" + CLIENT_ADDRESS + ",CONTROLLER://" + CONTROLLER_ADDRESS,
+                    "controller.listener.names", "CONTROLLER",
+                    "controller.quorum.voters", "1@" + CONTROLLER_ADDRESS,
+                    "initial.broker.registration.timeout.ms", "600000",
+                    "num.partitions", "2",
+                    "log.dirs", directory.toString())),
+            Time.SYSTEM);
+    server.startup();
+    createLogWithCorruptLastBatch(0, BASE_OFFSET_INDEX);
+    createLogWithCorruptLastBatch(1, EPOCH_INDEX);
+  }
+
+  @AfterAll
+  static void stopKafka() {
+    server.shutdown();
+    server.awaitShutdown();
+  }
+
+  @Test
+  @ExpectedFailure("N35")
+  void rejectsACorruptBaseOffsetOfALoneBatch() {
+    assertThat(fetchLastBatch(0)).allSatisfy(batch -> assertThat(batch.baseOffset()).isOne());
+  }
+
+  @Test
+  @ExpectedFailure("N35")
+  void rejectsACorruptLeaderEpoch() {
+    assertThat(fetchLastBatch(1))
+        .allSatisfy(batch -> assertThat(batch.partitionLeaderEpoch()).isZero());
+  }
+
+  /** Appends offset 0 and offsets 1 to 3, and flips a bit at {@code byteIndex} of the latter. */
+  private static void createLogWithCorruptLastBatch(int partition, int byteIndex)
+      throws IOException {
+    produceBatch(partition, 1);
+    Path segment = directory.resolve("%s-%d/%020d.log".formatted(TOPIC, partition, 0));
+    try (RandomAccessFile file = new RandomAccessFile(segment.toFile(), "rw")) {
+      long position = file.length() + byteIndex;
+      produceBatch(partition, 3);
+      file.seek(position);
+      int value = file.readByte();
+      file.seek(position);
+      file.write(value ^ 1);
+    }
+  }
+
+  private static void produceBatch(int partition, int recordCount) {
+    try (var producer =
+        new KafkaProducer<>(
+            Map.<String, Object>of("bootstrap.servers", CLIENT_ADDRESS, "linger.ms", 60_000),
+            new ByteArraySerializer(),
+            new ByteArraySerializer())) {
+      var results =
+          Stream.generate(
+                  () -> producer.send(new ProducerRecord<>(TOPIC, partition, null, new byte[10])))
+              .limit(recordCount)
+              .toList();
+      producer.flush();
+      results.forEach(Futures::await);
+    }
+  }
+
+  /** Returns no batch if the fetcher reports the corruption. */
+  private static List<RecordBatch> fetchLastBatch(int partition) {
+    List<RecordBatch> headers = new ArrayList<>();
+    try (BatchFetcher fetcher =
+        new BatchFetcher(
+            Map.of("bootstrap.servers", CLIENT_ADDRESS), TOPIC, false, _ -> {}, () -> {})) {
+      fetcher.startPartition(partition, 1, 0);
+      waitUntil(
+          "a batch or a corruption error",
+          () -> {
+            boolean isRejected = false;
+            for (FetchResult result : fetcher.pollResults(Duration.ZERO, () -> true)) {
+              if (result instanceof FetchResult.Batches fetched) {
+                fetched.batches().forEach(batch -> headers.add(batch.header()));
+              }
+              isRejected |=
+                  result instanceof FetchResult.Failed failed && failed.cause().contains("corrupt");
+            }
+            return isRejected || !headers.isEmpty();
+          });
+    }
+    return headers;
+  }
+}
