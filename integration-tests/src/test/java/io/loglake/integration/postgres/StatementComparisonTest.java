@@ -86,6 +86,18 @@ RETURNING row_to_json(day_sales)""")
     }
   }
 
+  @ParameterizedTest
+  @ExpectedFailure("N102")
+  @ValueSource(
+      strings = {
+        "SELECT count(*) FROM day_sales WHERE 'a'::char = ANY (string_to_array(note, ','))",
+        "SELECT NULL::json[]",
+        "WITH p AS (SELECT ('{\"k\":' || day || '}')::jsonb j FROM day_sales) SELECT max(j ->> 'k') FROM p"
+      })
+  void supportsCharAndJsonInArraysAndSubqueries(String sql) {
+    comparison.assertSameResults(sql);
+  }
+
   @Test
   @ExpectedFailure("C22")
   void keepsTheTypeOfASmallintColumn() {

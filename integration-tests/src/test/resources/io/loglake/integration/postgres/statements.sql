@@ -180,3 +180,11 @@ SELECT sum(v)::text, avg(v)::text FROM (SELECT day * '-0'::float8 AS v FROM day_
 SELECT day, sum(v)::text, avg(v)::text FROM (SELECT day, day * '-0'::float8 AS v FROM day_sales) t GROUP BY day ORDER BY day
 SELECT s::text FROM (SELECT sum(day * '-0'::float8) AS s FROM day_sales WHERE day > 0 GROUP BY day ORDER BY 1 DESC LIMIT 2) t
 SELECT (sum(v) OVER w)::text, (avg(v) OVER w)::text FROM (SELECT day, day * '-0'::float8 AS v FROM day_sales) t WINDOW w AS (ORDER BY day ROWS 1 PRECEDING) ORDER BY day
+
+-- Constant keys of grouping sets in the arguments of aggregates
+SELECT upper('a'), day, count(*) FILTER (WHERE upper(note) = upper('a')), max(note || upper('a')) FROM day_sales GROUP BY ROLLUP (1, 2) ORDER BY grouping(upper('a'), day), 2
+SELECT grouping(current_date), max(current_date + day) - min(current_date) FROM day_sales GROUP BY ROLLUP (current_date) HAVING count(current_date) > 0 ORDER BY 1
+SELECT sum(count(current_date)) OVER (), mode() WITHIN GROUP (ORDER BY current_date) IS NULL FROM day_sales GROUP BY ROLLUP (current_date)
+SELECT count(current_date) OVER () FROM day_sales GROUP BY ROLLUP (current_date) -- refused
+SELECT count(*) FILTER (WHERE current_date IS NULL) OVER () FROM day_sales GROUP BY ROLLUP (current_date) -- refused
+SELECT day, n, report_date IS NULL FROM (SELECT current_date AS report_date, day, count(*) FILTER (WHERE date '2000-01-01' + day < current_date - 7000) n FROM day_sales GROUP BY ROLLUP (1, 2)) t ORDER BY 1, 2, 3

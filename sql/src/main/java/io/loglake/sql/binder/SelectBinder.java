@@ -278,7 +278,7 @@ final class SelectBinder {
   /** Constant folding hides {@code key}, such as {@code current_date}, in a larger expression. */
   private void checkConstantKey(SqlSelect select, SqlNode key) {
     if (Stream.concat(boundTerms.keySet().stream(), Stream.ofNullable(select.getHaving()))
-        .flatMap(term -> SyntaxTrees.streamNodes(term).skip(1))
+        .flatMap(term -> SyntaxTrees.streamNodesOutsideAggregates(term).skip(1))
         .anyMatch(node -> key.equalsDeep(node, Litmus.IGNORE))) {
       throw BindErrors.createUnsupportedError(
           key, "an expression over a constant that only some grouping sets contain");

@@ -2,14 +2,18 @@ package io.loglake.sql.binder;
 
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
+import io.loglake.engine.FunctionCatalog;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlUnresolvedFunction;
 import org.apache.calcite.util.Litmus;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +24,13 @@ final class SyntaxTrees {
   static Stream<SqlNode> streamNodes(SqlNode root) {
     return Streams.stream(
         Traverser.forTree(SyntaxTrees::listChildren).depthFirstPreOrder(List.of(root)));
+  }
+
+  /** Omits the operands of group aggregates and of GROUPING, but not those of window calls. */
+  static Stream<SqlNode> streamNodesOutsideAggregates(SqlNode root) {
+    return Streams.stream(
+        Traverser.forTree(SyntaxTrees::listChildrenOutsideAggregates)
+            .depthFirstPreOrder(List.of(root)));
   }
 
   static boolean containsQuery(SqlNode root) {
@@ -33,6 +44,26 @@ final class SyntaxTrees {
         .map(Map.Entry::getValue)
         .findFirst()
         .orElse(null);
+  }
+
+  private static List<SqlNode> listChildrenOutsideAggregates(SqlNode node) {
+    List<SqlNode> children = new ArrayList<>();
+    SqlNode function = node;
+    while (function instanceof SqlCall clause
+        && clause.isA(Set.of(SqlKind.OVER, SqlKind.FILTER, SqlKind.WITHIN_GROUP))) {
+      children.add(clause.operand(1));
+      function = clause.operand(0);
+    }
+    if (node.getKind() != SqlKind.OVER
+        && function instanceof SqlCall call
+        && call.getOperator() instanceof SqlUnresolvedFunction) {
+      String name = FunctionBinder.getFunctionName(call);
+      if (name.equals("grouping") || FunctionCatalog.listAggregateNames().contains(name)) {
+        return List.of();
+      }
+    }
+    children.addAll(listChildren(function));
+    return children;
   }
 
   private static List<SqlNode> listChildren(SqlNode node) {

@@ -1,0 +1,10 @@
+# N102: a rollup with a constant key inside an aggregate was refused
+
+- **Found by:** independent model tester, clients, who retested the fix of N62.
+- **How it showed:** `SELECT current_date, et, max(current_date - d) ... GROUP BY ROLLUP (1, 2)` failed with `0A000`.
+- **Cause:** The check for expressions over a constant key also searched the arguments of aggregates and of `GROUPING`, where a key never becomes NULL.
+- **Fix:** It skips those. It still searches window calls, which read the grouped rows.
+- **Test:** `StatementComparisonTest`.
+- **Cost:** None.
+- **Unchanged:** The tester also read a cursor after an error in its transaction, where PostgreSQL reports `25P02`. That follows the documented rule that such a block still answers queries.
+- **Open:** Since the fix of C22, three forms fail with `0A000`: a `char` compared with a text array, `NULL::json[]`, and `->>` on a subquery's JSON object that holds a number. No fix was tried. Expected failure: `StatementComparisonTest.supportsCharAndJsonInArraysAndSubqueries`.
