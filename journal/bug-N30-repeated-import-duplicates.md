@@ -8,11 +8,12 @@
 | A second table of the topic saved a resent record twice. | Only the rejected copy had a key. | The second copy has a key too, and other tables reject it. |
 | An appended UTF-16LE file was refused. | Line breaks were compared as single bytes. | They are decoded. |
 | An earlier, shorter copy of a loaded file is saved again. | Only the digest of each whole import is stored. | The state has hashes of its first 1, 2, 4, ... records. A shorter file is loaded if a hash covers all its records, and refused if one covers half. One command registers its shorter files first. |
+| A copy that is truncated within the last record is saved again. | As many records in fewer bytes counted as another export, because comparing byte counts alone had refused a CSV export of a loaded JSON file. | Such a file is compared too if it has no final line break. |
 
 **Test.** `FileImporterTest`.
 
 **Cost.** An appended file is parsed twice more, and a state grows by at most 31 numbers. A different, shorter file with the same
 first half needs `--import-id`. The hashes are of converted records, so they miss a CSV copy if `--null`, `--decimal-comma`
-or an added column changed its records in between. A copy that is cut within the last record counts as a new file: comparing
-byte counts alone refused a CSV export of the rows of a loaded JSON file. A resent record is a rejected record in the topic's other tables, also in
+or an added column changed its records in between. A truncated record with no complete record of the same import before it
+is saved, because nothing distinguishes it from a new one. A resent record is a rejected record in the topic's other tables, also in
 one that rejected its first copy.

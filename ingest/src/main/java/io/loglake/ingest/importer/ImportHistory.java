@@ -143,9 +143,10 @@ final class ImportHistory {
     for (ImportState longer :
         Iterables.concat(statesByByteCount.tailMap(content.byteCount(), false).values())) {
       List<Long> longerHashes = longer.content().prefixHashes();
-      // As many records in fewer bytes are another export, unless just the last line break is gone.
+      // As many records in fewer bytes are another export, unless the last line is incomplete.
       boolean isShortened =
-          longer.content().recordCount() > content.recordCount()
+          !endsLine
+              || longer.content().recordCount() > content.recordCount()
               || longer.content().byteCount() - content.byteCount() <= MAX_LINE_BREAK_BYTES;
       if (!isShortened
           || longerHashes == null

@@ -166,6 +166,17 @@ class FileImporterTest {
     cluster.assertIds(tableName, LongStream.range(0, 8));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"id\n0\n1", "id\n0\n1\n2", "id\n0\n1\n2\n3"})
+  void refusesACopyThatIsTruncatedWithinTheLastRecord(String copy) throws Exception {
+    Files.writeString(file, copy + "000000\n");
+    importFile(cluster.catalog);
+    Files.writeString(file, copy);
+
+    assertThatThrownBy(() -> importFile(cluster.catalog))
+        .hasMessageContainingAll("shorter copy", "--import-id");
+  }
+
   /** Files are separated by a space, and lines end with a slash. */
   @ParameterizedTest
   @ValueSource(
