@@ -19,3 +19,4 @@ ingest resumes.
 **Not changed.** A saved record that is produced again still becomes a second row, as any repeated send does. Resuming
 at the committed offset instead would lose the new records at the reused offsets. Comparing content cannot decide
 either: a repeated send and a new event with equal bytes leave the same log, and one needs one row and the other two.
+`TruncatedLogTest.savesARecordOnceIfItIsProducedAgainAfterATruncation` shows the second rows and is expected to fail.

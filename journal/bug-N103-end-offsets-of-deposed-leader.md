@@ -15,3 +15,4 @@ new table skip records.
 
 **Cost.** `DROP TABLE` can wait 60 s. If the table has saved no record of the new leader, the deposed one is not recognized,
 and the unsaved records since the failover reach the new table.
+`StartOffsetTest.ignoresADeposedLeaderBeforeARecordOfTheNewLeaderIsSaved` shows that and is expected to fail.

@@ -24,3 +24,5 @@ all Kafka nodes and writers paused for four fifths of the time.
 **Cost.** Partitions have two replicas while the cut lasts.
 
 **Limit.** No node stops if the cuts have no common endpoint, or if another Kafka node is down as well.
+`PartialCutTest.stopsANodeThatCannotOpenConnectionsWhileAFourthNodeIsDown` shows the second case and is expected to fail.
+A fix must check replica placement: a partition with replicas on both stopped nodes would accept no records.

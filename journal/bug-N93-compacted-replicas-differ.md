@@ -15,3 +15,5 @@ Checksums of batches that compaction rewrote are not compared.
 
 **Cost.** In a compacted topic, a corrupt base offset that moves an already read batch into the gap at the position looks
 like a batch that the other replica removed, so its rows repeat.
+`HeaderConfirmationTest.rejectsAnAlreadyReadBatchWhoseBaseOffsetMovedIntoAGap` shows that and is expected to fail. The two
+responses alone cannot decide it; a fix needs the checksums of the batches that were read before.

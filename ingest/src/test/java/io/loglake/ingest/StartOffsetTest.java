@@ -13,6 +13,7 @@ import io.loglake.core.table.Column;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.type.DataType;
+import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -28,6 +29,7 @@ import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.AbstractOptions;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
@@ -233,35 +235,21 @@ class StartOffsetTest {
     cluster.assertIds("deposed", LongStream.range(0, 2));
     cluster.stopWriter("a");
     cluster.produceIds("deposed", 1, 2, 4);
-    TableSnapshot table = cluster.getTable("deposed");
-    int previousEpoch = table.getSourcePositions().get(0).leaderEpoch() - 1;
-    var outdatedResult =
-        new ListOffsetsResult(
-            Map.of(
-                new TopicPartition("deposed", 0),
-                KafkaFuture.completedFuture(
-                    new ListOffsetsResult.ListOffsetsResultInfo(
-                        1, -1, Optional.of(previousEpoch)))));
-    AtomicBoolean isFirstCall = new AtomicBoolean(true);
 
-    try (SourceTopics topics =
-        new SourceTopics(
-            Settings.DEFAULTS,
-            cluster.catalog,
-            properties ->
-                WriterTest.intercept(
-                    Admin.class,
-                    Admin.create(properties),
-                    "listOffsets",
-                    (call, _) -> isFirstCall.getAndSet(false) ? outdatedResult : call.call()))) {
-      new TopicLifecycle(cluster.catalog, topics).prepareDrop(table);
-    }
+    assertDropIgnoresDeposedLeader(
+        "deposed", cluster.getTable("deposed").getSourcePositions().get(0).leaderEpoch() - 1);
+  }
 
-    cluster.catalog.dropTable("deposed");
-    cluster.createTable("deposed", 1);
-    cluster.produceIds("deposed", 1, 4, 6);
-    cluster.startWriter("a");
-    cluster.assertIds("deposed", LongStream.range(4, 6));
+  @Test
+  @ExpectedFailure("N103")
+  void ignoresADeposedLeaderBeforeARecordOfTheNewLeaderIsSaved() {
+    cluster.createTable("unsaved", 1);
+    cluster.produceIds("unsaved", 1, 0, 4);
+    TopicPartition partition = new TopicPartition("unsaved", 0);
+    var result = cluster.topics.getAdmin().listOffsets(Map.of(partition, OffsetSpec.latest()));
+    int leaderEpoch = Futures.await(result.partitionResult(partition)).leaderEpoch().orElseThrow();
+
+    assertDropIgnoresDeposedLeader("unsaved", leaderEpoch - 1);
   }
 
   @Test
@@ -311,6 +299,37 @@ class StartOffsetTest {
     new TopicLifecycle(cluster.catalog, cluster.topics).prepareDrop(cluster.getTable("pending"));
 
     assertThat(DroppedRecords.hasDroppedTable(cluster.catalog, topic)).isTrue();
+  }
+
+  /** The topic has 4 records, but the first response is end offset 1 in {@code previousEpoch}. */
+  private static void assertDropIgnoresDeposedLeader(String name, int previousEpoch) {
+    var outdatedResult =
+        new ListOffsetsResult(
+            Map.of(
+                new TopicPartition(name, 0),
+                KafkaFuture.completedFuture(
+                    new ListOffsetsResult.ListOffsetsResultInfo(
+                        1, -1, Optional.of(previousEpoch)))));
+    AtomicBoolean isFirstCall = new AtomicBoolean(true);
+
+    try (SourceTopics topics =
+        new SourceTopics(
+            Settings.DEFAULTS,
+            cluster.catalog,
+            properties ->
+                WriterTest.intercept(
+                    Admin.class,
+                    Admin.create(properties),
+                    "listOffsets",
+                    (call, _) -> isFirstCall.getAndSet(false) ? outdatedResult : call.call()))) {
+      new TopicLifecycle(cluster.catalog, topics).prepareDrop(cluster.getTable(name));
+    }
+
+    cluster.catalog.dropTable(name);
+    cluster.createTable(name, 1);
+    cluster.produceIds(name, 1, 4, 6);
+    cluster.startWriter("a");
+    cluster.assertIds(name, LongStream.range(4, 6));
   }
 
   private static TableDefinition createTableWithoutTopic(String name, String topicName) {

@@ -3,6 +3,7 @@ package io.loglake.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.catalog.ReusedOffsets;
+import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,21 +71,7 @@ class TruncatedLogTest {
   void stopsWhenTheOnlyKafkaNodeIsRolledBackAndGrowsAgain(@TempDir Path directory)
       throws IOException {
     try (TestCluster cluster = new TestCluster(directory, Map.of())) {
-      cluster.createTable("events", 1);
-      cluster.produceIds("events", 1, 0, 5);
-      cluster.stopKafka();
-      FileUtils.copyDirectory(
-          directory.resolve("kafka").toFile(), directory.resolve("copy").toFile());
-      cluster.startKafka();
-      cluster.produceIds("events", 1, 5, 10);
-      cluster.startWriter("a");
-      cluster.assertIds("events", LongStream.range(0, 10));
-      cluster.stopWriter("a");
-      cluster.stopKafka();
-      FileUtils.deleteDirectory(directory.resolve("kafka").toFile());
-      Files.move(directory.resolve("copy"), directory.resolve("kafka"));
-
-      cluster.startKafka();
+      rollBackSavedRecords(cluster, directory);
       cluster.produceIds("events", 1, 10, 30);
       cluster.startWriter("a");
 
@@ -92,5 +79,39 @@ class TruncatedLogTest {
       cluster.admin.resumePartitions("events", _ -> {});
       cluster.assertIds("events", LongStream.range(0, 30));
     }
+  }
+
+  @Test
+  @ExpectedFailure("C12")
+  void savesARecordOnceIfItIsProducedAgainAfterATruncation(@TempDir Path directory)
+      throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, Map.of())) {
+      rollBackSavedRecords(cluster, directory);
+      cluster.produceIds("events", 1, 5, 11);
+      cluster.startWriter("a");
+      WriterTest.waitUntilStopped(cluster, "truncated the log to offset 5");
+
+      cluster.admin.resumePartitions("events", _ -> {});
+
+      cluster.assertIds("events", LongStream.range(0, 11));
+    }
+  }
+
+  /** Saves ids 0 to 9 in table events, then restarts Kafka on a disk that has only ids 0 to 4. */
+  private static void rollBackSavedRecords(TestCluster cluster, Path directory) throws IOException {
+    cluster.createTable("events", 1);
+    cluster.produceIds("events", 1, 0, 5);
+    cluster.stopKafka();
+    FileUtils.copyDirectory(
+        directory.resolve("kafka").toFile(), directory.resolve("copy").toFile());
+    cluster.startKafka();
+    cluster.produceIds("events", 1, 5, 10);
+    cluster.startWriter("a");
+    cluster.assertIds("events", LongStream.range(0, 10));
+    cluster.stopWriter("a");
+    cluster.stopKafka();
+    FileUtils.deleteDirectory(directory.resolve("kafka").toFile());
+    Files.move(directory.resolve("copy"), directory.resolve("kafka"));
+    cluster.startKafka();
   }
 }

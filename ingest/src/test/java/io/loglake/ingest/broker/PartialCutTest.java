@@ -15,6 +15,7 @@ import io.loglake.ingest.KafkaRegistry;
 import io.loglake.rpc.NettyRpcClient;
 import io.loglake.rpc.NettyRpcServer;
 import io.loglake.rpc.RpcOptions;
+import io.loglake.testing.ExpectedFailure;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -32,11 +33,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * The health checks of three Kafka nodes, without Kafka. A cut is a closed port in the calling
- * node's copy of the registry.
+ * The health checks of Kafka nodes, without Kafka. A cut is a closed port in the calling node's
+ * copy of the registry.
  */
 class PartialCutTest {
-  private static final List<String> NODE_IDS = List.of("a", "b", "c");
   private static final String CLOSED_ADDRESS = "127.0.0.1:0";
   private static final RpcOptions RPC_OPTIONS = RpcOptions.create("secret");
 
@@ -46,6 +46,7 @@ class PartialCutTest {
   private final Map<String, TestNode> nodes = new TreeMap<>();
   private final List<NodeInfo> writers = new ArrayList<>();
   private final Set<String> stoppedIds = ConcurrentHashMap.newKeySet();
+  private List<String> nodeIds = List.of("a", "b", "c");
   private long metadataOffset;
   private boolean isOnlyInSyncReplica;
 
@@ -106,6 +107,17 @@ class PartialCutTest {
     assertThat(runChecks(100)).isEmpty();
   }
 
+  /** Nodes b and c are a controller majority and enough replicas to accept records. */
+  @Test
+  @ExpectedFailure("N86")
+  void stopsANodeThatCannotOpenConnectionsWhileAFourthNodeIsDown() {
+    nodeIds = List.of("a", "b", "c", "d");
+    stoppedIds.add("d");
+    startNodes(Map.of("a", Set.of("b", "c", "d")), Set.of());
+
+    assertThat(runChecks(100)).containsExactly("a");
+  }
+
   @Test
   void keepsTheOnlyInSyncReplicaRunning() {
     startNodes(Map.of("a", Set.of("b")), Set.of());
@@ -127,11 +139,11 @@ class PartialCutTest {
         .isEqualTo(new KafkaPeers.Status(true, false, false, Set.of("a"), Set.of()));
   }
 
-  /** Returns once each node has received the final status of both others. */
+  /** Returns once each node has received the final status of all others. */
   private void startNodes(
       Map<String, Set<String>> unreachableIdsByNodeId, Set<String> expectedWriterReport) {
     Map<String, KafkaPeers.Status> expectedStatuses = new TreeMap<>();
-    for (String nodeId : NODE_IDS) {
+    for (String nodeId : nodeIds) {
       Set<String> unreachableIds = unreachableIdsByNodeId.getOrDefault(nodeId, Set.of());
       startNode(nodeId, unreachableIds);
       expectedStatuses.put(
@@ -143,7 +155,7 @@ class PartialCutTest {
         "the statuses " + expectedStatuses,
         () -> {
           boolean hasConverged = true;
-          for (String nodeId : NODE_IDS) {
+          for (String nodeId : nodeIds) {
             TestNode node = nodes.get(nodeId);
             node.peers().pollPeers(() -> getStatus(nodeId));
             node.writers().pollWriters();
@@ -224,7 +236,7 @@ class PartialCutTest {
   /** A node's RPC port also accepts the probes of its client port. */
   private KafkaRegistry createRegistry(Set<String> unreachableIds) {
     KafkaRegistry registry = new KafkaRegistry("cluster", 3, List.of());
-    for (String nodeId : NODE_IDS) {
+    for (String nodeId : nodeIds) {
       String address =
           unreachableIds.contains(nodeId) ? CLOSED_ADDRESS : getServer(nodeId).getAddress();
       registry = registry.withBroker(new KafkaRegistry.Broker(nodeId, address, address, address));

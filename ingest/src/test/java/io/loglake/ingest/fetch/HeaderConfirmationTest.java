@@ -2,6 +2,7 @@ package io.loglake.ingest.fetch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.loglake.testing.ExpectedFailure;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.Stream;
@@ -12,6 +13,7 @@ import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -50,6 +52,22 @@ class HeaderConfirmationTest {
     assertThat(confirmation.confirmBatches(2, parseResponse(secondResponse)))
         .as(description)
         .hasSize(expectedCount);
+  }
+
+  @Test
+  @ExpectedFailure("N93")
+  void rejectsAnAlreadyReadBatchWhoseBaseOffsetMovedIntoAGap() {
+    HeaderConfirmation confirmation = new HeaderConfirmation();
+    confirmation.confirmBatches(1, parseResponse("1:a"));
+    assertThat(confirmation.confirmBatches(2, parseResponse("1:a"))).hasSize(1);
+    confirmation.clearResponses();
+
+    // Log compaction removed offsets 2 to 4, and node 2 now has batch a at offset 3.
+    confirmation.confirmBatches(1, parseResponse("5:b"));
+
+    assertThat(confirmation.confirmBatches(2, parseResponse("3:a 5:b")))
+        .extracting(batch -> batch.header().baseOffset())
+        .doesNotContain(3L);
   }
 
   private static List<FetchResult.SourceBatch> parseResponse(String text) {
