@@ -2,13 +2,13 @@
 
 **Found by.** Independent model tester, memory.
 
-**How it showed.** 999 savepoints with 1 MB names, a 100,000-element `IN` list in a `WITH` query used 128 times, or a 16 MB `to_char` template: `OutOfMemoryError`.
+**How it showed.** 999 savepoints with 1 MB names, a 100,000-element `IN` list in a `WITH` query used 128 times, a 16 MB `to_char` template, or `percentile_cont` with 30,000 fractions over 5,000 groups: `OutOfMemoryError`.
 
-**Cause.** Only the text of the current statement was reserved.
+**Cause.** Only the text of the current statement was reserved. An aggregation sized its result batches by the state of its groups alone.
 
 **Fix.** A transaction reserves its savepoints and pending DDL. `PlanMemory` reserves every copy of an expression, also those that pushdown into a union makes.
-Templates have a length limit and share their tokens.
+Templates have a length limit and share their tokens. Arrays of percentiles count toward the size of a result batch, which is reserved.
 
-**Test.** `StatementMemoryTest`: `reservesSavepointsUntilTheyAreRemoved`, `reservesEveryCopyOfAPredicate`, `limitsTheLengthOfTemplates`.
+**Test.** `StatementMemoryTest`: `reservesSavepointsUntilTheyAreRemoved`, `reservesEveryCopyOfAPredicate`, `limitsTheLengthOfTemplates`, `reservesPercentileArraysInBatchesOfBoundedSize`.
 
 **Cost.** Plans past an eighth of the heap fail with `53200`, and templates past 4,096 characters with `54000`.

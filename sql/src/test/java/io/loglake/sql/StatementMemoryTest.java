@@ -105,6 +105,16 @@ final class StatementMemoryTest {
   }
 
   @Test
+  void reservesPercentileArraysInBatchesOfBoundedSize() {
+    String sql =
+        "SELECT count(p) FROM (SELECT percentile_cont('{%s1}'::float8[]) WITHIN GROUP (ORDER BY n) p FROM generate_series(1, 4000) n GROUP BY n) t"
+            .formatted("0.5,".repeat(3000));
+
+    assertThat(queryRows(sql)).containsExactly("4000");
+    assertRefusedInFullPool(sql);
+  }
+
+  @Test
   void reservesSavepointsUntilTheyAreRemoved() {
     queryRows("BEGIN");
     queryRows("SAVEPOINT first");

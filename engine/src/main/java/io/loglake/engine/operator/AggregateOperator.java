@@ -27,6 +27,7 @@ final class AggregateOperator extends Operator {
   private static final int MAX_CACHED_GROUP_COUNT = 1 << 14;
   private final List<Integer> inputColumns;
   private final List<DataType> inputTypes;
+  private final boolean hasPercentileArrays;
 
   /** The aggregation in terms of {@code inputColumns}. */
   private final PlanNode.Aggregate node;
@@ -41,6 +42,7 @@ final class AggregateOperator extends Operator {
     super(input, context);
     List<Integer> columns = findInputColumns(original).stream().boxed().toList();
     inputColumns = columns;
+    hasPercentileArrays = HashAggregation.estimateArrayBytes(original) > 0;
     inputTypes = columns.stream().map(original.input().getOutputTypes()::get).toList();
     node =
         new PlanNode.Aggregate(
@@ -68,7 +70,11 @@ final class AggregateOperator extends Operator {
     }
     Batch results = firstGroups.readResults();
     results = results != null || denseKeys == null ? results : denseKeys.readKeys();
-    return results != null || otherGroups == null ? results : otherGroups.readResults();
+    results = results != null || otherGroups == null ? results : otherGroups.readResults();
+    if (results != null && hasPercentileArrays) {
+      outputMemory.setSize(results.getSizeBytes());
+    }
+    return results;
   }
 
   private HashAggregation aggregateInput() {

@@ -3,6 +3,7 @@ package io.loglake.engine.operator;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.ObjectVector;
 import io.loglake.engine.aggregate.Accumulator;
 import io.loglake.engine.aggregate.AggregateRegistry;
 import io.loglake.engine.aggregate.CallInput;
@@ -21,6 +22,7 @@ final class HashAggregation {
   private final GroupTable table;
   private final List<CallInput> callInputs;
   private final List<Accumulator> accumulators;
+  private final long arrayBytesPerGroup;
   private int nextGroup;
 
   HashAggregation(PlanNode.Aggregate node, List<DataType> inputTypes, MemoryAccount memory) {
@@ -36,6 +38,19 @@ final class HashAggregation {
                         call, inputTypes, !node.groupColumns().isEmpty(), memory))
             .toList();
     accumulators.forEach(accumulator -> accumulator.ensureGroups(table.getGroupCount()));
+    arrayBytesPerGroup = estimateArrayBytes(node);
+  }
+
+  /**
+   * Estimates the results of one group that its state does not bound: a percentile returns one
+   * element for each of its constant fractions.
+   */
+  static long estimateArrayBytes(PlanNode.Aggregate node) {
+    return node.calls().stream()
+        .flatMap(call -> call.constants().stream())
+        .filter(constant -> constant.value() instanceof List)
+        .mapToLong(constant -> ObjectVector.estimateBytes(constant.value()))
+        .sum();
   }
 
   GroupTable getTable() {
@@ -61,7 +76,7 @@ final class HashAggregation {
     }
     int count =
         Math.min(
-            Batches.computeRowLimit(memory.getUsedBytes() / table.getGroupCount()),
+            Batches.computeRowLimit(memory.getUsedBytes() / table.getGroupCount() + arrayBytesPerGroup),
             table.getGroupCount() - nextGroup);
     List<ColumnVector> columns = new ArrayList<>(table.getKeys(nextGroup, count));
     for (Accumulator accumulator : accumulators) {
