@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -333,6 +334,10 @@ class DistributedQueryTest {
         "(SELECT event_id, user_id, event_time, platform, repeat(md5(event_id::text), 12) AS id FROM events WHERE event_id % 16 = 0) AS wide";
     try (TestCluster smallCluster =
         createCluster(directory, 2, Map.of("query.max_memory", "64MiB"))) {
+      assertDoesNotSpill(
+          smallCluster,
+          "SELECT platform, count(*), max(id) FROM (SELECT platform, id FROM %s UNION ALL SELECT 'a', 'b') AS u GROUP BY 1"
+              .formatted(rows));
       for (String sql :
           List.of(
               "SELECT count(*), count(DISTINCT id) FROM %s",
@@ -343,12 +348,25 @@ class DistributedQueryTest {
               "SELECT sum(n), count(*) FROM (SELECT count(*) AS n FROM (SELECT user_id, id, row_number() OVER (PARTITION BY user_id, id) AS rank FROM %s) AS ranked GROUP BY user_id, id, rank) AS counted",
               "SELECT count(*) FROM (SELECT id FROM %1$s EXCEPT ALL SELECT reverse(id) FROM %1$s) AS remaining",
               "SELECT count(*) FROM (SELECT id, count(*) FROM %1$s GROUP BY 1 EXCEPT SELECT reverse(id), count(*) FROM %1$s GROUP BY 1) AS remaining",
+              "SELECT count(*), sum(n) FROM (SELECT count(*) AS n FROM (SELECT id FROM %1$s UNION ALL SELECT reverse(id) FROM %1$s UNION ALL SELECT 'a') AS u GROUP BY id) AS counted",
               "SELECT event_id FROM %s ORDER BY id DESC OFFSET 50000 LIMIT 9000",
               "SELECT event_id FROM %s ORDER BY platform, id OFFSET 70000")) {
         assertThat(assertMatchesReference(smallCluster, sql.formatted(rows))).isNotEmpty();
       }
       smallCluster.waitUntilMemoryIsFree();
     }
+  }
+
+  /** Workers keep their spill files until the last batch of {@code sql} has been read. */
+  private static void assertDoesNotSpill(TestCluster target, String sql) {
+    try (BatchStream rows =
+        target.openSession().prepareStatement(sql, List.of()).execute(List.of()).rows()) {
+      assertThat(Objects.requireNonNull(rows).readBatch()).isNotNull();
+      assertThat(target.registries)
+          .extracting(registry -> registry.get("loglake.query.spilled.bytes").gauge().value())
+          .containsOnly(0.0);
+    }
+    assertMatchesReference(target, sql);
   }
 
   @CanIgnoreReturnValue

@@ -76,7 +76,8 @@ final class HashAggregation {
     }
     int count =
         Math.min(
-            Batches.computeRowLimit(memory.getUsedBytes() / table.getGroupCount() + arrayBytesPerGroup),
+            Batches.computeRowLimit(
+                memory.getUsedBytes() / table.getGroupCount() + arrayBytesPerGroup),
             table.getGroupCount() - nextGroup);
     List<ColumnVector> columns = new ArrayList<>(table.getKeys(nextGroup, count));
     for (Accumulator accumulator : accumulators) {

@@ -63,6 +63,7 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
   private final TaskSender sender;
   private final Map<Stage, CompletableFuture<List<TaskResult>>> resultsByStage =
       new ConcurrentHashMap<>();
+  private final Map<Stage, Integer> openCountsByStreamedScan = new ConcurrentHashMap<>();
 
   StageRunner(QueryExecution query, Coordinator.Services services) {
     this.query = query;
@@ -134,12 +135,20 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
         account);
   }
 
-  /** An operator that spills reads its input again, so the producers below it do not stream. */
+  /**
+   * An operator that spills reads its input again, so workers hold the outputs below it. Scans
+   * still stream: they can be as large as their table, and keep no operator state if abandoned.
+   */
   private void startLocalProducers(Stage stage, PlanNode node, boolean isStreamed) {
     if (node instanceof PlanNode.Input input) {
-      Objects.requireNonNull(stage.getInputs().get(input.inputId()))
-          .producers()
-          .forEach(producer -> startStage(producer, isStreamed, null));
+      for (Stage producer :
+          Objects.requireNonNull(stage.getInputs().get(input.inputId())).producers()) {
+        boolean isScan = PlanNode.isRepeatableScan(producer.getFragment().plan());
+        if (isScan && !resultsByStage.containsKey(producer)) {
+          openCountsByStreamedScan.put(producer, 0);
+        }
+        startStage(producer, isStreamed || isScan, null);
+      }
     }
     for (PlanNode child : node.getChildren()) {
       startLocalProducers(stage, child, isStreamed && !OperatorFactory.canRunInPasses(node));
@@ -149,6 +158,14 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
   private BatchStream openInput(StageInput input) {
     if (input instanceof StageInput.Constant constant) {
       return BatchStream.of(constant.batches());
+    }
+    for (Stage producer : input.producers()) {
+      Integer openCount =
+          openCountsByStreamedScan.computeIfPresent(producer, (_, count) -> count + 1);
+      if (openCount != null && openCount == 2) {
+        // The streamed output is consumed, so awaitResults runs the scan again with a held output.
+        var _ = resultsByStage.remove(producer);
+      }
     }
     List<Supplier<BatchStream>> streams = new ArrayList<>();
     List<TaskResult> results = awaitResults(input.producers());
