@@ -44,6 +44,9 @@ final class CatalogProtocol {
   /** Anything to an array of {@link CatalogClient#listReplacedPaths paths}, on the leader. */
   static final RpcMethod LIST_REPLACED_PATHS = new RpcMethod("catalog.list_replaced_paths", true);
 
+  /** Whether a fast disk is required, to whether the member could replace a degraded leader. */
+  static final RpcMethod CHECK_HEALTH = new RpcMethod("catalog.check_health", false);
+
   static final Duration MAX_POLL_DURATION = Duration.ofSeconds(5);
 
   private CatalogProtocol() {}

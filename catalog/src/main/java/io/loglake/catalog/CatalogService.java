@@ -35,17 +35,25 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A member of the replicated catalog. The leader also tracks nodes, writes backups and collects
  * garbage.
  */
 public final class CatalogService implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CatalogService.class);
   private static final long MAX_TABLE_ID_OFFSET = 1L << 52;
   private static final Duration REPLICATION_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration NODE_CHECK_INTERVAL = Duration.ofMillis(100);
   private static final Duration BACKUP_CHECK_INTERVAL = Duration.ofMillis(20);
   private static final Duration TERM_CHECK_INTERVAL = Duration.ofMillis(20);
+  private static final Duration HEALTH_CHECK_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration PEER_HEALTH_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Exceeds the peers' timeout, so that a store that is slow for all members favors none. */
+  private static final Duration STORE_PROBE_TIMEOUT = Duration.ofSeconds(5);
 
   private final NodeContext context;
   private final ObjectStore objectStore;
@@ -109,6 +117,7 @@ public final class CatalogService implements AutoCloseable {
         CatalogSettings.getMemberAddresses(context.settings()),
         service.requestExecutor);
     service.startTasks();
+    service.startHealthTask(rpcClient, rpcServer.getAddress());
     return service;
   }
 
@@ -144,6 +153,7 @@ public final class CatalogService implements AutoCloseable {
     rpcServer.registerHandler(CatalogProtocol.READ, this::handleRead);
     registerHandler(rpcServer, CatalogProtocol.SUBMIT, this::handleSubmit);
     registerHandler(rpcServer, CatalogProtocol.AWAIT_BACKUP, this::handleAwaitBackup);
+    registerHandler(rpcServer, CatalogProtocol.CHECK_HEALTH, this::handleCheckHealth);
     registerHandler(
         rpcServer,
         CatalogProtocol.POLL,
@@ -241,6 +251,54 @@ public final class CatalogService implements AutoCloseable {
             state -> state.getHeader().backupSnapshotId());
   }
 
+  private void startHealthTask(RpcClient rpcClient, String selfAddress) {
+    List<String> addresses = CatalogSettings.getMemberAddresses(context.settings());
+    List<String> peers = addresses.stream().filter(other -> !other.equals(selfAddress)).toList();
+    var policy = new ResignationPolicy(addresses.size());
+    tasks.startTask(
+        "catalog-health",
+        HEALTH_CHECK_INTERVAL,
+        () -> {
+          if (policy.recordCheck(
+              !peers.isEmpty() && isDegradedLeader(), () -> countHealthyPeers(rpcClient, peers))) {
+            LOGGER.error(
+                "The catalog leader resigns, because the other members are healthy: fault={}",
+                member.hasSlowDisk() ? "slow disk" : "unreachable object store");
+            member.requestResignation();
+          }
+        });
+  }
+
+  /** A full store fails backups but not listings, and another leader would not help. */
+  private boolean isDegradedLeader() {
+    return isLeader()
+        && (member.hasSlowDisk()
+            || (findLeadership().filter(Leadership::hasBackupFailed).isPresent()
+                && !Futures.await(probeObjectStore())));
+  }
+
+  private CompletableFuture<Boolean> probeObjectStore() {
+    return objectStore
+        .listObjectsFromQuorum(Claim.getPrefix(stateMachine.getState().getHeader().storageId()))
+        .thenApply(_ -> true)
+        .orTimeout(STORE_PROBE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .exceptionally(_ -> false);
+  }
+
+  private long countHealthyPeers(RpcClient rpcClient, List<String> addresses) {
+    byte[] request = CatalogCodec.encode(member.hasSlowDisk());
+    List<CompletableFuture<Boolean>> replies =
+        addresses.stream()
+            .map(
+                address ->
+                    rpcClient
+                        .call(address, CatalogProtocol.CHECK_HEALTH, request, PEER_HEALTH_TIMEOUT)
+                        .thenApply(reply -> CatalogCodec.decode(reply, Boolean.class))
+                        .exceptionally(_ -> false))
+            .toList();
+    return replies.stream().filter(Futures::await).count();
+  }
+
   private void startLeaderTask(String name, Duration interval, Consumer<Leadership> task) {
     tasks.startTask(name, interval, () -> findLeadership().ifPresent(task));
   }
@@ -272,6 +330,14 @@ public final class CatalogService implements AutoCloseable {
               stateMachine.getState().checkIncarnation(incarnation);
               return CatalogCodec.encode(true);
             });
+  }
+
+  private CompletableFuture<byte[]> handleCheckHealth(byte[] request) {
+    boolean requiresFastDisk = CatalogCodec.decode(request, Boolean.class);
+    return member.hasRecovered()
+            && (requiresFastDisk ? member.hasFastDisk() : !member.hasSlowDisk())
+        ? probeObjectStore().thenApply(CatalogCodec::encode)
+        : encodeReply(false);
   }
 
   private boolean hasPassed(CatalogProtocol.@Nullable Deadline deadline) {

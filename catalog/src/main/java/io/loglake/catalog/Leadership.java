@@ -54,6 +54,7 @@ final class Leadership {
   private long nextBackupMillis;
   private long backupRetryMillis;
   private volatile CompletableFuture<Void> nextBackupRound = new CompletableFuture<>();
+  private volatile boolean hasBackupFailed;
   private long nextOrphanScanMillis;
   private List<?> backupContent = List.of();
   private long nextClaimMillis;
@@ -160,15 +161,22 @@ final class Leadership {
     try {
       state.getHeader().checkNotSuspended();
       writeBackupIfDue();
+      hasBackupFailed = false;
       round.complete(null);
     } catch (RuntimeException exception) {
       backupRetryMillis = getCatalogTimeMillis() + BACKUP_RETRY_MILLIS;
+      hasBackupFailed = true;
       round.completeExceptionally(exception);
       if (LogLakeException.from(exception).getErrorCode() == ErrorCode.DISK_FULL) {
         freeFullStore();
       }
       throw exception;
     }
+  }
+
+  /** Returns whether the latest backup round failed. */
+  boolean hasBackupFailed() {
+    return hasBackupFailed;
   }
 
   private void freeFullStore() {

@@ -11,6 +11,7 @@ import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
 import io.loglake.core.config.Settings;
+import io.loglake.core.storage.ForwardingObjectStore;
 import io.loglake.core.storage.MemoryObjectStore;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.rpc.NettyRpcClient;
@@ -160,7 +161,7 @@ final class TestCluster implements AutoCloseable {
             createContext("member" + index, values),
             server,
             createRpcClient("member" + index),
-            objectStore));
+            createMemberStore(index)));
   }
 
   void stopMember(int index) {
@@ -231,6 +232,11 @@ final class TestCluster implements AutoCloseable {
     cutLinks.add(sourceName + ">" + servers.get(targetIndex).getAddress());
   }
 
+  /** Makes a member's quorum listings fail, which every claim and backup needs. */
+  void cutObjectStore(int index) {
+    cutLinks.add("member" + index + ">store");
+  }
+
   void isolateMember(int index) {
     members
         .keySet()
@@ -299,6 +305,18 @@ final class TestCluster implements AutoCloseable {
     stopAll();
     rpcClient.close();
     servers.forEach(NettyRpcServer::close);
+  }
+
+  private ObjectStore createMemberStore(int index) {
+    return new ForwardingObjectStore(objectStore) {
+      @Override
+      public CompletableFuture<List<ObjectInfo>> listObjectsFromQuorum(String prefix) {
+        return cutLinks.contains("member" + index + ">store")
+            ? CompletableFuture.failedFuture(
+                new LogLakeException(ErrorCode.UNAVAILABLE, "Link is cut"))
+            : super.listObjectsFromQuorum(prefix);
+      }
+    };
   }
 
   private RpcClient createRpcClient(String sourceName) {

@@ -125,6 +125,20 @@ public final class RaftMember implements AutoCloseable {
         : Optional.of("The catalog member waits for the other members");
   }
 
+  public boolean hasSlowDisk() {
+    return instance instanceof RatisInstance running && running.getFlushLatency().isSlow();
+  }
+
+  /** A disk can be neither fast nor slow. */
+  public boolean hasFastDisk() {
+    return instance instanceof RatisInstance running && running.getFlushLatency().isFast();
+  }
+
+  /** Makes a leader send nothing to its peers for 10 seconds, so that they elect another. */
+  public void requestResignation() {
+    getInstance().requestResignation();
+  }
+
   /** Returns the term if this member leads and has applied every entry of earlier terms. */
   public OptionalLong findLeaderTerm() {
     RatisInstance running = instance;

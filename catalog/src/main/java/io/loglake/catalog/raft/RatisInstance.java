@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
@@ -61,6 +62,8 @@ final class RatisInstance implements AutoCloseable {
   private final ReplicatedState state;
   private volatile @Nullable Long storedLogId;
   private final SlowDiskDetector slowDisk = new SlowDiskDetector();
+  private final FlushLatencyMonitor flushLatency = new FlushLatencyMonitor();
+  private final AtomicBoolean isResignationRequested = new AtomicBoolean();
   private volatile boolean isStalled;
   private volatile boolean isResigning;
   private boolean isClosed;
@@ -188,6 +191,11 @@ final class RatisInstance implements AutoCloseable {
           "The catalog member's disk is too slow, so another member must lead: directory={}",
           options.dataDirectory());
     }
+    flushLatency.recordSample(
+        Math.max(logFlushes.getSampleCount(), directoryFlushes.getSampleCount()));
+    if (isResignationRequested.getAndSet(false) && getDivision().getInfo().isLeader()) {
+      slowDisk.startResignation();
+    }
     isResigning = slowDisk.isResigning();
     boolean wasStalled = isStalled;
     isStalled =
@@ -203,6 +211,14 @@ final class RatisInstance implements AutoCloseable {
     }
   }
 
+  FlushLatencyMonitor getFlushLatency() {
+    return flushLatency;
+  }
+
+  void requestResignation() {
+    isResignationRequested.set(true);
+  }
+
   boolean isStalled() {
     return isStalled;
   }
@@ -215,7 +231,7 @@ final class RatisInstance implements AutoCloseable {
   void checkNotStalled() throws IOException {
     if (isStalled || isResigning) {
       throw new RatisTransport.PeerException(
-          "The local disk makes no progress: directory=" + options.dataDirectory());
+          "The member is stalled or resigning: directory=" + options.dataDirectory());
     }
   }
 

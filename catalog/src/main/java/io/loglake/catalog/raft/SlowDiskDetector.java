@@ -23,10 +23,18 @@ final class SlowDiskDetector {
     if (isSlow && !wasSlow) {
       slowWriteIndexes.add(sampleIndex);
       if (isLeader && slowWriteIndexes.size() > MAX_SLOW_WRITE_COUNT) {
-        resignationEndIndex = sampleIndex + RESIGNATION_SAMPLE_COUNT;
+        startResignation();
       }
     }
     wasSlow = isSlow;
+  }
+
+  int getSlowWriteCount() {
+    return slowWriteIndexes.size();
+  }
+
+  void startResignation() {
+    resignationEndIndex = sampleIndex + RESIGNATION_SAMPLE_COUNT;
   }
 
   boolean isResigning() {

@@ -19,6 +19,10 @@ final class StallDetector {
     lastPosition = position;
   }
 
+  long getSampleCount() {
+    return sampleCount;
+  }
+
   boolean isStalled() {
     return sampleCount > MAX_SAMPLE_COUNT;
   }

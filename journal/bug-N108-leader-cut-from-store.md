@@ -1,0 +1,10 @@
+# N108: a catalog leader that was cut only from the blob nodes stayed in office
+
+- **Found by:** an independent model tester, history check.
+- **Symptom:** DDL and imports failed with `58030` throughout the cut, although both followers reached every blob node.
+- **Cause:** Only the leader writes backups, and a failed backup never ended its term.
+- **Fix:** After a failed backup, the leader lists its claims. If that fails too, it asks its peers to do the same (`catalog.check_health`).
+  It resigns as in N87 once the peers that succeed are a majority in three consecutive checks (`ResignationPolicy`).
+  A store that is down has no such peers, and a full one still answers the leader's listing.
+- **Test:** `ResignationTest`. With separate processes and a 150 s cut, the leader resigned after 19 s, and three statements failed.
+- **Cost:** One new call, and one election. The leader stays if one of its two peers is also down, slow, cut off or of an earlier version.
