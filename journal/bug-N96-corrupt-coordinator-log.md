@@ -14,4 +14,4 @@ batches with a wrong checksum with another node's copy. It blocks until the log 
 **Test.** `CorruptBatchTest.repairsTheTransactionLogBeforeACoordinatorLoadsIt`.
 
 **Cost.** A new coordinator checks its whole log first. If no running node has a copy, also because the others have compacted
-the batch away, that partition's transactions and imports wait for an operator.
+the batch away, all transactions and imports that the node coordinates may wait for an operator (N109).

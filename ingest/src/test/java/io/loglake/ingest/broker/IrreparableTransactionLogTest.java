@@ -1,0 +1,77 @@
+package io.loglake.ingest.broker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.loglake.core.Futures;
+import io.loglake.testing.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTransactionsOptions;
+import org.apache.kafka.clients.admin.TransactionDescription;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The only Kafka node starts with a wrong checksum in {@code __transaction_state-0}. */
+class IrreparableTransactionLogTest {
+  private static final int TIMESTAMP_INDEX = 30;
+
+  // Each of these transactional ids hashes to the partition with the same number.
+  private static final List<String> CORRUPT_IDS = List.of("0");
+  private static final List<String> INTACT_IDS = List.of("1", "2", "3");
+
+  @TempDir private static Path directory;
+  private static KafkaTestCluster cluster;
+
+  @BeforeAll
+  static void restartWithCorruptBatch() throws IOException {
+    cluster = new KafkaTestCluster(directory, 1);
+    cluster.startControllers();
+    try (Admin admin = cluster.createAdmin()) {
+      Futures.await(admin.fenceProducers(CORRUPT_IDS).all());
+      Futures.await(admin.fenceProducers(INTACT_IDS).all());
+    }
+    cluster.stopNodes(1);
+    Path segment =
+        cluster.getDataDirectory(1).resolve("log/__transaction_state-0/%020d.log".formatted(0));
+    byte[] log = Files.readAllBytes(segment);
+    log[TIMESTAMP_INDEX] ^= 1;
+    Files.write(segment, log);
+    cluster.startNodes(1);
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void doesNotServeTheCorruptPartition() {
+    assertThatThrownBy(() -> describeTransactions(CORRUPT_IDS, 3_000))
+        .hasCauseInstanceOf(TimeoutException.class);
+  }
+
+  /** Passes if Kafka, whose load order is unspecified, loads the corrupt partition last. */
+  @Test
+  @ExpectedFailure(value = "N109", isRace = true)
+  void servesTheIntactPartitions() throws ExecutionException, InterruptedException {
+    assertThat(describeTransactions(INTACT_IDS, 10_000)).containsOnlyKeys(INTACT_IDS);
+  }
+
+  private static Map<String, TransactionDescription> describeTransactions(
+      List<String> transactionalIds, int timeoutMillis)
+      throws ExecutionException, InterruptedException {
+    try (Admin admin = cluster.createAdmin()) {
+      var options = new DescribeTransactionsOptions().timeoutMs(timeoutMillis);
+      return admin.describeTransactions(transactionalIds, options).all().get();
+    }
+  }
+}
