@@ -221,6 +221,19 @@ class CorruptBatchTest {
   }
 
   @Test
+  void replicatesARecordAfterACorruptLengthBeforeAcknowledgingIt() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
+      createLogs(cluster, 1);
+      flipBit(cluster.getFirstSegment(1, 0), 1, LENGTH_INDEX);
+
+      produceBatches(cluster, 1);
+
+      assertThat(List.of(cluster.getFirstSegment(2, 0), cluster.getFirstSegment(3, 0)))
+          .anySatisfy(segment -> assertThat(segment).hasSize(2L * BATCH_COUNT * BATCH_BYTES));
+    }
+  }
+
+  @Test
   void replicatesARecordAfterACorruptHeaderBeforeAcknowledgingIt() throws IOException {
     // Only a peer's copy repairs two flipped bits of a length.
     List<List<Integer>> corruptions =
