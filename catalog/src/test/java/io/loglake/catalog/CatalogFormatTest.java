@@ -85,6 +85,17 @@ class CatalogFormatTest {
         .ignoringFields("baseSnapshot.tables.arrivalDelays")
         .withEqualsForType(Object::equals, Map.class)
         .isEqualTo(log.finalState());
+    assertThat(log.finalState().baseSnapshot().tables())
+        .allMatch(table -> table.arrivalDelays() == null);
+    assertThat(stateMachine.getState().createImage(false).baseSnapshot().tables())
+        .extracting("arrivalDelays")
+        .containsExactly(createDelays(92_800), createDelays(93_200), createDelays(94_500));
+  }
+
+  /** The recorded files begin at arrival time 0, so the delay is the last append's commit time. */
+  private static ArrivalDelays createDelays(long commitMillis) {
+    return new ArrivalDelays(
+        commitMillis, Map.of(17, new ArrivalDelays.CommitGroup(0, commitMillis, commitMillis, 0)));
   }
 
   @Test

@@ -25,6 +25,16 @@ class ValidatedBatchesTest {
   }
 
   @Test
+  void stopsBeforeACompactedBatchFromInsideThePrecedingOne() {
+    MemoryRecords records = createRecords(List.of(List.of(0L, 1L), List.of(2L, 4L)));
+
+    ValidatedBatches result = ValidatedBatches.splitRecords(records, List.of(), 1, false, false);
+
+    assertThat(result.batches()).hasSize(1);
+    assertThat(result.error()).contains("offsets 2 and 4", "cleanup.policy");
+  }
+
+  @Test
   void withholdsAFirstBatchThatNeitherThePositionNorTheNextBatchConfirms() {
     MemoryRecords records = createRecords(List.of(List.of(0L, 1L), List.of(3L, 4L)));
 
