@@ -153,7 +153,8 @@ class BlobOperationsTest {
     try (ClusterConnection connection = cluster.connectAsTool()) {
       assertThatThrownBy(
               () -> new Decommissioner(connection).decommissionNode("blob-1", false, _ -> {}))
-          .hasMessageContainingAll("last copy", paths.getFirst());
+          .hasMessageContainingAll("last copy", paths.getFirst())
+          .hasMessageContainingAll("current catalog has an intact copy", "--accept-data-loss");
       assertThat(findNode(connection, "blob-1")).hasSize(1);
     }
   }

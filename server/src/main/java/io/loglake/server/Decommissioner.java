@@ -76,6 +76,7 @@ public final class Decommissioner {
         drainNode(node, progress);
       } else if (blobs != null && node.roles().contains(Role.BLOB) && !acceptsDataLoss) {
         checkOtherCopies(blobs, nodeId);
+        checkOtherCatalogs(blobs, nodeId);
       }
       deregisterNode(nodeId);
     }
@@ -124,14 +125,28 @@ public final class Decommissioner {
       catalog.findBackupPath().ifPresent(paths::add);
       // The snapshot of the newest backup is among the retained ones.
       paths.addAll(catalog.listReplacedPaths());
-      // An emptied catalog does not know the files that its restore will need.
-      paths.addAll(catalog.listPathsOfOtherCatalogs());
       checkAvailable(store, paths);
     } catch (LogLakeException failure) {
       throw new LogLakeException(
           failure.getErrorCode(),
           ("Node %s is down and may hold the last copy of a file: start it and repeat the command,"
                   + " or add --accept-data-loss if its disk is lost (%s)")
+              .formatted(nodeId, failure.getMessage()),
+          failure);
+    }
+  }
+
+  /** An emptied catalog does not know the files that its restore will need. */
+  private void checkOtherCatalogs(BlobObjectStore store, String nodeId) {
+    try {
+      checkAvailable(store, Set.copyOf(catalog.listPathsOfOtherCatalogs()));
+    } catch (LogLakeException failure) {
+      throw new LogLakeException(
+          failure.getErrorCode(),
+          ("Every file of the current catalog has an intact copy on a live node, but node %s is down"
+                  + " and may hold the last copy of a file of an earlier catalog (%s). If a lost"
+                  + " catalog is still to be restored, start the stopped blob nodes and repeat the"
+                  + " command. Otherwise add --accept-data-loss: the current tables lose nothing")
               .formatted(nodeId, failure.getMessage()),
           failure);
     }
