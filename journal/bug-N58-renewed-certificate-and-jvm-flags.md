@@ -5,4 +5,4 @@
 - **Cause:** The restart compared the path of `tls.ca_file`. The launcher took every output line of its helper JVM as a flag and ignored its exit status.
 - **Fix:** Each launch keeps a copy of the trusted certificates. The restart compares content, and tools trust the copy until then. The launcher reads only a line with a prefix, checks the status, and selects no collector if the environment does.
 - **Test:** `ClusterStartTest.restartAppliesACertificateThatWasRenewedInPlace`, `SqlCommandTest.launcherCombinesTheUsersFlagsWithTheComputedOnes`.
-- **Cost:** Any change of the trusted certificates, even an addition, restarts all nodes of a local cluster together. Nodes that an earlier version launched have no copy.
+- **Cost:** Until [N104](bug-N104-restart-after-tls-file-edits.md), even an added certificate restarted all nodes of a local cluster together. Nodes that an earlier version launched have no copy.

@@ -104,7 +104,7 @@ class ClusterStartTest {
   }
 
   @Test
-  void restartAppliesACertificateThatWasRenewedInPlace(@TempDir Path directory) {
+  void restartAppliesACertificateThatWasRenewedInPlace(@TempDir Path directory) throws IOException {
     String certificate = directory.resolve("node.pem").toString();
     String key = directory.resolve("node.key").toString();
     Programs.createCertificate(certificate, key);
@@ -115,6 +115,23 @@ class ClusterStartTest {
                 .withSetting("tls.key_file", key)
                 .withSetting("tls.ca_file", certificate))) {
       LocalCluster nodes = cluster.getLocalCluster();
+      String oldPem = Files.readString(Path.of(certificate));
+      Path bundle = directory.resolve("bundle.pem");
+      String otherKey = directory.resolve("other.key").toString();
+      Programs.createCertificate(bundle.toString(), otherKey);
+      Files.writeString(bundle, oldPem, StandardOpenOption.APPEND);
+      nodes.start(ClusterOptions.DEFAULTS.withSetting("tls.ca_file", bundle.toString()));
+      assertThat(nodes.getRestartGroups()).hasSameSizeAs(nodes.getNodeIds());
+
+      // The bundle trusts both certificates, but the running nodes trust only the old one.
+      Programs.createCertificate(certificate, key);
+      Files.writeString(bundle, oldPem + Files.readString(Path.of(certificate)));
+      assertThat(nodes.getRestartGroups()).containsExactly(nodes.getNodeIds());
+
+      nodes.start(ClusterOptions.DEFAULTS.withSetting("tls.ca_file", certificate));
+      Programs.createCertificate(certificate, otherKey);
+      assertThatThrownBy(nodes::getRestartGroups).hasMessageContaining("must match tls.key_file");
+
       Programs.createCertificate(certificate, key);
       assertThat(nodes.getRestartGroups()).containsExactly(nodes.getNodeIds());
       assertThat(nodes.getStatus().nodes()).allMatch(node -> node.state().equals("up"));

@@ -12,6 +12,7 @@ import io.loglake.core.config.NodeSettings;
 import io.loglake.core.config.Settings;
 import io.loglake.ingest.IngestSettings;
 import io.loglake.rpc.Tls;
+import io.loglake.rpc.TlsChecks;
 import io.loglake.server.ClusterConnection;
 import io.loglake.server.auth.Authenticator;
 import io.loglake.server.config.Configuration;
@@ -132,6 +133,11 @@ public final class LocalCluster {
   /** Returns the node ids in restart order. The nodes of a group must be stopped together. */
   public List<List<String>> getRestartGroups() {
     checkStartable(readSavedSettings());
+    Tls tls = Tls.create(readSavedSettings());
+    readLayout().nodes().stream()
+        .map(LocalNode::host)
+        .distinct()
+        .forEach(host -> TlsChecks.checkHandshake(tls, host));
     return RestartPlan.createGroups(readLayout(), readRunningSettings(), readSavedSettings());
   }
 

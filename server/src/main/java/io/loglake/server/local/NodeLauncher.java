@@ -51,19 +51,33 @@ final class NodeLauncher {
   }
 
   /**
-   * Returns the settings of the node's last launch. If the trusted certificates have changed since,
-   * {@code tls.ca_file} names a copy of those that the node loaded.
+   * Returns the settings of the node's last launch. If their files have changed since, {@code
+   * tls.ca_file} and {@code tls.certificate_file} name copies of what the node loaded.
    */
   Settings readLaunchSettings() {
     Map<String, String> values = Configuration.readFile(getRunFile(".properties"));
     Settings settings = new Settings(values);
-    Path copy = getRunFile(".ca.pem");
-    if (NodeSettings.isTlsEnabled(settings)
-        && Files.exists(copy)
-        && !RestartPlan.hasSameContent(Tls.getTrustFile(settings), copy.toString())) {
-      values.put(NodeSettings.TLS_CA_FILE.key(), copy.toString());
+    if (NodeSettings.isTlsEnabled(settings)) {
+      findDifferingCopy(Tls.getTrustFile(settings), ".ca.pem")
+          .ifPresent(copy -> values.put(NodeSettings.TLS_CA_FILE.key(), copy));
+      findDifferingCopy(settings.get(NodeSettings.TLS_CERTIFICATE_FILE), ".certificate.pem")
+          .ifPresent(copy -> values.put(NodeSettings.TLS_CERTIFICATE_FILE.key(), copy));
     }
     return new Settings(values);
+  }
+
+  private Optional<String> findDifferingCopy(String sourcePath, String extension) {
+    return Optional.of(getRunFile(extension))
+        .filter(Files::exists)
+        .map(Path::toString)
+        .filter(copy -> !RestartPlan.hasSameContent(sourcePath, copy));
+  }
+
+  /** The copy is private because a PEM file may also hold the key. */
+  private void writeCopy(String sourcePath, String extension) throws IOException {
+    byte[] content = Files.readAllBytes(directory.resolve(sourcePath));
+    PrivateFiles.writeFile(getRunFile(extension), "");
+    Files.write(getRunFile(extension), content);
   }
 
   /**
@@ -74,8 +88,8 @@ final class NodeLauncher {
       throws IOException {
     PrivateFiles.writeFile(getRunFile(".properties"), Configuration.formatFile(settings.values()));
     if (NodeSettings.isTlsEnabled(settings)) {
-      Files.write(
-          getRunFile(".ca.pem"), Files.readAllBytes(directory.resolve(Tls.getTrustFile(settings))));
+      writeCopy(Tls.getTrustFile(settings), ".ca.pem");
+      writeCopy(settings.get(NodeSettings.TLS_CERTIFICATE_FILE), ".certificate.pem");
     }
     PrivateFiles.createDirectory(directory.resolve("logs"));
     List<String> command = new ArrayList<>(List.of("setsid"));

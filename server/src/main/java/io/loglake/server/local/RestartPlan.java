@@ -6,6 +6,7 @@ import io.loglake.core.config.Setting;
 import io.loglake.core.config.Settings;
 import io.loglake.ingest.IngestSettings;
 import io.loglake.rpc.Tls;
+import io.loglake.rpc.TlsChecks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,7 +30,13 @@ final class RestartPlan {
    */
   static boolean canConnect(Settings running, Settings current) {
     return areEqual(List.of(NodeSettings.CLUSTER_SECRET), running, current)
-        && hasSameContent(Tls.getTrustFile(running), Tls.getTrustFile(current));
+        && (hasSameContent(Tls.getTrustFile(running), Tls.getTrustFile(current))
+            || (trustsServer(running, current) && trustsServer(current, running)));
+  }
+
+  private static boolean trustsServer(Settings client, Settings server) {
+    return TlsChecks.isTrusted(
+        server.get(NodeSettings.TLS_CERTIFICATE_FILE), Tls.getTrustFile(client));
   }
 
   /** Returns whether the paths are equal, or name readable files with equal content. */
