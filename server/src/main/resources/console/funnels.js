@@ -59,12 +59,15 @@ function isPlainCount(names, columnName) {
     .map((start) => [start, scanArguments(names, start + 1).end])
     .map(([start, end]) => [start, names[end] === "filter" ? scanArguments(names, end + 1).end : end]);
   const aliasIndexes = calls.filter(([, end]) => names[end] !== "over").map(([start, end]) => findAliasIndex(names, start, end));
-  // A name that starts no expression is an alias.
-  const isReference = (index) => /^(select|distinct|by|[(,.*/+-])$/.test(names[index - 1]) || names[index + 1] === "(";
+  // An alias ends a select item that it does not start, or ends a column list.
+  const isAlias = (index) =>
+    [",", "from"].includes(names[index + 1])
+      ? !/^(select|distinct|by|[(,.*/+<=>-])$/.test(names[index - 1])
+      : names[index - 1] === "," && names[index + 1] === ")";
   return (
     (columnName !== "count" || aliasIndexes.length === calls.length) &&
     aliasIndexes.some((index) => (names[index] ?? "count") === columnName) &&
-    names.every((name, index) => name !== columnName || isReference(index) || aliasIndexes.includes(index))
+    names.every((name, index) => name !== columnName || !isAlias(index) || aliasIndexes.includes(index))
   );
 }
 

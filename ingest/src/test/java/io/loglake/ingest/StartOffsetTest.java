@@ -193,6 +193,29 @@ class StartOffsetTest {
     cluster.assertIds("dropped", LongStream.range(4, 6));
   }
 
+  @Test
+  @ExpectedFailure("N112")
+  void startsAfterTheRowsThatWereSavedJustBeforeDropTableCommitted() {
+    cluster.createTable("racing", 1);
+    cluster.produceIds("racing", 1, 0, 2);
+    cluster.startWriter("a");
+    cluster.assertIds("racing", LongStream.range(0, 2));
+    var lifecycle = new TopicLifecycle(cluster.catalog, cluster.topics);
+    lifecycle.prepareDrop(cluster.getTable("racing"));
+    cluster.produceIds("racing", 1, 2, 4);
+    cluster.assertIds("racing", LongStream.range(0, 4));
+    cluster.stopWriter("a");
+
+    cluster.catalog.dropTable("racing");
+    cluster.createTable("racing", 1);
+    lifecycle.commitStartOffsets(
+        cluster.getTable("racing"), cluster.topics.findTopic("racing").orElseThrow());
+
+    assertThat(cluster.getTable("racing").getSourcePositions().values())
+        .extracting(position -> position.nextOffset())
+        .containsExactly(4L);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"describeTopics", "listOffsets"})
   void startsAfterUnsavedRecordsAlthoughACallOfDropTableTimedOut(String methodName) {

@@ -278,6 +278,8 @@ class ConsoleTest {
             "sum(count(*)) OVER (ORDER BY level DESC) AS reached, count(*) AS users FROM levels GROUP BY 1",
             "count(*) OVER (ORDER BY level DESC) FROM levels WHERE (SELECT count(*) FROM levels) > 0 UNION SELECT 1, 3",
             "sum(n) OVER (ORDER BY level DESC) * 1 n FROM (SELECT level, count(*) n FROM levels GROUP BY 1) c",
+            "n, sum(n) OVER (ORDER BY level DESC) FROM (SELECT level, count(*) n FROM levels GROUP BY 1) c WHERE n > 0",
+            "n FROM (SELECT level, sum(n) OVER (ORDER BY level DESC) FROM (SELECT level, count(*) n FROM levels GROUP BY 1) c) r (level, n)",
             "sum(users) OVER w users FROM (SELECT level, count(*) users FROM levels GROUP BY 1) c WINDOW w AS (ORDER BY level DESC)",
             "count(*) FROM (SELECT max(level) AS level FROM (SELECT level, row_number() OVER () AS id FROM levels) s GROUP BY id) b GROUP BY 1")) {
       assertFunnelCounts(LEVELS_SQL + "SELECT level, " + sql, "3 2 0");

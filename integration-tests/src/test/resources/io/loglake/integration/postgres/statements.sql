@@ -185,6 +185,7 @@ SELECT (sum(v) OVER w)::text, (avg(v) OVER w)::text FROM (SELECT day, day * '-0'
 SELECT upper('a'), day, count(*) FILTER (WHERE upper(note) = upper('a')), max(note || upper('a')) FROM day_sales GROUP BY ROLLUP (1, 2) ORDER BY grouping(upper('a'), day), 2
 SELECT grouping(current_date), max(current_date + day) - min(current_date) FROM day_sales GROUP BY ROLLUP (current_date) HAVING count(current_date) > 0 ORDER BY 1
 SELECT sum(count(current_date)) OVER (), mode() WITHIN GROUP (ORDER BY current_date) IS NULL FROM day_sales GROUP BY ROLLUP (current_date)
+SELECT percentile_disc(CASE WHEN current_date IS NULL THEN 0 ELSE 1 END) WITHIN GROUP (ORDER BY day) FROM day_sales GROUP BY ROLLUP (current_date) -- refused
 SELECT count(current_date) OVER () FROM day_sales GROUP BY ROLLUP (current_date) -- refused
 SELECT count(*) FILTER (WHERE current_date IS NULL) OVER () FROM day_sales GROUP BY ROLLUP (current_date) -- refused
 SELECT day, n, report_date IS NULL FROM (SELECT current_date AS report_date, day, count(*) FILTER (WHERE date '2000-01-01' + day < current_date - 7000) n FROM day_sales GROUP BY ROLLUP (1, 2)) t ORDER BY 1, 2, 3

@@ -49,8 +49,10 @@ final class SyntaxTrees {
   private static List<SqlNode> listChildrenOutsideAggregates(SqlNode node) {
     List<SqlNode> children = new ArrayList<>();
     SqlNode function = node;
+    boolean isOrderedSet = false;
     while (function instanceof SqlCall clause
         && clause.isA(Set.of(SqlKind.OVER, SqlKind.FILTER, SqlKind.WITHIN_GROUP))) {
+      isOrderedSet |= clause.getKind() == SqlKind.WITHIN_GROUP;
       children.add(clause.operand(1));
       function = clause.operand(0);
     }
@@ -59,7 +61,8 @@ final class SyntaxTrees {
         && call.getOperator() instanceof SqlUnresolvedFunction) {
       String name = FunctionBinder.getFunctionName(call);
       if (name.equals("grouping") || FunctionCatalog.listAggregateNames().contains(name)) {
-        return List.of();
+        // The direct arguments of an ordered-set aggregate read the grouped row.
+        return isOrderedSet ? listChildren(function) : List.of();
       }
     }
     children.addAll(listChildren(function));

@@ -1,0 +1,13 @@
+# N111: a constant rollup key in a percentile's fraction does not become NULL
+
+**Found by.** An independent model tester, query execution, in the fix of N102.
+
+**How it showed.** The total row of a rollup had another percentile than in PostgreSQL.
+
+**Cause.** The check for expressions over such a key skipped the direct arguments of `WITHIN GROUP`, which read the grouped row.
+
+**Fix.** It reads them, so the statement fails with `0A000`.
+
+**Test.** The `percentile_disc` case with `current_date` in `StatementComparisonTest`.
+
+**Cost.** None.
