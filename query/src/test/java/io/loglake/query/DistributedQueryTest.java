@@ -357,6 +357,20 @@ class DistributedQueryTest {
     }
   }
 
+  @Test
+  void aggregatesAUnionOfManyScansWithinTheQueryLimit(@TempDir Path directory)
+      throws InterruptedException {
+    String scan =
+        "SELECT platform, repeat(md5(event_id::text), 2) AS id FROM events WHERE event_id % 4 = 0 UNION ALL ";
+    try (TestCluster smallCluster =
+        createCluster(directory, 2, Map.of("query.max_memory", "128MiB"))) {
+      assertMatchesReference(
+          smallCluster,
+          "SELECT platform, count(*), max(id) FROM (%sSELECT 'a', 'b') AS u GROUP BY 1"
+              .formatted(scan.repeat(12)));
+    }
+  }
+
   /** Workers keep their spill files until the last batch of {@code sql} has been read. */
   private static void assertDoesNotSpill(TestCluster target, String sql) {
     try (BatchStream rows =

@@ -136,18 +136,21 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
   }
 
   /**
-   * An operator that spills reads its input again, so workers hold the outputs below it. Scans
-   * still stream: they can be as large as their table, and keep no operator state if abandoned.
+   * An operator that spills reads its input again, so workers hold the outputs below it. The first
+   * scan still streams: it can be as large as its table, and keeps no operator state if abandoned.
+   * Later ones do not, because a stream's buffers cannot spill.
    */
   private void startLocalProducers(Stage stage, PlanNode node, boolean isStreamed) {
     if (node instanceof PlanNode.Input input) {
       for (Stage producer :
           Objects.requireNonNull(stage.getInputs().get(input.inputId())).producers()) {
-        boolean isScan = PlanNode.isRepeatableScan(producer.getFragment().plan());
-        if (isScan && !resultsByStage.containsKey(producer)) {
+        boolean isStreamedScan =
+            (isStreamed || openCountsByStreamedScan.isEmpty())
+                && PlanNode.isRepeatableScan(producer.getFragment().plan());
+        if (isStreamedScan && !resultsByStage.containsKey(producer)) {
           openCountsByStreamedScan.put(producer, 0);
         }
-        startStage(producer, isStreamed || isScan, null);
+        startStage(producer, isStreamed || isStreamedScan, null);
       }
     }
     for (PlanNode child : node.getChildren()) {
