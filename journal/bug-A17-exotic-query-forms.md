@@ -6,3 +6,6 @@
 - **Fix:** They fail with `0A000`.
 - **Test:** `QueryFormTest.refusesUnsupportedForm`.
 - **Cost:** None.
+
+**Retest** (independent model tester, clients and connectors). About 25 other forms of outer aggregates, row values and equal select items in grouping
+sets each equalled PostgreSQL 15 or failed with 0A000.

@@ -6,3 +6,6 @@
 - **Fix:** [Each was compared on generated arguments and corrected](function-semantics.md).
 - **Test:** `FunctionComparisonTest`, `TemporalComparisonTest`.
 - **Cost:** Roots and logarithms of decimals take 25 to 500 times as long. RE2 escapes and `real` are no longer accepted.
+
+**Retest** (independent model tester, clients and connectors). The named functions over table columns, and about 1,400 generated numeric, text, array
+and time expressions in seven time zones, gave PostgreSQL 15's values.

@@ -13,3 +13,6 @@
 `WriterTest.stallsAtRecordsThatLogCompactionRemovedUntilThatIsAllowed`.
 
 **Cost.** An existing table on a compacted topic stalls until it has the option.
+
+**Retest** (independent model tester, Kafka and ingest). On an external Kafka 3.9 without the DescribeConfigs permission, a compact,delete topic was
+cleaned during a writer outage; the partition stalled at the first gap and continued once the option was set.

@@ -11,3 +11,6 @@
 **Test.** `RetentionTest.leavesNoTextOfExpiredRowsInDictionaries`.
 
 **Cost.** None. Existing files keep such text until they are merged or expire.
+
+**Retest** (independent model tester, operator tools). Expired text in dictionaries: after retention, no stored object, searched with its pages
+decompressed, held the expired rows' partition values, bucket keys, text, map keys or map values.

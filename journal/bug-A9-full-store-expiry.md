@@ -8,3 +8,6 @@
 - **Cost:** A new object, and one more listing per backup. Until the next backup, a restore cannot tell a lost file from a deleted one. Dropped tables have their own seals: see bug-E11-partial-table-after-restore.md.
 
 The first fix made expiry always wait for a backup. On S3, which has no reserve, a full bucket then stayed full. A ballast object was rejected, because uploads can overshoot a quota by any amount.
+
+**Retest** (independent model tester, operator tools). Full-store expiry: with the bucket refusing every write, a dropped table's files were deleted,
+and once writes worked again the backup restored the other tables completely; the restore fails while writes are refused (N76).

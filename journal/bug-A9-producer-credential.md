@@ -16,3 +16,6 @@ named `StaticScramHandler`.
 
 **Cost.** One more secret. An existing cluster is protected only once its producers have moved to the new user and `kafka.password`
 has changed.
+
+**Retest** (independent model tester, operator tools). Producer credential: with a password of special characters, the producer user could write by
+SCRAM, and was refused reading, creating or deleting topics, deleting records, adding partitions and changing retention.

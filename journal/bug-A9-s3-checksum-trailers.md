@@ -11,3 +11,6 @@
 **Test.** `S3ObjectStoreTest.uploadsUnframedContentWithChecksumHeader`.
 
 **Cost.** One MD5 pass over each upload.
+
+**Retest** (independent model tester, operator tools). S3 checksum trailers: all 316 uploads that a proxy saw during ingest, compaction and restores
+had a correct Content-MD5 and no content encoding.

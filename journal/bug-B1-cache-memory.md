@@ -16,3 +16,7 @@ goes to native memory page by page (`VariableColumnEncoder`).
 
 The first port gave wrong text keys: the encoder needs distinct positions, and this cache repeats a key's position for each of its runs.
 `ScanDifferentialTest` caught it.
+
+**Retest** (independent model tester, query memory). Ten minutes of heavy statements over wide text and skewed maps, with ingest, compaction and
+stalled clients, kept two 4 GiB query nodes at or below 3,358 MiB resident, with right answers and no exit; 300 concurrent text searches did exhaust
+the heap (N67).

@@ -18,3 +18,6 @@ nodes hold all replicas of some file.
 in one zone. Three replicas cannot survive every minority of seven; fixed groups of nodes would make the outage rarer and larger,
 and would move every file. Three zones avoid it for the loss of a zone. `BlobRecoveryTest.readsEveryObjectWhileAMinorityIsDown` is
 expected to fail.
+
+**Retest** (independent model tester, history check). With three of seven blob nodes silent for 100 s under ingest, compaction and queries on small
+cached tables, no statement failed, no answer was wrong and freshness was at most 9 s.

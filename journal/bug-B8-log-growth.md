@@ -12,3 +12,6 @@
 **Test.** `LoggingTest.omitsRepetitionsOfOneStatement` and `rotatesTheFile`.
 
 **Cost.** Repeated lines, and lines older than 50 MiB, are lost.
+
+**Retest** (independent model tester, query memory). In a 40 s outage of the blob node, later also of Kafka and a catalog member, with 1,968 failing
+statements, no log grew by more than 31 KB; rotation was not exercised.

@@ -15,3 +15,6 @@ logs one failure in 10 s.
 
 **Failed attempt.** A first version applied the reserve to all repair. An independent model tester showed that a replaced disk
 then never refilled above 85% (N10). A node's own share is now exempt.
+
+**Retest** (independent model tester, operator tools). With one of four blob nodes down on a 70% full store, repair stopped at 85 to 88%, the
+unsettled metric rose and ingest continued.

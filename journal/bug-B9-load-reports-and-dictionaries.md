@@ -12,3 +12,6 @@ not restored.
 **Test.** `LayoutServiceTest`, `GrowingDictionaryTest.startsAFullDictionaryEmptyAfterARestart`.
 
 **Cost.** Those blocks are fetched again after a restart.
+
+**Retest** (independent model tester, history check). On an overloaded machine the catalog recovered from five power losses of all members, one of
+them during a recovery, and no read was stale; slow votes, load reports and full dictionaries were not tried.

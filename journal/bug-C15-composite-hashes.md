@@ -6,3 +6,6 @@
 - **Fix:** The hash is that of the bytes from `ValueKeys`, also for intervals and `NUMERIC`.
 - **Test:** `QueryFormTest.estimatesDistinctCompositeValues`.
 - **Cost:** Exchanges partition such keys differently, so query nodes of both versions cannot share a query.
+
+**Retest** (independent model tester, clients and connectors). Estimates of 180 to 45,000 distinct arrays, maps, intervals, numerics and doubles were
+within 2% of the exact counts.

@@ -7,3 +7,6 @@
 - **Test:** `StatementComparisonTest`, `OperatorChainComparisonTest`.
 - **Cost:** A second `LIMIT` or `ORDER BY` after parentheses is a syntax error, and `ON` cannot name a table before a comma, as in PostgreSQL.
 - **Failures and limits:** The first `OperatorChain` gave INTERSECT the precedence of UNION, because the grammar builds set operations with the same call. `PostgresConformanceTest` caught it.
+
+**Retest** (independent model tester, clients and connectors). Comma joins with row sources and FULL, RIGHT or NATURAL joins, mixed operators, and
+clauses after nested parentheses equalled PostgreSQL 15.

@@ -12,3 +12,6 @@ where PostgreSQL does, and a result column is `float4`. Its text inside SQL, its
 the same mistake: `SELECT $1::jsonb` turned numbers into strings.
 
 **Retest.** A new independent model tester (clients) found no new bug in a brief trial, which may not have covered every part of C20.
+
+**Retest** (independent model tester, clients and connectors). Parameters of float4, int2, bpchar and json through psycopg and pgjdbc gave no value
+other than PostgreSQL 15's, and JDBC metadata was unchanged; a few rare statements are newly refused (N102).

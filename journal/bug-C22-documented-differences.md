@@ -11,3 +11,6 @@
 - **Open:** The catalog stores a `smallint` column as `INTEGER`, so the binder cannot know its declared type, and `<<` does not wrap at 16 bits. Existing tables have lost that type; recording it for new ones changes the catalog format and was not tried. Expected failure: `StatementComparisonTest.keepsTheTypeOfASmallintColumn`.
 
 **Retest.** A new independent model tester (SQL) found no new bug in a brief trial, which may not have covered every part of C22.
+
+**Retest** (independent model tester, clients and connectors). Casts to smallint, char and json in groups, joins and catalog queries matched
+PostgreSQL 15 or were refused, except for the spacing of a map's text, which is unchanged.

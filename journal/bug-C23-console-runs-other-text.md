@@ -15,3 +15,6 @@ while the editor has the focus, and survives an error. A double click's second c
 `runsAFailedSelectionAgainInsteadOfTheWholeText`.
 
 **Cost.** The cursor does not move to an error inside a selection.
+
+**Retest** (independent model tester, clients and connectors). In Chromium, twelve quick replacements of a running query left only the last result and
+no running query, a triple click ran only a failing selection, and a selection without focus was ignored.

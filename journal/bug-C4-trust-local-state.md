@@ -11,3 +11,6 @@
 - **Cost:** After a reboot the member must start once before the value is set, and its witness directory must outlast the restart. A second use in a row needs a new label.
 
 **Retest.** A new independent model tester (operator tools) found no new bug in a brief trial, which may not have covered every part of C4.
+
+**Retest** (independent model tester, operator tools). The rewritten procedure recovered the catalog after one and after two reboots with the third
+member down, and a leftover value was ignored after a reboot from an old copy.

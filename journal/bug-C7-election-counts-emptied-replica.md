@@ -18,3 +18,6 @@ the copy ends, so only this test reaches the election.
 
 **Cost.** Such a partition is unavailable until its leader returns. `/ready` and `cluster start` wait for the copy. The first
 version kept the 180 s start timeout, which the script's throttled copy nearly reached; it now restarts while data arrives.
+
+**Retest** (independent model tester, Kafka and ingest). With one follower lagging and one copying to a new disk, the leader was killed and the
+copying node crashed and restarted; no leader was elected for 40 s, and all 40,100 records were saved after the leader returned.

@@ -25,3 +25,6 @@ CREATE TABLE, added partitions and start positions now wait for each leader
 (`SourceTopicsTest.returnsOnlyAfterTheBrokerHasCreatedEveryNewPartition`).
 
 The start offsets first appeared in `system.snapshots` as an `alter` that nobody had run, which made the check of C26 miscount. They are now an empty `append`.
+
+**Retest** (independent model tester, Kafka and ingest). An expiry before the first read stopped the partition, but with kafka_start = 'earliest', or
+a topic re-created before the first read, 50 of 100 records were missing without an error (N71).

@@ -10,3 +10,6 @@
 `RESUME INGEST` moves source positions with a separate command. That command now reads the user again and carries an optional `observedSequence`, so a later user change conflicts with it. Unrelated DDL in those milliseconds gives `58030`. Test: `AuthorizationTest.authorizesResumeIngestInItsCommit`.
 
 **Retest.** A new independent model tester (clients) found no new bug in a brief trial, which may not have covered every part of D1.
+
+**Retest** (independent model tester, storage). RESUME INGEST after three topic replacements, beside a loop of other DDL, succeeded at once each time
+with exact row counts; dropping its user meanwhile was not tried.

@@ -9,3 +9,6 @@
   `keepsFilesOfNewestBackupWhileBackupsFailOnStoreWithSpace` has the assertions of the test of 451359f, for a store that is not full.
 - **Cost:** One small object for each table, and a listing in each backup after the set of tables changes.
 - **Limit:** The common seal is still deleted for expired files, and in a store that has been full since before the upgrade. A restore then omits and reports any missing file.
+
+**Retest** (independent model tester, storage). On an S3 store that refused every write, a drop freed the table's files, and a restore omitted and
+named that table and returned the others whole.

@@ -13,3 +13,6 @@ tasks ended at the resulting `Error`.
 **Test.** `NodeProcessTest`.
 
 **Cost.** Every role needs a writable temporary directory that allows execution.
+
+**Retest** (independent model tester, query memory). A writer whose temporary directory was full read its first lz4, zstd, gzip and Snappy batches and
+saved all rows.

@@ -12,3 +12,6 @@ broker stayed down.
 **Test.** `SourceTopicsTest.followsTheOnlyBrokerToAnotherPort`.
 
 **Cost.** Readers reconnect when a broker is added or moves.
+
+**Retest** (independent model tester, Kafka and ingest). The only broker was killed and moved to other client and controller ports twice and then
+back; ingest and CREATE TABLE worked each time without restarting another node.

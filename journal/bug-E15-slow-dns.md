@@ -11,3 +11,6 @@
 **Test.** `RpcTest.servesOtherCallsWhileANameLookupBlocks`.
 
 **Cost.** A thread hand-off for each new connection.
+
+**Retest** (independent model tester, query memory). With the catalog leader killed and lookups of its name timing out, all 61 statements of 65 s
+answered, the slowest in 2.9 s.

@@ -19,3 +19,6 @@ load fewer segments at a time, and have smaller segments for tables with text ke
 
 The query then failed with `53200`, because an aggregate without groups has no key to divide into passes. A single distinct count now falls back
 to counting a `SELECT DISTINCT`. Beside other aggregates, a distinct count of more keys than `query.max_memory` holds still gets `53200`.
+
+**Retest** (independent model tester, query memory). With 6 million bucket keys of 200 bytes on 4 GiB nodes, distinct counts and a funnel were right,
+12 at once finished, and 60 concurrent joins with a 1.5-million-row build side answered or got 53000; no node ended.

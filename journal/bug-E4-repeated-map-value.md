@@ -25,3 +25,6 @@ of its whole shard; not measured.
 
 **Open.** Files of 48cf409 record only their mean width until they are merged. One with under 1 GiB of text, most of it in a few
 adjacent rows, cannot be told from an ordinary file without reading its index before its segments are defined.
+
+**Retest** (independent model tester, query memory). Maps of 80,000 keys, bucket and partition keys of 300 KB, 640 KB texts and a repeated 6 KB map
+value were ingested and read correctly with compaction running; one wide row still ends a query node in a row source or a window function (N66).

@@ -12,3 +12,6 @@
 
 **Cost.** Two offset reads for each row range and text column. Output text columns are acquired even if the remaining conditions reject the whole
 batch.
+
+**Retest** (independent model tester, query memory). Ten lookups, aggregations and windows over 900,000 rows, of which 900 rows of one key had 384 KB
+each, matched DuckDB in three rounds.

@@ -11,3 +11,9 @@
 - **Test:** `SnapshotHistoryTest`, `CatalogOwnershipTest.boundsHistoryAndKeepsFilesOfBackupOrOpenSnapshot`.
 - **Cost:** One dependency, and a table lookup takes logarithmic time. With too little heap, time travel reaches back less than `catalog.snapshot_retention`.
 - **Limits:** A transaction that stays open for half a heap of commits gets `72000`. The leader's heap sets the bound, so members need equal heaps.
+
+**Retest** (independent model tester, query memory). A writer caught up on 100 tables of 200 sparse columns and a 4 GiB catalog kept 45,000 snapshots,
+but a catalog with 317 MiB of heap died at the Raft image of a full history and at each restart (N83).
+
+**Retest** (independent model tester, storage). Thousands of wide DDL commits with an open transaction, and later with failing backups, kept the
+history bounded; the transaction got 72000, files stayed until it closed, and a restore returned every record.

@@ -9,3 +9,7 @@
 - **Wrong guess:** Restarting Ratis. Its `close` waits 3 s for the log thread and then frees that thread's native buffer.
 - **Test:** `CatalogDiskFaultTest.replacesLeaderWhoseDiskHangs`, `StallDetectorTest`.
 - **Cost:** One flush of over 10 s on the leader causes an election.
+
+**Retest** (independent model tester, history check). With disks hung for 330 s on the catalog leader, the Kafka controller, blob and query nodes
+(also with an evicting cache) and a writer, no answer was wrong and freshness stayed under 60 s, but a hung blob disk made DDL fail (N74) and a
+leader's disk that wrote only every 8 s stopped all commits (N87).

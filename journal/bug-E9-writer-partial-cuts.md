@@ -17,3 +17,7 @@ counts stalls.
 **Cost.** While a cut lasts, a partition can return to the cut writer after 12 intervals and stall for four again. When
 no writer can commit, partitions move every four intervals. A writer that commits at least that often is never failed
 over.
+
+**Retest** (independent model tester, history check). Freshness held through 330 s of inbound cuts, an outbound cut of an ordinary broker and a
+writer's cuts from one broker or two blob nodes, but ingest stalled after an outbound cut of the active controller or a cut between two brokers (N86),
+and with one broker or the catalog leader cut from both writers (N88); relays and combiners were not tried.

@@ -11,3 +11,6 @@
 **Test.** `LoggingTest.writesEventsOfThePlatformLoggerAsJson`.
 
 **Cost.** One more library, `jul-to-slf4j`.
+
+**Retest** (independent model tester, query memory). During 40 s without the blob node, later also without Kafka and a catalog member, 1,968
+statements failed with 58030, and every log line but the start-up notice of the JVM was JSON.

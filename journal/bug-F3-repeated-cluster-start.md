@@ -11,3 +11,7 @@
 **Test.** `ClusterStartTest.repeatedStartWaitsForTheNodesOfAnInterruptedOne`.
 
 **Cost.** The command now fails after 180 s if a running node cannot become ready.
+
+**Retest** (independent model tester, history check). Sampled every 3 s, /ready was never 200 on a node that had been isolated or cut outbound for
+over 12 s; with one of three Kafka nodes isolated, system.ingest_partitions showed working partitions as unavailable in three samples, and the
+repeated cluster start was not tried.

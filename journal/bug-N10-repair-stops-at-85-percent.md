@@ -11,3 +11,6 @@
 **Test.** The tester's script passes.
 
 **Cost.** None.
+
+**Retest** (independent model tester, operator tools). A replaced disk refilled to 87% and verify passed, but on a 97% full store the replacement
+stayed unready until nodes were added (N76).

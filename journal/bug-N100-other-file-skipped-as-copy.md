@@ -15,3 +15,6 @@ refused only if the last line may be truncated.
 **Test.** `FileImporterTest.loadsADifferentFileThatSharesRecordsWithALongerOne`.
 
 **Cost.** The check of a CSV file hashes each row twice.
+
+**Retest** (independent model tester, Kafka and ingest). Growing, repeated, shortened and similar files as CSV, UTF-16 and gzipped JSON lost and
+duplicated no row; a different file without a final line break that shares its first half with a longer one is still refused.

@@ -11,3 +11,6 @@
 **Test.** `ConsoleTest.funnelChartIgnoresWindowsThatDoNotComputeTheCount`.
 
 **Cost.** None.
+
+**Retest** (independent model tester, query execution). Both reported queries now draw rightly in Chromium, but a plain count that WHERE or CASE
+mentions is no longer accumulated (N110).

@@ -8,3 +8,6 @@
 - **Cost:** None.
 - **Unchanged:** The tester also read a cursor after an error in its transaction, where PostgreSQL reports `25P02`. That follows the documented rule that such a block still answers queries.
 - **Open:** Since the fix of C22, three forms fail with `0A000`: a `char` compared with a text array, `NULL::json[]`, and `->>` on a subquery's JSON object that holds a number. No fix was tried. Expected failure: `StatementComparisonTest.supportsCharAndJsonInArraysAndSubqueries`.
+
+**Retest** (independent model tester, query execution). Of 160 rollups and cubes with constant keys compared with PostgreSQL 15, keys inside
+aggregates and GROUPING were right, but a key in a percentile's fraction now gives a wrong total row (N111).

@@ -16,3 +16,6 @@ new table skip records.
 **Cost.** `DROP TABLE` can wait 60 s. If the table has saved no record of the new leader, the deposed one is not recognized,
 and the unsaved records since the failover reach the new table.
 `StartOffsetTest.ignoresADeposedLeaderBeforeARecordOfTheNewLeaderIsSaved` shows that and is expected to fail.
+
+**Retest** (independent model tester, Kafka and ingest). In two rounds of the original script with a cut Kafka node, no row of the 24 dropped tables
+returned; after ordinary elections DROP TABLE took 0.2 s.

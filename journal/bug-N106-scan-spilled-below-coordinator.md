@@ -12,3 +12,6 @@
 
 **Cost.** An operator that spills scans twice. The buffers of a streamed scan do not spill, and those of an abandoned one stay reserved until the query ends.
 Other producers, such as joins, are still held, because an abandoned one would keep its hash tables. So are scans with volatile expressions.
+
+**Retest** (independent model tester, query execution). 14 statement shapes under three memory limits on three query nodes gave no wrong answer and
+leaked no memory, but unions of several scans that passed before now fail with 53200 (N113).

@@ -8,7 +8,7 @@
 
 **Fix.** Below an operator that may spill, only a query's first scan streams.
 
-**Test.** `DistributedQueryTest.aggregatesAUnionOfManyScansWithinTheQueryLimit`, with 128 MiB.
+**Test.** `DistributedQueryTest.aggregatesAUnionOfManyScansWithinTheQueryLimit`, with sixteen scans and 128 MiB; twelve passed without the fix too.
 
 **Cost.** Workers hold the output of the other scans, on disk if it is large (N106).
 

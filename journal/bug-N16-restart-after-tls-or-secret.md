@@ -11,3 +11,6 @@
 **Test.** `ClusterStartTest.restartAppliesACredentialOnWhichTheNodesMustAgree`.
 
 **Cost.** Such a restart interrupts queries and ingest.
+
+**Retest** (independent model tester, operator tools). Restarts after turning on TLS, new certificate paths, and a new secret and admin password
+worked, but a self-signed certificate renewed under the same file names still fails after 180 s (N58).

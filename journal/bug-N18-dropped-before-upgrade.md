@@ -12,3 +12,6 @@
 **Test.** `SourceTopicsTest.refusesTheRecordsOfATableThatWasDroppedWithoutItsOffsets`.
 
 **Cost.** The user must choose. Such a drop is not detected while another table reads the topic.
+
+**Retest** (independent model tester, operator tools). After an upgrade from 48cf409, a dropped table's topic was refused by the same name, with IF
+NOT EXISTS and by other names in a transaction, and kafka_start = 'earliest' returned its 100 rows.

@@ -6,3 +6,6 @@
 - **Fix:** That JVM runs without logging, and writes its other output to standard error.
 - **Test:** `SqlCommandTest.launcherReadsNoJvmOutputAsFlags`.
 - **Cost:** None.
+
+**Retest** (independent model tester, operator tools). The server started with large-page warnings, printed flags and a flight recording, but
+-verbose:gc in JAVA_TOOL_OPTIONS still makes it miss its main class (N58).

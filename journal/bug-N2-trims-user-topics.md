@@ -12,3 +12,6 @@
 
 **Cost.** On such brokers, only the first topic that an earlier version created is still trimmed, and trimming needs the
 DescribeConfigs permission.
+
+**Retest** (independent model tester, Kafka and ingest). On Kafka 2.7.2, both topics that LogLake created were trimmed, and neither a user's topic nor
+one that the user re-created under the name of LogLake's was.

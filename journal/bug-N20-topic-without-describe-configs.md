@@ -11,3 +11,6 @@
 **Test.** `SourceTopicsTest.createsAndOwnsATopicWithoutThePermissionToDescribeOptions`.
 
 **Cost.** One more request for each new topic.
+
+**Retest** (independent model tester, Kafka and ingest). On Kafka 3.9 with SASL, TLS and only Describe, Read, Create and Delete, CREATE TABLE
+succeeded and its topic was trimmed.

@@ -13,3 +13,6 @@ registered broker. The replicas of existing topics give a lower bound.
 
 **Cost.** Up to five more requests for each new topic. With ZooKeeper, a broker that is down and has no visible topic is
 not counted.
+
+**Retest** (independent model tester, Kafka and ingest). The first topic of an external three-broker Kafka 3.9, created while one broker was killed,
+got three replicas and accepted records during another broker's pause.

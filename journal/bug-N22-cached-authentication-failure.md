@@ -11,3 +11,6 @@
 **Test.** `SourceTopicsTest.signsInAgainOnceKafkaAcceptsThePassword`.
 
 **Cost.** A wrong password is tried every 5 s.
+
+**Retest** (independent model tester, Kafka and ingest). With re-authentication every 8 s, the password was refused for 35 s and later all permissions
+were revoked for 28 s; ingest resumed within 5 s each time.

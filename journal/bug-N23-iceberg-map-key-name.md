@@ -13,3 +13,6 @@ too.
 **Test.** `EndpointTest.renamesAColumnThatHasTheNameOfAMapKey`; `OpenTableTest`, with pyiceberg.
 
 **Cost.** The column has another name in Iceberg than in SQL.
+
+**Retest** (independent model tester, clients and connectors). pyiceberg read the right values from tables with m.value, a map named m.key, m.key_,
+m.key.key and m.key_value.key beside a map m.

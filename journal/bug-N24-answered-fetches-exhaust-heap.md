@@ -13,3 +13,6 @@ before the heap is full; in that run a producer was stuck.
 **Test.** `BrokerMemoryTest`.
 
 **Cost.** Up to five scans of the watcher lists a second.
+
+**Retest** (independent model tester, Kafka and ingest). With two tables reading 2,500 idle partitions, a small broker's live heap stayed at about 100
+MB over several minutes, and ingest then worked.

@@ -12,3 +12,6 @@ only after `NoSuchTableException`.
 **Test.** `EndpointTest.loadsAMetadataTable`.
 
 **Cost.** None.
+
+**Retest** (independent model tester, clients and connectors). Spark 4.0 read eight metadata tables and matched SQL on 194 queries, but the manifests
+table threw NullPointerException (N64).

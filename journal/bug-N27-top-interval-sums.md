@@ -6,3 +6,6 @@
 - **Fix:** A sum of intervals is no measure.
 - **Test:** `AggregateSplitterTest.ranksOnlyBySumsOfNumbers`.
 - **Cost:** Such a query exchanges all its partial groups.
+
+**Retest** (independent model tester, clients and connectors). Top groups by sums, averages and filtered distinct sums of intervals over more than
+30,000 groups, with a striped hot key, equalled PostgreSQL 15.

@@ -11,3 +11,6 @@
 **Test.** `TrimOwnershipTest.refusesRestoredCatalogWhoseBackupNamesNoOwner`.
 
 **Cost.** A cluster that was restored from a backup of 48cf409 needs `retention.ms` on its external topics.
+
+**Retest** (independent model tester, operator tools). A clone of a 48cf409 cluster and a clone on other ports left the original's records alone, but
+a clone of this version on the same loopback ports trimmed them (N55).

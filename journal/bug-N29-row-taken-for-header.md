@@ -15,3 +15,6 @@ several is an error.
 
 **Cost.** Joined exports of equal width must be split if the second lacks a column of the first.
 [N46](bug-N46-ambiguous-later-header.md) removed two more guesses.
+
+**Retest** (independent model tester, clients and connectors). Eight files with label rows, rows holding column names and reordered or narrower second
+headers each loaded by the reported header, rejected the line or were refused; no cell was dropped silently.

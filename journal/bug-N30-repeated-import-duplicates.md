@@ -17,3 +17,6 @@ first half needs `--import-id`. The hashes are of converted records, so they mis
 or an added column changed its records in between. A truncated record with no complete record of the same import before it
 is saved, because nothing distinguishes it from a new one. A resent record is a rejected record in the topic's other tables, also in
 one that rejected its first copy.
+
+**Retest** (independent model tester, clients and connectors). Growing, gzipped, empty and shorter files were loaded once or refused, but an appended
+line that equalled another file's was skipped with exit status 0 (N100).

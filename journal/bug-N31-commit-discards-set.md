@@ -12,3 +12,6 @@
 `TimeZoneClientsTest.commandLineClientUsesUtc`.
 
 **Cost.** Two documented differences from PostgreSQL: the commit, and the precedence of `options` for the time zone.
+
+**Retest** (independent model tester, clients and connectors). SET, SET LOCAL and RESET ALL after errors, the command-line client's zone and 1,200
+autosave queries behaved as documented; an error inside a savepoint closed an earlier JDBC cursor (N63).

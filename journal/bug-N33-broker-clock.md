@@ -17,3 +17,6 @@ a small table would never expire, because new rows keep merging into its one fil
 
 **Cost.** An optional field in the catalog's table image. A backlog is kept for `retention` after it is loaded, and so are all rows
 that arrived after it. Each catalog member makes five calls a second. Rows that an earlier version saved are not covered.
+
+**Retest** (independent model tester, storage). With Kafka and the catalog on a host 30 days behind and a retention of one minute, rows and rejected
+records stayed for over a minute after their commit and then began to expire, and commit times were correct.

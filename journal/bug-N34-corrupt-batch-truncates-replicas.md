@@ -20,3 +20,6 @@ peer has waits for all Kafka nodes, or for `kafka.accept_data_loss`. One new RPC
 
 **Limit.** A length field that points past the end of the file looks like an interrupted write, so the node does not wait for an absent
 peer. That is the open part of [N12](bug-N12-kafka-rollback-within-generation.md).
+
+**Retest** (independent model tester, Kafka and ingest). Five times under transactional load, all Kafka nodes were killed and a bit was flipped in a
+recent batch of each data and transaction-state partition of one node; no record was lost or repeated.

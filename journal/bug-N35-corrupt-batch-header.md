@@ -26,3 +26,7 @@ separate processes showed.
 
 **Limit.** With one readable replica of an external Kafka, the writer withholds a first batch that the next one contradicts
 (`ValidatedBatchesTest`), but must accept a lone batch's base offset, and any epoch. Expected failures: `ExternalCorruptBatchTest`.
+
+**Retest** (independent model tester, Kafka and ingest). Under load, with another node down, random header bits were flipped in every data partition
+of one node six times, and leaders repaired them; but a writer skipped an intact batch (N91), a compacted topic stalled (N93), and a flip in the
+transaction log was not repaired and lost a committed record.

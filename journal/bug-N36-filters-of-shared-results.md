@@ -7,3 +7,6 @@
 - **Test:** `SharedFiltersTest`.
 - **Cost:** A statement that stores that much also gets `53200` when other statements do cause the refusal.
 - **Limits:** Volatile filters, and those that may raise an error, are not pushed. With one unfiltered reader, the whole result is stored, as documented.
+
+**Retest** (independent model tester, Kafka and ingest). On 200,000 rows, 49 pairs of filters (NULL tests, negations, non-key and window columns) on a
+shared WITH query with a window gave the same results as separate subqueries.

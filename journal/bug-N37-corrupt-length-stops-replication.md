@@ -20,3 +20,6 @@ position was rejected, because Kafka completes an offset without a file position
 **Cost.** One RPC to each Kafka node every 2 s, and one segment read for each position at which a replica stalls. Producers wait for that
 repair, unless the leader [restores the header itself](bug-N35-corrupt-batch-header.md). The subclass reads one private field of Kafka, so a Kafka
 upgrade must check it.
+
+**Retest** (independent model tester, Kafka and ingest). Sixteen producers ran through 14 kills, pauses and emptied disks with trimming, and no record
+was lost or repeated; with one-second segments and a compacted topic, all replicas returned to the in-sync set after six faults.

@@ -7,3 +7,6 @@
 - **Test:** `BlobRecoveryTest.addedNodeCountsForCatalogObjectsBeforeItHasItsReplicas`.
 - **Cost:** One thread per blob node and one more field in `.disk-state`.
 - **Limit:** A replaced or renamed disk needs answers from half of all members, because the old disk may have been part of a marker's majority.
+
+**Retest** (independent model tester, history check). A fourth blob node was added under continuous DDL while one of three was dead, with a store of a
+few megabytes, and no statement failed.

@@ -6,3 +6,6 @@
 - **Fix:** While a disk has a member that is not registered, `QuorumSynchronizer` merges the members and markers of three sampled peers.
 - **Test:** `BlobRecoveryTest.runningNodeLearnsOfRemovalsThatItMissed`.
 - **Cost:** Up to three small listings per node and second in that state, and none otherwise.
+
+**Retest** (independent model tester, history check). Three of seven blob nodes were decommissioned while another was paused, then a fourth, and with
+one of the remaining three killed no DDL failed and no row was lost.

@@ -6,3 +6,6 @@
 - **Fix:** A peer that has registered no disk id is asked with `blob.list`, and the caller selects its share.
 - **Test:** `BlobRecoveryTest.emptyDiskCatchesUpFromNodesOfTheEarlierVersion`.
 - **Cost:** A full listing of each peer of the previous version when a node starts.
+
+**Retest** (independent model tester, operator tools). Blob nodes upgraded in turn onto empty disks beside peers on 48cf409 were each ready within
+seconds, and no acknowledged record was lost.

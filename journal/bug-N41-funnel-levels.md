@@ -12,3 +12,6 @@
 **Test.** `ConsoleTest.funnelChartAccumulatesLevelsExactlyOnce`.
 
 **Cost.** None. The default of **Accumulate** still comes from the SQL text, so other expressions may need the checkbox.
+
+**Retest** (independent model tester, clients and connectors). Casts, aliases and range joins of levels were charted correctly in Chromium, but a
+running-total column, a named window or max(level) left per-level counts labelled as reached (N54).

@@ -9,3 +9,6 @@
 - **Open:** Nothing on such a disk names the nodes that were added after its newest backup. If the running nodes were down since before that,
   their disks are byte for byte those of a cluster that never grew, so no rule can refuse the one restore and allow the other.
   `BlobRecoveryTest.countsAddedNodesThatNeitherDiskNorBackupRecords` is expected to fail.
+
+**Retest** (independent model tester, operator tools). With only two stale disks of 48cf409 running, out of four or five, the restore was refused, and
+with all running it took the newest backup.

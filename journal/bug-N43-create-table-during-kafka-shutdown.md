@@ -11,3 +11,6 @@
 **Test.** `SourceTopicsTest.createsATopicAfterABrokerHasFinishedShuttingDown`.
 
 **Cost.** A cluster that really lacks brokers reports it 15 s later.
+
+**Retest** (independent model tester, Kafka and ingest). Twelve CREATE TABLE statements and partition increases just after SIGTERM to each of three
+bundled nodes, and two creations on an external Kafka 3.9, all succeeded with three replicas.

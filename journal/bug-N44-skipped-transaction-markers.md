@@ -15,3 +15,6 @@ leader. The transaction coordinator skips the marker in either case.
 **Cost.** The override depends on a Scala setter of `BrokerServer`; the test shows if a Kafka upgrade bypasses it.
 
 **Limit.** An external Kafka with this defect, and markers that were skipped before the fix, are not corrected.
+
+**Retest** (independent model tester, Kafka and ingest). Ten Java and librdkafka transactional producers committed and aborted through 69 faults, over
+20 of them crashes of all Kafka nodes; every committed transaction was complete and no aborted one was visible.

@@ -7,3 +7,6 @@
 - **Rejected:** Opening every retained snapshot, which takes time in proportion to snapshots times files.
 - **Test:** `BlobOperationsTest.refusesToRemoveAStoppedNodeWithTheLastCopyOfAFile`.
 - **Cost:** The new call `catalog.list_replaced_paths`, so the check needs an upgraded leader.
+
+**Retest** (independent model tester, operator tools). Removing the three stopped holders of a dropped table's retained file was refused, but the
+check passes while the catalog is emptied for a restore (N75).

@@ -15,3 +15,6 @@ on line 1 is an error too.
 
 **Cost.** Such files must be split, or imported with `--columns`. Two readings remain fixed, because refusing them would refuse
 ordinary files: a line that repeats the header is a header, which is reported, and a valid row with one column name is a row.
+
+**Retest** (independent model tester, clients and connectors). Concatenated exports with repeated, reordered and added columns loaded; a file with an
+invalid row that holds a column name is now refused whole, as the fix intends.

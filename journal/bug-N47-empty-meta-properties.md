@@ -9,3 +9,6 @@
 **Test.** `BrokerRegistrationTest.keepsTheRecordsOfADiskWithEmptyMetaProperties`, with one node and with three.
 
 **Cost.** None.
+
+**Retest** (independent model tester, Kafka and ingest). One of three nodes was killed under load and its meta.properties filled with zero bytes; it
+started, returned to the in-sync set, and no record was lost.

@@ -6,3 +6,5 @@
 - **Fix:** Both poll with an interruptible sleep (`ByteRateLimiter`).
 - **Test:** `BlobRecoveryTest.stopsWhileRepairWaitsForItsRateLimit`.
 - **Cost:** None.
+
+**Retest** (independent model tester, storage). A replacement blob node with a repair rate of 1 KiB stopped in 0.1 s.

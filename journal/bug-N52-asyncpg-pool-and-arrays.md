@@ -7,3 +7,6 @@
 - **Test:** `SessionStatementTest.behavesAsPostgresInBothProtocols`.
 - **Cost:** None.
 - **Open:** Arrays need recursive queries, a new feature, which was not attempted. `StatementComparisonTest.supportsTheTypeIntrospectionOfAsyncpg` is an expected failure.
+
+**Retest** (independent model tester, clients and connectors). Sixty tasks on an asyncpg pool, with errors, timeouts and changed settings, all
+succeeded on reset sessions, as did the documented array workaround.

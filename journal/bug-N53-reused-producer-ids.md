@@ -14,3 +14,6 @@ in the catalog was rejected, because a restore rolls it back too.
 **Test.** `BrokerRegistrationTest.allocatesNoProducerIdAgainAfterTheOnlyDiskWasEmptied`.
 
 **Cost.** Producer ids are large numbers and no longer increase across restarts.
+
+**Retest** (independent model tester, Kafka and ingest). After a rollback of the only disk, an old and a new producer lost none of 380 records; Java
+and librdkafka producers also kept working through a rolling upgrade from d84c82f.

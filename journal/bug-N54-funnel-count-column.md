@@ -13,3 +13,6 @@ labelled "Reached step".
 **Test.** `ConsoleTest.funnelChartIgnoresWindowsThatDoNotComputeTheCount`.
 
 **Cost.** None.
+
+**Retest** (independent model tester, clients and connectors). In Chromium, plain counts beside running totals were drawn rightly, but a running total
+that shares its name with a plain count is now accumulated twice (N101).

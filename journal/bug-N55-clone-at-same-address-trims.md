@@ -14,3 +14,6 @@ longer read.
 
 **Cost.** After any restore, the topics that LogLake created in an external Kafka need `retention.ms`. Writers log that every
 hour.
+
+**Retest** (independent model tester, Kafka and ingest). After the original restore rehearsal on the same ports, the original cluster had all 18,560
+acknowledged records once.

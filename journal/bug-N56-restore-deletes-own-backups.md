@@ -6,3 +6,6 @@
 - **Fix:** A catalog with tables refuses such a backup. The backups of a replaced catalog are deleted only if the newest has no tables.
 - **Test:** `CatalogRestorerTest.keepsBackupsOfSuspendedCatalogWhenAnotherIsNamed`.
 - **Cost:** To replace a suspended catalog with another one, its directories must be emptied first.
+
+**Retest** (independent model tester, storage). The original case was rerun on MinIO: the suspended catalog refused the other catalog's backup, kept
+its own backups, and a later restore returned every record.

@@ -12,3 +12,6 @@
 
 **Cost.** One catalog backup for each command with new content. An import fails, and sends nothing, while no backup can be
 written.
+
+**Retest** (independent model tester, clients and connectors). Six concurrent imports, the loss and restore of the catalog right afterwards, and an
+import of the grown files saved each record once.

@@ -6,3 +6,6 @@
 - **Fix:** Each launch keeps a copy of the trusted certificates. The restart compares content, and tools trust the copy until then. The launcher reads only a line with a prefix, checks the status, and selects no collector if the environment does.
 - **Test:** `ClusterStartTest.restartAppliesACertificateThatWasRenewedInPlace`, `SqlCommandTest.launcherCombinesTheUsersFlagsWithTheComputedOnes`.
 - **Cost:** Until [N104](bug-N104-restart-after-tls-file-edits.md), even an added certificate restarted all nodes of a local cluster together. Nodes that an earlier version launched have no copy.
+
+**Retest** (independent model tester, operator tools). A certificate renewed in place worked with tools and cluster restart, and nodes started with
+eight sets of JVM flags, but an added authority now interrupts queries and a mismatched key leaves every node unready (N104).

@@ -13,3 +13,6 @@ then left every row saved once.
 **Test.** `CorruptBatchTest.keepsAllRecordsWhenAllNodesCrash` and `restoresTheCorruptHeadersOfTheOnlyReplica`.
 
 **Cost.** That of N35.
+
+**Retest** (independent model tester, Kafka and ingest). Three times under load, header bits were flipped in every partition of one node and all Kafka
+nodes were killed; each time the cluster started and no partition stalled.

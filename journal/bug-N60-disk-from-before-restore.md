@@ -9,3 +9,6 @@
 - **Cost:** One more file. A directory of an earlier version that starts without a witness, after the others have recovered on this one, is copied from the leader again.
   If no log has a majority, the members wait until the operator empties the old directories.
 - **Limit:** A directory of an earlier version has no stored id, so it can go unnoticed if the other members are recovering too.
+
+**Retest** (independent model tester, storage). After a restore under load, one member got a disk from before it five times (of this and of both
+earlier versions, alone, with the others restarting, and without witnesses); the catalog continued each time with the current tables and every record.

@@ -11,3 +11,6 @@
 **Test.** `BrokerRegistrationTest.followsAControllerToItsNewAddress`.
 
 **Cost.** Moving a controller restarts Kafka on the other nodes, a third of them at a time.
+
+**Retest** (independent model tester, Kafka and ingest). All three controllers moved together six times and recovered, but a broker that started
+before the only controller registered its new address never became ready (N94).

@@ -6,3 +6,6 @@
 - **Fix:** All three fail with `0A000`.
 - **Test:** `StatementComparisonTest`.
 - **Cost:** Such a key or operand must be computed in a subquery.
+
+**Retest** (independent model tester, clients and connectors). Negated keys were refused as intended, but a rollup with current_date as a key and
+inside an aggregate is now refused needlessly (N102).

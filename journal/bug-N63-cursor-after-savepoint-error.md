@@ -6,3 +6,6 @@
 - **Fix:** In a transaction block it closes only the failed portal and the unnamed one.
 - **Test:** `SessionStatementTest.keepsEarlierCursorAfterAnErrorInASavepoint`.
 - **Cost:** A cursor opened after the savepoint stays readable too; PostgreSQL closes it.
+
+**Retest** (independent model tester, clients and connectors). Four kinds of JDBC cursor returned all rows after six kinds of error and ROLLBACK TO,
+and closed with the transaction, but they are also readable while it is aborted (N102).

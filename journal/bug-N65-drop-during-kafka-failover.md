@@ -14,3 +14,9 @@ and the query node does not, or for records sent during the statement.
 **Test.** `StartOffsetTest.startsAfterTheRowsThatWereSavedWhileDropTableWaitedForKafka`.
 
 **Cost.** `DROP TABLE` waits 15 s for a Kafka that is down, and 20 s for a partition without a leader.
+
+**Retest** (independent model tester, history check). In two checked histories and a script, DROP TABLE took end offsets from a deposed Kafka leader,
+and dropped rows returned (N103).
+
+**Retest** (independent model tester, Kafka and ingest). With a running writer, no row returned in six drops during a broker's pause; with unsaved
+records, they returned in all six (N92).

@@ -11,3 +11,6 @@
 **Test.** `StatementMemoryTest.repeatsAWideRowInBatchesOfBoundedSize` and `reservesEveryCopyOfAMapInAWindow`.
 
 **Cost.** A window partition whose map results exceed `query.max_memory` fails with `53200`.
+
+**Retest** (independent model tester, query memory). A row source over a 384 KB text matched DuckDB, and last_value of a 500 KB map over 50,000 rows
+failed with 53200 while the node stayed up.

@@ -14,3 +14,6 @@ A bound on the count of suspended drivers was rejected, because a few long queri
 **Test.** `DriverContextTest`, `KernelFallbackTest.accountsForDecodedTextUntilItsBatchEnds`, `StatementMemoryTest.refusesLargeBatchesOnlyWhileOthersHoldTheMemory`.
 
 **Cost.** Under such overload a time slice lasts a whole batch. Of 300 simultaneous local plans with 6 MB batches, 281 got `53000`.
+
+**Retest** (independent model tester, query memory). 300 concurrent lookups, joins, EXCEPT queries and catalog queries all answered, and 300
+table-less plans with large batches, which dropped 299 connections of the earlier version, got 20 answers and 280 refusals with 53000.

@@ -11,3 +11,6 @@
 **Test.** `StatementMemoryTest.fetchesRejectedRecordsByPage`.
 
 **Cost.** One request for each page of a large file. This system table can get `53000` while query memory is full.
+
+**Retest** (independent model tester, query memory). 40,000 rejected records of up to 800 KB read back byte for byte, but 20 concurrent readers of
+five tiny records got 53000, which the earlier version did not (N99).

@@ -12,3 +12,9 @@ Templates have a length limit and share their tokens. Arrays of percentiles coun
 **Test.** `StatementMemoryTest`: `reservesSavepointsUntilTheyAreRemoved`, `reservesEveryCopyOfAPredicate`, `limitsTheLengthOfTemplates`, `reservesPercentileArraysInBatchesOfBoundedSize`.
 
 **Cost.** Plans past an eighth of the heap fail with `53200`, and templates past 4,096 characters with `54000`.
+
+**Retest** (independent model tester, query execution). Six concurrent statements with 1,001 percentiles for each of 20,000 groups, discrete and
+continuous, returned the right first and last elements and ended no node.
+
+**Retest** (independent model tester, query memory). A 100,000-element IN list in a WITH query answered when used 4 times and failed with 53200 when
+used 200 times, and a template of 4,096 characters worked while one of 8 million failed with 54000.

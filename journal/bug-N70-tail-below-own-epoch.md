@@ -13,3 +13,6 @@ of the copied batches.
 **Test.** `CorruptBatchTest.replicatesATailThatWasCopiedBelowAnEpochWithoutRecords`.
 
 **Cost.** One fsync for each copied tail.
+
+**Retest** (independent model tester, Kafka and ingest). The original case left all 16 partitions writable, and three staggered crashes of all nodes
+under load left none stuck.

@@ -15,3 +15,6 @@ apply to `earliest` too.
 
 **Cost.** A table without positions also needs `RESUME INGEST` after its topic is replaced, for example by a restore beside a
 new Kafka.
+
+**Retest** (independent model tester, Kafka and ingest). The three original cases stop with the documented errors; a failed DROP-and-CREATE
+transaction stops a table that has no positions yet by mistake (N95).

@@ -12,3 +12,6 @@ are unchanged.
 **Test.** `StartOffsetTest.replacesAKafkaTimestampThatIsOutOfRange`.
 
 **Cost.** Two comparisons for each record.
+
+**Retest** (independent model tester, Kafka and ingest). Timestamps in microseconds, nanoseconds, the year 10000 and Long.MAX_VALUE became the time of
+reading, and the last millisecond of 9999 was kept.

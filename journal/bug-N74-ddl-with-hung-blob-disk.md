@@ -6,3 +6,6 @@
 - **Fix:** A backup starts those deletions and does not wait for them.
 - **Test:** `CatalogRestorerTest.backsUpDefinitionsWhileDeletionsHang`.
 - **Cost:** None. A write still waits 5 s for the hung node about once a minute.
+
+**Retest** (independent model tester, storage). The original case was rerun with one frozen blob disk: 474 user changes in 330 s all succeeded, the
+slowest in 5.4 s.

@@ -6,3 +6,8 @@
 - **Fix:** It also requires the newest backup of every other storage id, and the files of that backup.
 - **Test:** `BlobOperationsTest.refusesToRemoveTheLastCopyWhileTheCatalogAwaitsItsRestore`.
 - **Cost:** Removing a stopped node needs the flag while half of the blob nodes are down, or if an abandoned catalog in the store lacks a file.
+
+**Retest** (independent model tester, storage). The original case was rerun: all three removals were refused, and the restore returned every record.
+
+**Retest** (independent model tester, operator tools). With an emptied catalog, removing three stopped blob nodes of six or of seven was refused and
+the restore returned every row, but three fully repaired nodes of six can no longer be removed without the flag (N105).

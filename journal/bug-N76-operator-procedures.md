@@ -6,3 +6,6 @@
 - **Fix:** `stop` reads the settings of the running nodes. The secret, the admin password and the TLS files are checked before they are saved and before a restart. The launcher omits its collector (see N58), and its `-Xms` beside a user's `-Xmx`. The message and the manual are corrected. The manual now says that a restore needs a store that accepts writes: its claim is what suspends the previous owner, so it cannot be skipped. The leftover override is in `bug-C4-trust-local-state.md`.
 - **Test:** `ClusterStartTest.invalidSettingsLeaveNoClusterPartlyStopped`, `SqlCommandTest.launcherCombinesTheUsersFlagsWithTheComputedOnes`.
 - **Cost:** None.
+
+**Retest** (independent model tester, operator tools). Address and id changes as written lost no record under load, invalid secrets and key paths were
+refused, and cluster stop survived a misspelled key, but a small heap set by -XX:MaxHeapSize or _JAVA_OPTIONS fails the start (N105).

@@ -13,3 +13,6 @@ no owner. `DROP TABLE` then stored no offsets.
 **Test.** `StartOffsetTest.recordsTheDropOfATableWhoseTopicCreationIsPending`.
 
 **Cost.** None.
+
+**Retest** (independent model tester, Kafka and ingest). On three Kafka nodes without faults, 60 tables were dropped and created again just after
+their creation; none was refused or showed a dropped row.

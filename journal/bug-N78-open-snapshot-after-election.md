@@ -6,3 +6,5 @@
 - **Fix:** It waits for every registered node as long as a report stays valid.
 - **Test:** `SnapshotHistoryTest.newLeaderProtectsSnapshotsOfSilentNodeForUsageTimeout`.
 - **Cost:** While a node is down, expiry and collection pause for up to 5 minutes after an election.
+
+**Retest** (independent model tester, storage). The original case was rerun, and the transaction survived the 12 s pause and the election.

@@ -11,3 +11,6 @@
 **Test.** `DistributedQueryTest.spillsIntermediateResultsThatExceedTheQueryLimit`.
 
 **Cost.** Those producers finish before the coordinator starts, so a `LIMIT` above such a join no longer stops them early.
+
+**Retest** (independent model tester, query memory). Of 22 generated set operations, joins, windows and aggregations over unions under a 32 MiB limit,
+21 matched DuckDB and one failed with 53200, as it also does in the earlier version.

@@ -11,3 +11,6 @@
 **Test.** `LogDirectoryTest`.
 
 **Cost.** None.
+
+**Retest** (independent model tester, Kafka and ingest). After a rollback removed a partition, RESUME INGEST and adding it again saved all 500 rows;
+the missing partition was not shown as stopped meanwhile.

@@ -6,3 +6,6 @@
 - **Fix:** A parameter in text form, also over HTTP, reserves that only for each comma, because it may be cast to an array.
 - **Test:** `SessionStatementTest.acceptsTextParameterOfManyWords`.
 - **Cost:** Text with hundreds of thousands of commas is still refused on a small node.
+
+**Retest** (independent model tester, clients and connectors). A parameter of 1.8 MB of words and arrays of 100,000 numbers were accepted, and 48
+concurrent statements that split such a parameter did not end a small query node.

@@ -6,3 +6,6 @@
 - **Fix:** The declaration fails with `0A000`, as `real` does. Existing tables are unchanged.
 - **Test:** `SessionTest`.
 - **Cost:** New columns must be declared `VARCHAR`.
+
+**Retest** (independent model tester, clients and connectors). Five spellings of char were refused in CREATE TABLE and ADD COLUMN, while character
+varying, text and smallint were still accepted.

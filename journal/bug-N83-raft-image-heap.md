@@ -8,3 +8,6 @@
 - **Alternative:** Streaming to the file would mix encoding time with disk time, which the check for a hung disk tells apart.
 - **Test:** `CatalogCodecTest`.
 - **Cost:** None measured.
+
+**Retest** (independent model tester, storage). Three 384 MiB members with the history at its bound and an image every 300 entries were killed, paused
+and restarted under load; none died, and no count failed or went back.

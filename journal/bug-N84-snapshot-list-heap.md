@@ -9,3 +9,9 @@
 - **Alternative:** Memory reservations or a concurrency limit would let idle clients cause the refusal of others, and system tables must answer under overload.
 - **Test:** `SummaryFetcherTest`, `EndpointTest.servesLongHistoryWithoutBufferingItsText`.
 - **Cost:** A caller can wait for two requests. Successful REST responses are chunked. Each 1 MiB read of `table.metadata.json` decompresses from the start of the file.
+
+**Retest** (independent model tester, query execution). With about 12,000 snapshots (45,000 were not reached), 100 stalled table loads, 240 concurrent
+requests and 100 idle SQL readers ended no node, new commits were always listed, and pyiceberg's time travel matched SQL.
+
+**Retest** (independent model tester, query memory). 300 table loads by 100 clients succeeded on a short history, and the row count of each of 59
+Iceberg snapshots of a dropped and recreated table matched SQL at that snapshot.

@@ -9,3 +9,7 @@
 - **Test:** `HungSpillDiskTest`.
 - **Cost:** A thread hand-off for each extent. If one read or write takes over 10 s on the coordinator or on the only query node, the statement can fail with `58030`.
 - **Limits:** Until the timeout, other scans on that node can still wait, for up to 10 s.
+
+**Retest** (independent model tester, query execution). With one of three query nodes' disks frozen during concurrent spilling joins, aggregations and
+windows, all answered rightly within 14 s and no memory or spill file leaked; a sort that the frozen node coordinated failed with 58030, as
+documented.

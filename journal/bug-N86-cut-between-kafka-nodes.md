@@ -26,3 +26,6 @@ all Kafka nodes and writers paused for four fifths of the time.
 **Limit.** No node stops if the cuts have no common endpoint, or if another Kafka node is down as well.
 `PartialCutTest.stopsANodeThatCannotOpenConnectionsWhileAFourthNodeIsDown` shows the second case and is expected to fail.
 A fix must check replica placement: a partition with replicas on both stopped nodes would accept no records.
+
+**Retest** (independent model tester, history check). In checked histories with 330 s one-way cuts of the controller and the catalog leader, link
+cuts, rolling restarts and starved nodes, each cut stopped one Kafka node, nothing else stopped any, and freshness stayed within 105 s.

@@ -6,3 +6,6 @@
 - **Fix:** For a file with fewer than three live replicas, one of them must pass its checksums. Draining a live node already verified them.
 - **Test:** `BlobRecoveryTest.countsNoCorruptReplicaAsASurvivingCopy`.
 - **Cost:** The live nodes read about as many bytes as the stopped nodes hold. Files with three live replicas are not read, because that would read the whole store.
+
+**Retest** (independent model tester, operator tools). With one bit flipped near the end of both live replicas of a file, removing its stopped third
+holder was refused, and draining that node after its restart left the table intact.

@@ -6,3 +6,6 @@
 - **Fix:** An object counts once and in full from its first part until it is stored.
 - **Test:** `BlobRecoveryTest.countsEachUploadedObjectOnceAgainstTheSizeLimit`. `acceptsWhatFreesSpaceOnFullNodes` runs on three nodes again; its intermittent failure did not recur in 300 runs before the fix, so that it had this cause is an inference from the code.
 - **Cost:** Two file lookups for each upload.
+
+**Retest** (independent model tester, operator tools). Two writers filled three blob nodes from four tables at once; the stored files then stayed
+below blob.max_size, and the row counts were complete once the limit was raised.

@@ -11,3 +11,5 @@
 **Test.** `ValidatedBatchesTest.acceptsNeitherOfTwoOverlappingBatchesFromInsideTheFirst`.
 
 **Cost.** None.
+
+**Retest** (independent model tester, Kafka and ingest). The original case now stalls with the corrupt batch's offset and skips nothing.

@@ -18,3 +18,6 @@ each node paused in turn, one `CREATE TABLE` of three still failed with a timeou
 
 **Cost.** A broker must answer such a call within 5 to 6 s, the last attempt. `CREATE TABLE` on an existing topic waits 20 s,
 not 5 s, for a partition without a leader.
+
+**Retest** (independent model tester, Kafka and ingest). With each of three Kafka nodes paused in turn and no writer, DROP TABLE took 7 to 9 s and no
+record returned; one of three CREATE TABLE statements during such a pause still failed after 18 s, and its repetition worked.

@@ -17,3 +17,6 @@ Checksums of batches that compaction rewrote are not compared.
 like a batch that the other replica removed, so its rows repeat.
 `HeaderConfirmationTest.rejectsAnAlreadyReadBatchWhoseBaseOffsetMovedIntoAGap` shows that and is expected to fail. The two
 responses alone cannot decide it; a fix needs the checksums of the batches that were read before.
+
+**Retest** (independent model tester, Kafka and ingest). Ten tables, created on a compacted topic with tombstones and aborted transactions while Kafka
+nodes were stopped, killed and emptied, had every latest record and no duplicate or aborted one.

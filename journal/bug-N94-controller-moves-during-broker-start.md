@@ -11,3 +11,6 @@
 **Test.** `BrokerRegistrationTest.followsAControllerThatMovesWhileTheBrokerStarts`.
 
 **Cost.** Kafka logs the cancelled start as an error.
+
+**Retest** (independent model tester, operator tools). In two rounds, a broker that started 8 s before the moved controller became ready, and every
+acknowledged record appeared once.

@@ -14,3 +14,6 @@ id.
 
 **Cost.** None. As after any failed `DROP TABLE`, such a table on a user's topic starts at the offsets that are the earliest
 at its first read.
+
+**Retest** (independent model tester, Kafka and ingest). The original script with the failed DROP-and-CREATE transaction passed; no other input was
+tried.

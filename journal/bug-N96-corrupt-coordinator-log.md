@@ -15,3 +15,6 @@ batches with a wrong checksum with another node's copy. It blocks until the log 
 
 **Cost.** A new coordinator checks its whole log first. If no running node has a copy, also because the others have compacted
 the batch away, all transactions and imports that the node coordinates may wait for an operator (N109).
+
+**Retest** (independent model tester, Kafka and ingest). A flipped key bit in a follower gave correct rows, and coordinators moved over compacted logs
+and with the catalog down; on the only Kafka node, an irreparable batch blocked its intact partitions too (N109).

@@ -6,3 +6,6 @@
 - **Fix:** The attempt is undone. A planner uses only the latest reading that it took as the planner.
 - **Test:** `CompactionServiceTest.expiresNothingByPeerTimeFromBeforeItBecameThePlanner`.
 - **Cost:** N51.
+
+**Retest** (independent model tester, operator tools). The script that first showed the loss kept all 1,000 rows after the planner stopped; no other
+input was tried.

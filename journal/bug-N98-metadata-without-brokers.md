@@ -6,3 +6,6 @@
 - **Fix:** While all brokers are fenced, metadata lists the registered ones (`NonEmptyMetadataCache`). Skipping the controlled shutdown was considered, but would not cover fencing for other reasons.
 - **Test:** `NonEmptyMetadataCacheTest`.
 - **Cost:** None. The partitions still have no leader in such a response.
+
+**Retest** (independent model tester, Kafka and ingest). None of 32 producers stalled in four restarts of the only Kafka node; transactional
+librdkafka producers that send offsets can still stall after three nodes restart together, as before the fix.

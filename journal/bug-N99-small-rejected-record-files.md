@@ -6,3 +6,6 @@
 - **Fix:** A fetch reserves at most the size of its file. The decoded batch is reserved by its actual size, as in a table scan.
 - **Test:** `StatementMemoryTest.readsASmallRejectedFileWhileOthersHoldTheMemory`.
 - **Cost:** None.
+
+**Retest** (independent model tester, Kafka and ingest). 300 clients read five small and 40 compressible 900 kB rejected records without a refusal;
+with 15 MB records, over half of the full scans got 53000, the others were right and the node stayed up.

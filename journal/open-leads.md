@@ -1,22 +1,36 @@
-# History check and open leads
+# Open leads
 
-An independent model tester recorded two histories on 37fc934: 17 faults, 707,880 acknowledged records and 3,235 checked answers. No row
-was lost or repeated and no answer was wrong; the worst freshness was 38 s. The checker flagged two `58030` errors in the second run, both
-while a majority was killed, which the promises allow.
-
-The same tester judged `freesFullStoreAndKeepsNewestBackupRestorable` **less strict** than the test of 451359f that it replaced: that one kept
-the files of a dropped table while a backup named them. Freeing a store that refuses every write (E11) conflicts with that;
-bug-E11-partial-table-after-restore.md describes the tests that now cover both.
-
-These leads were seen once or only read. None has a test.
+These were seen once or only read. None has a test.
 
 | Area | Lead |
 |---|---|
-| Restore | One of nine restores on 48cf409 stayed at 2,580 of 14,300 rows; the producer was not ruled out. |
-| Catalog | A leftover `catalog.trust_local_state` applies again if every peer that saw it is down. |
-| Kafka | Transactional producers got fatal state and sequence errors under faults. |
-| SQL | After `ALTER COLUMN TYPE`, a prepared untyped parameter with an offset selects other rows than in PostgreSQL. Not reproduced with libpq or pgjdbc, in both directions and two zones: both servers keep the prepared type. |
-| Query | A full or hung spill disk is untested. Iceberg metadata for many snapshots reserves no memory. |
+| Kafka | An idempotent librdkafka producer stored one record twice under two producer epochs, in two runs with staggered crashes. It may be the client. |
+| Kafka | Transactional librdkafka producers that send offsets stall after all nodes restart. A corrupt `__consumer_offsets` during an import is untested. |
+| Restore | Only two backups are kept and each import writes one, so `--backup` soon cannot name an older state. A copy of a running cluster's store is untested. |
+| Restore | A blob node that missed the deletion of a table seal may bring it back and fail a restore. |
+| Blob | After E5 truncates the history, `node decommission` may miss files that only the newest backup needs. |
+| Catalog | With one member down, N87's resignations raised statement latency to 13 s. A 196 MiB catalog spent 15 s in full collections. |
+| Retention | With two hosts, `ClusterClock` takes the later clock, so a fast peer would falsify commit times. |
+| Query | A sort with a large `OFFSET` sometimes gets `53200` at a 48 to 64 MiB limit. A lone 100 MB value got `53000` on an idle node. |
+| Query | A worker that dies between the two scans of N106 is untested. `S3ReadHandler` builds manifests without a memory bound. |
+| SQL | `nullif(integer, bigint)` is a `bigint`. A subnormal double prints as `4.9e-324`, and an underflowing `avg` fails with `22003`. |
+| SQL | A scalar subquery raises `21000` for rows that `ORDER BY` with `LIMIT` would drop. |
 
-No new tester has tried the fixes of A3, A7, A9, A17, A18, B1, B6, B8, B9, C7, C15 to C17, C23, E3, E9, E12, E14, E15, F3, F11, most of
-E8, the catalog's part of E5, N2, N16, N18 to N25, N28 and N38 to N45.
+Not reproduced: a restore that stays at part of its rows (12 restores), fatal errors of transactional producers (69 faults), and other rows
+than in PostgreSQL for a prepared parameter after `ALTER COLUMN TYPE`.
+
+No new tester has tried the fixes of N104, N105, N110, N111, N113 and the last part of N30, or N84 with over 12,000 snapshots.
+
+## Changed tests
+
+An independent model tester read every test that changed after d84c82f. Cases that `CorruptBatchTest`, `ValidatedBatchesTest` and
+`CatalogFormatTest` had lost are back. These remain less strict, or assert another rule:
+
+| Test | Change | Reason |
+|---|---|---|
+| `SnapshotHistoryTest` | 128 KiB of heap instead of 80 | Above half of the heap, open snapshots now expire too (E5). |
+| `CsvHeaderFinderTest` | Three inputs are refused instead of loaded | N46 |
+| `ValidatedBatchesTest` | An unconfirmed first batch is withheld | N35 |
+| `TrustOverrideTest` | The override is not expected at the first start after a reboot | C4 |
+| `TrimOwnershipTest`, `SourceTopicsTest` | No restored catalog trims an external Kafka; a mock stands for the clone | N55 |
+| `WideTextTest` | Its expected failure became a test in `KernelFallbackTest`, with 48 MB instead of a modelled 2 GB | E4 |

@@ -367,7 +367,7 @@ class DistributedQueryTest {
       assertMatchesReference(
           smallCluster,
           "SELECT platform, count(*), max(id) FROM (%sSELECT 'a', 'b') AS u GROUP BY 1"
-              .formatted(scan.repeat(12)));
+              .formatted(scan.repeat(16)));
     }
   }
 
