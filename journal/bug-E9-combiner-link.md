@@ -12,3 +12,6 @@ usable members, so the set was always empty.
 **Test.** `QueryLifecycleTest.avoidsAWorkerThatOnlyItsCombinerReaches`.
 
 **Cost.** None without a fault. During the cut a query can wait one `rpc.silence_timeout` before it restarts.
+
+**Retest** (independent model tester, query execution). With ten query nodes behind combiners and a coordinator's link to a worker cut in either or
+both directions, all 40 lookups, scans, aggregations and joins answered rightly within 4.2 s.

@@ -1,5 +1,6 @@
 package io.loglake.bench.faults;
 
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.blob.BlobObjectStore;
 import io.loglake.catalog.CatalogSettings;
@@ -64,6 +65,7 @@ final class FaultCluster implements AutoCloseable {
           Map.entry("log.format", "text"));
 
   private final Path directory;
+  private final boolean usesDiskAgent;
   private final List<String> nodeIds =
       Arrays.stream(Role.values()).flatMap(role -> getNodeIds(role).stream()).toList();
   private final PortRange ports = PortRange.reserve();
@@ -71,7 +73,8 @@ final class FaultCluster implements AutoCloseable {
   private final LocalCluster cluster;
   private final Thread shutdownHook;
 
-  FaultCluster(Path directory, boolean usesSandbox) throws IOException {
+  FaultCluster(Path directory, boolean usesSandbox, boolean usesDiskAgent) throws IOException {
+    this.usesDiskAgent = usesDiskAgent;
     this.directory = directory;
     this.sandbox = usesSandbox ? new Sandbox(nodeIds, directory.resolve("data")) : null;
     AgentTransformer.writeJar(directory.resolve("clock-agent.jar"), ClockAgent.class);
@@ -221,10 +224,15 @@ final class FaultCluster implements AutoCloseable {
      */
     @Override
     public List<String> getJvmOptions(String nodeId) {
-      return List.of(
-          "-javaagent:" + directory.resolve("clock-agent.jar") + "=" + getClockFile(nodeId),
-          "-javaagent:" + directory.resolve("disk-agent.jar") + "=" + getHangMarker(nodeId),
-          "-XX:TieredStopAtLevel=1");
+      List<String> options =
+          Lists.newArrayList(
+              "-javaagent:" + directory.resolve("clock-agent.jar") + "=" + getClockFile(nodeId),
+              "-XX:TieredStopAtLevel=1");
+      if (usesDiskAgent) {
+        options.add(
+            "-javaagent:" + directory.resolve("disk-agent.jar") + "=" + getHangMarker(nodeId));
+      }
+      return options;
     }
 
     @Override

@@ -258,7 +258,8 @@ public final class FaultsCommand implements Callable<Integer> {
   private History runWithFaults(
       Path output, List<FaultInjector.Plan> plans, List<Violation> violations)
       throws IOException, SQLException {
-    try (var cluster = new FaultCluster(output, isInNamespaces)) {
+    boolean usesDiskAgent = plans.stream().anyMatch(plan -> plan.kind() == FaultKind.HANG_DISK);
+    try (var cluster = new FaultCluster(output, isInNamespaces, usesDiskAgent)) {
       ClusterStatus status = cluster.start(settings);
       Map<String, Object> kafkaProperties =
           KafkaSecurity.createClientProperties(
