@@ -18,4 +18,5 @@ The CI test of cuts is skipped without user namespaces.
 
 **A red run.** With a load of 150 to 200 on 32 cores, `keepsEveryRecordThroughCrashesAndRestartOfAllNodes` reached the 180 s timeout for programs
 after its last fault, while it wrote or checked its history. The disk agent then rewrote classes at every node start, also in runs without
-`hang_disk`. It is now attached only for that fault; its share of the delay was not measured. The timeout is unchanged.
+`hang_disk`. It is now attached only for that fault; its share of the delay was not measured. The saved history passed the checker.
+The timeout is unchanged.

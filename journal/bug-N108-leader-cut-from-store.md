@@ -8,3 +8,6 @@
   A store that is down has no such peers, and a full one still answers the leader's listing.
 - **Test:** `ResignationTest`. With separate processes and a 150 s cut, the leader resigned after 19 s, and three statements failed.
 - **Cost:** One new call, and one election. The leader stays if one of its two peers is also down, slow, cut off or of an earlier version.
+
+**Retest** (independent model tester, history check). With the catalog leader cut from the writers and the only blob node for 330 s under load, it
+resigned after 19 s; three DDL statements and one import failed in the first 51 s and none later, and the history check found no violation.
