@@ -1,4 +1,4 @@
-# N112: rows that are saved during DROP TABLE return in the next table (open)
+# N112: rows that were saved during DROP TABLE returned in the next table
 
 **Found by.** A model developer, with the history checker, in two of four runs on an overloaded machine.
 
@@ -6,6 +6,20 @@
 
 **Cause.** The statement stores the next table's start offsets before its commit, and a checkpoint can commit in between.
 
-**Fix.** None tried yet. The commit of the drop must record the table's final positions, which changes the catalog's state machine.
+**Fix.** Each catalog replica keeps the positions that a table had when it applies the drop's commit (`FinalPositions`), and
+images and backups hold them. The next table starts after each final position that moved since the statement read it. One that
+did not move may lie beyond a truncated log, so the end offset still decides there.
 
-**Test.** `StartOffsetTest.startsAfterTheRowsThatWereSavedJustBeforeDropTableCommitted`, expected to fail.
+A new command or command field was considered: a member of an earlier version cannot decode the first and ignores the second, so
+its sequence or properties would differ. Derived data changes no log entry, delta or outcome. An image that an earlier version
+wrote lacks it, so a drop during a rolling upgrade can still show the old behavior.
+
+Reading the code showed two related races, which are fixed too. A drop that could not reach Kafka stored nothing if the table had
+no position yet; it now takes the topic id from `CREATE TABLE`. The slower of two concurrent drops stored end offsets that it had
+read after the other's commit, so the next table skipped records; it now stores nothing once the table is gone.
+
+**Test.** `StartOffsetTest.startsAfterTheRowsThatWereSavedJustBeforeDropTableCommitted`,
+`startsAfterTheFirstRowsOfATableThatWasDroppedWithoutKafka`, `readsTheRecordsThatTheLaterOfTwoConcurrentDropsFound` and
+`CatalogRestorerTest.keepsTheFinalPositionsOfADroppedTable`.
+
+**Cost.** The catalog keeps one position for each partition of the last dropped table of each name and topic.

@@ -159,6 +159,13 @@ abstract class AbstractCatalog implements Catalog {
   }
 
   @Override
+  public Map<Integer, SourcePosition> getFinalPositions(
+      long tableId, String tableName, String topicId) {
+    FinalPositions dropped = state.findFinalPositions(tableName, topicId);
+    return dropped != null && dropped.tableId() == tableId ? dropped.positions() : Map.of();
+  }
+
+  @Override
   public String allocateFilePath(long tableId) {
     if (!state.getHeader().isInitialized()) {
       synchronizeReplica();

@@ -69,6 +69,12 @@ public interface Catalog extends Membership {
 
   void dropTable(String tableName);
 
+  /**
+   * Returns, from the local replica, the positions of table {@code tableId} when its drop
+   * committed. They are empty unless it is the last dropped table of its name and topic.
+   */
+  Map<Integer, SourcePosition> getFinalPositions(long tableId, String tableName, String topicId);
+
   /** Returns a unique object path for a new file of a table. Only such paths can be committed. */
   String allocateFilePath(long tableId);
 

@@ -228,7 +228,8 @@ final class CatalogBackups {
         new SnapshotState.Image(image.baseSnapshot().snapshotId(), tables, null),
         List.of(),
         image.nodes(),
-        image.properties());
+        image.properties(),
+        image.finalPositions());
   }
 
   private static boolean isComplete(TableState table, Set<String> storedPaths) {

@@ -8,6 +8,7 @@ import io.loglake.catalog.CatalogProtocol.Position;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableChange;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -21,6 +22,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +40,7 @@ final class CatalogState {
   private volatile NavigableMap<Long, SnapshotState> snapshots =
       new ConcurrentSkipListMap<>(Map.of(0L, SnapshotState.EMPTY));
   private volatile NavigableMap<String, Property> properties = new ConcurrentSkipListMap<>();
+  private volatile TreePMap<String, FinalPositions> finalPositions = TreePMap.empty();
   private volatile SnapshotState latestSnapshot = SnapshotState.EMPTY;
   private volatile Map<String, NodeInfo> nodesById = Map.of();
   private volatile List<NodeInfo> nodes = List.of();
@@ -103,14 +106,19 @@ final class CatalogState {
     }
   }
 
-  /** The serialized form: one snapshot and the commits after it. */
+  /**
+   * The serialized form: one snapshot and the commits after it.
+   *
+   * @param finalPositions null if an earlier version wrote the image
+   */
   record Image(
       Header header,
       long sequence,
       SnapshotState.Image baseSnapshot,
       List<Delta.Commit> commits,
       List<NodeInfo> nodes,
-      Map<String, Property> properties) {}
+      Map<String, Property> properties,
+      @Nullable Map<String, FinalPositions> finalPositions) {}
 
   /** A consistent copy of the header and of all stored snapshots, oldest first. */
   record History(Header header, List<SnapshotState> snapshots) {}
@@ -131,6 +139,7 @@ final class CatalogState {
     switch (delta) {
       case Delta.Commit commit -> {
         SnapshotState snapshot = latestSnapshot.applyCommit(commit, encodedBytes, manifestStore);
+        commit.updates().forEach(this::recordFinalPositions);
         snapshots.put(snapshot.snapshotId(), snapshot);
         latestSnapshot = snapshot;
       }
@@ -160,6 +169,21 @@ final class CatalogState {
     }
   }
 
+  private synchronized void recordFinalPositions(TableUpdate update) {
+    if (update.operation() != TableChange.Operation.DROP) {
+      return;
+    }
+    TableState table = latestSnapshot.getTable(update.tableId());
+    Map<Integer, SourcePosition> positions = table.getSourcePositions();
+    if (!positions.isEmpty()) {
+      String topicId = positions.values().iterator().next().topicId();
+      finalPositions =
+          finalPositions.plus(
+              FinalPositions.formatKey(table.getDefinition().name(), topicId),
+              new FinalPositions(update.tableId(), positions));
+    }
+  }
+
   synchronized void loadImage(Image image) {
     SnapshotState previous = latestSnapshot;
     SnapshotState snapshot = SnapshotState.fromImage(image.baseSnapshot(), manifestStore);
@@ -169,6 +193,7 @@ final class CatalogState {
       snapshot = snapshot.applyCommit(commit, CatalogCodec.encode(commit).length, manifestStore);
       loaded.put(snapshot.snapshotId(), snapshot);
     }
+    finalPositions = TreePMap.from(Objects.requireNonNullElse(image.finalPositions(), Map.of()));
     snapshots = loaded;
     latestSnapshot = snapshot;
     properties = new ConcurrentSkipListMap<>(image.properties());
@@ -202,7 +227,8 @@ final class CatalogState {
             .map(snapshot -> Objects.requireNonNull(snapshot.commit()))
             .toList(),
         nodes,
-        new TreeMap<>(properties));
+        new TreeMap<>(properties),
+        finalPositions);
   }
 
   synchronized History getHistory() {
@@ -254,6 +280,10 @@ final class CatalogState {
 
   @Nullable Property findProperty(String key) {
     return properties.get(key);
+  }
+
+  @Nullable FinalPositions findFinalPositions(String tableName, String topicId) {
+    return finalPositions.get(FinalPositions.formatKey(tableName, topicId));
   }
 
   @Nullable SnapshotState findSnapshot(long snapshotId) {

@@ -675,7 +675,8 @@ final class CatalogStateMachine {
             new SnapshotState.Image(snapshotId, tables, null),
             List.of(),
             state.getNodes(),
-            properties));
+            properties,
+            backup.finalPositions()));
     return CommandResult.createApplied(snapshotId);
   }
 

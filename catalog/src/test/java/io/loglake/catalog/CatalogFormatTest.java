@@ -79,12 +79,13 @@ class CatalogFormatTest {
           .isEqualTo(expected);
     }
 
-    // That version derived no arrivalDelays from the commits.
+    // That version derived neither arrivalDelays nor finalPositions from the commits.
     assertThat(stateMachine.getState().createImage(false))
         .usingRecursiveComparison()
-        .ignoringFields("baseSnapshot.tables.arrivalDelays")
+        .ignoringFields("baseSnapshot.tables.arrivalDelays", "finalPositions")
         .withEqualsForType(Object::equals, Map.class)
         .isEqualTo(log.finalState());
+    assertThat(log.finalState().finalPositions()).isNull();
     assertThat(log.finalState().baseSnapshot().tables())
         .allMatch(table -> table.arrivalDelays() == null);
     assertThat(stateMachine.getState().createImage(false).baseSnapshot().tables())

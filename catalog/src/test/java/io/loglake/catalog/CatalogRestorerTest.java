@@ -15,6 +15,7 @@ import io.loglake.core.storage.ForwardingObjectStore;
 import io.loglake.core.storage.MemoryObjectStore;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.type.DataType;
@@ -57,6 +58,27 @@ class CatalogRestorerTest {
             .containsExactly(expected);
       }
       assertThat(client.getProperties("user/")).isEmpty();
+    }
+  }
+
+  @Test
+  void keepsTheFinalPositionsOfADroppedTable() throws IOException {
+    try (var cluster = startCluster()) {
+      CatalogClient client = cluster.startClient("client");
+      long tableId = createTable(client, "events");
+      var expected = Map.of(0, new SourcePosition(TestTables.TOPIC_ID, 7, 0));
+      client.resetSourcePositions(tableId, Map.of(), expected);
+      client.dropTable("events");
+
+      emptyCatalog(cluster);
+      client.restoreBackup(null);
+
+      CatalogClient laterClient = cluster.startClient("later");
+      laterClient.synchronizeReplica();
+      assertThat(laterClient.getFinalPositions(tableId, "events", TestTables.TOPIC_ID))
+          .isEqualTo(expected);
+      assertThat(laterClient.getFinalPositions(tableId + 1, "events", TestTables.TOPIC_ID))
+          .isEmpty();
     }
   }
 

@@ -205,7 +205,7 @@ public final class TopicLifecycle {
     DroppedRecords dropped = DroppedRecords.openProperty(catalog, table).read().value();
     return Optional.of(
         dropped != null && dropped.topicId().equals(topic.topicId())
-            ? dropped.getStartOffsets(table)
+            ? dropped.getStartOffsets(catalog, table)
             : Map.of());
   }
 
@@ -227,13 +227,16 @@ public final class TopicLifecycle {
   /** Stores the {@link DroppedRecords} of {@code table}. */
   public void prepareDrop(TableSnapshot table) {
     TableDefinition definition = table.getDefinition();
-
-    storeInitialOffsets(definition, null);
     String topicId =
         table.getSourcePositions().values().stream()
             .findAny()
             .map(SourcePosition::topicId)
+            .or(
+                () ->
+                    Optional.ofNullable(InitialOffsets.findOffsets(catalog, definition))
+                        .map(InitialOffsets::topicId))
             .orElse(null);
+    storeInitialOffsets(definition, null);
     Map<Integer, Long> endOffsets = new HashMap<>();
     try {
       Optional<SourceTopics.Topic> topic = topics.findTopic(SourceTopics.getTopicName(definition));
@@ -255,10 +258,16 @@ public final class TopicLifecycle {
         || !new TopicOwnership(catalog).isOwned(SourceTopics.getTopicName(definition), topicId)) {
       return;
     }
+    Map<Integer, Long> observedOffsets = new HashMap<>();
     try (CatalogSnapshot latest = catalog.openLatestSnapshot()) {
+      TableSnapshot current = latest.findTable(definition.tableId()).orElse(null);
+      if (current == null) {
+        // A concurrent DROP TABLE has committed, so endOffsets may cover the next table's records.
+        return;
+      }
       // Writers kept committing meanwhile. A position that stayed may be beyond a truncated log.
-      for (var position :
-          latest.findTable(definition.tableId()).orElse(table).getSourcePositions().entrySet()) {
+      for (var position : current.getSourcePositions().entrySet()) {
+        observedOffsets.put(position.getKey(), position.getValue().nextOffset());
         boolean hasMoved =
             !position.getValue().equals(table.getSourcePositions().get(position.getKey()));
         if (position.getValue().topicId().equals(topicId)
@@ -271,12 +280,14 @@ public final class TopicLifecycle {
     VersionedProperty<DroppedRecords> property = DroppedRecords.openProperty(catalog, definition);
     VersionedProperty.Entry<DroppedRecords> previous = property.read();
     if (previous.value() instanceof DroppedRecords earlier && earlier.topicId().equals(topicId)) {
-      earlier.endOffsets().forEach(endOffsets::putIfAbsent);
-      startOffsets = earlier.getStartOffsets(definition);
+      startOffsets = earlier.getStartOffsets(catalog, definition);
+      (earlier.tableId() == definition.tableId() ? earlier.endOffsets() : startOffsets)
+          .forEach(endOffsets::putIfAbsent);
     }
     // Only a concurrent DROP TABLE of the same table can make this fail.
     property.compareAndSet(
         previous.version(),
-        new DroppedRecords(definition.tableId(), topicId, endOffsets, startOffsets));
+        new DroppedRecords(
+            definition.tableId(), topicId, endOffsets, startOffsets, observedOffsets));
   }
 }

@@ -174,13 +174,7 @@ class StartOffsetTest {
     cluster.assertIds("dropped", LongStream.range(0, 4));
     cluster.stopWriter("a");
 
-    try (SourceTopics unreachable =
-        new SourceTopics(
-            Settings.DEFAULTS,
-            cluster.catalog,
-            _ -> {
-              throw new LogLakeException(ErrorCode.UNAVAILABLE, "Injected failure");
-            })) {
+    try (SourceTopics unreachable = createUnreachableTopics()) {
       new TopicLifecycle(cluster.catalog, unreachable).prepareDrop(snapshotBeforeWait);
     }
     cluster.catalog.dropTable("dropped");
@@ -194,7 +188,6 @@ class StartOffsetTest {
   }
 
   @Test
-  @ExpectedFailure("N112")
   void startsAfterTheRowsThatWereSavedJustBeforeDropTableCommitted() {
     cluster.createTable("racing", 1);
     cluster.produceIds("racing", 1, 0, 2);
@@ -214,6 +207,43 @@ class StartOffsetTest {
     assertThat(cluster.getTable("racing").getSourcePositions().values())
         .extracting(position -> position.nextOffset())
         .containsExactly(4L);
+  }
+
+  @Test
+  void startsAfterTheFirstRowsOfATableThatWasDroppedWithoutKafka() {
+    cluster.createTable("first_rows", 1);
+    TableSnapshot unreadTable = cluster.getTable("first_rows");
+    new TopicLifecycle(cluster.catalog, cluster.topics)
+        .prepareCreate(unreadTable.getDefinition(), _ -> {});
+    try (SourceTopics unreachable = createUnreachableTopics()) {
+      new TopicLifecycle(cluster.catalog, unreachable).prepareDrop(unreadTable);
+    }
+    cluster.produceIds("first_rows", 1, 0, 2);
+    cluster.startWriter("a");
+    cluster.assertIds("first_rows", LongStream.range(0, 2));
+
+    cluster.catalog.dropTable("first_rows");
+
+    cluster.createTable("first_rows", 1);
+    cluster.produceIds("first_rows", 1, 2, 4);
+    cluster.assertIds("first_rows", LongStream.range(2, 4));
+  }
+
+  @Test
+  void readsTheRecordsThatTheLaterOfTwoConcurrentDropsFound() {
+    cluster.createTable("dropped_twice", 1);
+    cluster.produceIds("dropped_twice", 1, 0, 2);
+    TableSnapshot droppedTable = cluster.getTable("dropped_twice");
+    var lifecycle = new TopicLifecycle(cluster.catalog, cluster.topics);
+    lifecycle.prepareDrop(droppedTable);
+    cluster.catalog.dropTable("dropped_twice");
+    cluster.createTable("dropped_twice", 1);
+    cluster.produceIds("dropped_twice", 1, 2, 4);
+
+    lifecycle.prepareDrop(droppedTable);
+
+    cluster.startWriter("a");
+    cluster.assertIds("dropped_twice", LongStream.range(2, 4));
   }
 
   @ParameterizedTest
@@ -360,6 +390,15 @@ class StartOffsetTest {
         name,
         List.of(new Catalog.ColumnDefinition("id", DataType.BIGINT, false)),
         Map.of("kafka_partitions", "1", "kafka_topic", topicName));
+  }
+
+  private static SourceTopics createUnreachableTopics() {
+    return new SourceTopics(
+        Settings.DEFAULTS,
+        cluster.catalog,
+        _ -> {
+          throw new LogLakeException(ErrorCode.UNAVAILABLE, "Injected failure");
+        });
   }
 
   /** The first call of the admin client's {@code methodName} goes to {@link #silentBroker}. */
