@@ -2,15 +2,19 @@ package io.loglake.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.github.luben.zstd.Zstd;
 import io.loglake.core.BackgroundThreads;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import net.jpountz.lz4.LZ4Factory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.xerial.snappy.Snappy;
 
 @Timeout(120)
 class NodeProcessTest {
@@ -34,26 +38,43 @@ class NodeProcessTest {
     }
   }
 
+  /** A process that uses each codec and ends without its shutdown hooks, as a killed one does. */
+  static final class HaltingProcess {
+    static void main() throws IOException {
+      NativeLibraries.loadAll();
+      byte[] data = LZ4Factory.fastestInstance().fastCompressor().compress(new byte[100]);
+      var _ = Zstd.compress(Snappy.compress(data));
+      System.out.println("compressed");
+      Runtime.getRuntime().halt(1);
+    }
+  }
+
+  @Test
+  void leavesNoLibraryInTheTemporaryDirectoryAfterACrash() throws Exception {
+    assertThat(runFailingProcess(HaltingProcess.class, directory)).contains("compressed");
+    assertThat(directory).isEmptyDirectory();
+  }
+
   @Test
   void exitsWhenABackgroundTaskThrowsAnError() throws Exception {
-    assertThat(runFailingProcess(directory)).contains("NoClassDefFoundError: Codec");
+    assertThat(runFailingProcess(FailingProcess.class, directory)).contains("NoClassDefFoundError: Codec");
   }
 
   @Test
   void namesAnUnusableTemporaryDirectoryAtStart() throws Exception {
     Path unusable = Files.createFile(directory.resolve("file")).resolve("child");
 
-    assertThat(runFailingProcess(unusable)).contains("java.io.tmpdir=" + unusable);
+    assertThat(runFailingProcess(FailingProcess.class, unusable)).contains("java.io.tmpdir=" + unusable);
   }
 
-  private static String runFailingProcess(Path temporaryDirectory) throws Exception {
+  private static String runFailingProcess(Class<?> mainClass, Path temporaryDirectory) throws Exception {
     Process process =
         new ProcessBuilder(
                 ProcessHandle.current().info().command().orElseThrow(),
                 "-Djava.io.tmpdir=" + temporaryDirectory,
                 "-cp",
                 System.getProperty("java.class.path"),
-                FailingProcess.class.getName())
+                mainClass.getName())
             .redirectErrorStream(true)
             .start();
     try {
