@@ -8,4 +8,4 @@
 - **Cost:** None.
 
 **Retest** (independent model tester, operator tools). Address and id changes as written lost no record under load, invalid secrets and key paths were
-refused, and cluster stop survived a misspelled key, but a small heap set by -XX:MaxHeapSize or _JAVA_OPTIONS fails the start (N105).
+refused, and cluster stop survived a misspelled key, but a small heap set by -XX:MaxHeapSize or _JAVA_OPTIONS fails the start (N115).
