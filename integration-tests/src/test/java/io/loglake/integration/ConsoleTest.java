@@ -3,6 +3,7 @@ package io.loglake.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.loglake.testing.ExpectedFailure;
 import io.loglake.workload.EventGenerator;
 import io.loglake.workload.EventJsonEncoder;
 import io.loglake.workload.EventSchema;
@@ -284,6 +285,15 @@ class ConsoleTest {
             "count(*) FROM (SELECT max(level) AS level FROM (SELECT level, row_number() OVER () AS id FROM levels) s GROUP BY id) b GROUP BY 1")) {
       assertFunnelCounts(LEVELS_SQL + "SELECT level, " + sql, "3 2 0");
     }
+  }
+
+  @Test
+  @ExpectedFailure("N110")
+  void funnelChartAccumulatesARenamedCountBesideARunningTotal() {
+    assertFunnelCounts(
+        LEVELS_SQL
+            + "SELECT level, n AS users, sum(n) OVER (ORDER BY level DESC) FROM (SELECT level, count(*) n FROM levels GROUP BY 1) c",
+        "3 2 0");
   }
 
   private static void assertFunnelCounts(String sql, String expectedCounts) {

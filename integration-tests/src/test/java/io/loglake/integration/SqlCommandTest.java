@@ -107,8 +107,8 @@ final class SqlCommandTest {
         "JAVA_TOOL_OPTIONS=-XX:+UseG1GC",
         "LOGLAKE_JAVA_OPTS=-XX:+UseZGC",
         "LOGLAKE_JAVA_OPTS=-Xmx200m",
-"LOGLAKE_JAVA_OPTS=-XX:MaxHeapSize=200m",
-"_JAVA_OPTIONS=-Xmx200m"
+        "LOGLAKE_JAVA_OPTS=-XX:MaxHeapSize=200m",
+        "_JAVA_OPTIONS=-Xmx200m"
       })
   void launcherCombinesTheUsersFlagsWithTheComputedOnes(String variable) {
     // Without a password, the server exits before it binds a port.

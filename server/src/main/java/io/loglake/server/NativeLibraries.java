@@ -32,7 +32,8 @@ final class NativeLibraries {
   /** The random part of these names tells them from libraries that the system provides. */
   private static final Pattern UNPACKED_FILE =
       Pattern.compile(
-          "/.*/(snappy-[^/]*-[0-9a-f-]{36}-libsnappyjava|liblz4-java-\\d+)\\.so$", Pattern.MULTILINE);
+          "/.*/(snappy-[^/]*-[0-9a-f-]{36}-libsnappyjava|liblz4-java-\\d+)\\.so$",
+          Pattern.MULTILINE);
 
   private NativeLibraries() {}
 
@@ -63,8 +64,7 @@ final class NativeLibraries {
   /** Snappy and LZ4 delete their files only at a clean exit, so each crash would leave a copy. */
   private static void deleteUnpackedFiles() {
     try {
-      Matcher matcher =
-          UNPACKED_FILE.matcher(Files.readString(Path.of("/proc/self/maps")));
+      Matcher matcher = UNPACKED_FILE.matcher(Files.readString(Path.of("/proc/self/maps")));
       while (matcher.find()) {
         Files.deleteIfExists(Path.of(matcher.group()));
         Files.deleteIfExists(Path.of(matcher.group() + ".lck"));

@@ -57,17 +57,20 @@ class NodeProcessTest {
 
   @Test
   void exitsWhenABackgroundTaskThrowsAnError() throws Exception {
-    assertThat(runFailingProcess(FailingProcess.class, directory)).contains("NoClassDefFoundError: Codec");
+    assertThat(runFailingProcess(FailingProcess.class, directory))
+        .contains("NoClassDefFoundError: Codec");
   }
 
   @Test
   void namesAnUnusableTemporaryDirectoryAtStart() throws Exception {
     Path unusable = Files.createFile(directory.resolve("file")).resolve("child");
 
-    assertThat(runFailingProcess(FailingProcess.class, unusable)).contains("java.io.tmpdir=" + unusable);
+    assertThat(runFailingProcess(FailingProcess.class, unusable))
+        .contains("java.io.tmpdir=" + unusable);
   }
 
-  private static String runFailingProcess(Class<?> mainClass, Path temporaryDirectory) throws Exception {
+  private static String runFailingProcess(Class<?> mainClass, Path temporaryDirectory)
+      throws Exception {
     Process process =
         new ProcessBuilder(
                 ProcessHandle.current().info().command().orElseThrow(),

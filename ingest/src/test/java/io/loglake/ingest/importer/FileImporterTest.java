@@ -10,6 +10,7 @@ import io.loglake.core.type.DataType;
 import io.loglake.ingest.TableProperties;
 import io.loglake.ingest.TestCluster;
 import io.loglake.ingest.importer.FileImporter.Result;
+import io.loglake.testing.ExpectedFailure;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -175,6 +176,12 @@ class FileImporterTest {
 
     assertThatThrownBy(() -> importFile(cluster.catalog))
         .hasMessageContainingAll("shorter copy", "--import-id");
+  }
+
+  @Test
+  @ExpectedFailure("N30")
+  void refusesACopyThatIsTruncatedWithinTheFirstRecord() throws Exception {
+    refusesACopyThatIsTruncatedWithinTheLastRecord("id\n1");
   }
 
   /** Files are separated by a space, and lines end with a slash. */

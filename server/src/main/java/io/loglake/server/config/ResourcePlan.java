@@ -112,7 +112,9 @@ public record ResourcePlan(Set<Role> roles, int coreCount, long memoryBytes) {
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:+PerfDisableSharedMem"));
     // The JVM refuses an initial heap above the user's maximum.
-    if (Stream.of("LOGLAKE_JAVA_OPTS", "_JAVA_OPTIONS").map(name -> System.getenv().getOrDefault(name, "")).noneMatch(flags -> flags.contains("-Xmx") || flags.contains("-XX:MaxHeapSize"))) {
+    if (Stream.of("LOGLAKE_JAVA_OPTS", "_JAVA_OPTIONS")
+        .map(name -> System.getenv().getOrDefault(name, ""))
+        .noneMatch(flags -> flags.contains("-Xmx") || flags.contains("-XX:MaxHeapSize"))) {
       options.add("-Xms" + minHeapBytes / MIB + "m");
     }
     if (roles.contains(Role.QUERY) || roles.contains(Role.WRITER)) {
