@@ -11,11 +11,15 @@ next table of that name.
 after 30 s without metadata. An older epoch that lasts 60 s counts as a rollback; taking the position instead would make the
 new table skip records.
 
-**Test.** `StartOffsetTest.ignoresTheEndOffsetOfADeposedLeaderAtDropTable`.
+That missed a deposed leader until the table had saved a record of the new one. The statement now first requests the topic's
+metadata from every broker (`LeaderEpochs`), and requires the highest epoch among the responses. A leader that acknowledged a
+record knows its own epoch. If the query node reaches no broker but the deposed one, the drop covers the saved records, as when
+Kafka is down.
 
-**Cost.** `DROP TABLE` can wait 60 s. If the table has saved no record of the new leader, the deposed one is not recognized,
-and the unsaved records since the failover reach the new table.
-`StartOffsetTest.ignoresADeposedLeaderBeforeARecordOfTheNewLeaderIsSaved` shows that and is expected to fail.
+**Test.** `StartOffsetTest.ignoresTheEndOffsetOfADeposedLeaderAtDropTable` and
+`ignoresADeposedLeaderBeforeARecordOfTheNewLeaderIsSaved`.
+
+**Cost.** `DROP TABLE` waits 3 s for a silent broker, and up to 60 s for a deposed leader.
 
 **Retest** (independent model tester, Kafka and ingest). In two rounds of the original script with a cut Kafka node, no row of the 24 dropped tables
 returned; after ordinary elections DROP TABLE took 0.2 s.

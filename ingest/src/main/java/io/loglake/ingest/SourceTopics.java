@@ -9,6 +9,7 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Settings;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
+import io.loglake.ingest.fetch.LeaderEpochs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -369,13 +370,23 @@ public final class SourceTopics implements AutoCloseable {
 
   /**
    * Like {@link #listUncommittedOffsets} for the latest offsets, but asks again while a leader's
-   * epoch is older than that in {@code positions}. A deposed leader stops Kafka within {@link
-   * #DEPOSED_LEADER_TIMEOUT}; one that stays was rolled back, and its offset is right.
+   * epoch is older than that in {@code positions} or in any broker's metadata. A deposed leader
+   * stops Kafka within {@link #DEPOSED_LEADER_TIMEOUT}; one that stays was rolled back, and its
+   * offset is right.
    */
   Map<Integer, Long> listCurrentEndOffsets(
       Topic topic, Map<Integer, SourcePosition> positions, Duration timeout) {
     long deadlineNanos = System.nanoTime() + DEPOSED_LEADER_TIMEOUT.toNanos();
-    List<Integer> partitions = IntStream.range(0, topic.partitionCount()).boxed().toList();
+    Map<Integer, Integer> minEpochs =
+        new HashMap<>(
+            LeaderEpochs.fetchHighestEpochs(
+                createClientProperties(), topic.name(), topic.topicId()));
+    // The broker that described the topic may not know of added partitions.
+    List<Integer> partitions =
+        IntStream.range(0, Math.max(topic.partitionCount(), minEpochs.size())).boxed().toList();
+    Maps.filterValues(positions, position -> position.topicId().equals(topic.topicId()))
+        .forEach(
+            (partition, position) -> minEpochs.merge(partition, position.leaderEpoch(), Math::max));
     while (true) {
       var responses =
           requestOffsets(
@@ -388,10 +399,8 @@ public final class SourceTopics implements AutoCloseable {
           responses.entrySet().stream()
               .anyMatch(
                   response ->
-                      positions.get(response.getKey()) instanceof SourcePosition position
-                          && position.topicId().equals(topic.topicId())
-                          && response.getValue().leaderEpoch().orElse(Integer.MAX_VALUE)
-                              < position.leaderEpoch());
+                      response.getValue().leaderEpoch().orElse(Integer.MAX_VALUE)
+                          < minEpochs.getOrDefault(response.getKey(), -1));
       if (!hasOutdatedLeader || System.nanoTime() - deadlineNanos >= 0) {
         return extractOffsets(responses);
       }

@@ -13,7 +13,6 @@ import io.loglake.core.table.Column;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.type.DataType;
-import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -294,7 +293,6 @@ class StartOffsetTest {
   }
 
   @Test
-  @ExpectedFailure("N103")
   void ignoresADeposedLeaderBeforeARecordOfTheNewLeaderIsSaved() {
     cluster.createTable("unsaved", 1);
     cluster.produceIds("unsaved", 1, 0, 4);

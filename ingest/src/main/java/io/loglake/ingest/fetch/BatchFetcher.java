@@ -15,14 +15,12 @@ import java.util.function.LongConsumer;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.NetworkClient;
-import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RetriableException;
-import org.apache.kafka.common.internals.ClusterResourceListeners;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
@@ -30,10 +28,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
-import org.apache.kafka.common.requests.MetadataRequest;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.utils.Time;
-import org.apache.kafka.common.utils.internals.LogContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,10 +50,7 @@ public final class BatchFetcher implements AutoCloseable {
   private static final int MAX_RESPONSE_BYTES = 4 << 20;
   private static final int MAX_PARTITION_BYTES = 2 << 20;
   private static final int MAX_WAIT_MILLIS = 300;
-  private static final int REQUEST_TIMEOUT_MILLIS = 10_000;
-  private static final long RETRY_DELAY_MILLIS = 200;
   private static final long FAILURE_DELAY_MILLIS = 500;
-  private static final long METADATA_MAX_AGE_MILLIS = 60_000;
 
   private static final int MAX_EMPTY_RESPONSE_COUNT = 5;
   private static final Duration MAX_EPOCH_MISMATCH = Duration.ofSeconds(60);
@@ -128,37 +120,8 @@ public final class BatchFetcher implements AutoCloseable {
     this.allowsGaps = allowsGaps;
     this.topicName = topicName;
     this.byteCounter = byteCounter;
-    Map<String, Object> properties =
-        new HashMap<>(
-            Map.of(
-                "client.id",
-                "loglake-writer",
-                "key.deserializer",
-                ByteArrayDeserializer.class,
-                "value.deserializer",
-                ByteArrayDeserializer.class,
-                "receive.buffer.bytes",
-                -1,
-                "request.timeout.ms",
-                REQUEST_TIMEOUT_MILLIS,
-                "socket.connection.setup.timeout.ms",
-                3_000));
-    properties.putAll(clientProperties);
-    ConsumerConfig configuration = new ConsumerConfig(properties);
-    LogContext logContext = new LogContext("[topic=" + topicName + "] ");
-    metadata =
-        new Metadata(
-            RETRY_DELAY_MILLIS,
-            5 * RETRY_DELAY_MILLIS,
-            METADATA_MAX_AGE_MILLIS,
-            logContext,
-            new ClusterResourceListeners()) {
-          @Override
-          protected MetadataRequest.Builder newMetadataRequestBuilder() {
-            return MetadataRequest.Builder.forTopicNames(List.of(topicName), false);
-          }
-        };
-    connections = new BrokerConnections(configuration, metadata, logContext, memoryAcquirer);
+    connections = new BrokerConnections(clientProperties, topicName, memoryAcquirer);
+    metadata = connections.metadata;
     client = connections.client;
   }
 
@@ -213,7 +176,7 @@ public final class BatchFetcher implements AutoCloseable {
     requestNanosByNode.forEach(
         (node, requestNanos) -> {
           if (connections.getActiveNanos() - requestNanos
-              > TimeUnit.MILLISECONDS.toNanos(REQUEST_TIMEOUT_MILLIS)) {
+              > TimeUnit.MILLISECONDS.toNanos(BrokerConnections.REQUEST_TIMEOUT_MILLIS)) {
             client.disconnect(node.idString());
           }
         });
@@ -481,7 +444,7 @@ public final class BatchFetcher implements AutoCloseable {
     if (cursor.failureCount > 0) {
       cursor.failureCount++;
     }
-    reportFailure(cursor, node, cause, RETRY_DELAY_MILLIS);
+    reportFailure(cursor, node, cause, BrokerConnections.RETRY_DELAY_MILLIS);
     metadata.requestUpdate(false);
   }
 

@@ -1,6 +1,7 @@
 package io.loglake.ingest.fetch;
 
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.ApiVersions;
@@ -10,11 +11,14 @@ import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.MetadataRecoveryStrategy;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.common.internals.ClusterResourceListeners;
 import org.apache.kafka.common.memory.MemoryPool;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.network.KafkaChannel;
 import org.apache.kafka.common.network.NetworkReceive;
 import org.apache.kafka.common.network.Selector;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
 
@@ -22,10 +26,15 @@ import org.apache.kafka.common.utils.internals.LogContext;
  * A Kafka network client that lets its owner wait for memory before it receives a large response.
  */
 final class BrokerConnections implements AutoCloseable {
+  static final int REQUEST_TIMEOUT_MILLIS = 10_000;
+  static final long RETRY_DELAY_MILLIS = 200;
+
+  private static final long METADATA_MAX_AGE_MILLIS = 60_000;
   private static final int MAX_SMALL_RESPONSE_BYTES = 16 << 10;
   private static final int MAX_IN_FLIGHT_REQUESTS = 2;
 
   final ApiVersions apiVersions = new ApiVersions();
+  final Metadata metadata;
   final NetworkClient client;
   private final Metrics metrics = new Metrics();
   private final Selector selector;
@@ -34,10 +43,37 @@ final class BrokerConnections implements AutoCloseable {
 
   /** {@code memoryAcquirer} is called before a large response is allocated, and may block. */
   BrokerConnections(
-      ConsumerConfig configuration,
-      Metadata metadata,
-      LogContext logContext,
-      Runnable memoryAcquirer) {
+      Map<String, Object> clientProperties, String topicName, Runnable memoryAcquirer) {
+    Map<String, Object> properties =
+        new HashMap<>(
+            Map.of(
+                "client.id",
+                "loglake-writer",
+                "key.deserializer",
+                ByteArrayDeserializer.class,
+                "value.deserializer",
+                ByteArrayDeserializer.class,
+                "receive.buffer.bytes",
+                -1,
+                "request.timeout.ms",
+                REQUEST_TIMEOUT_MILLIS,
+                "socket.connection.setup.timeout.ms",
+                3_000));
+    properties.putAll(clientProperties);
+    ConsumerConfig configuration = new ConsumerConfig(properties);
+    LogContext logContext = new LogContext("[topic=" + topicName + "] ");
+    metadata =
+        new Metadata(
+            RETRY_DELAY_MILLIS,
+            5 * RETRY_DELAY_MILLIS,
+            METADATA_MAX_AGE_MILLIS,
+            logContext,
+            new ClusterResourceListeners()) {
+          @Override
+          protected MetadataRequest.Builder newMetadataRequestBuilder() {
+            return MetadataRequest.Builder.forTopicNames(List.of(topicName), false);
+          }
+        };
     this.memoryAcquirer = memoryAcquirer;
     List<String> bootstrapServers = configuration.getList(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG);
     ClientUtils.maybeBootstrapMetadataSynchronously(configuration, bootstrapServers, metadata);
