@@ -8,7 +8,8 @@
 - **Cost:** `sum(CASE WHEN ... THEN price ELSE 0 END)` takes [two to three times as long](function-semantics.md); `FILTER` and `ELSE 0.00` do not.
 - **Failures and limits:** Columns declared `VARCHAR(n)` or `smallint` still accept values that PostgreSQL rejects, and store them unchanged: enforcing the limits would reject log records. The refusals for `smallint`, `char(n)` and `json` at first saw only a cast that was the direct operand. A second attempt followed them through FROM and conditional expressions, but lost them in arithmetic, aggregates and scalar subqueries.
 - **Third attempt:** The binder records the declared type of each result, and `DeclaredTypeRules` resolves every call by it, so the engine needs no new type. Random nested expressions over `real`, `smallint`, `char` and `json`, compared with PostgreSQL 15, had a different value in 695 of 3,424 cases before. `pg_typeof` of these types is refused. A column compared with a `char` value is checked for trailing spaces, and so does not prune.
-- **Open:** The catalog stores a `smallint` column as `INTEGER`, so the binder cannot know its declared type, and `<<` does not wrap at 16 bits. Existing tables have lost that type; recording it for new ones changes the catalog format and was not tried. Expected failure: `StatementComparisonTest.keepsTheTypeOfASmallintColumn`.
+- **Columns:** The catalog stored a `smallint` column as `INTEGER`, so `code << 8` was 51200 where PostgreSQL wraps to -14336. A column now has the optional field `isSmallint`, from which the binder takes its declared type: such a shift and `pg_typeof` fail with `0A000`. Refusing the declaration, or enforcing 16 bits, would have broken documented DDL and the `SMALLINT` that SQLAlchemy and pandas emit. So larger values and arithmetic results, for which PostgreSQL raises an error, stay exact. Tests: `StatementComparisonTest.keepsTheTypeOfASmallintColumn` and its statements on `status_codes`.
+- **Limit:** Earlier versions did not record the declaration, so their columns remain `INTEGER`, as `DESCRIBE` has always shown. A catalog member of such a version ignores the field.
 
 **Retest.** A new independent model tester (SQL) found no new bug in a brief trial, which may not have covered every part of C22.
 

@@ -1,5 +1,6 @@
 package io.loglake.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.loglake.core.cluster.Membership;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.SourcePosition;
@@ -180,8 +181,16 @@ public interface Catalog extends Membership {
    */
   boolean compareAndSetProperty(String key, long expectedVersion, @Nullable String value);
 
-  /** A column of a DDL statement. */
-  record ColumnDefinition(String name, DataType type, boolean nullable) {}
+  /** A column of a DDL statement. {@code isSmallint} marks an INTEGER that was declared so. */
+  record ColumnDefinition(
+      String name,
+      DataType type,
+      boolean nullable,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isSmallint) {
+    public ColumnDefinition(String name, DataType type, boolean nullable) {
+      this(name, type, nullable, false);
+    }
+  }
 
   /** A replicated value, such as a user, a partition assignment or a shard layout. */
   record Property(long version, String value) {}

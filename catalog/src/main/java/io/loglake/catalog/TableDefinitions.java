@@ -187,7 +187,8 @@ public final class TableDefinitions {
             Math.max(minFieldId, computeNextFieldId(columns)),
             name,
             definition.type(),
-            definition.nullable()));
+            definition.nullable(),
+            definition.isSmallint()));
   }
 
   private static int resolveFieldId(

@@ -1,10 +1,21 @@
 package io.loglake.core.table;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.loglake.core.type.DataType;
 import java.util.List;
 
-/** A stored column. Files resolve columns by {@code fieldId}, which is never reused in a table. */
-public record Column(int fieldId, String name, DataType type, boolean nullable) {
+/**
+ * A stored column. Files resolve columns by {@code fieldId}, which is never reused in a table.
+ *
+ * @param isSmallint whether this INTEGER column was declared {@code smallint}, which only affects
+ *     the type resolution of SQL
+ */
+public record Column(
+    int fieldId,
+    String name,
+    DataType type,
+    boolean nullable,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isSmallint) {
   private static final String ARRIVAL_TIME_NAME = "_arrival_time";
 
   public static final Column SOURCE_PARTITION =
@@ -28,6 +39,10 @@ public record Column(int fieldId, String name, DataType type, boolean nullable) 
     if (name.equals(ARRIVAL_TIME_NAME)) {
       type = DataType.TIMESTAMPTZ;
     }
+  }
+
+  public Column(int fieldId, String name, DataType type, boolean nullable) {
+    this(fieldId, name, type, nullable, false);
   }
 
   public boolean isHidden() {

@@ -27,7 +27,15 @@ final class StatementComparisonTest {
   static void loadTable() throws SQLException {
     comparison = PostgresComparison.open();
     comparison.assertSameResults(
-        "CREATE TABLE day_sales (day INTEGER, amount DECIMAL(8, 2), note VARCHAR)");
+        "CREATE TABLE day_sales (day INTEGER, amount DECIMAL(8, 2), note VARCHAR)",
+        "CREATE TABLE status_codes (code smallint)",
+        "ALTER TABLE status_codes ADD COLUMN retries int2");
+    assertThat(
+            StatementResult.executeStatement(
+                    comparison.postgres(), "INSERT INTO status_codes VALUES (200, 3)")
+                .sqlState())
+        .isEmpty();
+    TestCluster.getShared().produce("status_codes", List.of("{\"code\": 200, \"retries\": 3}"));
     List<String> records =
         StatementResult.executeStatement(
                 comparison.postgres(),
@@ -41,6 +49,7 @@ RETURNING row_to_json(day_sales)""")
     assertThat(records).hasSize(6);
     TestCluster.getShared().produce("day_sales", records);
     TestCluster.getShared().waitForRowCount("day_sales", records.size());
+    TestCluster.getShared().waitForRowCount("status_codes", 1);
   }
 
   @AfterAll
@@ -99,13 +108,21 @@ RETURNING row_to_json(day_sales)""")
   }
 
   @Test
-  @ExpectedFailure("C22")
   void keepsTheTypeOfASmallintColumn() {
     comparison.assertSameResults("CREATE TABLE small_numbers (n smallint)");
     String sql = "SELECT coalesce(max(n), 2::smallint) << 14 FROM small_numbers";
     if (!StatementResult.executeStatement(comparison.logLake(), sql).isUnsupported()) {
       comparison.assertSameResults(sql);
     }
+  }
+
+  @Test
+  void widensArithmeticOnSmallintColumns() {
+    assertThat(
+            StatementResult.executeStatement(
+                    comparison.logLake(), "SELECT code * code FROM status_codes")
+                .rows())
+        .containsExactly(List.of("40000"));
   }
 
   @ParameterizedTest

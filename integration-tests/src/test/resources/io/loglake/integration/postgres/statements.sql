@@ -131,6 +131,11 @@ SELECT coalesce(NULL::jsonb, '{"a": 1}') -- refused
 SELECT * FROM json_each_text('{"a": "1", "a": "2"}') -- refused
 SELECT * FROM jsonb_each_text('{"bb": 1e2, "c": "x"}')
 SELECT pg_typeof(1::smallint) -- refused
+SELECT pg_typeof(code) FROM status_codes -- refused
+SELECT code << 8 FROM status_codes -- refused
+SELECT (retries + code) << 14 FROM status_codes GROUP BY retries, code -- refused
+SELECT code << 8 FROM status_codes a FULL JOIN (SELECT * FROM status_codes) b USING (code) -- refused
+SELECT code << retries, code::int << 8, (code + 1) << 8, sum(code) OVER () << 8, code / retries, 's' || code, ARRAY[code, 70000] FROM status_codes WHERE code IN ('200', 70000) AND retries = ANY ('{3}')
 SELECT 0.1::real -- refused
 SELECT repeat('a', 64)::name -- refused
 SELECT (-1)::oid -- refused

@@ -178,9 +178,10 @@ final class DeclaredTypeRules {
     if (operandTypes.size() == 1) {
       return operandTypes.iterator().next();
     }
-    if (operandTypes.equals(
-        Set.of(DeclaredTypes.Type.SMALLINT, DeclaredTypes.Type.SMALLINT_PARAMETER))) {
-      return DeclaredTypes.Type.SMALLINT;
+    if (!operandTypes.isEmpty() && operandTypes.stream().allMatch(DeclaredTypes.Type::isSmallint)) {
+      return operandTypes.contains(DeclaredTypes.Type.SMALLINT)
+          ? DeclaredTypes.Type.SMALLINT
+          : DeclaredTypes.Type.SMALLINT_COLUMN;
     }
     return operandTypes.contains(DeclaredTypes.Type.CHAR)
         ? DeclaredTypes.Type.CHAR
@@ -206,6 +207,7 @@ final class DeclaredTypeRules {
     }
     if (type.isSmallint() && result.type().equals(DataType.INTEGER)) {
       // The driver, not the user, chose the type of a parameter, so its result may exceed 16 bits.
+      // A column's values may exceed them already.
       return types.declareType(
           type == DeclaredTypes.Type.SMALLINT
               ? coercion.resolveCall("cast_to_smallint", List.of(result))

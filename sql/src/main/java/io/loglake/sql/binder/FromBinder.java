@@ -1,5 +1,6 @@
 package io.loglake.sql.binder;
 
+import io.loglake.sql.plan.DeclaredTypes;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
@@ -189,11 +190,13 @@ final class FromBinder {
     List<Field> fields = new ArrayList<>();
     for (Column column : definition.schema().columns()) {
       outputs.add(allocator.createColumn(column.type()));
+      DeclaredTypes.Type declaredType =
+          column.isSmallint() ? DeclaredTypes.Type.SMALLINT_COLUMN : DeclaredTypes.Type.OTHER;
       fields.add(
           new Field(
               definition.name(),
               column.name(),
-              outputs.getLast(),
+              allocator.getDeclaredTypes().declareType(outputs.getLast(), declaredType),
               column.isHidden() ? Visibility.HIDDEN : Visibility.VISIBLE));
     }
     return new BoundTable(

@@ -300,7 +300,7 @@ final class CommandParser {
     if (!cursor.acceptSyntax("type") && !cursor.acceptSyntax("set", "data", "type")) {
       throw cursor.createUnsupportedError("ALTER COLUMN other than TYPE");
     }
-    DataType type = parseColumnType();
+    DataType type = TypeNames.resolveType(parseColumnType());
     boolean hasUsing = cursor.acceptSyntax("using");
     if (hasUsing
         && !(cursor.readLexeme().text().equals(name)
@@ -354,16 +354,18 @@ final class CommandParser {
   private ColumnDefinition parseColumn() {
     rejectConstraint();
     String name = cursor.expectIdentifier();
-    DataType type = parseColumnType();
+    String typeName = parseColumnType();
     boolean isNullable = !cursor.acceptSyntax("not", "null");
     if (isNullable) {
       cursor.acceptSyntax("null");
     }
     rejectConstraint();
-    return new ColumnDefinition(name, type, isNullable);
+    return new ColumnDefinition(
+        name, TypeNames.resolveType(typeName), isNullable, typeName.equals("int2"));
   }
 
-  private DataType parseColumnType() {
+  /** Returns the canonical name of a type that a column can have. */
+  private String parseColumnType() {
     int typePosition = cursor.peekLexeme(0).start() + 1;
     String typeName = TypeNames.readTypeName(cursor);
     DataType type = TypeNames.resolveType(typeName);
@@ -384,7 +386,7 @@ final class CommandParser {
           typePosition,
           "Column types are BOOLEAN, INTEGER, BIGINT, DOUBLE PRECISION, DECIMAL(p <= 18, s), VARCHAR, DATE, TIMESTAMP(3), TIMESTAMPTZ(3) and MAP<VARCHAR, VARCHAR>.");
     }
-    return type;
+    return typeName;
   }
 
   private void rejectConstraint() {

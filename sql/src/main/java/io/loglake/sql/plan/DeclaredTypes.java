@@ -18,6 +18,8 @@ public final class DeclaredTypes {
     SMALLINT,
     /** A smallint parameter. psycopg sends every small integer as one. */
     SMALLINT_PARAMETER,
+    /** A column declared smallint. Ingest accepts any INTEGER for it. */
+    SMALLINT_COLUMN,
     CHAR,
     JSON,
     REAL,
@@ -25,7 +27,7 @@ public final class DeclaredTypes {
     OTHER;
 
     public boolean isSmallint() {
-      return this == SMALLINT || this == SMALLINT_PARAMETER;
+      return this == SMALLINT || this == SMALLINT_PARAMETER || this == SMALLINT_COLUMN;
     }
   }
 
