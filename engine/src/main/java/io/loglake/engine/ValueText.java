@@ -35,6 +35,9 @@ public final class ValueText {
   private static final Pattern NUMBER_PATTERN =
       Pattern.compile("[+-]?(?:[0-9]++\\.?[0-9]*+|\\.[0-9]++)(?:[eE][+-]?[0-9]{1,8})?");
 
+  /** From this multiple of its ulp, a value rounds from at most one decimal of two digits. */
+  private static final int MAX_ONE_DIGIT_ULPS = 100;
+
   private ValueText() {}
 
   /** Returns the text at {@code position} of {@code vector}, or null for NULL. */
@@ -117,9 +120,17 @@ public final class ValueText {
         + String.format(Locale.ROOT, "e%+03d", exponent);
   }
 
-  /** Unlike Java, PostgreSQL avoids a decimal that lies exactly between two doubles. */
+  /**
+   * Unlike Java, PostgreSQL avoids a decimal that lies exactly between two doubles, and prints the
+   * least subnormal values with one digit where that suffices.
+   */
   private static BigDecimal findShortestDecimal(double value, String javaText, double ulp) {
     BigDecimal decimal = new BigDecimal(javaText).stripTrailingZeros();
+    if (Math.abs(value) < MAX_ONE_DIGIT_ULPS * ulp) {
+      BigDecimal digit = new BigDecimal(value, new MathContext(1));
+      BigDecimal error = digit.subtract(new BigDecimal(value)).abs();
+      return error.add(error).compareTo(new BigDecimal(ulp)) < 0 ? digit : decimal;
+    }
     if (ulp <= 1) {
       return decimal;
     }

@@ -175,13 +175,33 @@ public final class AggregateRegistry {
   /** Returns the expression for {@code avg}; the sum is NULL where the count is 0. */
   public static Expression createAverage(Expression sum, Expression count) {
     Expression dividend = sum;
+    Expression divisor = count;
     if (TypeRules.isExact(sum.type())) {
       dividend = FunctionCatalog.createCast(sum, NUMERIC);
     } else if (sum.type().equals(DOUBLE)) {
       // In PostgreSQL, the sum of -0 is -0, but its average is 0.
       dividend = FunctionCatalog.createCall("+", List.of(sum, new Expression.Literal(0.0, DOUBLE)));
+      divisor = createDoubleDivisor(sum, count);
     }
-    return FunctionCatalog.createCall("/", List.of(dividend, count));
+    return FunctionCatalog.createCall("/", List.of(dividend, divisor));
+  }
+
+  /**
+   * Returns {@code count}, or infinity if the average rounds to zero, for which a division by
+   * {@code count} would raise an underflow error.
+   */
+  private static Expression createDoubleDivisor(Expression sum, Expression count) {
+    Expression halfCount =
+        FunctionCatalog.createCall("/", List.of(count, new Expression.Literal(2L, BIGINT)));
+    Expression maxUnderflowingSum =
+        FunctionCatalog.createCall(
+            "*", List.of(halfCount, new Expression.Literal(Double.MIN_VALUE, DOUBLE)));
+    Expression underflows =
+        FunctionCatalog.createCall(
+            "<=", List.of(FunctionCatalog.createCall("abs", List.of(sum)), maxUnderflowingSum));
+    return FunctionCatalog.createCall(
+        "case",
+        List.of(underflows, new Expression.Literal(Double.POSITIVE_INFINITY, DOUBLE), count));
   }
 
   /**

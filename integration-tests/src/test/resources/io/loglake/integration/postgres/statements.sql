@@ -141,6 +141,15 @@ SELECT repeat('a', 64)::name -- refused
 SELECT (-1)::oid -- refused
 SELECT 'a'::char = 'a ' -- refused
 SELECT ARRAY['1.6 s']::interval(0)[] -- refused
+SELECT pg_typeof(nullif(day, count(*))), nullif(day, count(*)) << 31, to_hex(nullif(-day, 4294967295)), nullif(day, 3.0) / 2 FROM day_sales GROUP BY day ORDER BY day
+SELECT (n * 5e-324::float8)::text FROM generate_series(-300, 300) n
+SELECT k, avg(CASE WHEN n = 1 THEN k * 5e-324::float8 ELSE 0 END)::text FROM generate_series(-4, 4) k, generate_series(1, 6) n, generate_series(4, 6) c WHERE n <= c GROUP BY k, c ORDER BY k, c
+SELECT avg(CASE WHEN day = 2 THEN 5e-324::float8 ELSE 0 END), avg(day * 'Infinity'::float8), avg(day * 'NaN'::float8), avg(day::float8) FILTER (WHERE day < 0) FROM day_sales
+SELECT avg(CASE WHEN day = 2 THEN 5e-324::float8 ELSE 0 END) OVER () FROM day_sales
+SELECT day, (SELECT amount FROM day_sales b WHERE b.day = a.day) FROM day_sales a ORDER BY abs(day - 2) LIMIT 1
+SELECT n, (SELECT amount FROM day_sales WHERE day = n) + 1 FROM generate_series(1, 4) n ORDER BY -n LIMIT 2 OFFSET 1
+SELECT n, (SELECT amount FROM day_sales WHERE day = n) FROM generate_series(1, 3) n ORDER BY n LIMIT 1 OFFSET 1 -- error
+SELECT n, (SELECT amount FROM day_sales WHERE day = n) FROM generate_series(1, 3) n ORDER BY -n, 2 LIMIT 1 -- error
 SELECT nullif(DATE '2024-01-01', TIMESTAMP '2024-01-02'), nullif(TIMESTAMP '2024-01-01', now()), nullif(DATE '2024-01-01', TIMESTAMP '2024-01-01')
 
 -- JSON text

@@ -48,6 +48,9 @@ final class DeclaredTypeRules {
   }
 
   Expression createCall(String function, List<Expression> arguments) {
+    if (function.equals("nullif")) {
+      return createNullIf(arguments);
+    }
     if (arguments.stream().allMatch(value -> types.hasType(value, DeclaredTypes.Type.OTHER))) {
       return coercion.resolveCall(function, arguments);
     }
@@ -60,7 +63,6 @@ final class DeclaredTypeRules {
           coercion.resolveCall(function, convertValues(arguments, findOperatorType(arguments)));
       case "array_position", "@>", "<@", "&&" ->
           coercion.resolveCall(function, convertValues(arguments, findCommonType(arguments)));
-      case "nullif" -> createNullIf(arguments);
       case "+", "-", "*", "/", "%", "mod", "negate", "abs", "&", "|", "#", "bitnot" ->
           createArithmetic(function, arguments);
       case "<<", ">>" -> createShift(function, arguments);
@@ -192,7 +194,8 @@ final class DeclaredTypeRules {
     List<Expression> operands = convertValues(arguments, findOperatorType(arguments));
     Expression result = coercion.resolveCall("nullif", operands);
     DeclaredTypes.Type type = types.getType(operands.getFirst());
-    if (type.isSmallint() && TypeRules.isInteger(result.type())) {
+    // PostgreSQL compares integers of different widths without converting the first.
+    if (operands.getFirst().type().equals(DataType.INTEGER) && TypeRules.isInteger(result.type())) {
       result = coercion.castExpression(result, DataType.INTEGER);
     }
     return types.declareType(

@@ -1,6 +1,5 @@
 package io.loglake.sql.binder;
 
-import io.loglake.sql.plan.DeclaredTypes;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
@@ -11,6 +10,7 @@ import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.engine.plan.PlanNode.JoinType;
 import io.loglake.sql.binder.Field.Visibility;
 import io.loglake.sql.plan.ColumnAllocator;
+import io.loglake.sql.plan.DeclaredTypes;
 import io.loglake.sql.plan.Decorrelator;
 import io.loglake.sql.plan.Predicates;
 import io.loglake.sql.plan.Relation;

@@ -54,6 +54,13 @@ public final class EvaluationErrors {
         && (!isTotal(call) || call.arguments().stream().anyMatch(EvaluationErrors::canFail));
   }
 
+  /** Returns whether {@code expression} fails if a scalar subquery has several rows. */
+  static boolean checksRowCount(Expression expression) {
+    return expression instanceof Call call
+        && (call.function().equals("check_single_row")
+            || call.arguments().stream().anyMatch(EvaluationErrors::checksRowCount));
+  }
+
   private static boolean isTotal(Call call) {
     return TOTAL_FUNCTIONS.contains(call.function())
         || ScalarExpressions.COMPARISONS.contains(call.function())

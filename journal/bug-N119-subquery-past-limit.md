@@ -1,0 +1,8 @@
+# N119: a scalar subquery failed for rows past `LIMIT`
+
+- **Found by:** a lead of an independent model tester, which the developer confirmed against PostgreSQL 15.
+- **How it showed:** `SELECT (SELECT ...) FROM t ORDER BY x LIMIT 1` failed with `21000` because of a row that the limit drops.
+- **Cause:** The row count of a subquery was checked below the sort. PostgreSQL evaluates such subqueries above it.
+- **Fix:** `PlanBuilder` moves the check above the limit, unless the value is a sort key. Rows that `OFFSET` skips are checked, as in PostgreSQL.
+- **Test:** `StatementComparisonTest`.
+- **Cost:** The sort carries the row count too. The subquery itself is still a join over all rows, so another error within it, such as a division by zero, still fails the statement.
