@@ -1,5 +1,7 @@
 package io.loglake.ingest.fetch;
 
+import java.util.Set;
+import java.util.HashSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -83,6 +85,12 @@ public final class BatchFetcher implements AutoCloseable {
     @Nullable Long epochMismatchNanos;
     boolean isAtBatchStart;
     boolean hasReportedSuccess;
+
+    /** Replaces {@link #offset} and {@link #lastEpoch} in the next fetch. */
+    @Nullable HeaderProbe pendingProbe;
+
+    /** The probes that succeeded at {@link #offset}, each with its broker's id. */
+    final Set<Map.Entry<Integer, HeaderProbe>> completedProbes = new HashSet<>();
 
     /** Consecutive responses that had room for the next batch and did not hold it. */
     int emptyResponseCount;
@@ -202,8 +210,10 @@ public final class BatchFetcher implements AutoCloseable {
           }
           continue;
         }
+        HeaderProbe probe = cursor.pendingProbe;
+        int lastEpoch = probe == null ? cursor.lastEpoch : probe.lastEpoch();
         boolean checksEpoch =
-            cursor.lastEpoch >= 0
+            lastEpoch >= 0
                 && connections.apiVersions.get(node.idString()).latestUsableVersion(ApiKeys.FETCH)
                     >= FETCH_VERSION;
         requests
@@ -212,11 +222,11 @@ public final class BatchFetcher implements AutoCloseable {
                 cursor.partition,
                 new FetchRequest.PartitionData(
                     Uuid.ZERO_UUID,
-                    cursor.offset,
+                    probe == null ? cursor.offset : probe.offset(),
                     FetchRequest.INVALID_LOG_START_OFFSET,
                     MAX_PARTITION_BYTES,
                     leader.epoch,
-                    checksEpoch ? Optional.of(cursor.lastEpoch) : Optional.empty()));
+                    checksEpoch ? Optional.of(lastEpoch) : Optional.empty()));
       }
     }
     requests.forEach(
@@ -324,7 +334,10 @@ public final class BatchFetcher implements AutoCloseable {
       // Metadata never accepts a lower epoch, so only a new fetcher can continue.
       throw error.exception("The leader epoch of " + cursor.partition + " went back");
     }
-    if (error == Errors.OFFSET_OUT_OF_RANGE
+    if (cursor.pendingProbe instanceof HeaderProbe probe
+        && (error == Errors.NONE || error == Errors.OFFSET_OUT_OF_RANGE)) {
+      handleProbe(cursor, node, probe, data, hasRoom);
+    } else if (error == Errors.OFFSET_OUT_OF_RANGE
         || (error == Errors.NONE && FetchResponse.isDivergingEpoch(data))) {
       if (isFallbackReplica(cursor, node)) {
         // A follower's short log proves nothing.
@@ -348,6 +361,30 @@ public final class BatchFetcher implements AutoCloseable {
     }
   }
 
+  private void handleProbe(
+      Cursor cursor, Node node, HeaderProbe probe, FetchResponseData.PartitionData data, boolean hasRoom) {
+    MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(data);
+    byteCounter.accept(records.sizeInBytes());
+    List<FetchResult.SourceBatch> batches =
+        ValidatedBatches.splitRecords(records, List.of(), probe.offset(), false, true).batches();
+    if (batches.isEmpty() && !hasRoom) {
+      return;
+    }
+    cursor.pendingProbe = null;
+    if (probe instanceof HeaderProbe.Successor successor
+        && successor.findContradiction(data) instanceof String cause) {
+      switchReplica(
+          cursor, node, "The batch at offset %d is corrupt: %s".formatted(cursor.offset, cause));
+      return;
+    }
+    if (probe instanceof HeaderProbe.Predecessor
+        && !batches.isEmpty()
+        && batches.getFirst().header().nextOffset() <= cursor.offset) {
+      cursor.confirmation.addPredecessor(batches.getFirst().header());
+    }
+    cursor.completedProbes.add(Map.entry(node.id(), probe));
+  }
+
   private void handleRecords(
       Cursor cursor, Node node, FetchResponseData.PartitionData data, boolean hasRoom) {
     int partition = data.partitionIndex();
@@ -361,7 +398,14 @@ public final class BatchFetcher implements AutoCloseable {
             cursor.isAtBatchStart,
             allowsGaps);
     List<FetchResult.SourceBatch> batches = validated.batches();
-    if (requiresConfirmation(cursor, batches, data.lastStableOffset())) {
+    boolean hasUnexpectedHeader = hasUnexpectedHeader(cursor, batches, data.lastStableOffset());
+    if (hasUnexpectedHeader && hasSeveralReplicas(cursor)) {
+      if (!cursor.isAtBatchStart
+          && batches.getFirst().header().baseOffset() > cursor.offset
+          && cursor.offset > Math.max(0, data.logStartOffset())
+          && startProbe(cursor, node, new HeaderProbe.Predecessor(cursor.offset - 1))) {
+        return;
+      }
       batches = cursor.confirmation.confirmBatches(node.id(), batches);
       if (batches.isEmpty()) {
         if (!cursor.confirmation.hasContradiction(node.id())) {
@@ -375,9 +419,18 @@ public final class BatchFetcher implements AutoCloseable {
         }
         return;
       }
+      hasUnexpectedHeader = !cursor.confirmation.hasSeveralResponses();
+    }
+    if (hasUnexpectedHeader) {
+      batches = confirmByProbes(cursor, node, batches, data.lastStableOffset());
+      if (batches.isEmpty()) {
+        return;
+      }
     }
     if (!batches.isEmpty()) {
       cursor.confirmation.clearResponses();
+      cursor.confirmation.replacePredecessor(batches.getLast().header());
+      cursor.completedProbes.clear();
       cursor.offset = batches.getLast().header().nextOffset();
       cursor.lastEpoch = batches.getLast().header().partitionLeaderEpoch();
       cursor.isAtBatchStart = true;
@@ -411,27 +464,83 @@ public final class BatchFetcher implements AutoCloseable {
   }
 
   /**
-   * Returns whether another replica can check a base offset or leader epoch in {@code batches} that
-   * does not follow from the preceding batch or the current leader.
+   * Returns whether a base offset or leader epoch in {@code batches} does not follow from the
+   * adjacent batches or the current leader.
    */
-  private boolean requiresConfirmation(
+  private boolean hasUnexpectedHeader(
       Cursor cursor, List<FetchResult.SourceBatch> batches, long endOffset) {
-    Metadata.LeaderAndEpoch leader = metadata.currentLeader(cursor.partition);
     long expectedOffset = cursor.isAtBatchStart || cursor.offset == 0 ? cursor.offset : -1;
-    int previousEpoch = cursor.lastEpoch;
-    for (FetchResult.SourceBatch batch : batches) {
-      RecordBatch header = batch.header();
-      int epoch = header.partitionLeaderEpoch();
-      boolean isEpochExpected =
-          epoch == leader.epoch.orElse(epoch)
-              || (epoch == previousEpoch && (epoch < 0 || header.nextOffset() < endOffset));
-      if (header.baseOffset() != expectedOffset || !isEpochExpected) {
-        return leader.leader.filter(node -> listReplicas(cursor, node).size() > 1).isPresent();
+    int leaderEpoch = getLeaderEpoch(cursor);
+    for (int index = 0; index < batches.size(); index++) {
+      RecordBatch header = batches.get(index).header();
+      if (header.baseOffset() != expectedOffset
+          || !isEpochExpected(cursor, batches, index, leaderEpoch, endOffset)) {
+        return true;
       }
       expectedOffset = header.nextOffset();
-      previousEpoch = epoch;
     }
     return false;
+  }
+
+  private static boolean isEpochExpected(
+      Cursor cursor, List<FetchResult.SourceBatch> batches, int index, int leaderEpoch, long endOffset) {
+    RecordBatch header = batches.get(index).header();
+    int epoch = header.partitionLeaderEpoch();
+    if (leaderEpoch < 0 || epoch == leaderEpoch) {
+      return true;
+    }
+    int previousEpoch =
+        index == 0 ? cursor.lastEpoch : batches.get(index - 1).header().partitionLeaderEpoch();
+    boolean isLastOfEpoch =
+        index + 1 < batches.size()
+            ? batches.get(index + 1).header().partitionLeaderEpoch() != epoch
+            : header.nextOffset() >= endOffset;
+    return epoch == previousEpoch && (epoch < 0 || !isLastOfEpoch);
+  }
+
+  /** Returns -1 if the metadata has no epoch. */
+  private int getLeaderEpoch(Cursor cursor) {
+    return metadata.currentLeader(cursor.partition).epoch.orElse(-1);
+  }
+
+  private boolean hasSeveralReplicas(Cursor cursor) {
+    return metadata.currentLeader(cursor.partition).leader.filter(node -> listReplicas(cursor, node).size() > 1).isPresent();
+  }
+
+  /**
+   * Returns the leading batches of the only readable replica that need no further probe. If there
+   * are none, it starts the probe of the first.
+   */
+  private List<FetchResult.SourceBatch> confirmByProbes(
+      Cursor cursor, Node node, List<FetchResult.SourceBatch> batches, long endOffset) {
+    int leaderEpoch = getLeaderEpoch(cursor);
+    for (int index = 0; index < batches.size(); index++) {
+      RecordBatch header = batches.get(index).header();
+      boolean checksBaseOffset =
+          !allowsGaps
+              && !cursor.isAtBatchStart
+              && cursor.offset > 0
+              && batches.size() == 1
+              && header.magic() >= RecordBatch.MAGIC_VALUE_V2
+              && header.nextOffset() != endOffset;
+      if (checksBaseOffset || !isEpochExpected(cursor, batches, index, leaderEpoch, endOffset)) {
+        var probe =
+            new HeaderProbe.Successor(header.nextOffset(), header.partitionLeaderEpoch(), checksBaseOffset);
+        if (index > 0 || startProbe(cursor, node, probe)) {
+          return batches.subList(0, index);
+        }
+      }
+    }
+    return batches;
+  }
+
+  /** Returns false if {@code probe} has already succeeded on {@code node}. */
+  private static boolean startProbe(Cursor cursor, Node node, HeaderProbe probe) {
+    if (cursor.completedProbes.contains(Map.entry(node.id(), probe))) {
+      return false;
+    }
+    cursor.pendingProbe = probe;
+    return true;
   }
 
   private boolean isFallbackReplica(Cursor cursor, Node node) {
@@ -459,6 +568,7 @@ public final class BatchFetcher implements AutoCloseable {
   private void reportFailure(Cursor cursor, Node node, String cause, long delayMillis) {
     cursor.retryNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(delayMillis);
     cursor.hasReportedSuccess = false;
+    cursor.pendingProbe = null;
     results.add(
         new FetchResult.Failed(
             cursor.partition.partition(),

@@ -19,6 +19,10 @@ final class HeaderConfirmation {
   private static final int MAX_LAGGING_RESPONSE_COUNT = 30;
 
   private final Map<Integer, List<Header>> headersByNodeId = new HashMap<>();
+
+  /** The checksums of the batch before the offset; log compaction makes them differ by replica. */
+  private final Set<Long> predecessorChecksums = new HashSet<>();
+
   private int laggingResponseCount;
   private boolean awaitsLaggingReplica;
 
@@ -45,17 +49,37 @@ final class HeaderConfirmation {
         isRepeated && headersByNodeId.isEmpty() && !awaitsLaggingReplica ? headers.size() : 0;
     awaitsLaggingReplica = false;
     for (List<Header> others : headersByNodeId.values()) {
-      confirmedCount = Math.max(confirmedCount, countConfirmedHeaders(headers, others));
+      // A broker also passes over a batch with a lowered base offset, so the replica that has the
+      // earlier batch is asked again first.
+      if (isRepeated || others.getFirst().lastOffset() >= headers.getFirst().baseOffset()) {
+        confirmedCount = Math.max(confirmedCount, countConfirmedHeaders(headers, others));
+      }
     }
     headersByNodeId.put(nodeId, headers);
+    if (confirmedCount > 0 && hasSeveralResponses()) {
+      replacePredecessor(batches.get(confirmedCount - 1).header());
+    }
     return batches.subList(0, confirmedCount);
+  }
+
+  boolean hasSeveralResponses() {
+    return headersByNodeId.size() > 1;
+  }
+
+  void addPredecessor(RecordBatch batch) {
+    predecessorChecksums.add(batch.checksum());
+  }
+
+  void replacePredecessor(RecordBatch batch) {
+    predecessorChecksums.clear();
+    addPredecessor(batch);
   }
 
   /**
    * A header is confirmed if {@code others} has it too, or if log compaction explains the
-   * difference and accepting it skips none of {@code others}.
+   * difference and accepting it neither skips one of {@code others} nor repeats the predecessor.
    */
-  private static int countConfirmedHeaders(List<Header> headers, List<Header> others) {
+  private int countConfirmedHeaders(List<Header> headers, List<Header> others) {
     Map<Long, Header> headersByOffset = new HashMap<>();
     headers.forEach(header -> headersByOffset.put(header.baseOffset(), header));
     List<Header> missing =
@@ -65,14 +89,15 @@ final class HeaderConfirmation {
     long endOffset =
         missing.isEmpty() ? others.getLast().lastOffset() + 1 : missing.getFirst().baseOffset();
     Set<Long> missingChecksums = missing.stream().map(Header::checksum).collect(Collectors.toSet());
-    Set<Header> otherHeaders = new HashSet<>(others);
+    Map<Long, Header> othersByOffset = new HashMap<>();
+    others.forEach(other -> othersByOffset.put(other.baseOffset(), other));
     return (int)
         headers.stream()
             .takeWhile(
                 header ->
-                    otherHeaders.contains(header)
+                    header.equals(othersByOffset.get(header.baseOffset()))
                         || (header.lastOffset() < endOffset
-                            && !missingChecksums.contains(header.checksum())))
+                            && !missingChecksums.contains(header.checksum()) && (othersByOffset.containsKey(header.baseOffset()) || !predecessorChecksums.contains(header.checksum()))))
             .count();
   }
 
@@ -86,7 +111,7 @@ final class HeaderConfirmation {
    */
   boolean hasContradiction(int nodeId) {
     List<Header> headers = Objects.requireNonNull(headersByNodeId.get(nodeId));
-    return headersByNodeId.size() > 1
+    return hasSeveralResponses()
         && headersByNodeId.entrySet().stream()
             .noneMatch(
                 other ->

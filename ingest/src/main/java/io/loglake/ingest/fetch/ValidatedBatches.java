@@ -49,13 +49,10 @@ record ValidatedBatches(List<FetchResult.SourceBatch> batches, @Nullable String 
         if (batch.countOrNull() instanceof Integer recordCount) {
           boolean repeatsOffsets =
               batch.baseOffset() < nextOffset && (startsAtBatch || !batches.isEmpty());
-          if (batches.size() == 1
-              && batches.getFirst().header().baseOffset() < offset
-              && (allowsGaps
-                  ? batch.baseOffset() < nextOffset
-                  : batch.baseOffset() != nextOffset)) {
-            // Nothing confirms the first base offset, so it may be the corrupt one.
-            batches.clear();
+          if (!batches.isEmpty()
+              && (allowsGaps ? batch.baseOffset() < nextOffset : batch.baseOffset() != nextOffset)
+              && !isLastBaseOffsetConfirmed(batches, offset, startsAtBatch, batch)) {
+            batches.removeLast();
           }
           if (repeatsOffsets) {
             throw new CorruptRecordException("its base offset is " + batch.baseOffset());
@@ -91,5 +88,16 @@ record ValidatedBatches(List<FetchResult.SourceBatch> batches, @Nullable String 
           "The batch at offset %d is corrupt: %s".formatted(nextOffset, exception.getMessage()));
     }
     return new ValidatedBatches(batches, null);
+  }
+
+  /** Returns false if the last of {@code batches}, and not {@code next}, may be the corrupt one. */
+  private static boolean isLastBaseOffsetConfirmed(
+      List<FetchResult.SourceBatch> batches, long offset, boolean startsAtBatch, RecordBatch next) {
+    long baseOffset = batches.getLast().header().baseOffset();
+    if (batches.size() > 1) {
+      return baseOffset == batches.get(batches.size() - 2).header().nextOffset();
+    }
+    // After an earlier batch whose base offset was raised, the next one starts at or below offset.
+    return baseOffset == offset && (offset == 0 || (startsAtBatch && next.baseOffset() > offset));
   }
 }

@@ -193,6 +193,42 @@ class CorruptBatchTest {
   }
 
   @Test
+  void ignoresAFollowersCorruptBaseOffsetThatResemblesLogCompaction() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
+      List<byte[]> logs = createLogs(cluster, 2);
+      cluster.stopNodes(1, 2, 3);
+      // Log compaction removed offset 1 of partition 0.
+      for (int number = 1; number <= 3; number++) {
+        Path segment = cluster.getFirstSegment(number, 0);
+        Files.write(segment, Arrays.copyOf(logs.getFirst(), BATCH_BYTES));
+        Files.write(
+            segment.resolveSibling("%020d.log".formatted(2)),
+            Arrays.copyOfRange(logs.getFirst(), 2 * BATCH_BYTES, BATCH_COUNT * BATCH_BYTES));
+      }
+      cluster.startNodes(1, 2, 3);
+      cluster.waitForInSyncReplicas(1, 2, 3);
+      cluster.stopNodes(3);
+      cluster.waitForInSyncReplicas(1, 2);
+
+      // The follower has offset 0 of partition 0 at 1, and offset 1 of partition 1 at 0.
+      for (int partition = 0; partition < 2; partition++) {
+        try (Admin admin = cluster.createAdmin();
+            BatchFetcher fetcher = createFetcher(cluster)) {
+          var topic = Futures.await(admin.describeTopics(List.of(TOPIC)).allTopicNames()).get(TOPIC);
+          int followerId = 3 - topic.partitions().get(partition).leader().id();
+          flipBit(cluster.getFirstSegment(followerId, partition), partition, BASE_OFFSET_INDEX);
+          byte[] expected =
+              Arrays.copyOfRange(logs.get(partition), (2 - partition) * BATCH_BYTES, BATCH_COUNT * BATCH_BYTES);
+
+          fetcher.startPartition(partition, 1, -1);
+
+          assertThat(fetchBytes(fetcher, BATCH_BYTES)).isEqualTo(expected);
+        }
+      }
+    }
+  }
+
+  @Test
   void restoresTheCorruptHeadersOfTheOnlyReplica() throws IOException {
     try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 1)) {
       cluster.startControllers();

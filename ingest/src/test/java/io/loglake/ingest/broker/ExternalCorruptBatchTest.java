@@ -35,6 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ExternalCorruptBatchTest {
   private static final int BASE_OFFSET_INDEX = 7;
   private static final int EPOCH_INDEX = 15;
+  private static final int MAX_BATCH_BYTES = 4 << 20;
   private static final String HOST =
       "127.%d.%d.1"
           .formatted(
@@ -66,12 +67,13 @@ class ExternalCorruptBatchTest {
                     "controller.listener.names", "CONTROLLER",
                     "controller.quorum.voters", "1@" + CONTROLLER_ADDRESS,
                     "initial.broker.registration.timeout.ms", "600000",
-                    "num.partitions", "2",
+                    "num.partitions", "4",
+                    "message.max.bytes", "" + MAX_BATCH_BYTES,
                     "log.dirs", directory.toString())),
             Time.SYSTEM);
     server.startup();
-    createLogWithCorruptLastBatch(0, BASE_OFFSET_INDEX);
-    createLogWithCorruptLastBatch(1, EPOCH_INDEX);
+    createLogWithCorruptLastBatch(0, BASE_OFFSET_INDEX, 3);
+    createLogWithCorruptLastBatch(1, EPOCH_INDEX, 3);
   }
 
   @AfterAll
@@ -81,26 +83,43 @@ class ExternalCorruptBatchTest {
   }
 
   @Test
-  @ExpectedFailure("N35")
   void rejectsACorruptBaseOffsetOfALoneBatch() {
-    assertThat(fetchLastBatch(0)).allSatisfy(batch -> assertThat(batch.baseOffset()).isOne());
+    assertThat(fetchFromOffsetOne(0, false)).allSatisfy(batch -> assertThat(batch.baseOffset()).isOne());
   }
 
   @Test
-  @ExpectedFailure("N35")
   void rejectsACorruptLeaderEpoch() {
-    assertThat(fetchLastBatch(1))
+    assertThat(fetchFromOffsetOne(1, false))
         .allSatisfy(batch -> assertThat(batch.partitionLeaderEpoch()).isZero());
   }
 
-  /** Appends offset 0 and offsets 1 to 3, and flips a bit at {@code byteIndex} of the latter. */
-  private static void createLogWithCorruptLastBatch(int partition, int byteIndex)
+  @Test
+  void acceptsAnIntactBatchThatFillsAResponse() {
+    produceBatch(2, 3, 800_000);
+    produceBatch(2, 1, 10);
+
+    assertThat(fetchFromOffsetOne(2, false)).extracting(RecordBatch::baseOffset).containsExactly(0L);
+  }
+
+  /** The broker passes over the batch, exactly as if log compaction had removed it. */
+  @Test
+  @ExpectedFailure("N35")
+  void rejectsAGapThatALoweredBaseOffsetLeavesInACompactedTopic() throws IOException {
+    createLogWithCorruptLastBatch(3, BASE_OFFSET_INDEX, 1);
+    produceBatch(3, 1, 10);
+
+    assertThat(fetchFromOffsetOne(3, true).stream().limit(1))
+        .allSatisfy(batch -> assertThat(batch.baseOffset()).isOne());
+  }
+
+  /** Appends offset 0 and a batch of {@code recordCount} records, and flips a bit at {@code byteIndex} of the latter. */
+  private static void createLogWithCorruptLastBatch(int partition, int byteIndex, int recordCount)
       throws IOException {
-    produceBatch(partition, 1);
+    produceBatch(partition, 1, 10);
     Path segment = directory.resolve("%s-%d/%020d.log".formatted(TOPIC, partition, 0));
     try (RandomAccessFile file = new RandomAccessFile(segment.toFile(), "rw")) {
       long position = file.length() + byteIndex;
-      produceBatch(partition, 3);
+      produceBatch(partition, recordCount, 10);
       file.seek(position);
       int value = file.readByte();
       file.seek(position);
@@ -108,15 +127,15 @@ class ExternalCorruptBatchTest {
     }
   }
 
-  private static void produceBatch(int partition, int recordCount) {
+  private static void produceBatch(int partition, int recordCount, int recordBytes) {
     try (var producer =
         new KafkaProducer<>(
-            Map.<String, Object>of("bootstrap.servers", CLIENT_ADDRESS, "linger.ms", 60_000),
+            Map.<String, Object>of("bootstrap.servers", CLIENT_ADDRESS, "linger.ms", 60_000, "batch.size", MAX_BATCH_BYTES, "max.request.size", MAX_BATCH_BYTES),
             new ByteArraySerializer(),
             new ByteArraySerializer())) {
       var results =
           Stream.generate(
-                  () -> producer.send(new ProducerRecord<>(TOPIC, partition, null, new byte[10])))
+                  () -> producer.send(new ProducerRecord<>(TOPIC, partition, null, new byte[recordBytes])))
               .limit(recordCount)
               .toList();
       producer.flush();
@@ -125,11 +144,11 @@ class ExternalCorruptBatchTest {
   }
 
   /** Returns no batch if the fetcher reports the corruption. */
-  private static List<RecordBatch> fetchLastBatch(int partition) {
+  private static List<RecordBatch> fetchFromOffsetOne(int partition, boolean allowsGaps) {
     List<RecordBatch> headers = new ArrayList<>();
     try (BatchFetcher fetcher =
         new BatchFetcher(
-            Map.of("bootstrap.servers", CLIENT_ADDRESS), TOPIC, false, _ -> {}, () -> {})) {
+            Map.of("bootstrap.servers", CLIENT_ADDRESS), TOPIC, allowsGaps, _ -> {}, () -> {})) {
       fetcher.startPartition(partition, 1, 0);
       waitUntil(
           "a batch or a corruption error",

@@ -35,7 +35,6 @@ class HeaderConfirmationTest {
   @CsvSource({
     "different delete horizons, 1:a:100 3:b, 1:a:200 3:b, 2",
     "one delete horizon, 1:a 3:b, 1:a:200 3:b, 2",
-    "cleaned further, 1:a 2:b 3:c, 3:c, 1",
     "cleaned less, 3:c, 1:a 2:b 3:c 4:d, 3",
     "no common batch, 9:z, 1:a 2:b, 2",
     "base offset lowered into a gap, 3:a 5:b, 2:a 5:b, 0",
@@ -55,7 +54,6 @@ class HeaderConfirmationTest {
   }
 
   @Test
-  @ExpectedFailure("N93")
   void rejectsAnAlreadyReadBatchWhoseBaseOffsetMovedIntoAGap() {
     HeaderConfirmation confirmation = new HeaderConfirmation();
     confirmation.confirmBatches(1, parseResponse("1:a"));
@@ -68,6 +66,18 @@ class HeaderConfirmationTest {
     assertThat(confirmation.confirmBatches(2, parseResponse("3:a 5:b")))
         .extracting(batch -> batch.header().baseOffset())
         .doesNotContain(3L);
+  }
+
+  /** Node 2 either compacted two batches away, or passed over a lowered base offset. */
+  @ParameterizedTest
+  @CsvSource({"1, 1:a 2:b 3:c, 3", "2, 3:c, 1", "3, 3:c, 1"})
+  void asksAgainBeforeSkippingABatchOfAnotherReplica(int nextNodeId, String nextResponse, int expectedCount) {
+    HeaderConfirmation confirmation = new HeaderConfirmation();
+    confirmation.confirmBatches(1, parseResponse("1:a 2:b 3:c"));
+
+    assertThat(confirmation.confirmBatches(2, parseResponse("3:c"))).isEmpty();
+    assertThat(confirmation.hasContradiction(2)).isFalse();
+    assertThat(confirmation.confirmBatches(nextNodeId, parseResponse(nextResponse))).hasSize(expectedCount);
   }
 
   private static List<FetchResult.SourceBatch> parseResponse(String text) {

@@ -67,6 +67,26 @@ class ValidatedBatchesTest {
     assertThat(result.error()).contains("offset 2 is corrupt");
   }
 
+  @Test
+  void withholdsAnEarlierBatchWhoseBaseOffsetWasRaisedToThePosition() {
+    MemoryRecords records = createRecords(List.of(List.of(3L), List.of(3L)));
+
+    ValidatedBatches result = ValidatedBatches.splitRecords(records, List.of(), 3, true, false);
+
+    assertThat(result.batches()).isEmpty();
+    assertThat(result.error()).contains("corrupt");
+  }
+
+  @Test
+  void withholdsABatchAfterAGapThatTheNextBatchContradicts() {
+    MemoryRecords records = createRecords(List.of(List.of(0L), List.of(65L), List.of(2L)));
+
+    ValidatedBatches result = ValidatedBatches.splitRecords(records, List.of(), 0, true, true);
+
+    assertThat(result.batches()).hasSize(1);
+    assertThat(result.error()).contains("corrupt");
+  }
+
   private static MemoryRecords createRecords(List<List<Long>> offsetsByBatch) {
     ByteBuffer buffer = ByteBuffer.allocate(1024);
     for (List<Long> offsets : offsetsByBatch) {
