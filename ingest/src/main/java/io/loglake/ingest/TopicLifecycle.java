@@ -39,11 +39,11 @@ public final class TopicLifecycle {
   /** Creates the topic of a new table, or checks that the existing one can deliver every record. */
   public void prepareCreate(TableDefinition table, Consumer<String> noticeConsumer) {
     TableOptions options = TableOptions.parse(table);
+    var initialEntry = InitialOffsets.openProperty(catalog, table).read();
     SourceTopics.Topic topic = topics.findTopic(options.kafkaTopic()).orElse(null);
     if (topic == null) {
       topics.createTopicIfMissing(table);
-      storeInitialOffsets(
-          table,
+      storeInitialOffsets(table, initialEntry,
           topics
               .findTopic(options.kafkaTopic())
               .map(created -> new InitialOffsets(created.topicId(), Map.of(), created.name()))
@@ -63,7 +63,7 @@ public final class TopicLifecycle {
           "Topic %s holds records that may belong to a dropped table. To read them, add the table option kafka_start = 'earliest'; otherwise choose another kafka_topic or delete the topic"
               .formatted(topic.name()));
     }
-    checkDeletedOffsets(table, topic, noticeConsumer);
+    checkDeletedOffsets(table, topic, initialEntry, noticeConsumer);
     if (table.options().containsKey(TableOptions.KAFKA_PARTITIONS)
         && options.kafkaPartitions() != topic.partitionCount()) {
       noticeConsumer.accept(
@@ -86,12 +86,11 @@ public final class TopicLifecycle {
   }
 
   private void checkDeletedOffsets(
-      TableDefinition table, SourceTopics.Topic topic, Consumer<String> noticeConsumer) {
+      TableDefinition table, SourceTopics.Topic topic, VersionedProperty.Entry<InitialOffsets> initialEntry, Consumer<String> noticeConsumer) {
     Optional<Map<Integer, Long>> requiredOffsets = findRequiredStartOffsets(table, topic);
     Map<Integer, Long> earliestOffsets =
         topics.listOffsets(topic, OffsetSpec.earliest(), FAILOVER_TIMEOUT);
-    storeInitialOffsets(
-        table,
+    storeInitialOffsets(table, initialEntry,
         new InitialOffsets(
             topic.topicId(),
             !topics.isOwnedTopic(topic) && earliestOffsets.size() == topic.partitionCount()
@@ -185,11 +184,10 @@ public final class TopicLifecycle {
     return offsets.size() < topic.partitionCount() ? null : offsets;
   }
 
-  private void storeInitialOffsets(TableDefinition table, @Nullable InitialOffsets offsets) {
-    VersionedProperty<InitialOffsets> property = InitialOffsets.openProperty(catalog, table);
-    VersionedProperty.Entry<InitialOffsets> previous = property.read();
+  /** Stores nothing if another statement has replaced {@code previous}. */
+  private void storeInitialOffsets(TableDefinition table, VersionedProperty.Entry<InitialOffsets> previous, @Nullable InitialOffsets offsets) {
     if (!Objects.equals(previous.value(), offsets)) {
-      property.compareAndSet(previous.version(), offsets);
+      InitialOffsets.openProperty(catalog, table).compareAndSet(previous.version(), offsets);
     }
   }
 
@@ -226,7 +224,17 @@ public final class TopicLifecycle {
 
   /** Stores the {@link DroppedRecords} of {@code table}. */
   public void prepareDrop(TableSnapshot table) {
+    while (!tryPrepareDrop(table)) {
+      LOG.info("Reading the end offsets again after a concurrent DROP TABLE {}", table.getDefinition().name());
+    }
+  }
+
+  /** Reads the properties before Kafka, so that a slow statement cannot replace newer offsets. */
+  private boolean tryPrepareDrop(TableSnapshot table) {
     TableDefinition definition = table.getDefinition();
+    VersionedProperty<DroppedRecords> property = DroppedRecords.openProperty(catalog, definition);
+    VersionedProperty.Entry<DroppedRecords> previous = property.read();
+    var initialEntry = InitialOffsets.openProperty(catalog, definition).read();
     String topicId =
         table.getSourcePositions().values().stream()
             .findAny()
@@ -236,7 +244,6 @@ public final class TopicLifecycle {
                     Optional.ofNullable(InitialOffsets.findOffsets(catalog, definition))
                         .map(InitialOffsets::topicId))
             .orElse(null);
-    storeInitialOffsets(definition, null);
     Map<Integer, Long> endOffsets = new HashMap<>();
     try {
       Optional<SourceTopics.Topic> topic = topics.findTopic(SourceTopics.getTopicName(definition));
@@ -254,16 +261,12 @@ public final class TopicLifecycle {
           definition.name(),
           exception.getMessage());
     }
-    if (topicId == null
-        || !new TopicOwnership(catalog).isOwned(SourceTopics.getTopicName(definition), topicId)) {
-      return;
-    }
     Map<Integer, Long> observedOffsets = new HashMap<>();
     try (CatalogSnapshot latest = catalog.openLatestSnapshot()) {
       TableSnapshot current = latest.findTable(definition.tableId()).orElse(null);
       if (current == null) {
         // A concurrent DROP TABLE has committed, so endOffsets may cover the next table's records.
-        return;
+        return true;
       }
       // Writers kept committing meanwhile. A position that stayed may be beyond a truncated log.
       for (var position : current.getSourcePositions().entrySet()) {
@@ -276,16 +279,18 @@ public final class TopicLifecycle {
         }
       }
     }
+    storeInitialOffsets(definition, initialEntry, null);
+    if (topicId == null
+        || !new TopicOwnership(catalog).isOwned(SourceTopics.getTopicName(definition), topicId)) {
+      return true;
+    }
     Map<Integer, Long> startOffsets = null;
-    VersionedProperty<DroppedRecords> property = DroppedRecords.openProperty(catalog, definition);
-    VersionedProperty.Entry<DroppedRecords> previous = property.read();
     if (previous.value() instanceof DroppedRecords earlier && earlier.topicId().equals(topicId)) {
       startOffsets = earlier.getStartOffsets(catalog, definition);
       (earlier.tableId() == definition.tableId() ? earlier.endOffsets() : startOffsets)
           .forEach(endOffsets::putIfAbsent);
     }
-    // Only a concurrent DROP TABLE of the same table can make this fail.
-    property.compareAndSet(
+    return property.compareAndSet(
         previous.version(),
         new DroppedRecords(
             definition.tableId(), topicId, endOffsets, startOffsets, observedOffsets));

@@ -245,6 +245,33 @@ class StartOffsetTest {
     cluster.assertIds("dropped_twice", LongStream.range(2, 4));
   }
 
+  @Test
+  void keepsTheNewerEndOffsetsOfTwoConcurrentDrops() {
+    cluster.createTable("slow_drop", 1);
+    TableSnapshot table = cluster.getTable("slow_drop");
+    AtomicBoolean isFirstCall = new AtomicBoolean(true);
+    Catalog slowCatalog =
+        WriterTest.intercept(
+            Catalog.class,
+            cluster.catalog,
+            "openLatestSnapshot",
+            (call, _) -> {
+              if (isFirstCall.getAndSet(false)) {
+                cluster.produceIds("slow_drop", 1, 0, 2);
+                new TopicLifecycle(cluster.catalog, cluster.topics).prepareDrop(table);
+              }
+              return call.call();
+            });
+
+    new TopicLifecycle(slowCatalog, cluster.topics).prepareDrop(table);
+
+    cluster.catalog.dropTable("slow_drop");
+    cluster.createTable("slow_drop", 1);
+    cluster.produceIds("slow_drop", 1, 2, 4);
+    cluster.startWriter("a");
+    cluster.assertIds("slow_drop", LongStream.range(2, 4));
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"describeTopics", "listOffsets"})
   void startsAfterUnsavedRecordsAlthoughACallOfDropTableTimedOut(String methodName) {
