@@ -24,8 +24,15 @@ for each served batch. Tests: `BatchHeaderRepairTest` flips every bit; `CorruptB
 a test that expected only an error. A first version missed that a magic byte of 0 fails the seek with another error code, which a run with
 separate processes showed.
 
-**Limit.** With one readable replica of an external Kafka, the writer withholds a first batch that the next one contradicts
-(`ValidatedBatchesTest`), but must accept a lone batch's base offset, and any epoch. Expected failures: `ExternalCorruptBatchTest`.
+**The only readable replica of an external Kafka.** The writer withholds each batch that the next one contradicts, unless the preceding
+one confirms it (`ValidatedBatchesTest`). For an unexpected epoch, or a lone first batch that does not end the log, it fetches once from
+the batch's end (`HeaderProbe`): the broker checks the epoch against its checkpoint, and the next batch must start there. Otherwise the
+partition stalls with the cause. That costs two more fetches at the start and end of an old epoch. Tests: `ExternalCorruptBatchTest`.
+
+**Limit.** With `kafka_allow_compacted` and one readable replica, a base offset that is lowered below the position, or raised into a gap,
+gives the responses of an intact compacted log: the broker passes over the batch, or serves it in the gap. No client can tell the two apart
+at its position, and stored checksums cannot either, because the log cleaner rewrites batches. Expected failure:
+`ExternalCorruptBatchTest.rejectsAGapThatALoweredBaseOffsetLeavesInACompactedTopic`.
 
 **Retest** (independent model tester, Kafka and ingest). Under load, with another node down, random header bits were flipped in every data partition
 of one node six times, and leaders repaired them; but a writer skipped an intact batch (N91), a compacted topic stalled (N93), and a flip in the

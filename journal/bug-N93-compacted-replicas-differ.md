@@ -11,12 +11,15 @@ independently, and writes its own time into a batch as the delete horizon.
 reaches past it, has no earlier or overlapping batch that this one lacks, and does not have its checksum at another offset.
 Checksums of batches that compaction rewrote are not compared.
 
-**Test.** `HeaderConfirmationTest.distinguishesLogCompactionFromCorruption`.
+That accepted an already read batch whose corrupt base offset had moved it into the gap at the position. A batch that only one
+replica has is now refused if it has the checksum of the batch before the position. Remembering that checksum was not enough, because
+a writer mostly meets a gap after a restart, so a session that starts at a gap fetches that batch from each replica.
 
-**Cost.** In a compacted topic, a corrupt base offset that moves an already read batch into the gap at the position looks
-like a batch that the other replica removed, so its rows repeat.
-`HeaderConfirmationTest.rejectsAnAlreadyReadBatchWhoseBaseOffsetMovedIntoAGap` shows that and is expected to fail. The two
-responses alone cannot decide it; a fix needs the checksums of the batches that were read before.
+**Test.** `HeaderConfirmationTest.distinguishesLogCompactionFromCorruption` and
+`rejectsAnAlreadyReadBatchWhoseBaseOffsetMovedIntoAGap`; `CorruptBatchTest.ignoresAFollowersCorruptBaseOffsetThatResemblesLogCompaction`.
+
+**Cost.** One more fetch from each compared replica when a session starts at a gap. If the intact replica has compacted the moved batch
+away too, the corrupt one holds its only copy, and the limit of [N35](bug-N35-corrupt-batch-header.md) applies.
 
 **Retest** (independent model tester, Kafka and ingest). Ten tables, created on a compacted topic with tombstones and aborted transactions while Kafka
 nodes were stopped, killed and emptied, had every latest record and no duplicate or aborted one.

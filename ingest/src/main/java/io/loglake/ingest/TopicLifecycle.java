@@ -43,7 +43,9 @@ public final class TopicLifecycle {
     SourceTopics.Topic topic = topics.findTopic(options.kafkaTopic()).orElse(null);
     if (topic == null) {
       topics.createTopicIfMissing(table);
-      storeInitialOffsets(table, initialEntry,
+      storeInitialOffsets(
+          table,
+          initialEntry,
           topics
               .findTopic(options.kafkaTopic())
               .map(created -> new InitialOffsets(created.topicId(), Map.of(), created.name()))
@@ -86,11 +88,16 @@ public final class TopicLifecycle {
   }
 
   private void checkDeletedOffsets(
-      TableDefinition table, SourceTopics.Topic topic, VersionedProperty.Entry<InitialOffsets> initialEntry, Consumer<String> noticeConsumer) {
+      TableDefinition table,
+      SourceTopics.Topic topic,
+      VersionedProperty.Entry<InitialOffsets> initialEntry,
+      Consumer<String> noticeConsumer) {
     Optional<Map<Integer, Long>> requiredOffsets = findRequiredStartOffsets(table, topic);
     Map<Integer, Long> earliestOffsets =
         topics.listOffsets(topic, OffsetSpec.earliest(), FAILOVER_TIMEOUT);
-    storeInitialOffsets(table, initialEntry,
+    storeInitialOffsets(
+        table,
+        initialEntry,
         new InitialOffsets(
             topic.topicId(),
             !topics.isOwnedTopic(topic) && earliestOffsets.size() == topic.partitionCount()
@@ -185,7 +192,10 @@ public final class TopicLifecycle {
   }
 
   /** Stores nothing if another statement has replaced {@code previous}. */
-  private void storeInitialOffsets(TableDefinition table, VersionedProperty.Entry<InitialOffsets> previous, @Nullable InitialOffsets offsets) {
+  private void storeInitialOffsets(
+      TableDefinition table,
+      VersionedProperty.Entry<InitialOffsets> previous,
+      @Nullable InitialOffsets offsets) {
     if (!Objects.equals(previous.value(), offsets)) {
       InitialOffsets.openProperty(catalog, table).compareAndSet(previous.version(), offsets);
     }
@@ -225,7 +235,9 @@ public final class TopicLifecycle {
   /** Stores the {@link DroppedRecords} of {@code table}. */
   public void prepareDrop(TableSnapshot table) {
     while (!tryPrepareDrop(table)) {
-      LOG.info("Reading the end offsets again after a concurrent DROP TABLE {}", table.getDefinition().name());
+      LOG.info(
+          "Reading the end offsets again after a concurrent DROP TABLE {}",
+          table.getDefinition().name());
     }
   }
 

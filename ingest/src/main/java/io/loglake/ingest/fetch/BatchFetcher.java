@@ -1,16 +1,16 @@
 package io.loglake.ingest.fetch;
 
-import java.util.Set;
-import java.util.HashSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
@@ -362,7 +362,11 @@ public final class BatchFetcher implements AutoCloseable {
   }
 
   private void handleProbe(
-      Cursor cursor, Node node, HeaderProbe probe, FetchResponseData.PartitionData data, boolean hasRoom) {
+      Cursor cursor,
+      Node node,
+      HeaderProbe probe,
+      FetchResponseData.PartitionData data,
+      boolean hasRoom) {
     MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(data);
     byteCounter.accept(records.sizeInBytes());
     List<FetchResult.SourceBatch> batches =
@@ -483,7 +487,11 @@ public final class BatchFetcher implements AutoCloseable {
   }
 
   private static boolean isEpochExpected(
-      Cursor cursor, List<FetchResult.SourceBatch> batches, int index, int leaderEpoch, long endOffset) {
+      Cursor cursor,
+      List<FetchResult.SourceBatch> batches,
+      int index,
+      int leaderEpoch,
+      long endOffset) {
     RecordBatch header = batches.get(index).header();
     int epoch = header.partitionLeaderEpoch();
     if (leaderEpoch < 0 || epoch == leaderEpoch) {
@@ -504,7 +512,11 @@ public final class BatchFetcher implements AutoCloseable {
   }
 
   private boolean hasSeveralReplicas(Cursor cursor) {
-    return metadata.currentLeader(cursor.partition).leader.filter(node -> listReplicas(cursor, node).size() > 1).isPresent();
+    return metadata
+        .currentLeader(cursor.partition)
+        .leader
+        .filter(node -> listReplicas(cursor, node).size() > 1)
+        .isPresent();
   }
 
   /**
@@ -525,7 +537,8 @@ public final class BatchFetcher implements AutoCloseable {
               && header.nextOffset() != endOffset;
       if (checksBaseOffset || !isEpochExpected(cursor, batches, index, leaderEpoch, endOffset)) {
         var probe =
-            new HeaderProbe.Successor(header.nextOffset(), header.partitionLeaderEpoch(), checksBaseOffset);
+            new HeaderProbe.Successor(
+                header.nextOffset(), header.partitionLeaderEpoch(), checksBaseOffset);
         if (index > 0 || startProbe(cursor, node, probe)) {
           return batches.subList(0, index);
         }

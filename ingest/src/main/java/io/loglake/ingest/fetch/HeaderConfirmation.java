@@ -97,7 +97,9 @@ final class HeaderConfirmation {
                 header ->
                     header.equals(othersByOffset.get(header.baseOffset()))
                         || (header.lastOffset() < endOffset
-                            && !missingChecksums.contains(header.checksum()) && (othersByOffset.containsKey(header.baseOffset()) || !predecessorChecksums.contains(header.checksum()))))
+                            && !missingChecksums.contains(header.checksum())
+                            && (othersByOffset.containsKey(header.baseOffset())
+                                || !predecessorChecksums.contains(header.checksum()))))
             .count();
   }
 

@@ -14,6 +14,7 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -202,8 +203,9 @@ class CorruptBatchTest {
         Path segment = cluster.getFirstSegment(number, 0);
         Files.write(segment, Arrays.copyOf(logs.getFirst(), BATCH_BYTES));
         Files.write(
-            segment.resolveSibling("%020d.log".formatted(2)),
-            Arrays.copyOfRange(logs.getFirst(), 2 * BATCH_BYTES, BATCH_COUNT * BATCH_BYTES));
+            segment,
+            Arrays.copyOfRange(logs.getFirst(), 2 * BATCH_BYTES, BATCH_COUNT * BATCH_BYTES),
+            StandardOpenOption.APPEND);
       }
       cluster.startNodes(1, 2, 3);
       cluster.waitForInSyncReplicas(1, 2, 3);
@@ -214,11 +216,13 @@ class CorruptBatchTest {
       for (int partition = 0; partition < 2; partition++) {
         try (Admin admin = cluster.createAdmin();
             BatchFetcher fetcher = createFetcher(cluster)) {
-          var topic = Futures.await(admin.describeTopics(List.of(TOPIC)).allTopicNames()).get(TOPIC);
+          var topic =
+              Futures.await(admin.describeTopics(List.of(TOPIC)).allTopicNames()).get(TOPIC);
           int followerId = 3 - topic.partitions().get(partition).leader().id();
           flipBit(cluster.getFirstSegment(followerId, partition), partition, BASE_OFFSET_INDEX);
           byte[] expected =
-              Arrays.copyOfRange(logs.get(partition), (2 - partition) * BATCH_BYTES, BATCH_COUNT * BATCH_BYTES);
+              Arrays.copyOfRange(
+                  logs.get(partition), (2 - partition) * BATCH_BYTES, BATCH_COUNT * BATCH_BYTES);
 
           fetcher.startPartition(partition, 1, -1);
 

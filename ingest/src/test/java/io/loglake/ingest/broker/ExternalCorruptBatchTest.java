@@ -84,7 +84,8 @@ class ExternalCorruptBatchTest {
 
   @Test
   void rejectsACorruptBaseOffsetOfALoneBatch() {
-    assertThat(fetchFromOffsetOne(0, false)).allSatisfy(batch -> assertThat(batch.baseOffset()).isOne());
+    assertThat(fetchFromOffsetOne(0, false))
+        .allSatisfy(batch -> assertThat(batch.baseOffset()).isOne());
   }
 
   @Test
@@ -98,7 +99,9 @@ class ExternalCorruptBatchTest {
     produceBatch(2, 3, 800_000);
     produceBatch(2, 1, 10);
 
-    assertThat(fetchFromOffsetOne(2, false)).extracting(RecordBatch::baseOffset).containsExactly(0L);
+    assertThat(fetchFromOffsetOne(2, false))
+        .extracting(RecordBatch::baseOffset)
+        .containsExactly(0L);
   }
 
   /** The broker passes over the batch, exactly as if log compaction had removed it. */
@@ -112,7 +115,10 @@ class ExternalCorruptBatchTest {
         .allSatisfy(batch -> assertThat(batch.baseOffset()).isOne());
   }
 
-  /** Appends offset 0 and a batch of {@code recordCount} records, and flips a bit at {@code byteIndex} of the latter. */
+  /**
+   * Appends offset 0 and a batch of {@code recordCount} records, and flips a bit at {@code
+   * byteIndex} of the latter.
+   */
   private static void createLogWithCorruptLastBatch(int partition, int byteIndex, int recordCount)
       throws IOException {
     produceBatch(partition, 1, 10);
@@ -130,12 +136,22 @@ class ExternalCorruptBatchTest {
   private static void produceBatch(int partition, int recordCount, int recordBytes) {
     try (var producer =
         new KafkaProducer<>(
-            Map.<String, Object>of("bootstrap.servers", CLIENT_ADDRESS, "linger.ms", 60_000, "batch.size", MAX_BATCH_BYTES, "max.request.size", MAX_BATCH_BYTES),
+            Map.<String, Object>of(
+                "bootstrap.servers",
+                CLIENT_ADDRESS,
+                "linger.ms",
+                60_000,
+                "batch.size",
+                MAX_BATCH_BYTES,
+                "max.request.size",
+                MAX_BATCH_BYTES),
             new ByteArraySerializer(),
             new ByteArraySerializer())) {
       var results =
           Stream.generate(
-                  () -> producer.send(new ProducerRecord<>(TOPIC, partition, null, new byte[recordBytes])))
+                  () ->
+                      producer.send(
+                          new ProducerRecord<>(TOPIC, partition, null, new byte[recordBytes])))
               .limit(recordCount)
               .toList();
       producer.flush();

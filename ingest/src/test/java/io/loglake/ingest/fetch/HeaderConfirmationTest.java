@@ -2,7 +2,6 @@ package io.loglake.ingest.fetch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.loglake.testing.ExpectedFailure;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.Stream;
@@ -71,13 +70,15 @@ class HeaderConfirmationTest {
   /** Node 2 either compacted two batches away, or passed over a lowered base offset. */
   @ParameterizedTest
   @CsvSource({"1, 1:a 2:b 3:c, 3", "2, 3:c, 1", "3, 3:c, 1"})
-  void asksAgainBeforeSkippingABatchOfAnotherReplica(int nextNodeId, String nextResponse, int expectedCount) {
+  void asksAgainBeforeSkippingABatchOfAnotherReplica(
+      int nextNodeId, String nextResponse, int expectedCount) {
     HeaderConfirmation confirmation = new HeaderConfirmation();
     confirmation.confirmBatches(1, parseResponse("1:a 2:b 3:c"));
 
     assertThat(confirmation.confirmBatches(2, parseResponse("3:c"))).isEmpty();
     assertThat(confirmation.hasContradiction(2)).isFalse();
-    assertThat(confirmation.confirmBatches(nextNodeId, parseResponse(nextResponse))).hasSize(expectedCount);
+    assertThat(confirmation.confirmBatches(nextNodeId, parseResponse(nextResponse)))
+        .hasSize(expectedCount);
   }
 
   private static List<FetchResult.SourceBatch> parseResponse(String text) {
