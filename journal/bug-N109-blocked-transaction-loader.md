@@ -1,4 +1,4 @@
-# N109: an irreparable transaction log blocks a node's intact partitions (open)
+# N109: an irreparable transaction log blocked a node's intact partitions
 
 **Found by.** An independent model tester, in the fix of N96.
 
@@ -9,17 +9,15 @@ with `kafka.accept_data_loss=true` served them, and the next start without it bl
 **Cause.** `ValidatingReplicaManager.getLog` blocks the transaction coordinator's only background thread, so the loads queued
 after it never run. `kafka.accept_data_loss` neither removes nor rewrites the batch.
 
-**Fix.** None; the manual describes the behavior. The fix of N96 stays, because that bug lost committed records. These changes
-were checked against Kafka 4.4's `TransactionStateManager`, but not implemented:
+**Fix.** `CoordinatorScheduler` runs the loads of each partition in order on a thread of their own. It replaces the private
+schedulers of the transaction coordinator and of the group coordinator, whose loader had the same single thread. Rejected:
 
 - Throwing from `getLog` frees the thread and leaves the partition unserved. Kafka never retries the load, so the partition would
   stay blocked after a node with an intact copy returns.
 - More threads, or requeuing the load, can reorder two loads of one partition, so that the older coordinator epoch is installed last.
 - Recomputing the checksum under `kafka.accept_data_loss` would let other nodes take the corrupt batch for an intact copy.
 
-Left to try: one ordered loader for each partition. It needs a replacement of Kafka's private scheduler, and concurrent repairs.
+**Test.** `IrreparableTransactionLogTest`.
 
-**Test.** `IrreparableTransactionLogTest.servesTheIntactPartitions` is expected to fail. `doesNotServeTheCorruptPartition`
-passes, and constrains a fix.
-
-**Cost.** None.
+**Cost.** Up to eight more threads on a Kafka node, and reflection on Kafka's fields: an incompatible version fails at startup.
+The ids of the corrupt partition still wait, because serving them could lose committed records (N96).

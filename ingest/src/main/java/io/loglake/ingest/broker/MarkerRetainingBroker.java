@@ -1,5 +1,6 @@
 package io.loglake.ingest.broker;
 
+import kafka.coordinator.transaction.TransactionCoordinator;
 import java.time.Duration;
 import java.util.Optional;
 import kafka.server.BrokerServer;
@@ -48,6 +49,13 @@ final class MarkerRetainingBroker extends BrokerServer {
   @Override
   public void clientToControllerChannelManager_$eq(NodeToControllerChannelManager channel) {
     super.clientToControllerChannelManager_$eq(new ProducerIdChannel(channel));
+  }
+
+  /** {@link #startup} calls this after it has created the group coordinator. */
+  @Override
+  public void transactionCoordinator_$eq(TransactionCoordinator coordinator) {
+    super.transactionCoordinator_$eq(coordinator);
+    CoordinatorScheduler.replaceSchedulers(this);
   }
 
   /** Scala's setter, which {@link #startup} calls with a new, empty cache. */

@@ -242,12 +242,6 @@ final class ValidatingReplicaManager extends ReplicaManager {
   /** The only constructor argument for which Kafka has no accessor. */
   @SuppressWarnings("unchecked")
   private static Option<AddPartitionsToTxnManager> getTransactionManager(ReplicaManager original) {
-    try {
-      Field field = ReplicaManager.class.getDeclaredField("addPartitionsToTxnManager");
-      field.setAccessible(true);
-      return (Option<AddPartitionsToTxnManager>) field.get(original);
-    } catch (ReflectiveOperationException exception) {
-      throw new LinkageError("Unsupported Kafka version", exception);
-    }
+return (Option<AddPartitionsToTxnManager>) KafkaFields.readField(ReplicaManager.class, original, "addPartitionsToTxnManager");
   }
 }

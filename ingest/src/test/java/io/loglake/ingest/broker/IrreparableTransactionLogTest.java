@@ -1,5 +1,9 @@
 package io.loglake.ingest.broker;
 
+import com.google.common.collect.Iterables;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,11 +24,11 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The only Kafka node starts with a wrong checksum in {@code __transaction_state-0}. */
+/** The only Kafka node starts with a wrong checksum in partition 0 of both coordinators' logs. */
 class IrreparableTransactionLogTest {
   private static final int TIMESTAMP_INDEX = 30;
 
-  // Each of these transactional ids hashes to the partition with the same number.
+  // Each of these transactional and group ids hashes to the partition with the same number.
   private static final List<String> CORRUPT_IDS = List.of("0");
   private static final List<String> INTACT_IDS = List.of("1", "2", "3");
 
@@ -35,16 +39,23 @@ class IrreparableTransactionLogTest {
   static void restartWithCorruptBatch() throws IOException {
     cluster = new KafkaTestCluster(directory, 1);
     cluster.startControllers();
+    cluster.createTopic(List.of(List.of(1)));
     try (Admin admin = cluster.createAdmin()) {
       Futures.await(admin.fenceProducers(CORRUPT_IDS).all());
       Futures.await(admin.fenceProducers(INTACT_IDS).all());
+      var offsets = Map.of(new TopicPartition(KafkaTestCluster.TOPIC, 0), new OffsetAndMetadata(1));
+      for (String groupId : Iterables.concat(CORRUPT_IDS, INTACT_IDS)) {
+        Futures.await(admin.alterConsumerGroupOffsets(groupId, offsets).all());
+      }
     }
     cluster.stopNodes(1);
+    for (String topicName : List.of("__transaction_state", "__consumer_offsets")) {
     Path segment =
-        cluster.getDataDirectory(1).resolve("log/__transaction_state-0/%020d.log".formatted(0));
+        cluster.getDataDirectory(1).resolve("log/%s-0/%020d.log".formatted(topicName, 0));
     byte[] log = Files.readAllBytes(segment);
     log[TIMESTAMP_INDEX] ^= 1;
     Files.write(segment, log);
+    }
     cluster.startNodes(1);
   }
 
@@ -59,11 +70,21 @@ class IrreparableTransactionLogTest {
         .hasCauseInstanceOf(TimeoutException.class);
   }
 
-  /** Passes if Kafka, whose load order is unspecified, loads the corrupt partition last. */
   @Test
-  @ExpectedFailure(value = "N109", isRace = true)
   void servesTheIntactPartitions() throws ExecutionException, InterruptedException {
     assertThat(describeTransactions(INTACT_IDS, 10_000)).containsOnlyKeys(INTACT_IDS);
+  }
+
+  @Test
+  void servesOnlyTheIntactGroupPartitions() {
+    try (Admin admin = cluster.createAdmin()) {
+      for (String groupId : INTACT_IDS) {
+        assertThat(Futures.await(admin.listConsumerGroupOffsets(groupId).partitionsToOffsetAndMetadata())).hasSize(1);
+      }
+      var options = new ListConsumerGroupOffsetsOptions().timeoutMs(1_000);
+      assertThatThrownBy(() -> admin.listConsumerGroupOffsets(CORRUPT_IDS.getFirst(), options).all().get())
+          .hasCauseInstanceOf(TimeoutException.class);
+    }
   }
 
   private static Map<String, TransactionDescription> describeTransactions(
