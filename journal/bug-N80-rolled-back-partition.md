@@ -6,9 +6,10 @@
 
 **Cause.** The only Kafka node checked only partitions that had a directory.
 
-**Fix.** It checks every partition of a topic that still exists.
+**Fix.** It checks every partition of a topic that still exists. `system.ingest_partitions` listed only the topic's partitions,
+and now includes each one that the table has read.
 
-**Test.** `LogDirectoryTest`.
+**Test.** `LogDirectoryTest` and `StartOffsetTest.listsAStoppedPartitionThatTheTopicLacks`.
 
 **Cost.** None.
 

@@ -181,6 +181,12 @@ public final class IngestAdmin {
             .map(NodeInfo::nodeId)
             .collect(Collectors.toSet());
     int partitionCount = Math.max(1, Math.max(writerIds.size(), endOffsets.size()));
+    // A rollback of Kafka can remove partitions that the table has read.
+    for (var position : table.getSourcePositions().entrySet()) {
+      if (position.getValue().nextOffset() > 0) {
+        partitionCount = Math.max(partitionCount, position.getKey() + 1);
+      }
+    }
     List<PartitionStatus> statuses = new ArrayList<>();
     for (int partition = 0; partition < partitionCount; partition++) {
       SourcePosition position = table.getSourcePositions().get(partition);

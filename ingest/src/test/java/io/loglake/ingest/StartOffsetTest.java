@@ -1,5 +1,6 @@
 package io.loglake.ingest;
 
+import io.loglake.core.table.SourcePosition;
 import static io.loglake.ingest.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -123,6 +124,21 @@ class StartOffsetTest {
     cluster.startWriter("a");
 
     WriterTest.waitUntilStopped(cluster, "Offsets 0 to 4 were deleted");
+  }
+
+  @Test
+  void listsAStoppedPartitionThatTheTopicLacks() {
+    cluster.createTable("shrunk", 1);
+    var position = new SourcePosition(cluster.topics.findTopic("shrunk").orElseThrow().topicId(), 100, 0);
+    cluster.catalog.resetSourcePositions(getTableId("shrunk"), Map.of(), Map.of(1, position));
+    StoppedPartition.ofTruncation(1, position, 0).publish(cluster.catalog, cluster.getTable("shrunk"));
+
+    assertThat(cluster.admin.listPartitions(cluster.getTable("shrunk")))
+        .filteredOn(status -> status.state().equals("stopped"))
+        .extracting(IngestAdmin.PartitionStatus::partition)
+        .containsExactly(1);
+    cluster.admin.resumePartitions("shrunk", _ -> {});
+    assertThat(cluster.admin.listPartitions(cluster.getTable("shrunk"))).hasSize(1);
   }
 
   @Test
