@@ -28,6 +28,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.CreatePartitionsOptions;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
@@ -46,6 +47,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.InvalidPartitionsException;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -223,13 +225,25 @@ public final class SourceTopics implements AutoCloseable {
   }
 
   void increasePartitionCount(Topic topic, int partitionCount) {
-    retryReplicaPlacement(
-        () ->
-            awaitResult(
-                getAdmin()
-                    .createPartitions(
-                        Map.of(topic.name(), NewPartitions.increaseTo(partitionCount)))
-                    .all()));
+    try {
+      retryReplicaPlacement(
+          () ->
+              retryAfterTimeouts(
+                  CALL_TIMEOUT_MILLIS,
+                  timeoutMillis ->
+                      getAdmin()
+                          .createPartitions(
+                              Map.of(topic.name(), NewPartitions.increaseTo(partitionCount)),
+                              new CreatePartitionsOptions().timeoutMs(timeoutMillis))
+                          .all()));
+    } catch (LogLakeException exception) {
+      // An attempt that timed out may have added the partitions.
+      if (!(exception.getCause() instanceof InvalidPartitionsException)
+          || waitForPartitions(topic.name(), partitionCount).map(Topic::partitionCount).orElse(0)
+              != partitionCount) {
+        throw exception;
+      }
+    }
     waitForPartitions(topic.name(), partitionCount).ifPresent(this::waitForLeaders);
   }
 

@@ -1,6 +1,5 @@
 package io.loglake.ingest;
 
-import io.loglake.core.table.SourcePosition;
 import static io.loglake.ingest.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +10,7 @@ import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Settings;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.type.DataType;
@@ -129,9 +129,11 @@ class StartOffsetTest {
   @Test
   void listsAStoppedPartitionThatTheTopicLacks() {
     cluster.createTable("shrunk", 1);
-    var position = new SourcePosition(cluster.topics.findTopic("shrunk").orElseThrow().topicId(), 100, 0);
+    var position =
+        new SourcePosition(cluster.topics.findTopic("shrunk").orElseThrow().topicId(), 100, 0);
     cluster.catalog.resetSourcePositions(getTableId("shrunk"), Map.of(), Map.of(1, position));
-    StoppedPartition.ofTruncation(1, position, 0).publish(cluster.catalog, cluster.getTable("shrunk"));
+    StoppedPartition.ofTruncation(1, position, 0)
+        .publish(cluster.catalog, cluster.getTable("shrunk"));
 
     assertThat(cluster.admin.listPartitions(cluster.getTable("shrunk")))
         .filteredOn(status -> status.state().equals("stopped"))
@@ -319,6 +321,19 @@ class StartOffsetTest {
 
       assertThat(topics.findTopic("retried_" + methodName).filter(topics::isOwnedTopic))
           .isPresent();
+    }
+  }
+
+  @Test
+  void addsPartitionsAlthoughACallTimedOut() {
+    SourceTopics.Topic topic = cluster.createForeignTopic("grown", Map.of());
+
+    try (SourceTopics topics = createTopicsWithTimeout("createPartitions")) {
+      topics.increasePartitionCount(topic, 2);
+      // As after an attempt whose response was lost.
+      topics.increasePartitionCount(topic, 2);
+
+      assertThat(topics.findTopic("grown").orElseThrow().partitionCount()).isEqualTo(2);
     }
   }
 

@@ -106,6 +106,8 @@ final class BrokerProperties {
     properties.put("broker.session.timeout.ms", 6_000);
     properties.put("replica.lag.time.max.ms", 10_000);
     properties.put("replica.socket.timeout.ms", 10_000);
+    // A broker sends one request at a time to the controller, even after another one is elected.
+    properties.put("controller.socket.timeout.ms", 5_000);
     properties.put("leader.imbalance.check.interval.seconds", 30);
     // Kafka halts the process when a node cannot register within this time.
     properties.put("initial.broker.registration.timeout.ms", Integer.MAX_VALUE);

@@ -1,8 +1,8 @@
 package io.loglake.ingest.broker;
 
-import kafka.coordinator.transaction.TransactionCoordinator;
 import java.time.Duration;
 import java.util.Optional;
+import kafka.coordinator.transaction.TransactionCoordinator;
 import kafka.server.BrokerServer;
 import kafka.server.ReplicaManager;
 import kafka.server.SharedServer;

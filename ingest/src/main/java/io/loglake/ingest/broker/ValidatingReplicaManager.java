@@ -2,7 +2,6 @@ package io.loglake.ingest.broker;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -242,6 +241,7 @@ final class ValidatingReplicaManager extends ReplicaManager {
   /** The only constructor argument for which Kafka has no accessor. */
   @SuppressWarnings("unchecked")
   private static Option<AddPartitionsToTxnManager> getTransactionManager(ReplicaManager original) {
-return (Option<AddPartitionsToTxnManager>) KafkaFields.readField(ReplicaManager.class, original, "addPartitionsToTxnManager");
+    return (Option<AddPartitionsToTxnManager>)
+        KafkaFields.readField(ReplicaManager.class, original, "addPartitionsToTxnManager");
   }
 }

@@ -1,14 +1,10 @@
 package io.loglake.ingest.broker;
 
-import com.google.common.collect.Iterables;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import io.loglake.core.Futures;
-import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,7 +13,10 @@ import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTransactionsOptions;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.TransactionDescription;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -50,11 +49,11 @@ class IrreparableTransactionLogTest {
     }
     cluster.stopNodes(1);
     for (String topicName : List.of("__transaction_state", "__consumer_offsets")) {
-    Path segment =
-        cluster.getDataDirectory(1).resolve("log/%s-0/%020d.log".formatted(topicName, 0));
-    byte[] log = Files.readAllBytes(segment);
-    log[TIMESTAMP_INDEX] ^= 1;
-    Files.write(segment, log);
+      Path segment =
+          cluster.getDataDirectory(1).resolve("log/%s-0/%020d.log".formatted(topicName, 0));
+      byte[] log = Files.readAllBytes(segment);
+      log[TIMESTAMP_INDEX] ^= 1;
+      Files.write(segment, log);
     }
     cluster.startNodes(1);
   }
@@ -79,10 +78,14 @@ class IrreparableTransactionLogTest {
   void servesOnlyTheIntactGroupPartitions() {
     try (Admin admin = cluster.createAdmin()) {
       for (String groupId : INTACT_IDS) {
-        assertThat(Futures.await(admin.listConsumerGroupOffsets(groupId).partitionsToOffsetAndMetadata())).hasSize(1);
+        assertThat(
+                Futures.await(
+                    admin.listConsumerGroupOffsets(groupId).partitionsToOffsetAndMetadata()))
+            .hasSize(1);
       }
       var options = new ListConsumerGroupOffsetsOptions().timeoutMs(1_000);
-      assertThatThrownBy(() -> admin.listConsumerGroupOffsets(CORRUPT_IDS.getFirst(), options).all().get())
+      assertThatThrownBy(
+              () -> admin.listConsumerGroupOffsets(CORRUPT_IDS.getFirst(), options).all().get())
           .hasCauseInstanceOf(TimeoutException.class);
     }
   }

@@ -56,6 +56,9 @@ final class KafkaTestCluster implements AutoCloseable {
   LocalCatalog catalog = new LocalCatalog();
   Duration checkInterval = Duration.ofSeconds(1);
 
+  /** The node whose controller port does not answer, or 0. */
+  volatile int silentControllerNumber;
+
   private final Path directory;
   private final int controllerCount;
   private final String hostPrefix =
@@ -207,7 +210,8 @@ final class KafkaTestCluster implements AutoCloseable {
         closer.register(
             new TcpProxy(
                 new InetSocketAddress(hostPrefix + number, port),
-                new InetSocketAddress(getBindHost(number), port)));
+                new InetSocketAddress(getBindHost(number), port),
+                () -> port == CONTROLLER_PORT && number == silentControllerNumber));
       }
       proxies.put(number, closer);
     }

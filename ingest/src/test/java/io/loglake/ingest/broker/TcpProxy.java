@@ -8,14 +8,19 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 
 /** Forwards connections until it is closed, which also ends the open ones. */
 final class TcpProxy implements Closeable {
   private final ServerSocket listener = new ServerSocket();
   private final Set<Socket> connections = ConcurrentHashMap.newKeySet();
   private final Thread acceptor;
+  private final BooleanSupplier isSilent;
 
-  TcpProxy(InetSocketAddress address, InetSocketAddress target) throws IOException {
+  /** While {@code isSilent} holds, connections stay open and their bytes are discarded. */
+  TcpProxy(InetSocketAddress address, InetSocketAddress target, BooleanSupplier isSilent)
+      throws IOException {
+    this.isSilent = isSilent;
     listener.bind(address);
     acceptor = Thread.ofVirtual().start(() -> acceptConnections(target));
   }
@@ -53,10 +58,16 @@ final class TcpProxy implements Closeable {
     }
   }
 
-  private static void copyBytes(Socket source, Socket destination) {
+  private void copyBytes(Socket source, Socket destination) {
     try (destination) {
       destination.setTcpNoDelay(true);
-      source.getInputStream().transferTo(destination.getOutputStream());
+      byte[] buffer = new byte[16 << 10];
+      int byteCount;
+      while ((byteCount = source.getInputStream().read(buffer)) >= 0) {
+        if (!isSilent.getAsBoolean()) {
+          destination.getOutputStream().write(buffer, 0, byteCount);
+        }
+      }
     } catch (IOException _) {
       // One side was closed.
     }
