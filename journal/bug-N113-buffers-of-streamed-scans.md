@@ -8,9 +8,17 @@
 
 **Fix.** Below an operator that may spill, only a query's first scan streams.
 
-**Test.** `DistributedQueryTest.aggregatesAUnionOfManyScansWithinTheQueryLimit`, with sixteen scans and 128 MiB; twelve passed without the fix too.
+**Test.** `DistributedQueryTest.aggregatesAUnionOfManyScansWithinTheQueryLimit`, with 16 and 24 scans and 32 MiB.
 
 **Cost.** Workers hold the output of the other scans, on disk if it is large (N106).
 
-**Limit.** The first version of the test had 64 MiB, and failed with the fix too: twelve concurrent scans and one stream need more. Before N106
-such statements passed three times of four. The tester's statements pass with 64 MiB.
+**Second fix.** Twelve scans still failed with 64 MiB: always without `GROUP BY`, and depending on timing with it. Every stage ran at once,
+and each had pages of 4 MiB whatever the limit. Now the limit determines the page size, the number of concurrent stages and the drivers of a task.
+Further streamed stages start when they are read, and replies carry few rows once memory is scarce.
+
+**Its cost.** Below 256 MiB, pages are smaller. A query with more independent stages than one for each 64 MiB of its limit runs them in turn, and
+a task uses at most one core for each 32 MiB.
+
+**Margin.** The peak reservation of 15 statements, those of `DistributedQueryTest.spillsIntermediateResultsThatExceedTheQueryLimit` among them, was
+recorded in an instrumented build with two nodes. Before this fix and that of N131, they reached 93% of 64 MiB and one failed; with 40 MiB three failed.
+Afterward none passed 63%, close to the 60% at which operators spill: with 64 MiB and 2 cores, and with 48 or 256 MiB, 16 cores and four times the wide rows.

@@ -302,7 +302,9 @@ class DistributedQueryTest {
         createCluster(
             directory, 3, Map.of("query.max_memory", "4MiB", "query.max_concurrency", "1"))) {
       assertThatThrownBy(
-              () -> TestCluster.runStatement(smallCluster.openSession(), HIGH_CARDINALITY_QUERY))
+              () ->
+                  TestCluster.runStatement(
+                      smallCluster.openSession(), "SELECT string_agg(url, ',') FROM events"))
           .isInstanceOfSatisfying(
               LogLakeException.class,
               failure -> assertThat(failure.getErrorCode()).isEqualTo(ErrorCode.OUT_OF_MEMORY));
@@ -363,11 +365,19 @@ class DistributedQueryTest {
     String scan =
         "SELECT platform, repeat(md5(event_id::text), 2) AS id FROM events WHERE event_id % 4 = 0 UNION ALL ";
     try (TestCluster smallCluster =
-        createCluster(directory, 2, Map.of("query.max_memory", "128MiB"))) {
+        createCluster(directory, 2, Map.of("query.max_memory", "32MiB"))) {
       assertMatchesReference(
           smallCluster,
           "SELECT platform, count(*), max(id) FROM (%sSELECT 'a', 'b') AS u GROUP BY 1"
               .formatted(scan.repeat(16)));
+      // Without groups, every scan streams.
+      assertMatchesReference(
+          smallCluster,
+          "SELECT count(*), max(url) FROM (%sSELECT 'a') AS u"
+              .formatted("SELECT url FROM events WHERE event_id % 8 = 0 UNION ALL ".repeat(24)));
+      assertMatchesReference(
+          smallCluster,
+          "SELECT event_id FROM events WHERE event_id % 16 = 0 ORDER BY repeat(md5(event_id::text), 12) DESC OFFSET 50000 LIMIT 9000");
     }
   }
 

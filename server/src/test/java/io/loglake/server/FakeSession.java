@@ -105,6 +105,15 @@ public final class FakeSession implements SqlSession {
                 }
                 return createSeries(1, false);
               });
+      case "text" -> {
+        List<DataType> types = List.of(DataType.BIGINT, DataType.VARCHAR);
+        List<Object> row = List.of(0L, "x".repeat(Integer.parseInt(words[1])));
+        yield new FakeStatement(
+            "SELECT",
+            List.of(),
+            types,
+            _ -> BatchStream.of(List.of(Vectors.createBatch(types, List.of(row)))));
+      }
       case "overload" -> throw new LogLakeException(ErrorCode.OVERLOADED, "Too many queries");
       case "BEGIN", "COMMIT", "ROLLBACK", "SET" ->
           new FakeStatement(

@@ -27,7 +27,9 @@ public final class MemoryPool {
 
     SCAN(2 << 20, 0.86, 0.8),
     /** Statements and parameters, which must leave room for their own execution. */
-    REQUEST(512 << 10, 0.96, 0.5);
+    REQUEST(512 << 10, 0.96, 0.5),
+    /** Encoded result rows, which exist beside the memory of their query. */
+    RESPONSE(512 << 10, 0.96, 0.8);
 
     private final long maxSmallBytes;
     private final double smallShare;
@@ -89,6 +91,17 @@ public final class MemoryPool {
   /** Returns an owner for the statements and parameters of one connection. */
   public Owner createRequestOwner() {
     return new Owner(new AtomicLong(), Priority.REQUEST, requestLimitBytes);
+  }
+
+  /** Returns an owner for the unsent rows of one connection. */
+  public Owner createResponseOwner() {
+    return new Owner(new AtomicLong(), Priority.RESPONSE, requestLimitBytes);
+  }
+
+  /** Returns what the largest query leaves for a row, if its batches take half of the rest. */
+  private long computeMaxRowBytes() {
+    long queryBytes = bytesByQuery.values().stream().mapToLong(AtomicLong::get).max().orElse(0);
+    return ((long) (capacityBytes * Priority.RESPONSE.largeShare) - queryBytes) / 2;
   }
 
   private void reserveWithinLimit(long bytes, long maxTotalBytes) {
@@ -170,15 +183,24 @@ public final class MemoryPool {
     public void reserve(long bytes) {
       long neededBytes = ownedBytes.get() + bytes;
       if (neededBytes > limitBytes) {
-        throw new LogLakeException(
-            ErrorCode.OUT_OF_MEMORY,
-            "%s: neededBytes=%d, limitBytes=%d"
-                .formatted(describeLimit(), neededBytes, limitBytes));
+        throw createLimitError(neededBytes, limitBytes);
       }
       double share =
           neededBytes <= priority.maxSmallBytes ? priority.smallShare : priority.largeShare;
-      reserveWithinLimit(bytes, (long) (capacityBytes * share) + batchReservedBytes.get());
+      try {
+        reserveWithinLimit(bytes, (long) (capacityBytes * share) + batchReservedBytes.get());
+      } catch (LogLakeException overload) {
+        // No retry helps a row that does not fit beside its own query.
+        long maxBytes = priority == Priority.RESPONSE ? computeMaxRowBytes() : limitBytes;
+        throw neededBytes > maxBytes ? createLimitError(neededBytes, maxBytes) : overload;
+      }
       ownedBytes.addAndGet(bytes);
+    }
+
+    private LogLakeException createLimitError(long neededBytes, long maxBytes) {
+      return new LogLakeException(
+          ErrorCode.OUT_OF_MEMORY,
+          "%s: neededBytes=%d, limitBytes=%d".formatted(describeLimit(), neededBytes, maxBytes));
     }
 
     public void release(long bytes) {
@@ -207,6 +229,9 @@ public final class MemoryPool {
     }
 
     private String describeLimit() {
+      if (priority == Priority.RESPONSE) {
+        return "A result row is too large for the query memory of a node";
+      }
       return priority == Priority.REQUEST
           ? "The statements and parameters of one connection need too much memory"
           : "Query needs more memory on one node than %s allows"

@@ -211,7 +211,7 @@ final class MultiPassStream implements BatchStream {
 
     @Override
     public void reserveMemory(long bytes) {
-      if (canSplit && exceedsShare(reservedBytes + bytes)) {
+      if (canSplit && exceedsShare(bytes)) {
         throw new ShareExceededException();
       }
       context.reserveMemory(bytes);
@@ -219,10 +219,11 @@ final class MultiPassStream implements BatchStream {
     }
 
     /** A split repeats work, so it starts at twice the size of a spill. */
-    private boolean exceedsShare(long bytes) {
+    private boolean exceedsShare(long addedBytes) {
+      long bytes = reservedBytes + addedBytes;
       Spiller spiller = context.getSpiller();
       return bytes > context.getOperatorMemoryShare()
-          || (spiller != null && spiller.shouldSpill(bytes / 2));
+          || (spiller != null && spiller.shouldSpill(bytes / 2, addedBytes));
     }
 
     @Override

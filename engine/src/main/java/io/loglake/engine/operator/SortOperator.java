@@ -75,26 +75,43 @@ final class SortOperator extends Operator {
   }
 
   private Batch collectRows() {
-    try (RowBuffer buffer = new RowBuffer(node.getOutputTypes(), memory)) {
+    try (RowBuffer buffer = new RowBuffer(node.getOutputTypes(), memory);
+        MemoryAccount headroom = new MemoryAccount(memory.getContext())) {
       Spiller spiller = memory.getContext().getSpiller();
       Batch boundary = null;
       for (Batch batch = readInput(); batch != null; batch = readInput()) {
         buffer.addBatch(boundary == null ? batch : selectRowsBefore(batch, boundary));
         if (buffer.getRowCount() / 2 > keptRowCount
             && buffer.getRowCount() >= Batches.MAX_ROW_COUNT / 4) {
+          headroom.releaseUsed();
           boundary = discardExcessRows(buffer);
         }
-        if (spiller != null
-            && spiller.shouldSpill(
-                2 * memory.getUsedBytes() + SORT_BYTES_PER_ROW * buffer.getRowCount())) {
-          spillRun(buffer, spiller);
+        if (spiller != null) {
+          reserveHeadroomOrSpill(buffer, headroom, spiller);
         }
       }
+      headroom.releaseUsed();
       input.close();
       if (spiller != null && runs != null) {
         spillRun(buffer, spiller);
+        runs.prepareMerge(spiller);
       }
       return buffer.drain(memory);
+    }
+  }
+
+  /**
+   * Reserves in advance the copy and the positions that sorting {@code buffer} takes, because all
+   * sorts of a query spill together when its memory becomes scarce.
+   */
+  private void reserveHeadroomOrSpill(RowBuffer buffer, MemoryAccount headroom, Spiller spiller) {
+    long sortBytes = memory.getUsedBytes() + SORT_BYTES_PER_ROW * buffer.getRowCount();
+    if (spiller.shouldSpill(
+        memory.getUsedBytes() + sortBytes, sortBytes - headroom.getUsedBytes())) {
+      headroom.releaseUsed();
+      spillRun(buffer, spiller);
+    } else {
+      headroom.updateUsage(sortBytes);
     }
   }
 

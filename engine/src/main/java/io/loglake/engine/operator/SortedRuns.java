@@ -7,6 +7,7 @@ import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.engine.memory.RowBuffer;
 import io.loglake.engine.memory.SpillFile;
 import io.loglake.engine.memory.SpillWriter;
+import io.loglake.engine.memory.Spiller;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.engine.sort.PositionSorter;
 import java.util.ArrayList;
@@ -16,6 +17,10 @@ import java.util.List;
 /** The spilled runs of an external sort. */
 final class SortedRuns implements AutoCloseable {
   private static final long EXTENT_BYTES = 256 << 10;
+  private static final int MIN_MERGED_RUN_COUNT = 4;
+
+  /** An extent, the rows taken from it, and their concatenation. */
+  private static final long MERGE_BYTES_PER_EXTENT_BYTE = 3;
 
   private final PlanNode.Sort node;
   private final SpillFile file;
@@ -33,21 +38,65 @@ final class SortedRuns implements AutoCloseable {
 
   /** Sorts {@code rows} in {@code sortMemory} and writes them. */
   void addRun(Batch rows, MemoryAccount sortMemory) {
-    if (rows.rowCount() == 0) {
-      return;
+    if (rows.rowCount() > 0) {
+      SpillWriter writer = new SpillWriter(file, 0);
+      long extentBytes = writeSortedRows(rows, writer, sortMemory);
+      runs.add(new Run(SpillFile.openExtents(writer.finishExtents()), extentBytes));
     }
+  }
+
+  /** Returns the mean size of a full extent. */
+  private long writeSortedRows(Batch rows, SpillWriter writer, MemoryAccount sortMemory) {
     int[] positions = PositionSorter.sortPositions(rows, node.keys(), sortMemory);
     int extentRowCount =
         Math.clamp(
             EXTENT_BYTES * rows.rowCount() / rows.getSizeBytes(), 1, Batches.computeRowLimit(rows));
-    SpillWriter writer = new SpillWriter(file, 0);
     for (int start = 0; start < rows.rowCount(); start += extentRowCount) {
       memory.getContext().checkCanceled();
       int end = Math.min(rows.rowCount(), start + extentRowCount);
       writer.addBatch(rows.gather(Arrays.copyOfRange(positions, start, end), end - start));
     }
-    runs.add(new Run(SpillFile.openExtents(writer.finishExtents())));
-    memory.reserve(rows.getSizeBytes() / rows.rowCount() * extentRowCount);
+    return rows.getSizeBytes() / rows.rowCount() * extentRowCount;
+  }
+
+  /** Merges runs until an extent of each fits in memory. Call once, after the last run is added. */
+  void prepareMerge(Spiller spiller) {
+    for (int count = countMergeableRuns(spiller);
+        count < runs.size();
+        count = countMergeableRuns(spiller)) {
+      List<Run> sources = runs.subList(0, Math.min(count, runs.size() - count + 1));
+      Run merged = mergeRuns(new ArrayList<>(sources));
+      sources.clear();
+      runs.add(merged);
+    }
+    runs.forEach(run -> memory.reserve(run.extentBytes));
+  }
+
+  private int countMergeableRuns(Spiller spiller) {
+    long mergeBytes = 0;
+    for (int count = 0; count < runs.size(); count++) {
+      mergeBytes += MERGE_BYTES_PER_EXTENT_BYTE * runs.get(count).extentBytes;
+      if (count >= MIN_MERGED_RUN_COUNT && spiller.shouldSpill(mergeBytes, mergeBytes)) {
+        return count;
+      }
+    }
+    return runs.size();
+  }
+
+  private Run mergeRuns(List<Run> sources) {
+    sources.forEach(run -> memory.reserve(run.extentBytes));
+    SpillWriter writer = new SpillWriter(file, 0);
+    long extentBytes = 0;
+    try (MemoryAccount sortMemory = new MemoryAccount(memory.getContext())) {
+      for (Batch rows = takeLeastRows(sources, sortMemory);
+          rows.rowCount() > 0;
+          rows = takeLeastRows(sources, sortMemory)) {
+        extentBytes = Math.max(extentBytes, writeSortedRows(rows, writer, sortMemory));
+        sortMemory.releaseUsed();
+      }
+    }
+    memory.releaseUsed();
+    return new Run(SpillFile.openExtents(writer.finishExtents()), extentBytes);
   }
 
   /**
@@ -55,12 +104,16 @@ final class SortedRuns implements AutoCloseable {
    * is empty after the last row.
    */
   Batch takeLeastRows(MemoryAccount resultMemory) {
-    runs.removeIf(run -> !run.loadRows());
+    return takeLeastRows(runs, resultMemory);
+  }
+
+  private Batch takeLeastRows(List<Run> sources, MemoryAccount resultMemory) {
+    sources.removeIf(run -> !run.loadRows());
     try (RowBuffer buffer = new RowBuffer(node.getOutputTypes(), resultMemory)) {
-      runs.stream()
+      sources.stream()
           .map(run -> run.batch)
           .min((first, second) -> compareWithLast(first, first.rowCount() - 1, second))
-          .ifPresent(boundary -> runs.forEach(run -> buffer.addBatch(run.takeRows(boundary))));
+          .ifPresent(boundary -> sources.forEach(run -> buffer.addBatch(run.takeRows(boundary))));
       return buffer.drain(resultMemory);
     }
   }
@@ -77,11 +130,13 @@ final class SortedRuns implements AutoCloseable {
 
   private final class Run {
     private final BatchStream extents;
+    private final long extentBytes;
     private Batch batch = new Batch(List.of(), 0);
     private int nextRow;
 
-    Run(BatchStream extents) {
+    Run(BatchStream extents, long extentBytes) {
       this.extents = extents;
+      this.extentBytes = extentBytes;
     }
 
     /** Returns false at the end of the run. */

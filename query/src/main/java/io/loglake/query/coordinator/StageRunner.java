@@ -36,7 +36,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -56,11 +58,23 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
   /** The pages, hash tables and output of a task, relative to its input. */
   private static final long TASK_BYTES_PER_INPUT_BYTE = 8;
 
+  /** The part of the query's limit for each concurrent stage, whose buffers cannot spill. */
+  private static final long MIN_STAGE_BYTES = 64 << 20;
+
   private final QueryExecution query;
   private final Coordinator.Services services;
   private final QueryAccount account;
   private final String attemptId;
   private final TaskSender sender;
+
+  /** A stage holds a permit while its tasks run, and never while it waits for another stage. */
+  private final Semaphore stagePermits;
+
+  private final AtomicInteger streamedStageCount = new AtomicInteger();
+
+  /** The streamed stages that start when their input is opened. */
+  private final Set<Stage> deferredStages = ConcurrentHashMap.newKeySet();
+
   private final Map<Stage, CompletableFuture<List<TaskResult>>> resultsByStage =
       new ConcurrentHashMap<>();
   private final Map<Stage, Integer> openCountsByStreamedScan = new ConcurrentHashMap<>();
@@ -72,6 +86,7 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
     attemptId = Long.toHexString(ThreadLocalRandom.current().nextLong());
     account = new QueryAccount(query.createMemoryOwner(attemptId));
     sender = new TaskSender(services, account);
+    stagePermits = new Semaphore(computeMaxStageCount(), true);
     services.runningAttemptIds().add(attemptId);
   }
 
@@ -82,6 +97,7 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
     account = parent.account;
     attemptId = parent.attemptId;
     sender = parent.sender;
+    stagePermits = parent.stagePermits;
     results.forEach(
         (stage, rows) -> resultsByStage.put(stage, CompletableFuture.completedFuture(rows)));
   }
@@ -150,7 +166,12 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
         if (isStreamedScan && !resultsByStage.containsKey(producer)) {
           openCountsByStreamedScan.put(producer, 0);
         }
-        startStage(producer, isStreamed || isStreamedScan, null);
+        if ((isStreamed || isStreamedScan)
+            && streamedStageCount.incrementAndGet() > computeMaxStageCount()) {
+          deferredStages.add(producer);
+        } else {
+          startStage(producer, isStreamed || isStreamedScan, null);
+        }
       }
     }
     for (PlanNode child : node.getChildren()) {
@@ -163,6 +184,9 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
       return BatchStream.of(constant.batches());
     }
     for (Stage producer : input.producers()) {
+      if (deferredStages.remove(producer)) {
+        startStage(producer, true, null);
+      }
       Integer openCount =
           openCountsByStreamedScan.computeIfPresent(producer, (_, count) -> count + 1);
       if (openCount != null && openCount == 2) {
@@ -181,6 +205,7 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
                   location,
                   null,
                   query.getRemainingTimeout(),
+                  getMemoryLimitBytes(),
                   account));
     }
     return new ConcatenatedStream(streams, MAX_PARALLEL_FETCH_COUNT);
@@ -277,10 +302,10 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
     if (entries.isEmpty()) {
       return List.of();
     }
-    return sender.runOnShards(
+    TaskSender.Template template =
         createTemplates(stage, tableId, 1, Fragmenter.isLookup(buckets), isStreamed, ranking)
-            .getFirst(),
-        entries);
+            .getFirst();
+    return runWithPermit(() -> sender.runOnShards(template, entries));
   }
 
   private List<TaskResult> runOnPartitions(
@@ -316,9 +341,24 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
             stage, 0, partitionCount, false, isStreamed && partitionCount <= waveSize, ranking);
     List<TaskResult> results = new ArrayList<>();
     for (List<TaskSender.Template> wave : Lists.partition(templates, waveSize)) {
-      results.addAll(sender.runOnPartitions(wave, workers, partitionCount));
+      results.addAll(runWithPermit(() -> sender.runOnPartitions(wave, workers, partitionCount)));
     }
     return results;
+  }
+
+  private List<TaskResult> runWithPermit(Supplier<List<TaskResult>> tasks) {
+    // Cancellation ends the stages that hold the permits, and thereby this wait.
+    stagePermits.acquireUninterruptibly();
+    try {
+      account.checkCanceled();
+      return tasks.get();
+    } finally {
+      stagePermits.release();
+    }
+  }
+
+  private int computeMaxStageCount() {
+    return Math.clamp(getMemoryLimitBytes() / MIN_STAGE_BYTES, 1, Integer.MAX_VALUE);
   }
 
   /** Returns the query's limit on this node, which stands for that on the workers. */

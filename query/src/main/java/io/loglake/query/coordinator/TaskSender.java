@@ -50,6 +50,7 @@ final class TaskSender {
 
   private static final int INLINE_BYTES_PER_STAGE = 2 << 20;
   private static final int MIN_INLINE_BYTES = 48 << 10;
+  private static final double INLINE_LIMIT_SHARE = 0.3;
 
   private final Coordinator.Services services;
   private final QueryAccount account;
@@ -206,7 +207,7 @@ final class TaskSender {
   private CompletableFuture<TaskResult> sendTask(
       NodeInfo worker, Template template, List<Shard> shards, int inlineBytes) {
     long startNanos = System.nanoTime();
-    TaskRequest request = template.createRequest(shards, inlineBytes);
+    TaskRequest request = template.createRequest(shards, limitInlineBytes(inlineBytes));
     return receiveResult(
         worker,
         List.of(),
@@ -226,7 +227,7 @@ final class TaskSender {
   private CompletableFuture<TaskResult> sendGroupTask(
       NodeInfo combiner, Template template, CombinerRouter.Group group, int inlineBytes) {
     long startNanos = System.nanoTime();
-    TaskRequest request = template.createRequest(List.of(), inlineBytes);
+    TaskRequest request = template.createRequest(List.of(), limitInlineBytes(inlineBytes));
     Set<String> suspectedNodeIds = services.router().listSuspectedNodeIds();
     byte[] header =
         FrameCompression.compress(
@@ -246,6 +247,11 @@ final class TaskSender {
                         Protocol.RUN_GROUP_TASK,
                         Protocol.joinFrames(header, template.frames),
                         Duration.ofMillis(request.timeoutMillis()))));
+  }
+
+  /** Rows in replies stay in memory until the query ends, whereas held outputs can spill. */
+  private int limitInlineBytes(int inlineBytes) {
+    return account.getMemoryOwner().isMemoryScarce(INLINE_LIMIT_SHARE) ? 0 : inlineBytes;
   }
 
   /** Each message has its own copy of the frames, which is reserved until its call ends. */

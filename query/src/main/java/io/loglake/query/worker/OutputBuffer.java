@@ -25,6 +25,7 @@ final class OutputBuffer {
   private static final CompletableFuture<Boolean> READY = CompletableFuture.completedFuture(true);
 
   private static final long MIN_SPILL_BYTES = 256 << 10;
+  private static final long PAGES_PER_MEMORY_LIMIT = 64;
 
   /** Outputs stay until their query ends, so they leave most of its limit to operators. */
   private static final double RESIDENT_LIMIT_SHARE = 0.3;
@@ -32,6 +33,7 @@ final class OutputBuffer {
   private final QueryAccount account;
   private final boolean isStreamed;
   private final long minSpillBytes;
+  private final long targetPageBytes;
   private final List<Chunk> pages = new ArrayList<>();
   private final Map<Protocol.Partition, List<List<Chunk>>> pagesByPartition = new HashMap<>();
   private final CompletableFuture<Boolean> isReadable = new CompletableFuture<>();
@@ -50,8 +52,14 @@ final class OutputBuffer {
   /** With {@code isRanked}, rows stay in memory for as long as {@link #canRank} holds. */
   OutputBuffer(QueryAccount account, boolean isStreamed, boolean isRanked) {
     minSpillBytes = isRanked ? account.getMemoryOwner().getLimitBytes() / 5 : MIN_SPILL_BYTES;
+    targetPageBytes = computePageBytes(account.getMemoryOwner().getLimitBytes());
     this.account = account;
     this.isStreamed = isStreamed;
+  }
+
+  /** Pages that are being filled or read cannot spill, so a small limit gets small pages. */
+  static long computePageBytes(long memoryLimitBytes) {
+    return Math.clamp(memoryLimitBytes / PAGES_PER_MEMORY_LIMIT, MIN_SPILL_BYTES, PAGE_BYTES);
   }
 
   /**
@@ -79,16 +87,16 @@ final class OutputBuffer {
       openPage.add(batch);
       sizeBytes += batchBytes;
       openPageBytes += batchBytes;
-      if (openPageBytes >= PAGE_BYTES) {
+      if (openPageBytes >= targetPageBytes) {
         closePage();
         spillIfScarce();
       }
-      if (!isStreamed || sizeBytes < 2 * PAGE_BYTES) {
+      if (!isStreamed || sizeBytes < 2 * targetPageBytes) {
         return READY;
       }
     }
     isReadable.complete(false);
-    return waitUntil(() -> sizeBytes < 2 * PAGE_BYTES);
+    return waitUntil(() -> sizeBytes < 2 * targetPageBytes);
   }
 
   /** Moves all rows so far to disk if memory is scarce. */
@@ -184,11 +192,11 @@ final class OutputBuffer {
     return Objects.requireNonNull(pagesByPartition.get(partition));
   }
 
-  private static List<List<Chunk>> groupChunks(List<Chunk> chunks) {
+  private List<List<Chunk>> groupChunks(List<Chunk> chunks) {
     List<List<Chunk>> groups = new ArrayList<>(List.of(new ArrayList<>()));
     long groupBytes = 0;
     for (Chunk chunk : chunks) {
-      if (groupBytes > 0 && groupBytes + chunk.sizeBytes > PAGE_BYTES) {
+      if (groupBytes > 0 && groupBytes + chunk.sizeBytes > targetPageBytes) {
         groups.add(new ArrayList<>());
         groupBytes = 0;
       }

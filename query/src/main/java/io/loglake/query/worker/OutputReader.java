@@ -21,6 +21,7 @@ public final class OutputReader implements BatchStream {
   private final Protocol.OutputLocation location;
   private final Protocol.@Nullable Partition partition;
   private final Duration timeout;
+  private final long expectedPageBytes;
   private final QueryContext context;
   private final MemoryAccount memory;
   private @Nullable CompletableFuture<byte[]> nextPage;
@@ -33,7 +34,12 @@ public final class OutputReader implements BatchStream {
       Protocol.OutputLocation location,
       Protocol.@Nullable Partition partition,
       Duration timeout,
+      long memoryLimitBytes,
       QueryContext context) {
+    expectedPageBytes =
+        Math.min(
+            location.sizeBytes() / (partition == null ? 1 : partition.count()),
+            OutputBuffer.computePageBytes(memoryLimitBytes));
     this.rpc = rpc;
     this.location = location;
     this.partition = partition;
@@ -69,10 +75,7 @@ public final class OutputReader implements BatchStream {
   }
 
   private CompletableFuture<byte[]> requestPage() {
-    memory.reserve(
-        Math.min(
-            location.sizeBytes() / (partition == null ? 1 : partition.count()),
-            OutputBuffer.PAGE_BYTES));
+    memory.reserve(expectedPageBytes);
     return rpc.call(
         location.address(),
         Protocol.FETCH_OUTPUT,

@@ -6,8 +6,10 @@ import io.loglake.engine.Engine;
 import io.loglake.engine.HashPartitioner;
 import io.loglake.engine.QueryContext;
 import io.loglake.engine.plan.PlanNode;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -75,20 +77,25 @@ public final class PartialResults {
         return;
       }
     }
-    List<Batch> inputs = batches;
+    Deque<Batch> inputs = new ArrayDeque<>(batches);
+    // A sort reserves the rows that it has read, so they must not count here too.
+    BatchStream input =
+        () -> {
+          Batch batch = inputs.poll();
+          context.releaseMemory(batch == null ? 0 : batch.getSizeBytes());
+          return batch;
+        };
     batches = new ArrayList<>();
     rowCount = 0;
     sizeBytes = 0;
     try (BatchStream rows =
         Engine.execute(
-            combinePlan,
-            node -> node instanceof PlanNode.Input ? BatchStream.of(inputs) : null,
-            context)) {
+            combinePlan, node -> node instanceof PlanNode.Input ? input : null, context)) {
       for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
         addBatch(batch, context);
       }
     }
-    context.releaseMemory(Protocol.computeSizeBytes(inputs));
+    context.releaseMemory(Protocol.computeSizeBytes(List.copyOf(inputs)));
     combinedRowCount = rowCount;
   }
 

@@ -61,11 +61,11 @@ public final class QueryAccount implements QueryContext, Spiller, AutoCloseable 
   }
 
   @Override
-  public boolean shouldSpill(long heldBytes) {
+  public boolean shouldSpill(long heldBytes, long addedBytes) {
     long limitBytes = owner.getLimitBytes();
     return heldBytes > limitBytes / 3
         || (heldBytes > Math.min(MIN_SPILL_BYTES, limitBytes / 32)
-            && owner.isMemoryScarce(SPILL_LIMIT_SHARE));
+            && owner.isMemoryScarce(SPILL_LIMIT_SHARE - (double) addedBytes / limitBytes));
   }
 
   @Override

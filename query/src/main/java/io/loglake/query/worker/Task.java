@@ -46,6 +46,9 @@ final class Task implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Task.class);
   private static final int MAX_PARALLEL_FETCH_COUNT = 32;
 
+  /** The part of the query's limit for each driver, whose current batches cannot spill. */
+  private static final long MIN_DRIVER_BYTES = 32 << 20;
+
   private final TaskRequest request;
   private final Resources resources;
   private final QueryAccount account;
@@ -114,14 +117,19 @@ final class Task implements AutoCloseable {
       }
     }
     account.releaseMemory(decodingBytes);
-    int driverCount = Math.clamp(request.shards().size(), 1, resources.policy().getCoreCount());
+    long limitBytes = account.getMemoryOwner().getLimitBytes();
+    int driverCount =
+        Math.clamp(
+            Math.min(request.shards().size(), limitBytes / MIN_DRIVER_BYTES),
+            1,
+            resources.policy().getCoreCount());
     Work work =
         new Work(
             fragment,
             resources.catalog().openSnapshot(request.snapshotId()),
             new SharedJoinTables(broadcastInputIds, account),
             resources.policy().openSchedule(arrivalNanos, request.isLookup()),
-            account.getMemoryOwner().getLimitBytes() / (driverCount + 1));
+            limitBytes / (driverCount + 1));
     new ShardQueue(
             resources.sharedScans(),
             work.schedule(),
@@ -274,6 +282,7 @@ final class Task implements AutoCloseable {
             location,
             partition,
             Duration.ofMillis(request.timeoutMillis()),
+            account.getMemoryOwner().getLimitBytes(),
             context);
   }
 

@@ -71,6 +71,7 @@ class OutputReaderTest {
         new Protocol.OutputLocation("worker", "output", 10 * PAGE_BYTES),
         null,
         Duration.ofMinutes(1),
+        Long.MAX_VALUE,
         new QueryAccount(pool));
   }
 }

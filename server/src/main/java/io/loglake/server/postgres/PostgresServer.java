@@ -142,7 +142,7 @@ public final class PostgresServer implements AutoCloseable {
                 authenticator,
                 sslContext,
                 decoder,
-                new BackendWriter(channel, memory.createRequestOwner()),
+                new BackendWriter(channel, memory.createResponseOwner()),
                 loginTimeout));
   }
 

@@ -60,6 +60,7 @@ class PostgresServerTest {
   private volatile Supplier<Credential> analystLookup = () -> ANALYST;
   private final FakeSession.Probe probe = new FakeSession.Probe();
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private final MemoryPool memory = new MemoryPool(512 << 20, 512 << 20);
   private PostgresServer server = startServer(Map.of());
 
   private PostgresServer startServer(Map<String, String> overrides) {
@@ -80,7 +81,7 @@ class PostgresServerTest {
             "admin-password",
             name -> Optional.of(analystLookup.get()).filter(_ -> name.equals("analyst"))),
         (_, _) -> new FakeSession(probe),
-        new MemoryPool(512 << 20, 512 << 20));
+        memory);
   }
 
   @AfterEach
@@ -115,6 +116,25 @@ class PostgresServerTest {
         .isInstanceOfSatisfying(
             SQLException.class,
             failure -> assertThat(failure.getSQLState()).isEqualTo(expectedState));
+  }
+
+  @Test
+  void reportsNoOverloadForALargeRowBesideOneQuery() throws SQLException {
+    MemoryPool.Owner query =
+        memory.createQueryOwner("query", MemoryPool.Priority.SCAN, Long.MAX_VALUE);
+    try (Connection connection = connect("")) {
+      query.reserve(380 << 20);
+
+      assertThat(countRows(connection, "text 5000000")).isOne();
+      assertSqlState("53200", () -> countRows(connection, "text 40000000"));
+
+      query.release(190 << 20);
+      MemoryPool.Owner otherQuery =
+          memory.createQueryOwner("other", MemoryPool.Priority.SCAN, Long.MAX_VALUE);
+      otherQuery.reserve(190 << 20);
+
+      assertSqlState("53000", () -> countRows(connection, "text 40000000"));
+    }
   }
 
   @Test
