@@ -59,11 +59,10 @@ function isPlainCount(names, columnName) {
     .map((start) => [start, scanArguments(names, start + 1).end])
     .map(([start, end]) => [start, names[end] === "filter" ? scanArguments(names, end + 1).end : end]);
   const aliasIndexes = calls.filter(([, end]) => names[end] !== "over").map(([start, end]) => findAliasIndex(names, start, end));
-  // An alias ends a select item that it does not start, or ends a column list.
+  const isInColumnList = (index) => /^\(( [\p{L}_]\S* ,)+ [\p{L}_]\S*$/u.test(names.slice(names.lastIndexOf("(", index), names.indexOf(")", index)).join(" "));
+  // An alias ends a select item that it does not start, or is in a column list.
   const isAlias = (index) =>
-    [",", "from"].includes(names[index + 1])
-      ? !/^(select|distinct|by|[(,.*/+<=>-])$/.test(names[index - 1])
-      : names[index - 1] === "," && names[index + 1] === ")";
+    isInColumnList(index) || ([",", "from"].includes(names[index + 1]) && !/^(select|distinct|by|[(,.*/+<=>-])$/.test(names[index - 1]));
   return (
     (columnName !== "count" || aliasIndexes.length === calls.length) &&
     aliasIndexes.some((index) => (names[index] ?? "count") === columnName) &&
@@ -143,7 +142,7 @@ function parseCount(text) {
 function createLevelSteps(counts, stepCount, isHistogram) {
   return Array.from({ length: stepCount }, (_, index) => {
     const reachedCounts = counts.filter(([level]) => Number(level) > index).map(([, count]) => count);
-    return [`Reached step ${index + 1}`, isHistogram ? reachedCounts.reduce((sum, count) => sum + count, 0) : (reachedCounts[0] ?? 0)];
+    return [`${isHistogram ? "Reached step" : "Step"} ${index + 1}`, isHistogram ? reachedCounts.reduce((sum, count) => sum + count, 0) : (reachedCounts[0] ?? 0)];
   });
 }
 

@@ -281,10 +281,24 @@ class ConsoleTest {
             "sum(n) OVER (ORDER BY level DESC) * 1 n FROM (SELECT level, count(*) n FROM levels GROUP BY 1) c",
             "n, sum(n) OVER (ORDER BY level DESC) FROM (SELECT level, count(*) n FROM levels GROUP BY 1) c WHERE n > 0",
             "n FROM (SELECT level, sum(n) OVER (ORDER BY level DESC) FROM (SELECT level, count(*) n FROM levels GROUP BY 1) c) r (level, n)",
+            "n FROM (SELECT sum(n) OVER (ORDER BY level DESC), level FROM (SELECT level, count(*) n FROM levels GROUP BY 1) c) r (n, level)",
+            "n, sum(n) OVER (ORDER BY level DESC) / greatest(1, n) FROM (SELECT level, count(*) n FROM levels GROUP BY 1) c",
             "sum(users) OVER w users FROM (SELECT level, count(*) users FROM levels GROUP BY 1) c WINDOW w AS (ORDER BY level DESC)",
             "count(*) FROM (SELECT max(level) AS level FROM (SELECT level, row_number() OVER () AS id FROM levels) s GROUP BY id) b GROUP BY 1")) {
       assertFunnelCounts(LEVELS_SQL + "SELECT level, " + sql, "3 2 0");
     }
+  }
+
+  @Test
+  void funnelChartCallsOnlyItsOwnSumsReached() {
+    runQuery(
+        LEVELS_SQL
+            + "SELECT level, sum(1), lag(level) OVER (ORDER BY level) FROM levels WHERE level = 2 GROUP BY 1",
+        "funnel");
+
+    assertThat(findElement(".chart").getText()).contains("Step 2").doesNotContain("Reached");
+    findElement("#accumulate").click();
+    waitForText(".chart", "Reached step 2");
   }
 
   @Test
