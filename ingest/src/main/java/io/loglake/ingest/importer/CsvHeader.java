@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 record CsvHeader(
     long lineNumber, char separator, List<String> names, List<@Nullable Column> columns) {
-  /** The byte order mark of a concatenated file hides the quotes of its first name. */
-  private static final CharMatcher NAME_DELIMITERS = CharMatcher.anyOf("\uFEFF\"");
+  /** The byte order mark or the padding of a concatenated file hides the quotes of a name. */
+  private static final CharMatcher NAME_DELIMITERS = CharMatcher.anyOf("\uFEFF \"");
 
   static CsvHeader matchNames(
       long lineNumber, char separator, List<String> cells, ColumnMatcher<Column> matcher) {

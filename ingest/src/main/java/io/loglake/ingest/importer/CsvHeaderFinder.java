@@ -10,7 +10,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.commons.csv.CSVFormat;
@@ -22,13 +24,16 @@ import org.jspecify.annotations.Nullable;
 final class CsvHeaderFinder {
   static final int MAX_TITLE_LINES = 50;
 
-  private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
   private static final Pattern NUMBER_OR_TIME = Pattern.compile("\\s*[+-]?\\d[\\d\\s.,:/TZ+-]*");
   private static final Pattern EMPTY_LINE = Pattern.compile("[\\s,;|\"]*");
   private static final String COLUMNS_HINT =
       "; if the file has no header, name its columns with --columns";
 
   private final InputFile file;
+
+  /** The first is that of a file with one column. */
+  private final List<Character> separators;
+
   private final List<Column> columns;
   private final ColumnMatcher<Column> matcher;
   private final CsvRowEncoder encoder;
@@ -39,22 +44,49 @@ final class CsvHeaderFinder {
     this.file = file;
     this.encoder = encoder;
     this.warningConsumer = warningConsumer;
+    separators =
+        file.hasExtension("tsv") ? List.of('\t', ',', ';', '|') : List.of(',', ';', '\t', '|');
     columns = schema.columns().stream().filter(column -> !column.isHidden()).toList();
     matcher = new ColumnMatcher<>(columns, column -> column);
   }
 
-  /** The separator is the one that splits the most {@code lines} into one cell per name. */
+  /**
+   * The separator is the one that splits the most {@code lines} into one cell per name, and then
+   * into valid rows.
+   */
   CsvHeader createHeader(List<String> names, List<String> lines) {
-    char separator =
-        Collections.max(
-            List.of('\t', ';', '|', ','),
-            Comparator.comparingLong(
-                candidate ->
-                    lines.stream()
-                        .filter(line -> parseLine(line, candidate).size() == names.size())
-                        .count()));
-    return validateHeader(
-        CsvHeader.matchNames(0, names.size() == 1 ? ',' : separator, names, matcher));
+    List<CsvHeader> candidates =
+        separators.stream()
+            .limit(names.size() == 1 ? 1 : separators.size())
+            .map(separator -> CsvHeader.matchNames(0, separator, names, matcher))
+            .toList();
+    List<CsvHeader> matches =
+        selectBestHeaders(candidates, lines, (_, cells) -> cells.size() == names.size());
+    List<CsvHeader> validMatches = selectBestHeaders(matches, lines, encoder::isValidRow);
+    List<CsvHeader> best = validMatches.isEmpty() ? matches : validMatches;
+    if (best.size() > 1 && !(file.hasExtension("tsv") && best.getFirst().separator() == '\t')) {
+      throw file.createError(
+          "the separator may be %s; add a header line instead of --columns"
+              .formatted(
+                  best.stream()
+                      .map(
+                          header ->
+                              header.separator() == '\t' ? "a tab" : "'" + header.separator() + "'")
+                      .collect(Collectors.joining(" or "))));
+    }
+    return validateHeader((best.isEmpty() ? candidates : best).getFirst());
+  }
+
+  /** Returns the {@code headers} that match the most {@code lines}, and at least one. */
+  private static List<CsvHeader> selectBestHeaders(
+      List<CsvHeader> headers, List<String> lines, BiPredicate<CsvHeader, List<String>> isMatch) {
+    ToLongFunction<CsvHeader> countMatches =
+        header ->
+            lines.stream()
+                .filter(line -> isMatch.test(header, parseLine(line, header.separator())))
+                .count();
+    long maxCount = headers.stream().mapToLong(countMatches).reduce(1, Math::max);
+    return headers.stream().filter(header -> countMatches.applyAsLong(header) == maxCount).toList();
   }
 
   /** Returns the first of {@code lines} that is a header. */
@@ -192,7 +224,7 @@ final class CsvHeaderFinder {
 
   private CsvHeader parseHeader(int lineNumber, String line) {
     return Collections.max(
-        SEPARATORS.stream()
+        separators.stream()
             .map(
                 separator ->
                     CsvHeader.matchNames(

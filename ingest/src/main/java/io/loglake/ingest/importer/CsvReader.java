@@ -1,6 +1,5 @@
 package io.loglake.ingest.importer;
 
-import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
 import io.loglake.core.table.Column;
@@ -8,6 +7,7 @@ import io.loglake.core.table.TableDefinition;
 import io.loglake.core.type.TypeKind;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -24,8 +25,6 @@ import org.jspecify.annotations.Nullable;
 /** Reads the rows of a CSV file as JSON records, and reports the lines that are not rows. */
 final class CsvReader {
   private static final Pattern QUOTED_CELL = Pattern.compile(" *(\"[^\"]*+\")++ *");
-
-  private static final Pattern QUOTED_TEXT = Pattern.compile("\"[^\"]*+\"");
 
   private final InputFile file;
   private final ImportOptions options;
@@ -67,7 +66,7 @@ final class CsvReader {
         options.quoting() == null
             ? headerLine.contains("\"") || !isUnquotedTsv(header)
             : options.quoting() == ImportOptions.Quoting.CSV;
-    boolean isHeaderQuoted = headerLine.startsWith("\"");
+    CsvStyle style = CsvStyle.parseHeaderLine(headerLine, header.separator());
     // As in PostgreSQL, "" is empty text, unless the header shows that every cell is quoted.
     CSVFormat format =
         CSVFormat.DEFAULT
@@ -76,19 +75,22 @@ final class CsvReader {
             .setQuote(hasQuoting ? Character.valueOf('"') : null)
             .setNullString("")
             .setQuoteMode(
-                isHeaderQuoted && options.nullText().isEmpty()
+                style.isQuoted() && options.nullText().isEmpty()
                     ? QuoteMode.MINIMAL
                     : QuoteMode.ALL_NON_NULL)
             .setIgnoreEmptyLines(header.names().size() > 1)
-            .setIgnoreSurroundingSpaces(hasPaddedCells(headerLine, header.separator()))
+            .setIgnoreSurroundingSpaces(style.isPadded())
             .get();
-    readRows(header, isHeaderQuoted, format, consumer);
+    CsvConcatenationChecker concatenationChecker = new CsvConcatenationChecker(file, header, lines);
+    readRows(header, style.isQuoted(), format, concatenationChecker, consumer);
+    concatenationChecker.validateStyles(options);
   }
 
   private void readRows(
       CsvHeader firstHeader,
       boolean isHeaderQuoted,
       CSVFormat format,
+      CsvConcatenationChecker concatenationChecker,
       ObjLongConsumer<byte[]> consumer)
       throws IOException {
     CsvHeader header = firstHeader;
@@ -120,9 +122,11 @@ final class CsvReader {
           emptyRowCount++;
         } else if (headerFinder.findNextHeader(header, cells, lineNumber)
             instanceof CsvHeader next) {
+          concatenationChecker.addHeader(lineNumber);
           header = next;
         } else {
           validateRow(header, cells, lineNumber);
+          concatenationChecker.addRow(cells, lineNumber);
           unnamedValueRowCount += header.hasUnnamedValue(cells) ? 1 : 0;
           textConsumer.accept(cells);
           consumer.accept(
@@ -144,15 +148,6 @@ final class CsvReader {
     }
   }
 
-  /** Returns whether a space follows every separator of the header, outside quoted names. */
-  private static boolean hasPaddedCells(String headerLine, char separator) {
-    List<String> names =
-        Splitter.on(separator)
-            .omitEmptyStrings()
-            .splitToList(QUOTED_TEXT.matcher(headerLine).replaceAll("name"));
-    return names.size() > 1 && names.stream().skip(1).allMatch(name -> name.startsWith(" "));
-  }
-
   /** Whitespace is a value in a text column only. */
   private static boolean hasTextValue(CsvHeader header, List<@Nullable String> values) {
     return IntStream.range(0, Math.min(values.size(), header.columns().size()))
@@ -165,7 +160,7 @@ final class CsvReader {
 
   /** Returns whether each line is one tab-separated row, and some quote is not CSV quoting. */
   private boolean isUnquotedTsv(CsvHeader header) throws IOException {
-    if (header.separator() != '\t' && !(header.names().size() == 1 && file.hasExtension("tsv"))) {
+    if (header.separator() != '\t') {
       return false;
     }
     boolean hasLiteralQuote = false;
@@ -183,7 +178,32 @@ final class CsvReader {
         }
       }
     }
-    return hasLiteralQuote;
+    return hasLiteralQuote && !isCsvWithMultilineRow(header);
+  }
+
+  /** The first and the last line of a quoted cell each seem to have a literal quote. */
+  private boolean isCsvWithMultilineRow(CsvHeader header) throws IOException {
+    boolean hasMultilineRow = false;
+    try (CSVParser parser =
+        CSVFormat.DEFAULT
+            .builder()
+            .setDelimiter(header.separator())
+            .get()
+            .parse(openRows(header))) {
+      for (CSVRecord row : parser) {
+        List<String> cells = row.toList();
+        if (!header.acceptsCellCount(cells)) {
+          return false;
+        }
+        hasMultilineRow |= hasLineBreak(cells);
+      }
+    } catch (UncheckedIOException exception) {
+      if (exception.getCause() instanceof CSVException) {
+        return false;
+      }
+      throw exception;
+    }
+    return hasMultilineRow;
   }
 
   private void validateRow(CsvHeader header, List<String> cells, long lineNumber) {
@@ -218,8 +238,8 @@ final class CsvReader {
       String problem =
           "quotes join lines %d to %d into one row, but they are also valid as separate rows; pass --quoting none if quotes are text, else --quoting csv"
               .formatted(lastLineNumber - lines.size() + 1, lastLineNumber);
-      // Any line is a valid row of one text column.
-      if (header.names().size() > 1) {
+      // Any line is a valid row of one text column, so quotes decide unless the file is TSV.
+      if (header.names().size() > 1 || header.separator() == '\t') {
         throw file.createError(problem);
       }
       warningConsumer.accept(problem);

@@ -36,12 +36,14 @@ class CsvHeaderFinderTest {
               Map.of());
 
   private final List<String> warnings = new ArrayList<>();
+  private String fileName = "input";
   @TempDir private Path directory;
 
   @ParameterizedTest
   @ValueSource(
       strings = {
         "City,,/,,/city,country,clicks/Lyon,FR,1/Osaka,JP,2",
+        "January,/city,country/Lyon,FR/\"city\", \"country\"/\"Osaka\",\"JP\"",
         "City//city;country/Lyon;FR/Osaka;JP",
         "city,country,clicks,note/Lyon,FR,1,x/country,city,clicks,comment/JP,Osaka,2,x",
         "city,country/Lyon,FR/City,Country/Osaka,JP",
@@ -75,14 +77,66 @@ class CsvHeaderFinderTest {
 
   @Test
   void readsColumnNamesAsValuesInAFileWithoutAHeader() throws IOException {
-    ImportOptions options =
-        new ImportOptions(
-            null, StandardCharsets.UTF_8, "", false, List.of("city", "country"), null, "");
+    ImportOptions options = createHeaderlessOptions("city", "country");
 
     assertThat(readCities("Lyon,FR/country,city/Osaka,JP", options))
         .containsExactly("Lyon FR", "country city", "Osaka JP");
     assertThatThrownBy(() -> readCities("country,city/JP,Osaka", options))
         .hasMessageContaining("line 1 may be a row or the header");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "January,/city,country/Lyon,FR/February,/,/city,country/Osaka,JP",
+        "\"city\",\"country\"/\"Lyon\",\"FR\"/city,country/Osaka,\"\"",
+        "city, country/Lyon, FR/city,country/Osaka, JP",
+        "city,country/Lyon,FR/city, country/Osaka, JP"
+      })
+  void refusesAConcatenatedExportThatWouldReadDifferentlyAlone(String text) {
+    assertThatThrownBy(() -> readCities(text))
+        .hasMessageContainingAll("line 4", "a file of its own");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " -> ",
+      value = {
+        "Lyon,FR; EU/Osaka,JP; Asia -> separator may be",
+        "Lyon,\"FR|EU\" -> separator may be",
+        "Lyon,FR/\uFEFF\"Osaka\",JP -> line 2 starts with the byte order mark"
+      })
+  void refusesAnAmbiguousFileWithoutAHeader(String text, String expectedMessage) {
+    assertThatThrownBy(() -> readCities(text, createHeaderlessOptions("city", "country")))
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void selectsTheSeparatorThatGivesValidRows() throws IOException {
+    assertThat(readCities("1,Lyon; Bron", createHeaderlessOptions("clicks", "city")))
+        .containsExactly("Lyon; Bron ");
+  }
+
+  @Test
+  void keepsTheCommasOfATsvFileWithOneColumn() throws IOException {
+    fileName = "input.tsv";
+
+    assertThat(readCities("city/Lyon,/,")).containsExactly("Lyon, ", ", ");
+    assertThat(readCities("Lyon,/,", createHeaderlessOptions("city")))
+        .containsExactly("Lyon, ", ", ");
+  }
+
+  @Test
+  void readsAQuotedTsvCellWhoseLinesStartWithATab() throws IOException {
+    assertThat(readCities("city\tclicks\tcountry/Lyon\t1\t\"FR/\tat\tEU\""))
+        .containsExactly("Lyon FR\n\tat\tEU");
+    assertThatThrownBy(() -> readCities("city\tcountry/Lyon\t\"FR/\tEU\""))
+        .hasMessageContaining("--quoting");
+  }
+
+  private static ImportOptions createHeaderlessOptions(String... columnNames) {
+    return new ImportOptions(
+        null, StandardCharsets.UTF_8, "", false, List.of(columnNames), null, "");
   }
 
   @Test
@@ -105,7 +159,7 @@ class CsvHeaderFinderTest {
   private List<String> readCities(String text, ImportOptions options) throws IOException {
     Path file = Files.writeString(directory.resolve("input"), text.replace('/', '\n'));
     List<String> cities = new ArrayList<>();
-    new InputFile("input", file, options)
+    new InputFile(fileName, file, options)
         .readRecords(
             TABLE,
             (record, _) -> {

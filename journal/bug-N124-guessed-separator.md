@@ -1,0 +1,16 @@
+# N124: a guessed separator or quoting splits values
+
+**Found by.** An independent model tester, clients and connectors.
+
+**How it showed.** With `--columns`, `/home,text/html; charset=utf-8` was split at the semicolon. A `.tsv` file with one column lost final
+commas. A quoted stack trace in a TSV file became several rows.
+
+**Cause.** A tie between separators had a fixed order, and one column always meant a comma. The first and last lines of a quoted cell each
+seemed to hold a literal quote.
+
+**Fix.** The number of valid rows breaks a tie, then the extension `.tsv`; a remaining tie is an error. A TSV file that is valid CSV with a
+multiline row is read so, or needs `--quoting` if its lines are valid rows too.
+
+**Test.** `CsvHeaderFinderTest`.
+
+**Cost.** Some files that loaded by a right guess now need a header or `--quoting`. A TSV file with literal quotes is parsed once more.
