@@ -2,7 +2,6 @@ package io.loglake.ingest.importer;
 
 import io.loglake.core.table.TableDefinition;
 import io.loglake.ingest.RejectionKey;
-import io.loglake.ingest.importer.ImportProducer.Marker;
 import io.loglake.ingest.importer.ImportState.Progress;
 import java.time.Duration;
 import java.util.BitSet;
@@ -57,7 +56,7 @@ final class ImportAttempt {
     entry = history.readEntry(entry.key());
     // This fails if a newer attempt exists, whose state the marker would not describe.
     Progress known = entry.state().committed();
-    producer.prepareCommit(marker == null ? createMarker(known) : marker);
+    producer.prepareCommit(marker == null ? new Marker(known) : marker);
     Progress progress = recoverProgress(marker);
     // From here on a missing marker has expired: it cannot mean that no transaction committed.
     producer.commitTransaction();
@@ -90,22 +89,24 @@ final class ImportAttempt {
               "an earlier import sent %d records, and Kafka has lost the outcome of its last transaction; %s"
                   .formatted(committed.nextIndex(), ImportHistory.NEW_ID_HINT));
     }
-    if (marker.equals(createMarker(committed))) {
+    if (marker.matchesProgress(committed)) {
       return committed;
     }
-    if (pending != null && marker.equals(createMarker(pending))) {
+    if (pending != null && marker.matchesProgress(pending)) {
       return pending;
     }
     // The catalog was restored from a backup, and writers read the later transactions again.
     long sentRejectedCount =
-        IntStream.range(entry.state().content().startIndex(), marker.nextIndex())
-            .filter(file::isRejected)
-            .count();
+        marker.rejectedCount() != null
+            ? marker.rejectedCount()
+            : IntStream.range(entry.state().content().startIndex(), marker.nextIndex())
+                .filter(file::isRejected)
+                .count();
     return new Progress(
         marker.transactionCount(),
         marker.nextIndex(),
         (int) sentRejectedCount,
-        "",
+        marker.rejectedBitmap(),
         topicId,
         Map.of());
   }
@@ -143,15 +144,13 @@ final class ImportAttempt {
     Progress committed = entry.state().committed();
     long transactionCount = committed.transactionCount() + 1;
     Map<Integer, Long> endOffsets = new HashMap<>(committed.endOffsets());
-    endOffsets.putAll(producer.prepareCommit(new Marker(transactionCount, nextIndex)));
+    String rejectedBitmap = Progress.encodeBitmap(rejectedIndexes);
+    endOffsets.putAll(
+        producer.prepareCommit(
+            new Marker(transactionCount, nextIndex, rejectedCount, rejectedBitmap)));
     Progress progress =
         new Progress(
-            transactionCount,
-            nextIndex,
-            rejectedCount,
-            Progress.encodeBitmap(rejectedIndexes),
-            topicId,
-            endOffsets);
+            transactionCount, nextIndex, rejectedCount, rejectedBitmap, topicId, endOffsets);
     writeState(entry.state().withPending(progress));
     producer.commitTransaction();
     validCountConsumer.accept(uncommittedValidCount);
@@ -166,9 +165,5 @@ final class ImportAttempt {
     if (!isWritten || !entry.state().equals(state)) {
       throw new ConcurrentModificationException("another import of the same file is running");
     }
-  }
-
-  private static Marker createMarker(Progress progress) {
-    return new Marker(progress.transactionCount(), progress.nextIndex());
   }
 }

@@ -11,9 +11,11 @@ import io.loglake.ingest.TableProperties;
 import io.loglake.ingest.VersionedProperty;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,15 @@ final class ImportHistory {
   private final TableDefinition table;
   private final String keyPrefix;
   private final NavigableMap<Long, List<ImportState>> statesByByteCount = new TreeMap<>();
+  private final Set<String> knownKeys = new HashSet<>();
+  private final VersionedProperty<Registration> lastRegistration;
+  private long registrationVersion;
+
+  /**
+   * The table's newest state. Writing it orders concurrent registrations, and whoever reads it
+   * creates the state's own property.
+   */
+  record Registration(String key, ImportState state) {}
 
   /** A state with the key and version of its catalog property. */
   record Entry(String key, long version, ImportState state) {}
@@ -40,9 +51,12 @@ final class ImportHistory {
             .formatted(
                 TableProperties.getKeyPrefix(table.tableId()),
                 Hashing.sha256().hashString(importId, StandardCharsets.UTF_8).asLong());
-    for (Catalog.Property property : catalog.getProperties(keyPrefix).values()) {
-      addState(VersionedProperty.decode(property.value(), ImportState.class));
-    }
+    lastRegistration =
+        new VersionedProperty<>(
+            catalog,
+            TableProperties.getKeyPrefix(table.tableId()) + "import_registration",
+            Registration.class);
+    readNewStates();
   }
 
   /**
@@ -59,7 +73,7 @@ final class ImportHistory {
     for (InputFile.Prefix prefix : prefixes) {
       String key = keyPrefix + prefix.digest();
       boolean isWholeFile = prefix.equals(prefixes.getLast());
-      if (openProperty(key).read().value() == null) {
+      if (!knownKeys.contains(key)) {
         int startIndex = longestContent == null ? 0 : longestContent.recordCount();
         if (!isWholeFile || startIndex == file.getRecordCount()) {
           continue;
@@ -84,14 +98,14 @@ final class ImportHistory {
                   .formatted(input.getName(), fileName, NEW_ID_HINT));
           break;
         }
-        // If a concurrent import creates the state first, this one shares it.
-        openProperty(key).compareAndSet(0, state);
-        addState(state);
+        if (!tryCreateState(key, state)) {
+          return registerFile(file, reporter);
+        }
       }
       ImportState.Content content = readEntry(key).state().content();
       if (!isWholeFile && !prefix.endsLine()) {
         throw input.createError(
-            "it continues the last line of the imported file %s; %s"
+            "it continues the last line of the imported file %s; put that line, if it was rejected, and the later ones in a file of their own, or, %s"
                 .formatted(content.fileName(), NEW_ID_HINT));
       }
       if (content.recordCount() > file.getRecordCount()
@@ -126,10 +140,47 @@ final class ImportHistory {
     }
   }
 
-  private void addState(ImportState state) {
-    statesByByteCount
-        .computeIfAbsent(state.content().byteCount(), _ -> new ArrayList<>())
-        .add(state);
+  /** Returns false if a concurrent import has registered a state that may share its records. */
+  private boolean tryCreateState(String key, ImportState state) {
+    while (!lastRegistration.compareAndSet(registrationVersion, new Registration(key, state))) {
+      if (readNewStates().stream()
+              .anyMatch(other -> other.content().hasSameFirstRecord(state.content()))
+          || knownKeys.contains(key)) {
+        return false;
+      }
+    }
+    readNewStates();
+    return true;
+  }
+
+  /** Returns the states that were registered since the last call. */
+  private List<ImportState> readNewStates() {
+    synchronizeCatalog();
+    VersionedProperty.Entry<Registration> last = lastRegistration.read();
+    registrationVersion = last.version();
+    if (last.value() instanceof Registration(String key, ImportState state)
+        && openProperty(key).read().value() == null) {
+      openProperty(key).compareAndSet(0, state);
+      synchronizeCatalog();
+    }
+    List<ImportState> newStates = new ArrayList<>();
+    catalog
+        .getProperties(keyPrefix)
+        .forEach(
+            (key, property) -> {
+              if (knownKeys.add(key)) {
+                ImportState state = VersionedProperty.decode(property.value(), ImportState.class);
+                statesByByteCount
+                    .computeIfAbsent(state.content().byteCount(), _ -> new ArrayList<>())
+                    .add(state);
+                newStates.add(state);
+              }
+            });
+    return newStates;
+  }
+
+  private void synchronizeCatalog() {
+    CheckpointWriter.retryWhileUnavailable("catalog read", catalog::openLatestSnapshot).close();
   }
 
   /**
@@ -143,9 +194,11 @@ final class ImportHistory {
     for (ImportState longer :
         Iterables.concat(statesByByteCount.tailMap(content.byteCount(), false).values())) {
       List<Long> longerHashes = longer.content().prefixHashes();
-      // As many records in fewer bytes are another export, unless the last line is incomplete.
+      // As many other records in fewer bytes are another export, unless the last line is
+      // incomplete.
       boolean isShortened =
           !endsLine
+              || prefixHashes.equals(longerHashes)
               || longer.content().recordCount() > content.recordCount()
               || longer.content().byteCount() - content.byteCount() <= MAX_LINE_BREAK_BYTES;
       if (!isShortened
@@ -153,7 +206,8 @@ final class ImportHistory {
           || longer.content().startIndex() != content.startIndex()) {
         continue;
       }
-      int equalCount = RecordPrefixHasher.countEqualRecords(prefixHashes, longerHashes);
+      int equalCount =
+          RecordPrefixHasher.countEqualRecords(prefixHashes, recordCount, longerHashes);
       if (equalCount == recordCount && longer.areAllRecordsSaved()) {
         return longer.content().fileName();
       }
@@ -184,7 +238,7 @@ final class ImportHistory {
 
   /** Reads a state that is at least as new as every acknowledged change. */
   Entry readEntry(String key) {
-    CheckpointWriter.retryWhileUnavailable("catalog read", catalog::openLatestSnapshot).close();
+    synchronizeCatalog();
     VersionedProperty.Entry<ImportState> entry = openProperty(key).read();
     if (entry.value() == null) {
       throw new LogLakeException(

@@ -40,9 +40,6 @@ final class ImportProducer implements AutoCloseable {
   private final Map<Integer, Long> endOffsets = new ConcurrentHashMap<>();
   private boolean isInTransaction;
 
-  /** The counts of the {@link ImportState.Progress} that a transaction reached. */
-  record Marker(long transactionCount, int nextIndex) {}
-
   ImportProducer(SourceTopics topics, SourceTopics.Topic topic, String importKey) {
     this.topics = topics;
     topicName = topic.name();
@@ -86,9 +83,7 @@ final class ImportProducer implements AutoCloseable {
               .toCompletableFuture()
               .join()
               .get(new TopicPartition(topicName, 0));
-      return offset == null
-          ? null
-          : new Marker(offset.offset(), Integer.parseInt(offset.metadata()));
+      return offset == null ? null : Marker.decodeOffset(offset);
     } catch (CompletionException exception) {
       throw new KafkaException(exception.getCause());
     }
@@ -116,9 +111,7 @@ final class ImportProducer implements AutoCloseable {
     beginTransaction();
     producer.flush();
     producer.sendOffsetsToTransaction(
-        Map.of(
-            new TopicPartition(topicName, 0),
-            new OffsetAndMetadata(marker.transactionCount(), Integer.toString(marker.nextIndex()))),
+        Map.of(new TopicPartition(topicName, 0), marker.encodeOffset()),
         new ConsumerGroupMetadata(transactionalId));
     return Map.copyOf(endOffsets);
   }

@@ -28,7 +28,13 @@ record ImportState(Content content, Progress committed, @Nullable Progress pendi
       int startIndex,
       int recordCount,
       long lineNumberHash,
-      @Nullable List<Long> prefixHashes) {}
+      @Nullable List<Long> prefixHashes) {
+    boolean hasSameFirstRecord(Content other) {
+      return prefixHashes != null
+          && other.prefixHashes != null
+          && RecordPrefixHasher.countEqualRecords(prefixHashes, 1, other.prefixHashes) > 0;
+    }
+  }
 
   /**
    * The records that are in Kafka.

@@ -98,6 +98,49 @@ class FileImporterTest {
     cluster.assertIds(tableName, LongStream.range(0, 4));
   }
 
+  /** The other import runs after this one has read the states, and before its first write. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void concurrentImportsOfAGrowingFileSaveEachRecordOnce(boolean isOtherLonger) throws Exception {
+    List<String> contents = List.of("id\n0\n1\n", "id\n0\n1\n2\n");
+    Files.writeString(file, contents.get(isOtherLonger ? 0 : 1));
+    Path other =
+        Files.writeString(file.resolveSibling("other.csv"), contents.get(isOtherLonger ? 1 : 0));
+
+    importFile(
+        Reflection.newProxy(
+            Catalog.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("compareAndSetProperty") && !file.equals(other)) {
+                file = other;
+                importFile(cluster.catalog);
+              }
+              return method.invoke(cluster.catalog, arguments);
+            }));
+
+    cluster.assertIds(tableName, LongStream.range(0, 3));
+  }
+
+  @Test
+  void sendsNothingForACopyThatLacksOnlyLinesWithoutRecords() throws Exception {
+    Files.writeString(file, "\n\n\nid\n", StandardOpenOption.APPEND);
+    importFile(cluster.catalog);
+    Files.writeString(file, "id\n0\n1\n2\n");
+
+    assertThat(importFile(cluster.catalog)).isEqualTo(new Result(0, 0, 3));
+  }
+
+  @Test
+  void sendsNothingForAnEarlierCopyAfterAColumnIsAdded() throws Exception {
+    Files.writeString(file, "id,city\n0,Lyon\n1,Osaka\n2,Lima\n");
+    importFile(cluster.catalog);
+    cluster.catalog.addColumn(
+        tableName, new Catalog.ColumnDefinition("city", DataType.VARCHAR, true));
+    Files.writeString(file, "id,city\n0,Lyon\n1,Osaka\n");
+
+    assertThat(importFile(cluster.catalog)).isEqualTo(new Result(0, 0, 2));
+  }
+
   @Test
   void loadsOnlyTheMissingLinesOfAnAppendedFile() throws Exception {
     importFile(cluster.catalog);
@@ -156,7 +199,9 @@ class FileImporterTest {
     Files.writeString(file, "3\n4\n5\n6\n", StandardOpenOption.APPEND);
     importFile(cluster.catalog);
 
-    for (String copy : List.of("id\n0\n1\n2", "id\n0\n1\n2\n3\n4\n5\n")) {
+    Files.writeString(file, "id\n0\n1\n2");
+    assertThat(importFile(cluster.catalog)).isEqualTo(new Result(0, 0, 3));
+    for (String copy : List.of("id\n0\n1\n2\n3\n4\n5", "id\n0\n1\n2\n3\n4\n5\n")) {
       Files.writeString(file, copy);
       assertThatThrownBy(() -> importFile(cluster.catalog))
           .hasMessageContainingAll("shorter copy", "--import-id");
@@ -265,6 +310,29 @@ class FileImporterTest {
 
   @Test
   void loadsOnlyTheAppendedLinesAfterARestore() throws Exception {
+    importFileAndRestoreBackup();
+    Files.writeString(file, "3\n", StandardOpenOption.APPEND);
+
+    assertThat(importFile(cluster.catalog)).isEqualTo(new Result(1, 0, 3));
+  }
+
+  @Test
+  void sendsRejectedRecordsThatAreNowValidAfterARestore() throws Exception {
+    cluster.catalog.addColumn(
+        tableName, new Catalog.ColumnDefinition("clicks", DataType.BIGINT, true));
+    Files.writeString(file, "id,clicks\n0,5\n1,NA\n2,7\n");
+    importFileAndRestoreBackup();
+
+    assertThat(
+            importFile(
+                cluster.catalog,
+                new ImportOptions(null, StandardCharsets.UTF_8, "NA", false, List.of(), null, "")))
+        .isEqualTo(new Result(1, 0, 2));
+    cluster.assertIds(tableName, LongStream.range(0, 3));
+  }
+
+  /** Resets the states to the backup that the import waited for. */
+  private void importFileAndRestoreBackup() throws Exception {
     long tableId = cluster.getTable(tableName).getDefinition().tableId();
     String keyPrefix = TableProperties.getKeyPrefix(tableId) + "import/";
     Map<String, String> backup = new HashMap<>();
@@ -286,9 +354,6 @@ class FileImporterTest {
         .forEach(
             (key, property) ->
                 cluster.catalog.compareAndSetProperty(key, property.version(), backup.get(key)));
-    Files.writeString(file, "3\n", StandardOpenOption.APPEND);
-
-    assertThat(importFile(cluster.catalog)).isEqualTo(new Result(1, 0, 3));
   }
 
   @Test
