@@ -30,6 +30,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Gatherers;
 
 /**
@@ -48,6 +49,7 @@ public final class BlobObjectStore implements ObjectStore {
 
   private final RpcClient client;
   private final Placement placement;
+  private final BooleanSupplier mayLackNode;
   private final PeerTracker peers;
   private final ReadQueue readQueue;
   private final StoreListing listing;
@@ -59,16 +61,27 @@ public final class BlobObjectStore implements ObjectStore {
    */
   public BlobObjectStore(
       Membership membership, RpcClient client, String localAddress, MeterRegistry meterRegistry) {
-    this(membership, client, localAddress, meterRegistry, "read");
+    this(membership, () -> false, client, localAddress, meterRegistry);
+  }
+
+  /**
+   * {@code mayLackNode} returns whether the cluster may have a blob node that has not registered
+   * yet. A write then needs two replicas, even if {@code membership} has only one blob node.
+   */
+  public BlobObjectStore(
+      Membership membership, BooleanSupplier mayLackNode, RpcClient client, String localAddress, MeterRegistry meterRegistry) {
+    this(membership, mayLackNode, client, localAddress, meterRegistry, "read");
   }
 
   BlobObjectStore(
       Membership membership,
+      BooleanSupplier mayLackNode,
       RpcClient client,
       String localAddress,
       MeterRegistry meterRegistry,
       String readHop) {
     this.client = client;
+    this.mayLackNode = mayLackNode;
     placement = new Placement(membership);
     peers = new PeerTracker(client, localAddress, meterRegistry, readHop);
     readQueue = new ReadQueue(new ReplicaLocator(placement, peers, client), peers);
@@ -102,7 +115,7 @@ public final class BlobObjectStore implements ObjectStore {
               }
               uploadPermits.acquire();
               try {
-                new ObjectUpload(placement, peers, method, path, content).writeReplicas();
+                new ObjectUpload(placement, mayLackNode.getAsBoolean(), peers, method, path, content).writeReplicas();
               } finally {
                 uploadPermits.release();
               }

@@ -56,15 +56,16 @@ final class ObjectUpload {
   private int writtenCount;
   private long slowestPartNanos;
 
+  /** {@code mayLackNode} states that the store may have a node that has not registered yet. */
   ObjectUpload(
-      Placement placement, PeerTracker peers, RpcMethod method, String path, byte[] content) {
+      Placement placement, boolean mayLackNode, PeerTracker peers, RpcMethod method, String path, byte[] content) {
     // With one view of the nodes, a disk that changes its node id meanwhile is not counted twice.
     this.placement = placement.createSnapshot();
     this.peers = peers;
     this.method = method;
     this.path = path;
     this.content = content;
-    memberCount = this.placement.getNodes().size();
+    memberCount = this.placement.getNodes().size() + (mayLackNode ? 1 : 0);
   }
 
   /**
@@ -92,7 +93,7 @@ final class ObjectUpload {
     }
   }
 
-  /** One replica suffices only if neither the catalog nor that node knows a second node. */
+  /** One replica suffices only if neither this client nor that node counts a second node. */
   private int getRequiredCount() {
     return Math.clamp(memberCount, 1, MIN_REPLICA_COUNT);
   }

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.loglake.core.cluster.Role;
 import io.loglake.server.local.ClusterOptions;
 import io.loglake.server.local.ClusterStatus;
+import io.loglake.server.local.LaunchCustomizer;
 import io.loglake.server.local.LocalCluster;
 import java.io.File;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,6 +51,43 @@ class ClusterStartTest {
             .as(node.id())
             .isEqualTo(200);
       }
+    }
+  }
+
+  @Test
+  void savesNothingUntilTheSecondBlobNodeOfTheLayoutHasStarted() throws SQLException {
+    var isStartFailing = new AtomicBoolean(true);
+    var customizer =
+        new LaunchCustomizer() {
+          @Override
+          public List<String> getCommandPrefix(String nodeId) {
+            return nodeId.equals("blob-2") && isStartFailing.get() ? List.of("false") : List.of();
+          }
+        };
+    try (TestCluster cluster = TestCluster.start(TestCluster.SMALL, customizer)) {
+      LocalCluster nodes = cluster.getLocalCluster();
+      cluster.execute("CREATE TABLE events (id BIGINT) WITH (kafka_partitions = '1')");
+      nodes.stopNodes(List.of("writer-1"));
+      assertThatThrownBy(() -> nodes.start(ClusterOptions.DEFAULTS.withNodeCount(Role.BLOB, 2)))
+          .hasMessageContaining("blob-2 exited");
+      nodes.startNodes(List.of("writer-1"));
+
+      cluster.produce("events", List.of("{\"id\":1}"));
+      Path logFile = Path.of(cluster.getStatus().getNode("writer-1").logFile());
+      String pathQuery = "SELECT path FROM system.files";
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(
+              () ->
+                  Files.readString(logFile).contains("requiredCount=2")
+                      || !cluster.queryRows(pathQuery).isEmpty());
+      assertThat(cluster.queryRows(pathQuery)).isEmpty();
+
+      isStartFailing.set(false);
+      nodes.startNodes(List.of("blob-2"));
+      cluster.waitForRowCount("events", 1);
+      String path = cluster.queryRows(pathQuery).getFirst();
+      assertThat(cluster.getDirectory().resolve("data/blob-2/blob/objects", path)).exists();
     }
   }
 

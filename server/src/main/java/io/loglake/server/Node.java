@@ -83,6 +83,7 @@ public final class Node implements AutoCloseable {
 
   private final Set<Role> roles;
   private final Settings settings;
+  private final int blobNodeCount;
   private final String nodeId;
   private final ResourcePlan resources;
   private final Path dataDirectory;
@@ -98,9 +99,11 @@ public final class Node implements AutoCloseable {
   private volatile @Nullable KafkaService kafka;
   private volatile boolean isServing;
 
-  public Node(Set<Role> roles, Settings settings) {
+  /** {@code blobNodeCount} is that of a local cluster's layout, or 0 if it is unknown. */
+  public Node(Set<Role> roles, Settings settings, int blobNodeCount) {
     this.roles = Set.copyOf(roles);
     this.settings = settings;
+    this.blobNodeCount = blobNodeCount;
     this.nodeId = getNodeId(settings);
     this.resources = ResourcePlan.create(this.roles, settings);
     this.dataDirectory = Path.of(settings.get(ServerSettings.DATA_DIRECTORY)).toAbsolutePath();
@@ -167,7 +170,7 @@ public final class Node implements AutoCloseable {
                 NodeSettings.getAdvertisedHost(settings)));
     BlobDisk blobDisk = roles.contains(Role.BLOB) ? BlobDisk.open(createContext(Role.BLOB)) : null;
     NodeInfo self = createNodeInfo(rpcServer.getAddress(), blobDisk);
-    ClusterConnection connection = new ClusterConnection(processContext, self);
+    ClusterConnection connection = new ClusterConnection(processContext, self, blobNodeCount);
     CatalogClient catalogClient = connection.getCatalog();
     catalog = catalogClient;
     catalogClient.startRelay(rpcServer);

@@ -362,6 +362,7 @@ public final class LocalCluster {
                   launcher.launch(
                       new Settings(values),
                       LocalSettings.createOverrides(node.role(), options),
+                      layout.getNodes(Role.BLOB).size(),
                       customizer));
             }
           }
