@@ -293,6 +293,11 @@ public final class BlobObjectStore implements ObjectStore {
     return runBlocking(() -> listing.listAllObjects(prefix, expectedNodeIds));
   }
 
+  @Override
+  public CompletableFuture<List<ObjectInfo>> listUndeletedObjects(String prefix) {
+    return runBlocking(() -> listing.listUndeletedObjects(prefix));
+  }
+
   /**
    * Has the live nodes forget the stopped node {@code nodeId}, so that listings no longer need it.
    * The others learn this from them. Completes with whether any node knew it.

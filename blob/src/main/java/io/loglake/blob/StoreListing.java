@@ -1,6 +1,8 @@
 package io.loglake.blob;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import io.loglake.blob.BlobProtocol.ObjectList;
 import io.loglake.blob.BlobProtocol.WritePart;
@@ -102,6 +104,30 @@ final class StoreListing {
   /** Returns every object; throws {@code UNAVAILABLE} if one may be missing. */
   List<ObjectInfo> listAllObjects(String prefix, Set<String> expectedNodeIds)
       throws InterruptedException {
+    return mergeLists(fetchCompleteLists(prefix, expectedNodeIds), true);
+  }
+
+  /**
+   * As {@link #listAllObjects}, without the catalog objects whose marker half of the nodes lack. A
+   * majority has the marker of a written object until it is deleted.
+   */
+  List<ObjectInfo> listUndeletedObjects(String prefix) throws InterruptedException {
+    Map<String, ObjectList> lists = fetchCompleteLists(prefix, Set.of());
+    int nodeCount = collectNodeIds(Set.of(), lists).size();
+    List<ObjectList> markerLists =
+        lists.values().stream().filter(list -> list.getDiskState().hasMarkers()).toList();
+    Multiset<String> paths = HashMultiset.create();
+    markerLists.forEach(list -> list.objects().forEach(object -> paths.add(object.path())));
+    return mergeLists(lists, true).stream()
+        .filter(
+            object ->
+                2 * (markerLists.size() - paths.count(object.path() + BlobProtocol.MARKER_SUFFIX))
+                    < nodeCount)
+        .toList();
+  }
+
+  private Map<String, ObjectList> fetchCompleteLists(String prefix, Set<String> expectedNodeIds)
+      throws InterruptedException {
     NodeResponses<ObjectList> responses =
         NodeResponses.collect(
             placement.getLiveNodes(),
@@ -126,7 +152,7 @@ final class StoreListing {
                   + " others and retry, or decommission those that are lost: prefix=%s, nodeIds=%s")
               .formatted(prefix, Iterables.limit(blockingNodeIds, 10)));
     }
-    return mergeLists(responses.values(), true);
+    return responses.values();
   }
 
   private CompletableFuture<ObjectList> fetchList(NodeInfo node, String prefix) {
@@ -136,8 +162,7 @@ final class StoreListing {
   /** Returns the nodes that {@code lists} lack, or none if the lists are complete without them. */
   private Set<String> findBlockingNodeIds(
       String prefix, Set<String> expectedNodeIds, Map<String, ObjectList> lists) {
-    Set<String> nodeIds = new TreeSet<>(mergeMemberIds(expectedNodeIds, lists));
-    placement.getNodes().forEach(node -> nodeIds.add(node.nodeId()));
+    Set<String> nodeIds = collectNodeIds(expectedNodeIds, lists);
     Set<String> lackingNodeIds = new TreeSet<>(nodeIds);
     boolean usesMarkers = areMarkersInUse(prefix, lists);
     lists.forEach(
@@ -152,6 +177,12 @@ final class StoreListing {
             || lackingNodeIds.size() <= 1
             || (2 * lackingNodeIds.size() < nodeIds.size() && usesMarkers);
     return isComplete && !lists.isEmpty() ? Set.of() : lackingNodeIds;
+  }
+
+  private Set<String> collectNodeIds(Set<String> expectedNodeIds, Map<String, ObjectList> lists) {
+    Set<String> nodeIds = new TreeSet<>(mergeMemberIds(expectedNodeIds, lists));
+    placement.getNodes().forEach(node -> nodeIds.add(node.nodeId()));
+    return nodeIds;
   }
 
   private static Set<String> mergeMemberIds(

@@ -224,6 +224,31 @@ class BlobRecoveryTest {
   }
 
   @Test
+  void omitsCatalogObjectOnlyIfHalfOfTheNodesLackItsMarker() throws Exception {
+    cluster.settings.put("blob.repair_interval", "1h");
+    startNodes(3);
+    String prefix = "catalog-seals/";
+    writeObject(prefix + "deleted");
+    waitUntil(() -> cluster.listHolders(prefix + "deleted.marker").size() == 3);
+    stopNodes(2);
+    Futures.await(cluster.store.deleteObject(prefix + "deleted"));
+    writeObject(prefix + "kept");
+    cluster.startNode(2);
+
+    // A listing need not wait for the last node.
+    waitUntil(() -> listFromQuorum(prefix).size() == 2);
+    waitUntil(() -> listUndeleted(prefix).equals(List.of(prefix + "kept")));
+    stopNodes(0);
+    assertThat(listUndeleted(prefix)).containsExactly(prefix + "deleted", prefix + "kept");
+  }
+
+  private List<String> listUndeleted(String prefix) {
+    return Futures.await(cluster.store.listUndeletedObjects(prefix)).stream()
+        .map(ObjectInfo::path)
+        .toList();
+  }
+
+  @Test
   void refusesCatalogObjectWithoutAMajority() throws Exception {
     startNodes(5);
     stopNodes(0, 1, 2);

@@ -19,7 +19,7 @@ record BackupSeals(ObjectStore objectStore, String storageId) {
   }
 
   void deleteSeals() {
-    listSeals().forEach(path -> Futures.await(objectStore.deleteObject(path)));
+    new SealDirectory(objectStore, getPrefix()).deleteSeals(_ -> true);
   }
 
   /** A store without claims never had a seal, or is a copy of only the tables and backups. */
@@ -28,9 +28,7 @@ record BackupSeals(ObjectStore objectStore, String storageId) {
   }
 
   private List<String> listSeals() {
-    return Futures.await(objectStore.listObjectsFromQuorum(getPrefix())).stream()
-        .map(ObjectStore.ObjectInfo::path)
-        .toList();
+    return new SealDirectory(objectStore, getPrefix()).listSeals();
   }
 
   private String getPrefix() {

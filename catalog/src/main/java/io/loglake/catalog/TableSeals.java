@@ -1,17 +1,17 @@
 package io.loglake.catalog;
 
-import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Sets;
 import io.loglake.core.Futures;
 import io.loglake.core.storage.ObjectStore;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * One object for each table, written before any backup has the table. Deleting it records a {@code
@@ -25,7 +25,7 @@ record TableSeals(ObjectStore objectStore, String storageId) {
   private static final Pattern PATH = Pattern.compile(".*/(\\d{1,18})-\\w+\\.seal");
 
   void writeMissingSeals(Set<Long> tableIds) {
-    Set<Long> sealedIds = listSeals().keySet();
+    Set<Long> sealedIds = listSealedIds();
     for (List<Long> group :
         Iterables.partition(Sets.difference(tableIds, sealedIds), CONCURRENT_WRITE_COUNT)) {
       group.stream().map(this::writeSeal).toList().forEach(Futures::await);
@@ -37,16 +37,14 @@ record TableSeals(ObjectStore objectStore, String storageId) {
 
   /** Returns whether {@link #findDroppedTableIds} finds {@code tableIds} afterwards. */
   boolean deleteSeals(Set<Long> tableIds) {
-    ListMultimap<Long, String> seals = listSeals();
-    for (long tableId : tableIds) {
-      seals.get(tableId).forEach(path -> Futures.await(objectStore.deleteObject(path)));
-    }
-    return seals.containsKey(SENTINEL_ID);
+    new SealDirectory(objectStore, getPrefix())
+        .deleteSeals(path -> parseTableId(path).filter(tableIds::contains).isPresent());
+    return listSealedIds().contains(SENTINEL_ID);
   }
 
   /** {@code tableIds} are those of a backup. */
   Set<Long> findDroppedTableIds(Set<Long> tableIds) {
-    Set<Long> sealedIds = listSeals().keySet();
+    Set<Long> sealedIds = listSealedIds();
     return sealedIds.contains(SENTINEL_ID) ? Sets.difference(tableIds, sealedIds) : Set.of();
   }
 
@@ -56,16 +54,14 @@ record TableSeals(ObjectStore objectStore, String storageId) {
         getPrefix() + name + ".seal", new byte[] {CatalogCodec.FORMAT_VERSION});
   }
 
-  private ListMultimap<Long, String> listSeals() {
-    ListMultimap<Long, String> pathsByTableId = ArrayListMultimap.create();
-    for (ObjectStore.ObjectInfo object :
-        Futures.await(objectStore.listObjectsFromQuorum(getPrefix()))) {
-      Matcher matcher = PATH.matcher(object.path());
-      if (matcher.matches()) {
-        pathsByTableId.put(Long.parseLong(matcher.group(1)), object.path());
-      }
-    }
-    return pathsByTableId;
+  private Set<Long> listSealedIds() {
+    return new SealDirectory(objectStore, getPrefix())
+        .listSeals().stream().flatMap(path -> parseTableId(path).stream()).collect(Collectors.toSet());
+  }
+
+  private static Optional<Long> parseTableId(String path) {
+    Matcher matcher = PATH.matcher(path);
+    return matcher.matches() ? Optional.of(Long.parseLong(matcher.group(1))) : Optional.empty();
   }
 
   private String getPrefix() {

@@ -16,6 +16,7 @@ import io.loglake.core.storage.ObjectStore.ObjectInfo;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableChange.Operation;
+import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -193,8 +194,9 @@ class CatalogOwnershipTest {
     }
   }
 
-  @Test
-  void freesFullStoreAndKeepsNewestBackupRestorable() {
+  @ParameterizedTest(name = "hasStaleNode={0}")
+  @ValueSource(booleans = {false, true})
+  void freesFullStoreAndKeepsNewestBackupRestorable(boolean hasStaleNode) {
     List<DataFile> keptFiles;
     try (var cluster = startCluster("first", 1)) {
       CatalogClient client = cluster.startClient("writer");
@@ -207,6 +209,12 @@ class CatalogOwnershipTest {
       keptFiles = files.subList(1, 3);
       DataFile merged = TestTables.createFile(client.allocateFilePath(tableId), 1, 2);
       store.writeObject(merged.path(), new byte[1]).join();
+      if (hasStaleNode) {
+        store.staleObjects =
+            Stream.of(ObjectPaths.SEAL_PREFIX, ObjectPaths.TABLE_SEAL_PREFIX)
+                .flatMap(prefix -> store.listObjects(prefix).join().stream())
+                .toList();
+      }
       store.isFull = true;
 
       client.replaceFiles(tableId, Operation.COMPACT, keptFiles, List.of(merged));
@@ -272,6 +280,49 @@ class CatalogOwnershipTest {
       }
       client.dropTable("kept");
       waitUntil(() -> listPaths(ObjectPaths.TABLE_SEAL_PREFIX).size() == 1);
+    }
+  }
+
+  @Test
+  void freesFullStoreOnlyAfterTheSealIsGone() {
+    try (var cluster = startCluster("first", 1)) {
+      CatalogClient client = cluster.startClient("writer");
+      createTable(client, "events");
+      saveRows(client, 0, 1);
+      waitUntil(() -> client.getBackupSnapshotId() == 2);
+      store.ignoresSealDeletions = true;
+      store.isFull = true;
+
+      client.dropTable("events");
+
+      waitUntil(() -> store.ignoredDeletionCount.get() >= 2 || listPaths("tables/").isEmpty());
+      assertThat(listPaths("tables/")).hasSize(1);
+      store.ignoresSealDeletions = false;
+      waitUntil(() -> listPaths("tables/").isEmpty());
+    }
+  }
+
+  @Test
+  @ExpectedFailure("E11")
+  void refusesRestoreWithLostFileAfterRetentionFreesFullStore() {
+    String lostPath;
+    try (var cluster = startCluster("first", 1)) {
+      CatalogClient client = cluster.startClient("writer");
+      long tableId = createTable(client, "events");
+      saveRows(client, 0, 2);
+      waitUntil(() -> client.getBackupSnapshotId() == 3);
+      List<DataFile> files = TestTables.listFiles(client, tableId);
+      lostPath = files.getLast().path();
+      store.isFull = true;
+      client.replaceFiles(tableId, Operation.RETENTION, files.subList(0, 1), List.of());
+      waitUntil(() -> listPaths("tables/").equals(List.of(lostPath)));
+    }
+    store.isFull = false;
+    store.deleteObject(lostPath).join();
+
+    try (var cluster = startCluster("second", 1)) {
+      CatalogClient client = cluster.startClient("tool");
+      assertThatThrownBy(() -> client.restoreBackup(null)).hasMessageContaining(lostPath);
     }
   }
 
@@ -408,6 +459,14 @@ class CatalogOwnershipTest {
     volatile boolean isUnreachable;
     volatile ErrorCode writeErrorCode = ErrorCode.DISK_FULL;
 
+    /** What a blob node that misses deletions adds to a listing. */
+    volatile List<ObjectInfo> staleObjects = List.of();
+
+    /** A deletion succeeds even if only one blob node applies it. */
+    volatile boolean ignoresSealDeletions;
+
+    final AtomicInteger ignoredDeletionCount = new AtomicInteger();
+
     FailingStore() {
       super(new MemoryObjectStore());
     }
@@ -426,7 +485,23 @@ class CatalogOwnershipTest {
       return isUnreachable
           ? CompletableFuture.failedFuture(
               new LogLakeException(ErrorCode.UNAVAILABLE, "Injected fault"))
-          : listObjects(prefix);
+          : listObjects(prefix).thenApply(objects -> addStaleObjects(objects, prefix));
+    }
+
+    private List<ObjectInfo> addStaleObjects(List<ObjectInfo> objects, String prefix) {
+      return Stream.concat(objects.stream(), staleObjects.stream())
+          .filter(object -> object.path().startsWith(prefix))
+          .distinct()
+          .toList();
+    }
+
+    @Override
+    public CompletableFuture<Void> deleteObject(String path) {
+      if (!ignoresSealDeletions || !path.endsWith(".seal")) {
+        return super.deleteObject(path);
+      }
+      ignoredDeletionCount.incrementAndGet();
+      return CompletableFuture.completedFuture(null);
     }
   }
 }

@@ -50,6 +50,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
+  public CompletableFuture<List<ObjectInfo>> listUndeletedObjects(String prefix) {
+    return delegate.listUndeletedObjects(prefix);
+  }
+
+  @Override
   public CompletableFuture<Void> writeReplacement(String path, byte[] content) {
     return delegate.writeReplacement(path, content);
   }

@@ -52,6 +52,15 @@ public interface ObjectStore {
     return listObjectsFromQuorum(prefix);
   }
 
+  /**
+   * As {@link #listObjectsFromQuorum(String)}, for a {@code prefix} within {@link #CATALOG_PREFIX}.
+   * It omits an object if the answering nodes show that only a minority of the store records it, as
+   * after a deletion that some nodes missed.
+   */
+  default CompletableFuture<List<ObjectInfo>> listUndeletedObjects(String prefix) {
+    return listObjectsFromQuorum(prefix);
+  }
+
   /** The order in which queued reads are served, most urgent first. */
   enum ReadPriority {
     LOOKUP,
