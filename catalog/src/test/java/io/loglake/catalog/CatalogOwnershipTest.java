@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -227,6 +228,7 @@ class CatalogOwnershipTest {
       assertThat(listPaths("tables/"))
           .containsExactlyInAnyOrder(
               keptFiles.get(0).path(), keptFiles.get(1).path(), merged.path());
+      assertThat(listRequiredPaths(client)).containsAll(listPaths("tables/"));
     }
     store.isFull = false;
     try (var cluster = startCluster("second", 1)) {
@@ -385,6 +387,9 @@ class CatalogOwnershipTest {
       long uploadEpoch = client.state.getHeader().uploadEpoch();
       waitUntil(() -> client.state.getHeader().uploadEpoch() > uploadEpoch + 6);
       assertThat(listPaths("tables/")).containsExactly(files.getFirst().path());
+      if (areBackupsFailing) {
+        assertThat(listRequiredPaths(client)).contains(files.getFirst().path());
+      }
       open.close();
       store.isFull = false;
       waitUntil(() -> listPaths("tables/").isEmpty());
@@ -435,6 +440,12 @@ class CatalogOwnershipTest {
   private void saveCheckpoint(Catalog catalog, Checkpoint checkpoint) {
     checkpoint.dataFiles().forEach(file -> store.writeObject(file.path(), new byte[1]).join());
     assertThat(catalog.commitCheckpoint(checkpoint)).isInstanceOf(CommitResult.Committed.class);
+  }
+
+  private static Set<String> listRequiredPaths(CatalogClient client) {
+    try (CatalogSnapshot latest = client.openLatestSnapshot()) {
+      return client.listRequiredPaths(latest);
+    }
   }
 
   private List<String> listPaths(String prefix) {

@@ -16,7 +16,6 @@ import io.loglake.rpc.RpcMethod;
 import io.loglake.rpc.RpcServer;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -121,11 +120,7 @@ public final class Decommissioner {
   /** Throws unless the live nodes hold every file that a query or a restore can still need. */
   private void checkOtherCopies(BlobObjectStore store, String nodeId) {
     try (CatalogSnapshot latest = catalog.openLatestSnapshot()) {
-      Set<String> paths = new HashSet<>(latest.listObjectPaths());
-      catalog.findBackupPath().ifPresent(paths::add);
-      // The snapshot of the newest backup is among the retained ones.
-      paths.addAll(catalog.listReplacedPaths());
-      checkAvailable(store, paths);
+      checkAvailable(store, catalog.listRequiredPaths(latest));
     } catch (LogLakeException failure) {
       throw new LogLakeException(
           failure.getErrorCode(),
