@@ -57,6 +57,22 @@ class ArrivalDelaysTest {
   }
 
   @Test
+  void expiresNothingEarlyIfCommitTimesComeFromAFastPeer() {
+    for (int commitDay : List.of(100, 101, 130, 10_000)) {
+      for (int arrivalDay : List.of(70, 100)) {
+        ArrivalDelays delays = recordCommit(ArrivalDelays.EMPTY, commitDay, 0, arrivalDay);
+        for (int ageDays = 0; ageDays <= 7; ageDays++) {
+          delays = recordCommit(delays, commitDay + ageDays, ageDays, arrivalDay + ageDays);
+          long nowMillis = (100 + ageDays) * DAY_MILLIS;
+
+          assertThat(nowMillis - 7 * DAY_MILLIS - delays.computeDelayMillis(nowMillis, 7 * DAY_MILLIS))
+              .isLessThanOrEqualTo(arrivalDay * DAY_MILLIS);
+        }
+      }
+    }
+  }
+
+  @Test
   void ignoresCatalogTimeDifferenceOfRestore() {
     ArrivalDelays restored = recordCommit(ArrivalDelays.EMPTY, 100, 0, 70).resetCatalogTime();
 

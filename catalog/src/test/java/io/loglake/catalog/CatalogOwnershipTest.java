@@ -158,6 +158,34 @@ class CatalogOwnershipTest {
     }
   }
 
+  @ParameterizedTest(name = "firstPrefix={0}")
+  @CsvSource({"catalog-,tables/", "tables/,catalog-"})
+  void restoresCopyOfRunningStoreWholeOrNotAtAll(String firstPrefix, String secondPrefix) {
+    var copy = new MemoryObjectStore();
+    try (var first = startCluster("first", 1);
+        var second = new TestCluster(directory.resolve("second"), 1, copy)) {
+      CatalogClient client = first.startClient("writer");
+      long tableId = createTable(client, "events");
+      saveRows(client, 0, 2);
+      waitUntil(() -> client.getBackupSnapshotId() == 3);
+      copyObjects(firstPrefix, copy);
+      DataFile merged = TestTables.createFile(client.allocateFilePath(tableId), 1, 2);
+      store.writeObject(merged.path(), new byte[1]).join();
+      client.replaceFiles(
+          tableId, Operation.COMPACT, TestTables.listFiles(client, tableId), List.of(merged));
+      waitUntil(() -> listPaths("tables/").equals(List.of(merged.path())));
+      copyObjects(secondPrefix, copy);
+
+      CatalogClient tool = second.startAll().startClient("tool");
+      assertThatThrownBy(() -> tool.restoreBackup(null)).hasMessageContaining("missing object");
+
+      copyObjects("", copy);
+      tool.restoreBackup(null);
+      assertThat(TestTables.listFiles(tool, tableId)).containsExactly(merged);
+      saveRows(client, 2, 3);
+    }
+  }
+
   @Test
   void restoresBackupThatIsLargerThanOneLogEntry() {
     try (var cluster = startCluster("first", 1)) {
@@ -440,6 +468,13 @@ class CatalogOwnershipTest {
   private void saveCheckpoint(Catalog catalog, Checkpoint checkpoint) {
     checkpoint.dataFiles().forEach(file -> store.writeObject(file.path(), new byte[1]).join());
     assertThat(catalog.commitCheckpoint(checkpoint)).isInstanceOf(CommitResult.Committed.class);
+  }
+
+  /** Skips an object that is deleted after the listing, such as an old claim. */
+  private void copyObjects(String prefix, MemoryObjectStore target) {
+    for (String path : listPaths(prefix)) {
+      store.readObject(path).thenCompose(content -> target.writeObject(path, content)).exceptionally(_ -> null).join();
+    }
   }
 
   private static Set<String> listRequiredPaths(CatalogClient client) {

@@ -125,6 +125,24 @@ class CatalogRestorerTest {
   }
 
   @Test
+  void restoresNewestBackupAfterRefusingADeletedOne() throws IOException {
+    try (var cluster = startCluster()) {
+      CatalogClient client = cluster.startClient("client");
+      createTable(client, "first");
+      String path = findNewestBackup(cluster, client);
+      createTable(client, "second");
+      long tableId = createTable(client, "third");
+      TestCluster.waitUntil(() -> cluster.objectStore.listObjects(path).join().isEmpty());
+      emptyCatalog(cluster);
+
+      assertThatThrownBy(() -> client.restoreBackup(path)).hasMessageContaining(path);
+
+      client.restoreBackup(null);
+      assertThat(readTable(client, tableId).getDefinition().name()).isEqualTo("third");
+    }
+  }
+
+  @Test
   void sharesNothingWithCatalogThatItReplaces() throws IOException {
     try (var cluster = startCluster()) {
       CatalogClient client = cluster.startClient("client");

@@ -10,17 +10,23 @@ import java.nio.file.Path;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ResignationTest {
-  @Test
-  void replacesLeaderThatIsCutOnlyFromObjectStore(@TempDir Path directory) {
-    try (var cluster = new TestCluster(directory, 3)) {
+  @ParameterizedTest(name = "memberCount={0}, isPeerDown={1}")
+  @CsvSource({"3,false", "5,true"})
+  void replacesLeaderThatIsCutOnlyFromObjectStore(int memberCount, boolean isPeerDown, @TempDir Path directory) {
+    try (var cluster = new TestCluster(directory, memberCount)) {
       cluster.settings.put("catalog.backup_interval", "1s");
       CatalogClient client = cluster.startAll().startClient("writer");
       long tableId = createTable(client, "events");
       cluster.awaitRecovery();
       int leaderIndex = cluster.awaitLeader();
 
+      if (isPeerDown) {
+        cluster.stopMember((leaderIndex + 1) % memberCount);
+      }
       cluster.cutObjectStore(leaderIndex);
       appendRows(client, tableId, 0, 1);
       waitUntil(() -> cluster.awaitLeader() != leaderIndex);
