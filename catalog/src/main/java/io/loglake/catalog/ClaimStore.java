@@ -1,6 +1,7 @@
 package io.loglake.catalog;
 
 import io.loglake.core.Futures;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.storage.ObjectStore;
 import java.util.Comparator;
 import java.util.List;
@@ -19,9 +20,14 @@ record ClaimStore(ObjectStore objectStore, String storageId) {
   }
 
   void writeClaim(Claim claim) {
-    Futures.await(
-        objectStore.writeObject(
-            claim.formatPath(storageId), new byte[] {CatalogCodec.FORMAT_VERSION}));
+    String path = claim.formatPath(storageId);
+    try {
+      Futures.await(objectStore.writeObject(path, new byte[] {CatalogCodec.FORMAT_VERSION}));
+    } catch (LogLakeException failure) {
+      // The write may have stored one replica, and each retry has another path.
+      var _ = objectStore.deleteObject(path);
+      throw failure;
+    }
   }
 
   /**
