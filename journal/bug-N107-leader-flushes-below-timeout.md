@@ -8,6 +8,7 @@
 - **Test:** `FlushLatencyMonitorTest` and `ResignationTest` cover the rules; no CI test slows a disk. With separate processes and a 140 s fault,
   the leader resigned after 22 s, and three statements failed.
 - **Cost:** One election. The leader stays if one of its two peers is down or not fast, or while the store is down.
+  Those cases exceed the fault bounds ([N108](bug-N108-leader-cut-from-store.md)). With two slow or down members of three, every commit needs a slow disk, whichever member leads.
 
 **Retest** (independent model tester, history check). With 3.6 s flushes for 100 s on the leader elected during an earlier network cut, it resigned
 after 20 s; two DDL statements failed before that and none later, and the history check found no violation.

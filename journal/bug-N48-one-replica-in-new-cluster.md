@@ -1,9 +1,19 @@
-# N48: a new cluster saves files with one replica (open)
+# N48: a new cluster saves files with one replica (partly open)
 
 - **Found by:** a model that read the code.
-- **Symptom:** Until the second blob node has started once, commits succeed and Kafka is trimmed, so the loss of that one disk loses saved records.
-- **Cause:** The write quorum follows the known nodes, and nothing tells the first of several blob nodes from an only one.
-- **Attempt:** In d63534a and 4755431, a new blob disk counted a second node unless a new setting, or the cluster's layout, said that there would be none.
-  That was undone: a new cluster with three catalog members and one blob node, a documented layout, saved nothing without the setting.
-- **Test:** `BlobRecoveryTest.refusesWritesUntilSecondNodeOfNewClusterStarts`, expected to fail.
-- **Workaround:** Start two blob nodes before the first `CREATE TABLE`.
+- **Symptom:** Until the second blob node had started once, commits succeeded and Kafka was trimmed, so the loss of that one disk lost saved records.
+- **Cause:** The write quorum followed the registered nodes, so the first of several blob nodes looked like an only one.
+- **Fix:** A write needs two replicas while a node that may have the blob role is known to exist but has not registered (`ExpectedNodes`). That is a member in
+  `catalog.addresses`, or a blob node of a local cluster, whose launcher passes their number to each process. A blob role on a Kafka controller needs no rule,
+  because Kafka starts only after its controllers have registered.
+- **Test:** `ClusterStartTest.savesNothingUntilTheSecondBlobNodeOfTheLayoutHasStarted`, `ExpectedNodesTest`. With separate processes, a new local cluster with two paused
+  blob nodes, and a cluster whose third `catalog,blob` member could not register, each saved a row with one replica before the fix, and waited after it.
+- **Cost:** A cluster with one blob node saves nothing until every catalog member has registered once. No setting, format or call changes.
+- **Failed attempt:** In d63534a and 4755431, a new blob disk counted a second node unless a new setting said that there would be none.
+  A new cluster with three catalog members and one blob node then saved nothing without the setting.
+
+**Open** for `loglake server`, if at most one catalog member or Kafka controller has the blob role. Take a cluster with one blob node, and one whose second
+blob node has never been started. Their configuration files, disks and messages are identical for as long as the operator takes. The first must save records,
+so the second does too. A waiting period would only postpone that, and fail the first `CREATE TABLE` of the first cluster. Not trimming Kafka would fill its disk.
+
+`BlobRecoveryTest.refusesWritesUntilSecondNodeOfNewClusterStarts` is expected to fail. Start two blob nodes before the first `CREATE TABLE`.

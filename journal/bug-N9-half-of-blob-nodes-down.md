@@ -5,5 +5,8 @@
 - **Cause:** Backups and claims are written to, and listed from, a majority of the registered blob nodes.
 - **Fix:** A query node is not ready while the catalog is suspended.
 - **Still open:** Without that majority, backups, garbage collection and trimming wait, DDL reports `58030`, and a rebooted catalog stays suspended. If one half could write a backup, a restore or a second owner that reaches only the other half would miss it, which is C2. Decommissioning lost nodes lowers the majority.
+- **Losing sequence without the majority:** Nodes A to C store backup 2 while D to F are down. Kafka is trimmed up to it. The catalog is lost, A to C stop and D to F start.
+  A restore lists only backup 1, and its catalog later collects the files of backup 2 as orphans. Writing to half and listing from a majority would be safe,
+  but gains nothing: the leader must itself list the claims after each backup, to see a takeover. Waiting loses nothing, because Kafka keeps the records since the last backup.
 - **Test:** `CatalogRestoreTest` for readiness. `CatalogObjectAvailabilityTest` is expected to fail.
 - **Cost:** A load balancer has no query node during a suspension.

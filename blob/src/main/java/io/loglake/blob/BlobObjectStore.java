@@ -69,7 +69,11 @@ public final class BlobObjectStore implements ObjectStore {
    * yet. A write then needs two replicas, even if {@code membership} has only one blob node.
    */
   public BlobObjectStore(
-      Membership membership, BooleanSupplier mayLackNode, RpcClient client, String localAddress, MeterRegistry meterRegistry) {
+      Membership membership,
+      BooleanSupplier mayLackNode,
+      RpcClient client,
+      String localAddress,
+      MeterRegistry meterRegistry) {
     this(membership, mayLackNode, client, localAddress, meterRegistry, "read");
   }
 
@@ -115,7 +119,9 @@ public final class BlobObjectStore implements ObjectStore {
               }
               uploadPermits.acquire();
               try {
-                new ObjectUpload(placement, mayLackNode.getAsBoolean(), peers, method, path, content).writeReplicas();
+                new ObjectUpload(
+                        placement, mayLackNode.getAsBoolean(), peers, method, path, content)
+                    .writeReplicas();
               } finally {
                 uploadPermits.release();
               }

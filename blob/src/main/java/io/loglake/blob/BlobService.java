@@ -121,7 +121,12 @@ public final class BlobService implements AutoCloseable {
             placement,
             store,
             new BlobObjectStore(
-                membership, () -> false, client, server.getAddress(), context.meterRegistry(), "repair"));
+                membership,
+                () -> false,
+                client,
+                server.getAddress(),
+                context.meterRegistry(),
+                "repair"));
     repair = new RepairCoordinator(context, placement, disk, fetcher, client);
     quorumSynchronizer = new QuorumSynchronizer(disk, placement, client);
     catchUp = new CatchUp(disk, server.getAddress(), placement, fetcher, client);

@@ -58,7 +58,12 @@ final class ObjectUpload {
 
   /** {@code mayLackNode} states that the store may have a node that has not registered yet. */
   ObjectUpload(
-      Placement placement, boolean mayLackNode, PeerTracker peers, RpcMethod method, String path, byte[] content) {
+      Placement placement,
+      boolean mayLackNode,
+      PeerTracker peers,
+      RpcMethod method,
+      String path,
+      byte[] content) {
     // With one view of the nodes, a disk that changes its node id meanwhile is not counted twice.
     this.placement = placement.createSnapshot();
     this.peers = peers;

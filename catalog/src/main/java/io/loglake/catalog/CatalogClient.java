@@ -275,7 +275,8 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
     paths.addAll(List.of(fetchFromLeader(CatalogProtocol.LIST_REPLACED_PATHS, "", String[].class)));
     // A full store or a full heap expires the snapshot of the newest backup.
     var backups = new CatalogBackups(getObjectStore());
-    findBackupPath().ifPresent(path -> paths.addAll(backups.listObjectPaths(path, state.getManifestStore())));
+    findBackupPath()
+        .ifPresent(path -> paths.addAll(backups.listObjectPaths(path, state.getManifestStore())));
     return paths;
   }
 

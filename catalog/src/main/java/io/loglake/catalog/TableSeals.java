@@ -56,7 +56,9 @@ record TableSeals(ObjectStore objectStore, String storageId) {
 
   private Set<Long> listSealedIds() {
     return new SealDirectory(objectStore, getPrefix())
-        .listSeals().stream().flatMap(path -> parseTableId(path).stream()).collect(Collectors.toSet());
+        .listSeals().stream()
+            .flatMap(path -> parseTableId(path).stream())
+            .collect(Collectors.toSet());
   }
 
   private static Optional<Long> parseTableId(String path) {

@@ -65,7 +65,8 @@ class ArrivalDelaysTest {
           delays = recordCommit(delays, commitDay + ageDays, ageDays, arrivalDay + ageDays);
           long nowMillis = (100 + ageDays) * DAY_MILLIS;
 
-          assertThat(nowMillis - 7 * DAY_MILLIS - delays.computeDelayMillis(nowMillis, 7 * DAY_MILLIS))
+          assertThat(
+                  nowMillis - 7 * DAY_MILLIS - delays.computeDelayMillis(nowMillis, 7 * DAY_MILLIS))
               .isLessThanOrEqualTo(arrivalDay * DAY_MILLIS);
         }
       }

@@ -473,7 +473,11 @@ class CatalogOwnershipTest {
   /** Skips an object that is deleted after the listing, such as an old claim. */
   private void copyObjects(String prefix, MemoryObjectStore target) {
     for (String path : listPaths(prefix)) {
-      store.readObject(path).thenCompose(content -> target.writeObject(path, content)).exceptionally(_ -> null).join();
+      store
+          .readObject(path)
+          .thenCompose(content -> target.writeObject(path, content))
+          .exceptionally(_ -> null)
+          .join();
     }
   }
 

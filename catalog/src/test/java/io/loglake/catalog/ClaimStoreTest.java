@@ -27,7 +27,8 @@ class ClaimStoreTest {
     var durableClaim = new Claim(1, "durable");
     claims.writeClaim(durableClaim);
 
-    assertThatThrownBy(() -> new ClaimStore(failingStore, "storage").writeClaim(new Claim(2, "partial")))
+    assertThatThrownBy(
+            () -> new ClaimStore(failingStore, "storage").writeClaim(new Claim(2, "partial")))
         .hasMessageContaining("writtenCount=1");
 
     assertThat(claims.listClaims()).containsExactly(durableClaim);

@@ -16,7 +16,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ResignationTest {
   @ParameterizedTest(name = "memberCount={0}, isPeerDown={1}")
   @CsvSource({"3,false", "5,true"})
-  void replacesLeaderThatIsCutOnlyFromObjectStore(int memberCount, boolean isPeerDown, @TempDir Path directory) {
+  void replacesLeaderThatIsCutOnlyFromObjectStore(
+      int memberCount, boolean isPeerDown, @TempDir Path directory) {
     try (var cluster = new TestCluster(directory, memberCount)) {
       cluster.settings.put("catalog.backup_interval", "1s");
       CatalogClient client = cluster.startAll().startClient("writer");

@@ -43,7 +43,8 @@ public final class ClusterConnection implements AutoCloseable {
           ErrorCode.INVALID_CONFIGURATION, "The setting catalog.addresses is required");
     }
     this.context = context;
-    this.expectedNodes = new ExpectedNodes(context.settings().get(CatalogSettings.ADDRESSES).size(), blobNodeCount);
+    this.expectedNodes =
+        new ExpectedNodes(context.settings().get(CatalogSettings.ADDRESSES).size(), blobNodeCount);
     this.rpcClient = new NettyRpcClient(createRpcOptions(context));
     this.catalog =
         CatalogClient.start(
@@ -98,7 +99,12 @@ public final class ClusterConnection implements AutoCloseable {
   private ObjectStore createObjectStore(Membership membership, String localAddress) {
     return S3ObjectStore.isConfigured(context.settings())
         ? new S3ObjectStore(context.settings())
-        : new BlobObjectStore(membership, () -> expectedNodes.mayLackBlobNode(membership.getNodes()), rpcClient, localAddress, context.meterRegistry());
+        : new BlobObjectStore(
+            membership,
+            () -> expectedNodes.mayLackBlobNode(membership.getNodes()),
+            rpcClient,
+            localAddress,
+            context.meterRegistry());
   }
 
   public Settings getSettings() {

@@ -84,7 +84,11 @@ final class NodeLauncher {
    * Starts the node in its own session, so that it outlives the caller's terminal. {@code
    * overrides} are written to no file.
    */
-  Process launch(Settings settings, Map<String, String> overrides, int blobNodeCount, LaunchCustomizer customizer)
+  Process launch(
+      Settings settings,
+      Map<String, String> overrides,
+      int blobNodeCount,
+      LaunchCustomizer customizer)
       throws IOException {
     PrivateFiles.writeFile(getRunFile(".properties"), Configuration.formatFile(settings.values()));
     if (NodeSettings.isTlsEnabled(settings)) {
