@@ -21,11 +21,9 @@ import io.loglake.rpc.RpcMethod;
 import io.loglake.rpc.RpcServer;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -268,16 +266,10 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
     return List.of(fetchFromLeader(CatalogProtocol.LIST_SNAPSHOTS, "", SnapshotSummary[].class));
   }
 
-  /** Returns the objects of {@code latest}, of the retained snapshots and of the newest backup. */
-  public Set<String> listRequiredPaths(CatalogSnapshot latest) {
-    Set<String> paths = new HashSet<>(latest.listObjectPaths());
+  /** Returns the objects that a retained snapshot uses and the latest one does not. */
+  public List<String> listReplacedPaths() {
     synchronizeActiveReplica();
-    paths.addAll(List.of(fetchFromLeader(CatalogProtocol.LIST_REPLACED_PATHS, "", String[].class)));
-    // A full store or a full heap expires the snapshot of the newest backup.
-    var backups = new CatalogBackups(getObjectStore());
-    findBackupPath()
-        .ifPresent(path -> paths.addAll(backups.listObjectPaths(path, state.getManifestStore())));
-    return paths;
+    return List.of(fetchFromLeader(CatalogProtocol.LIST_REPLACED_PATHS, "", String[].class));
   }
 
   /**

@@ -41,7 +41,7 @@ final class CatalogProtocol {
   /** Anything to an array of {@link Catalog.SnapshotSummary}, on the leader. */
   static final RpcMethod LIST_SNAPSHOTS = new RpcMethod("catalog.list_snapshots", true);
 
-  /** Anything to an array of {@link GarbageCollector#listReplacedPaths paths}, on the leader. */
+  /** Anything to an array of {@link CatalogClient#listReplacedPaths paths}, on the leader. */
   static final RpcMethod LIST_REPLACED_PATHS = new RpcMethod("catalog.list_replaced_paths", true);
 
   /** Whether a fast disk is required, to whether the member could replace a degraded leader. */

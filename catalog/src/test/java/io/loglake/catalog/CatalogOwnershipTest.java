@@ -483,7 +483,7 @@ class CatalogOwnershipTest {
 
   private static Set<String> listRequiredPaths(CatalogClient client) {
     try (CatalogSnapshot latest = client.openLatestSnapshot()) {
-      return client.listRequiredPaths(latest);
+      return RequiredObjects.listPaths(client, latest);
     }
   }
 

@@ -6,6 +6,7 @@ import io.loglake.blob.BlobObjectStore;
 import io.loglake.catalog.CatalogClient;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.NodeRules;
+import io.loglake.catalog.RequiredObjects;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
@@ -120,7 +121,7 @@ public final class Decommissioner {
   /** Throws unless the live nodes hold every file that a query or a restore can still need. */
   private void checkOtherCopies(BlobObjectStore store, String nodeId) {
     try (CatalogSnapshot latest = catalog.openLatestSnapshot()) {
-      checkAvailable(store, catalog.listRequiredPaths(latest));
+      checkAvailable(store, RequiredObjects.listPaths(catalog, latest));
     } catch (LogLakeException failure) {
       throw new LogLakeException(
           failure.getErrorCode(),
