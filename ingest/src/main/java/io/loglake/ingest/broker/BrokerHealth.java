@@ -189,6 +189,11 @@ final class BrokerHealth {
       for (int checkCount = 1;
           isUnreachable() || listCutEndpoints(registry.get()).contains(context.nodeId());
           checkCount++) {
+        if (registry.get() instanceof KafkaRegistry latest
+            && latest.findBrokerId(context.nodeId()) == 0) {
+          // The other nodes can probe only a registered node.
+          return;
+        }
         logWait(checkCount, (isUnreachable() ? Fault.UNREACHABLE : Fault.PARTIAL_CUT).description);
         Thread.sleep(checkInterval);
         for (var connection = listener.accept();

@@ -25,6 +25,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,6 +39,7 @@ import org.slf4j.LoggerFactory;
 final class BrokerRegistration {
   private static final Logger LOG = LoggerFactory.getLogger(BrokerRegistration.class);
   private static final RpcMethod GET_IDENTITY = new RpcMethod("kafka.get_identity", false);
+  private static final RpcMethod IS_UNUSED = new RpcMethod("kafka.is_unused", false);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final int POLLS_PER_LOG_MESSAGE = 100;
@@ -78,13 +80,24 @@ final class BrokerRegistration {
         _ ->
             CompletableFuture.completedFuture(
                 Optional.ofNullable(diskIdentity).map(Json::encode).orElse(new byte[0])));
+    rpcServer.registerHandler(
+        IS_UNUSED,
+        _ -> LogDirectory.readAsynchronously(() -> Json.encode(logDirectory.isUnused())));
   }
 
-  /** Returns the registry once it holds this node and every controller. */
+  /**
+   * Returns the registry once it holds this node and every controller. Kafka must not be running.
+   */
   KafkaRegistry waitForRegistration() throws IOException, InterruptedException {
     for (int pollCount = 1; ; pollCount++) {
       try {
         catalog.openLatestSnapshot().close();
+        if (isDiskSuperseded()) {
+          LOG.warn(
+              "Joining the other nodes' Kafka cluster, because {} has never had a record",
+              logDirectory.getPath());
+          logDirectory.archiveStorage();
+        }
         return registerNode();
       } catch (LogLakeException exception) {
         if (exception.getErrorCode() != ErrorCode.UNAVAILABLE) {
@@ -136,6 +149,21 @@ final class BrokerRegistration {
     return registry;
   }
 
+  /**
+   * Returns whether this disk's cluster has no record on it, and another cluster has replaced it in
+   * the catalog. With one controller, an empty node beside an emptied catalog founds a cluster at
+   * once, although the nodes of an earlier one may return.
+   */
+  boolean isDiskSuperseded() throws IOException {
+    return readIdentity() instanceof LogDirectory.Identity identity
+        && property.read().value() instanceof KafkaRegistry current
+        && !hasClusterId(current, identity.clusterId())
+        && readCopy(identity) instanceof KafkaRegistry copy
+        && haveOneController(current, copy)
+        && logDirectory.isUnused()
+        && listPeerClusterIds().contains(current.clusterId());
+  }
+
   private KafkaRegistry selectForEmptyDisk(@Nullable KafkaRegistry current) {
     if (current == null || (isComplete(current) && current.listMemberBrokers(catalog).isEmpty())) {
       return new KafkaRegistry(Uuid.randomUuid().toString(), configuredControllerCount, List.of());
@@ -159,9 +187,8 @@ final class BrokerRegistration {
 
   /** {@code copy} is null for a disk that an earlier version formatted. */
   private KafkaRegistry selectForDisk(
-      @Nullable KafkaRegistry current,
-      LogDirectory.Identity identity,
-      @Nullable KafkaRegistry copy) {
+      @Nullable KafkaRegistry current, LogDirectory.Identity identity, @Nullable KafkaRegistry copy)
+      throws IOException {
     KafkaRegistry registry;
     if (copy != null) {
       checkBrokerId(copy, identity);
@@ -219,16 +246,34 @@ final class BrokerRegistration {
    * The catalog names another Kafka cluster than this disk. Either a backup was restored beside new
    * Kafka nodes, or the disk is from another cluster.
    */
-  private void checkReplaceable(KafkaRegistry current, KafkaRegistry replacement) {
-    List<String> otherClusterIds = listPeerClusterIds();
+  private void checkReplaceable(KafkaRegistry current, KafkaRegistry replacement)
+      throws IOException {
     String message =
         "%s belongs to the Kafka cluster %s, but the catalog names %s"
             .formatted(logDirectory.getPath(), replacement.clusterId(), current.clusterId());
-    if (otherClusterIds.contains(current.clusterId())) {
+    List<NodeInfo> currentPeers =
+        listPeers()
+            .filter(
+                peer ->
+                    fetchIdentity(peer)
+                        .filter(identity -> hasClusterId(current, identity.clusterId()))
+                        .isPresent())
+            .toList();
+    if (!currentPeers.isEmpty()) {
+      if (haveOneController(current, replacement)) {
+        if (isDiskSuperseded()) {
+          throw new LogLakeException(ErrorCode.UNAVAILABLE, message);
+        }
+        if (!logDirectory.isUnused()
+            && currentPeers.stream()
+                .allMatch(peer -> callPeer(peer, IS_UNUSED, Boolean.class).orElse(false))) {
+          return;
+        }
+      }
       throw new LogLakeException(
           ErrorCode.INVALID_CONFIGURATION, message + ": check node.data_dir");
     }
-    if (Collections.frequency(otherClusterIds, replacement.clusterId())
+    if (Collections.frequency(listPeerClusterIds(), replacement.clusterId())
         < replacement.controllerCount() / 2) {
       throw new LogLakeException(
           ErrorCode.UNAVAILABLE, message + ", and no other Kafka node confirms either");
@@ -241,17 +286,31 @@ final class BrokerRegistration {
 
   /** Returns the ids on the disks of the other Kafka nodes that answer. */
   private List<LogDirectory.Identity> fetchPeerIdentities() {
+    return listPeers().flatMap(peer -> fetchIdentity(peer).stream()).toList();
+  }
+
+  private Stream<NodeInfo> listPeers() {
     return catalog.getNodes().stream()
         .filter(
             node ->
                 node.roles().contains(Role.KAFKA)
                     && node.state() != NodeInfo.State.DOWN
-                    && !node.nodeId().equals(self.nodeId()))
-        .map(node -> rpcClient.call(node.rpcAddress(), GET_IDENTITY, new byte[0], CALL_TIMEOUT))
-        .map(response -> Futures.await(response.exceptionally(_ -> new byte[0])))
-        .filter(response -> response.length > 0)
-        .map(response -> Json.decode(response, LogDirectory.Identity.class))
-        .toList();
+                    && !node.nodeId().equals(self.nodeId()));
+  }
+
+  private Optional<LogDirectory.Identity> fetchIdentity(NodeInfo peer) {
+    return callPeer(peer, GET_IDENTITY, LogDirectory.Identity.class);
+  }
+
+  private <T> Optional<T> callPeer(NodeInfo peer, RpcMethod method, Class<T> responseType) {
+    byte[] response =
+        Futures.await(
+            rpcClient
+                .call(peer.rpcAddress(), method, new byte[0], CALL_TIMEOUT)
+                .exceptionally(_ -> new byte[0]));
+    return response.length == 0
+        ? Optional.empty()
+        : Optional.of(Json.decode(response, responseType));
   }
 
   private LogLakeException createNodeIdError(String resource, KafkaRegistry.Broker owner) {
@@ -278,6 +337,10 @@ final class BrokerRegistration {
 
   private static boolean hasClusterId(@Nullable KafkaRegistry registry, String clusterId) {
     return registry != null && registry.clusterId().equals(clusterId);
+  }
+
+  private static boolean haveOneController(KafkaRegistry first, KafkaRegistry second) {
+    return first.controllerCount() == 1 && second.controllerCount() == 1;
   }
 
   private static boolean isComplete(KafkaRegistry registry) {

@@ -267,11 +267,12 @@ public final class KafkaService implements AutoCloseable {
       firstStart.complete(null);
       waitForFault(current);
     } catch (RuntimeException failure) {
-      if (isClosed || !hasControllerMoved(registry)) {
+      if (isClosed || !isStartOutdated(registry)) {
         throw failure;
       }
       LOG.warn(
-          "Starting Kafka again, because a controller has a new address: {}", failure.toString());
+          "Starting Kafka again, because a controller has a new address or cluster id: {}",
+          failure.toString());
     } finally {
       run = null;
       if (disk.isFull()) {
@@ -314,11 +315,18 @@ public final class KafkaService implements AutoCloseable {
     }
   }
 
-  /** A starting broker would wait forever for a controller at its previous address. */
-  private void cancelOutdatedStart() {
-    if (run instanceof Run current && hasControllerMoved(current.registry())) {
+  /**
+   * A starting broker would wait forever for a controller at its previous address or of a
+   * superseded cluster.
+   */
+  private void cancelOutdatedStart() throws IOException {
+    if (run instanceof Run current && isStartOutdated(current.registry())) {
       current.kafka().cancelBrokerStart();
     }
+  }
+
+  private boolean isStartOutdated(KafkaRegistry registry) throws IOException {
+    return hasControllerMoved(registry) || registration.isDiskSuperseded();
   }
 
   private boolean hasControllerMoved(KafkaRegistry registry) {
@@ -333,6 +341,10 @@ public final class KafkaService implements AutoCloseable {
     }
     if (generation.hasDiskChanged()) {
       LOG.error("The Kafka data directory changed while in use: {}", context.dataDirectory());
+      current.stopRequest().countDown();
+      return;
+    }
+    if (registration.isDiskSuperseded()) {
       current.stopRequest().countDown();
       return;
     }

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -127,6 +128,24 @@ final class LogDirectory {
         StorageTool.parseArguments(arguments),
         configuration,
         new PrintStream(OutputStream.nullOutputStream(), false, StandardCharsets.UTF_8));
+  }
+
+  /** Returns whether no partition on this disk has ever had a record. */
+  boolean isUnused() throws IOException {
+    for (TopicPartition partition : SegmentFiles.listPartitions(path)) {
+      for (Path segment : SegmentFiles.listSegments(getPartitionPath(partition))) {
+        if (SegmentFiles.getBaseOffset(segment) > 0 || Files.size(segment) > 0) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Leaves the disk unformatted. Kafka must not be running. */
+  void archiveStorage() throws IOException {
+    Files.move(path, path.resolveSibling("unused-log-" + UUID.randomUUID()));
+    Utils.flushDir(path.getParent());
   }
 
   /** Returns whether Kafka left partitions here without a clean shutdown. */

@@ -63,6 +63,53 @@ class BrokerRegistrationTest {
     }
   }
 
+  @Test
+  void keepsTheRecordsWhenTheCatalogAndTheOnlyControllerAreEmptied() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 1)) {
+      cluster.startControllers();
+      cluster.startNodes(2, 3);
+      cluster.createTopic(List.of(List.of(1, 2, 3)));
+      cluster.produceRecords(0, 10, 100);
+      String expectedId = cluster.getRegistry().clusterId();
+      // Without the controller, all three stay in the in-sync replicas.
+      cluster.refuseConnections(1);
+      cluster.stopNodes(1, 2, 3);
+      cluster.catalog = new LocalCatalog();
+      cluster.emptyDisk(1);
+
+      cluster.startNodes(1);
+      cluster.startNodes(2, 3);
+
+      assertThat(cluster.getRegistry().clusterId()).isEqualTo(expectedId);
+      cluster.waitForRecordCount(0, 10);
+    }
+  }
+
+  @Test
+  void joinsTheEarlierClusterAfterFoundingAnUnusedOne() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 1)) {
+      cluster.checkInterval = Duration.ofMillis(100);
+      cluster.startControllers();
+      cluster.createTopic(List.of(List.of(1)));
+      cluster.produceRecords(0, 10, 100);
+      String expectedId = cluster.getRegistry().clusterId();
+      cluster.stopNodes(1);
+      cluster.catalog = new LocalCatalog();
+
+      cluster.startNodes(2, 3);
+      cluster.launchNodes(1);
+
+      waitUntil(
+          "three nodes in the earlier cluster",
+          () ->
+              cluster.getRegistry() instanceof KafkaRegistry registry
+                  && registry.clusterId().equals(expectedId)
+                  && registry.brokers().size() == 3);
+      cluster.waitUntilReady();
+      cluster.waitForRecordCount(0, 10);
+    }
+  }
+
   @ParameterizedTest(name = "controllerCount={0}")
   @ValueSource(ints = {1, 3})
   void keepsTheRecordsOfADiskWithEmptyMetaProperties(int controllerCount) throws IOException {
