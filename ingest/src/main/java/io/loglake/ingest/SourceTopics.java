@@ -10,6 +10,7 @@ import io.loglake.core.config.Settings;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.ingest.fetch.LeaderEpochs;
+import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -94,6 +95,7 @@ public final class SourceTopics implements AutoCloseable {
   private @Nullable Admin admin;
   private String adminBootstrapServers = "";
   private long adminCreationNanos;
+  private ClockStepDetector adminStepDetector = new ClockStepDetector(Clock.systemUTC());
   private volatile boolean hasAuthenticationFailed;
 
   /** An existing topic. A re-created topic has another {@code topicId}. */
@@ -552,6 +554,7 @@ public final class SourceTopics implements AutoCloseable {
     if (admin == null) {
       adminBootstrapServers = getBootstrapServers();
       adminCreationNanos = System.nanoTime();
+      adminStepDetector = new ClockStepDetector(Clock.systemUTC());
       hasAuthenticationFailed = false;
       Map<String, Object> properties = createClientProperties();
       properties.put("default.api.timeout.ms", CALL_TIMEOUT_MILLIS);
@@ -567,6 +570,7 @@ public final class SourceTopics implements AutoCloseable {
   /** An admin client repeats an authentication failure until its metadata expires, for minutes. */
   private boolean isAdminOutdated() {
     return haveAddressesChanged(adminBootstrapServers)
+        || adminStepDetector.hasSteppedBack()
         || (hasAuthenticationFailed
             && System.nanoTime() - adminCreationNanos > AUTHENTICATION_RETRY_DELAY.toNanos());
   }

@@ -18,10 +18,10 @@ import org.jspecify.annotations.Nullable;
  * Applies {@code classTransform} to each class on the class path whose bytes contain one of {@code
  * symbols}, except for the logger's and the agents' own classes.
  */
-record AgentTransformer(Set<String> symbols, ClassTransform classTransform)
+public record AgentTransformer(Set<String> symbols, ClassTransform classTransform)
     implements ClassFileTransformer {
   /** Writes the jar that {@code -javaagent} needs. The class itself comes from the class path. */
-  static void writeJar(Path path, Class<?> agent) throws IOException {
+  public static void writeJar(Path path, Class<?> agent) throws IOException {
     var manifest = new Manifest();
     manifest.getMainAttributes().putValue("Manifest-Version", "1.0");
     manifest.getMainAttributes().putValue("Premain-Class", agent.getName());

@@ -105,6 +105,10 @@ final class KafkaInstance implements AutoCloseable {
     return endOffsetSum == previousSum && broker.socketServer().memoryPool().isOutOfMemory();
   }
 
+  void resetFutureTransactionStarts() {
+    TransactionStartTimes.resetFutureStarts(broker);
+  }
+
   Set<UnifiedLog> getLogs() {
     return isBrokerRunning ? broker.logManager().allLogs() : Set.of();
   }

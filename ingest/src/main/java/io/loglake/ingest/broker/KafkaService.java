@@ -5,6 +5,7 @@ import io.loglake.catalog.Catalog;
 import io.loglake.core.BackgroundThreads;
 import io.loglake.core.Futures;
 import io.loglake.core.cluster.NodeContext;
+import io.loglake.ingest.ClockStepDetector;
 import io.loglake.ingest.KafkaRegistry;
 import io.loglake.ingest.SourceTopics;
 import io.loglake.ingest.VersionedProperty;
@@ -299,7 +300,13 @@ public final class KafkaService implements AutoCloseable {
   }
 
   private void waitForFault(Run current) throws InterruptedException {
+    ClockStepDetector stepDetector = new ClockStepDetector(context.clock());
     while (!current.stopRequest().await(checkInterval.toMillis(), TimeUnit.MILLISECONDS)) {
+      if (stepDetector.hasSteppedBack()) {
+        LOG.warn("Restarting Kafka on this node, because the wall clock has stepped back");
+        return;
+      }
+      current.kafka().resetFutureTransactionStarts();
       KafkaMetadata metadata = current.kafka().findBrokerMetadata().orElseThrow();
       Optional<BrokerHealth.Fault> fault =
           health.findFault(

@@ -30,7 +30,6 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
-import org.apache.kafka.common.utils.Time;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -151,7 +150,7 @@ public final class BatchFetcher implements AutoCloseable {
     if (sendsRequests.getAsBoolean()) {
       sendRequests();
     }
-    client.poll(timeout.toMillis(), Time.SYSTEM.milliseconds());
+    client.poll(timeout.toMillis(), MonotonicTime.INSTANCE.milliseconds());
     metadata.maybeThrowAnyException();
     disconnectSilentBrokers();
     if (responseHandlers.isEmpty() && results.isEmpty()) {
@@ -165,7 +164,7 @@ public final class BatchFetcher implements AutoCloseable {
     if (sendsRequests.getAsBoolean()) {
       sendRequests();
     }
-    client.poll(0, Time.SYSTEM.milliseconds());
+    client.poll(0, MonotonicTime.INSTANCE.milliseconds());
     return arrived;
   }
 
@@ -191,7 +190,7 @@ public final class BatchFetcher implements AutoCloseable {
   }
 
   private void sendRequests() {
-    long nowMillis = Time.SYSTEM.milliseconds();
+    long nowMillis = MonotonicTime.INSTANCE.milliseconds();
     long nowNanos = System.nanoTime();
     Map<Node, Map<TopicPartition, FetchRequest.PartitionData>> requests = new HashMap<>();
     for (Cursor cursor : cursors.values()) {

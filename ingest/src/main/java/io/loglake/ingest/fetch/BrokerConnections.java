@@ -19,7 +19,6 @@ import org.apache.kafka.common.network.NetworkReceive;
 import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
 
 /**
@@ -82,12 +81,12 @@ final class BrokerConnections implements AutoCloseable {
             NetworkReceive.UNLIMITED,
             configuration.getLong("connections.max.idle.ms"),
             metrics,
-            Time.SYSTEM,
+            MonotonicTime.INSTANCE,
             "writer",
             Map.of(),
             false,
             false,
-            ClientUtils.createChannelBuilder(configuration, Time.SYSTEM, logContext),
+            ClientUtils.createChannelBuilder(configuration, MonotonicTime.INSTANCE, logContext),
             new ResponsePool(),
             logContext);
     client =
@@ -104,7 +103,7 @@ final class BrokerConnections implements AutoCloseable {
             configuration.getInt("request.timeout.ms"),
             configuration.getLong("socket.connection.setup.timeout.ms"),
             configuration.getLong("socket.connection.setup.timeout.max.ms"),
-            Time.SYSTEM,
+            MonotonicTime.INSTANCE,
             true,
             apiVersions,
             metrics.sensor("throttle"),

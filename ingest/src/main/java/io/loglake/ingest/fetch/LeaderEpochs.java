@@ -16,7 +16,6 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
-import org.apache.kafka.common.utils.Time;
 
 /**
  * Requests a topic's metadata from every broker, because one that is cut off from the controllers
@@ -59,7 +58,7 @@ public final class LeaderEpochs {
     while ((pendingResponseCount > 0 || !connectingNodes.isEmpty())
         && System.nanoTime() - deadlineNanos < 0) {
       connectingNodes.removeIf(node -> client.connectionFailed(node) || trySendRequest(node));
-      client.poll(POLL_TIMEOUT_MILLIS, Time.SYSTEM.milliseconds());
+      client.poll(POLL_TIMEOUT_MILLIS, MonotonicTime.INSTANCE.milliseconds());
     }
   }
 
@@ -72,7 +71,7 @@ public final class LeaderEpochs {
   }
 
   private boolean trySendRequest(Node node) {
-    long nowMillis = Time.SYSTEM.milliseconds();
+    long nowMillis = MonotonicTime.INSTANCE.milliseconds();
     if (!client.ready(node, nowMillis)) {
       return false;
     }

@@ -1,0 +1,17 @@
+# N139: a backward clock step stalls ingest for the length of the step
+
+**Found by.** An independent model tester, history check.
+
+**How it showed.** After clocks stepped back by an hour, a Kafka restart or an abandoned transaction stopped partitions for over 330 s, with
+every node ready.
+
+**Cause.** Kafka's backoffs and timeouts use the wall clock, in the broker and in the client. A transaction's start time is stored.
+
+**Fix.** Writers give their Kafka client a monotonic clock. After a step of over 10 s, a Kafka node restarts Kafka and every node replaces
+its admin client. A transaction that starts in the future gets the present as its start. A monotonic clock for the broker was rejected: it
+would keep stamping `_arrival_time` with the time from before a correction.
+
+**Test.** `ClockStepTest`. With a restart of the Kafka process in place of the automatic one, it timed out before the fix.
+
+**Cost.** A step interrupts that node's Kafka for a few seconds. A running `loglake import` uses Kafka's own producer, and may need to be
+repeated.
