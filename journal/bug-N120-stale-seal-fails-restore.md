@@ -1,6 +1,6 @@
 # N120: a blob node that missed the deletion of a seal failed every restore
 
-- **Found by:** a model that read the code.
+- **Found by:** a model that read the code. An independent model tester, operator tools, also showed it with a shorter `retention` (N140).
 - **Symptom:** With one of three blob nodes down and the others' disks full, `DROP TABLE` freed the table's files. The catalog was lost before the next
   backup. With all nodes started, the restore failed with "The backup refers to a missing object", so no table came back.
 - **Cause:** A listing is the union of the nodes' objects and markers, and nothing removes a marker whose deletion a node missed. The table thus still had its seal.

@@ -6,4 +6,4 @@
 | A copy of a running cluster's store mixes several states. | Objects are immutable, and a backup is one object. Whichever part is copied first, the restore finds every file of its backup or fails. Copying again completes it. The copy must include the seals, as a copy of the whole bucket does. | `CatalogOwnershipTest.restoresCopyOfRunningStoreWholeOrNotAtAll` |
 | With two hosts, `ClusterClock` takes the later clock. | Retention takes the earlier of the two clocks, and a later commit time only enlarges the arrival delay, which postpones expiry. `system.snapshots` and Iceberg show the fast time. Two clocks cannot tell which is wrong, and the earlier one would bring back N33. | `ArrivalDelaysTest.expiresNothingEarlyIfCommitTimesComeFromAFastPeer` |
 
-Two related suspicions were bugs: [N120](bug-N120-stale-seal-fails-restore.md) and [N121](bug-N121-decommission-ignores-backup-files.md).
+Related bugs: [N120](bug-N120-stale-seal-fails-restore.md), [N121](bug-N121-decommission-ignores-backup-files.md) and [N141](bug-N141-one-fast-host-of-two.md).

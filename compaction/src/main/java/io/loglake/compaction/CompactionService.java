@@ -37,6 +37,7 @@ public final class CompactionService implements AutoCloseable {
   private final Catalog catalog;
   private final PlannerLease lease;
   private final RetentionClock retentionClock;
+  private final PeerTime peerTime;
   private final MergeWorker worker;
   private final Supplier<CompactionPlanner> plannerFactory;
 
@@ -46,16 +47,20 @@ public final class CompactionService implements AutoCloseable {
           3, Thread.ofPlatform().daemon().name("compaction-planner-", 0).factory());
 
   private volatile @Nullable CompactionPlanner planner;
-  private volatile long peerMillis;
 
   private CompactionService(
-      NodeContext context, Catalog catalog, ObjectStore store, RpcClient client) {
+      NodeContext context,
+      Catalog catalog,
+      ObjectStore store,
+      String localAddress,
+      RpcClient client) {
     CompactionSettings settings =
         CompactionSettings.parse(context.settings()).fitToHeap(context.heapBytes());
     this.catalog = catalog;
     lease = new PlannerLease(catalog, context.nodeId(), MONOTONIC_MILLIS);
     worker = new MergeWorker(context, settings, catalog, store);
     retentionClock = new RetentionClock(context.clock()::millis, MONOTONIC_MILLIS);
+    peerTime = new PeerTime(catalog, client, localAddress, MONOTONIC_MILLIS);
     plannerFactory =
         () ->
             new CompactionPlanner(
@@ -65,12 +70,13 @@ public final class CompactionService implements AutoCloseable {
                 store,
                 client,
                 MONOTONIC_MILLIS,
-                () -> Math.min(retentionClock.readMillis(), peerMillis));
+                () -> Math.min(retentionClock.readMillis(), peerTime.getMillis()));
   }
 
   public static CompactionService start(
       NodeContext context, Catalog catalog, ObjectStore store, RpcServer server, RpcClient client) {
-    CompactionService service = new CompactionService(context, catalog, store, client);
+    CompactionService service =
+        new CompactionService(context, catalog, store, server.getAddress(), client);
     server.registerHandler(MergeWorker.MERGE, service.worker::handleRequest);
     if (context.settings().get(CompactionSettings.ENABLED)) {
       catalog.addChangeListener(
@@ -84,13 +90,7 @@ public final class CompactionService implements AutoCloseable {
               () -> service.planner instanceof CompactionPlanner current ? current.getMaxDebt() : 0)
           .register(context.meterRegistry());
       service.scheduleStep(service.lease::renewLease, PlannerLease.RENEWAL_INTERVAL);
-      service.scheduleStep(
-          () ->
-              service.peerMillis =
-                  service.lease.isHeld()
-                      ? PeerClocks.readMedianMillis(client, server.getAddress(), catalog.getNodes())
-                      : 0,
-          PEER_CLOCK_INTERVAL);
+      service.scheduleStep(service::updatePeerTime, PEER_CLOCK_INTERVAL);
       service.scheduleStep(service::planJobs, PLANNING_INTERVAL);
     } else {
       service.scheduleStep(service::clearDebts, PlannerLease.DURATION);
@@ -112,6 +112,14 @@ public final class CompactionService implements AutoCloseable {
             0,
             interval.toMillis(),
             TimeUnit.MILLISECONDS);
+  }
+
+  private void updatePeerTime() {
+    if (lease.isHeld()) {
+      peerTime.updateReading();
+    } else {
+      peerTime.clearReading();
+    }
   }
 
   private void planJobs() {

@@ -52,14 +52,17 @@ public final class PeerClocks {
       RpcClient client, String localAddress, List<NodeInfo> nodes, LongSupplier referenceMillis) {
     List<NodeInfo> peers = new ArrayList<>(nodes);
     peers.removeIf(node -> node.rpcAddress().equals(localAddress));
-    Set<String> sampledHosts = Sets.newHashSet(getHost(localAddress));
-    boolean hasOneHost =
-        peers.stream().allMatch(node -> sampledHosts.contains(getHost(node.rpcAddress())));
+    Set<String> sampledHosts = findLocalHostNames(localAddress, nodes);
+    boolean hasOneHost = hasOneHost(localAddress, nodes);
     Collections.shuffle(peers);
     var calls =
         peers.stream()
             .filter(node -> node.state() != NodeInfo.State.DOWN)
-            .filter(node -> hasOneHost || sampledHosts.add(getHost(node.rpcAddress())))
+            .filter(
+                node ->
+                    hasOneHost
+                        || (!isOnHost(node, sampledHosts)
+                            && sampledHosts.addAll(getHostNames(node))))
             .limit(MAX_PEER_COUNT)
             .map(
                 node ->
@@ -74,6 +77,29 @@ public final class PeerClocks {
                                                 - referenceMillis.getAsLong())))
             .toList();
     return calls.stream().flatMap(call -> call.join().stream()).sorted().toList();
+  }
+
+  static boolean hasOneHost(String localAddress, List<NodeInfo> nodes) {
+    Set<String> localNames = findLocalHostNames(localAddress, nodes);
+    return nodes.stream().allMatch(node -> isOnHost(node, localNames));
+  }
+
+  private static Set<String> findLocalHostNames(String localAddress, List<NodeInfo> nodes) {
+    Set<String> names = Sets.newHashSet(getHost(localAddress));
+    nodes.stream()
+        .filter(node -> node.rpcAddress().equals(localAddress))
+        .forEach(node -> names.addAll(getHostNames(node)));
+    return names;
+  }
+
+  private static boolean isOnHost(NodeInfo node, Set<String> hostNames) {
+    return !Collections.disjoint(hostNames, getHostNames(node));
+  }
+
+  /** Returns the advertised host and its IP address, which an earlier version does not register. */
+  private static List<String> getHostNames(NodeInfo node) {
+    String host = getHost(node.rpcAddress());
+    return List.of(host, node.attributes().getOrDefault(NodeInfo.HOST_ADDRESS, host));
   }
 
   private static String getHost(String address) {

@@ -7,6 +7,7 @@ import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
 import io.loglake.rpc.RpcClient;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,6 +23,24 @@ class PeerClocksTest {
     assertThat(readMedianMillis(Map.of("a:1", 900L, "a:2", 900L, "a:3", 900L, "b:1", 100L)))
         .isEqualTo(100);
     assertThat(readMedianMillis(Map.of("a:1", 900L, "a:2", 900L, "b:1", NO_ANSWER))).isZero();
+  }
+
+  @Test
+  void countsTwoNamesOfOneAddressAsOneHost() {
+    List<NodeInfo> nodes = new ArrayList<>(createNodes(Map.of("192.0.2.1:2", 0L, "b:1", 0L)));
+    nodes.add(
+        new NodeInfo(
+            "a:1",
+            Set.of(Role.WRITER),
+            "zone",
+            "a:1",
+            1,
+            NodeInfo.State.UP,
+            Map.of(NodeInfo.HOST_ADDRESS, "192.0.2.1")));
+    RpcClient client = createClient(Map.of("a:1", 900L, "192.0.2.1:2", 900L, "b:1", 100L));
+
+    assertThat(PeerClocks.readMedianMillis(client, "a:1", nodes)).isEqualTo(100);
+    assertThat(PeerClocks.readMedianMillis(client, "192.0.2.1:2", nodes)).isEqualTo(100);
   }
 
   @Test
