@@ -1,5 +1,6 @@
 package io.loglake.ingest.broker;
 
+import org.apache.kafka.storage.internals.log.FetchDataInfo;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
@@ -177,7 +178,7 @@ final class ValidatingReplicaManager extends ReplicaManager {
       LogOffsetMetadata start = result.info().fetchOffsetMetadata;
       if (start.messageOffset > request.fetchOffset) {
         // After a gap from log compaction, the follower's next fetch gives its position.
-        return isIntact ? result : new LogReadResult(Errors.CORRUPT_MESSAGE);
+        return isIntact ? applyMarkers(partition, result) : new LogReadResult(Errors.CORRUPT_MESSAGE);
       }
       if (parameters.isFromFollower()
           && !keepsFollowerState
@@ -195,7 +196,7 @@ final class ValidatingReplicaManager extends ReplicaManager {
               parameters.replicaEpoch);
         }
       }
-      return result;
+      return applyMarkers(partition, result);
     } catch (ApiException exception) {
       return new LogReadResult(Errors.forException(exception));
     } catch (IOException | RuntimeException exception) {
@@ -203,6 +204,27 @@ final class ValidatingReplicaManager extends ReplicaManager {
       LOG.warn("Cannot validate {} at offset {}", name, request.fetchOffset, exception);
       return new LogReadResult(Errors.KAFKA_STORAGE_ERROR);
     }
+  }
+
+  private static LogReadResult applyMarkers(Partition partition, LogReadResult result) {
+    FetchDataInfo fetch = result.info();
+    if (fetch.abortedTransactions.isEmpty() || fetch.records.sizeInBytes() == 0) {
+      return result;
+    }
+    var abortedTransactions = MarkerScan.findAbortedTransactions(partition.localLogOrException(), fetch);
+    return abortedTransactions.isEmpty()
+        ? result
+        : new LogReadResult(
+            new FetchDataInfo(fetch.fetchOffsetMetadata, fetch.records, fetch.firstEntryIncomplete, abortedTransactions),
+            result.divergingEpoch(),
+            result.highWatermark(),
+            result.leaderLogStartOffset(),
+            result.leaderLogEndOffset(),
+            result.followerLogStartOffset(),
+            result.fetchTimeMs(),
+            result.lastStableOffset(),
+            result.preferredReadReplica(),
+            result.error());
   }
 
   /**

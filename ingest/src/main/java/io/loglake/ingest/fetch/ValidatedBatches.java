@@ -60,7 +60,7 @@ record ValidatedBatches(List<FetchResult.SourceBatch> batches, @Nullable String 
           if (!allowsGaps
               && (batch.baseOffset() > nextOffset
                   || recordCount < batch.nextOffset() - batch.baseOffset())) {
-            return new ValidatedBatches(
+            return checkMarkers(
                 batches,
                 "Records between offsets %d and %d are missing. If the topic has cleanup.policy=compact, accept that with ALTER TABLE ... SET (kafka_allow_compacted = 'true')"
                     .formatted(nextOffset, batch.lastOffset()));
@@ -83,11 +83,22 @@ record ValidatedBatches(List<FetchResult.SourceBatch> batches, @Nullable String 
         nextOffset = batch.nextOffset();
       }
     } catch (KafkaException exception) {
-      return new ValidatedBatches(
+      return checkMarkers(
           batches,
           "The batch at offset %d is corrupt: %s".formatted(nextOffset, exception.getMessage()));
     }
-    return new ValidatedBatches(batches, null);
+    return checkMarkers(batches, null);
+  }
+
+  /** The broker's list of aborted transactions comes from an index without a checksum. */
+  private static ValidatedBatches checkMarkers(List<FetchResult.SourceBatch> batches, @Nullable String error) {
+    int consistentCount = TransactionMarkers.countConsistentBatches(batches);
+    return consistentCount == batches.size()
+        ? new ValidatedBatches(batches, error)
+        : new ValidatedBatches(
+            batches.subList(0, consistentCount),
+            "The transaction index is corrupt: it contradicts the marker of the batch at offset "
+                + batches.get(consistentCount).header().baseOffset());
   }
 
   /** Returns false if the last of {@code batches}, and not {@code next}, may be the corrupt one. */

@@ -233,6 +233,41 @@ class CorruptBatchTest {
   }
 
   @Test
+  void fetchesTheCommittedBatchesDespiteACorruptTransactionIndex() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 1)) {
+      cluster.startControllers();
+      cluster.createTopic(Collections.nCopies(4, List.of(1)));
+      for (int partition = 0; partition < 4; partition++) {
+        TestTransactions.produceTransactions(
+            cluster.createClientProperties(), partition, partition < 2 ? 10 : TestTransactions.LARGE_RECORD_BYTES);
+        flipBits(
+            cluster.getFirstSegment(1, partition).resolveSibling("%020d.txnindex".formatted(0)),
+            partition % 2 == 0 ? TestTransactions.PRODUCER_ID_INDEX : TestTransactions.FIRST_OFFSET_INDEX,
+            2);
+
+        List<FetchResult.SourceBatch> batches = new ArrayList<>();
+        try (BatchFetcher fetcher = createFetcher(cluster)) {
+          fetcher.startPartition(partition, 0, -1);
+          waitUntil(
+              "three transactions",
+              () -> {
+                for (FetchResult result : fetcher.pollResults(Duration.ofMillis(100), () -> true)) {
+                  if (result instanceof FetchResult.Batches fetched) {
+                    batches.addAll(fetched.batches());
+                  }
+                }
+                return batches.size() == 6;
+              });
+        }
+        assertThat(batches)
+            .filteredOn(FetchResult.SourceBatch::isVisible)
+            .extracting(batch -> batch.header().baseOffset())
+            .containsExactly(0L, 4L);
+      }
+    }
+  }
+
+  @Test
   void restoresTheCorruptHeadersOfTheOnlyReplica() throws IOException {
     try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 1)) {
       cluster.startControllers();
@@ -440,7 +475,7 @@ class CorruptBatchTest {
     flipBits(segment, (long) batchIndex * BATCH_BYTES + byteIndex, 1);
   }
 
-  private static void flipBits(Path segment, long position, int mask) throws IOException {
+  static void flipBits(Path segment, long position, int mask) throws IOException {
     try (RandomAccessFile file = new RandomAccessFile(segment.toFile(), "rw")) {
       file.seek(position);
       int value = file.readByte();

@@ -1,5 +1,6 @@
 package io.loglake.ingest.broker;
 
+import java.util.HashMap;
 import static io.loglake.ingest.broker.KafkaTestCluster.TOPIC;
 import static io.loglake.ingest.broker.KafkaTestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -56,10 +57,7 @@ class ExternalCorruptBatchTest {
         .setMetadataLogDirectory(directory.toString())
         .setControllerListenerName("CONTROLLER")
         .run();
-    server =
-        new KafkaRaftServer(
-            new KafkaConfig(
-                Map.of(
+    Map<String, String> properties = new HashMap<>(Map.of(
                     "node.id", "1",
                     "process.roles", "broker,controller",
                     "listeners",
@@ -67,9 +65,16 @@ class ExternalCorruptBatchTest {
                     "controller.listener.names", "CONTROLLER",
                     "controller.quorum.voters", "1@" + CONTROLLER_ADDRESS,
                     "initial.broker.registration.timeout.ms", "600000",
-                    "num.partitions", "4",
+                    "num.partitions", "6",
                     "message.max.bytes", "" + MAX_BATCH_BYTES,
-                    "log.dirs", directory.toString())),
+                    "log.dirs", directory.toString()));
+    for (String key : List.of("replication.factor", "min.isr", "num.partitions")) {
+      properties.put("transaction.state.log." + key, "1");
+    }
+    server =
+        new KafkaRaftServer(
+            new KafkaConfig(
+                properties),
             Time.SYSTEM);
     server.startup();
     createLogWithCorruptLastBatch(0, BASE_OFFSET_INDEX, 3);
@@ -115,8 +120,25 @@ class ExternalCorruptBatchTest {
         .allSatisfy(batch -> assertThat(batch.baseOffset()).isOne());
   }
 
-  /**
-   * Appends offset 0 and a batch of {@code recordCount} records, and flips a bit at {@code
+  @Test
+  void rejectsATransactionIndexThatAMarkerContradicts() throws IOException {
+    assertThat(fetchAbortedBatch(4, 10)).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("N138")
+  void rejectsACorruptTransactionIndexBeforeItFetchesTheMarker() throws IOException {
+    assertThat(fetchAbortedBatch(5, TestTransactions.LARGE_RECORD_BYTES)).noneMatch(FetchResult.SourceBatch::isVisible);
+  }
+
+  private static List<FetchResult.SourceBatch> fetchAbortedBatch(int partition, int recordBytes) throws IOException {
+    TestTransactions.produceTransactions(Map.of("bootstrap.servers", CLIENT_ADDRESS), partition, recordBytes);
+    CorruptBatchTest.flipBits(
+        directory.resolve("%s-%d/%020d.txnindex".formatted(TOPIC, partition, 0)), TestTransactions.PRODUCER_ID_INDEX, 2);
+    return fetchBatches(partition, 2, false);
+  }
+
+  /** Appends offset 0 and a batch of {@code recordCount} records, and flips a bit at {@code
    * byteIndex} of the latter.
    */
   private static void createLogWithCorruptLastBatch(int partition, int byteIndex, int recordCount)
@@ -159,27 +181,31 @@ class ExternalCorruptBatchTest {
     }
   }
 
-  /** Returns no batch if the fetcher reports the corruption. */
   private static List<RecordBatch> fetchFromOffsetOne(int partition, boolean allowsGaps) {
-    List<RecordBatch> headers = new ArrayList<>();
+    return fetchBatches(partition, 1, allowsGaps).stream().map(FetchResult.SourceBatch::header).toList();
+  }
+
+  /** Returns no batch if the fetcher reports the corruption. */
+  private static List<FetchResult.SourceBatch> fetchBatches(int partition, long offset, boolean allowsGaps) {
+    List<FetchResult.SourceBatch> batches = new ArrayList<>();
     try (BatchFetcher fetcher =
         new BatchFetcher(
             Map.of("bootstrap.servers", CLIENT_ADDRESS), TOPIC, allowsGaps, _ -> {}, () -> {})) {
-      fetcher.startPartition(partition, 1, 0);
+      fetcher.startPartition(partition, offset, 0);
       waitUntil(
           "a batch or a corruption error",
           () -> {
             boolean isRejected = false;
             for (FetchResult result : fetcher.pollResults(Duration.ZERO, () -> true)) {
               if (result instanceof FetchResult.Batches fetched) {
-                fetched.batches().forEach(batch -> headers.add(batch.header()));
+                batches.addAll(fetched.batches());
               }
               isRejected |=
                   result instanceof FetchResult.Failed failed && failed.cause().contains("corrupt");
             }
-            return isRejected || !headers.isEmpty();
+            return isRejected || !batches.isEmpty();
           });
     }
-    return headers;
+    return batches;
   }
 }
