@@ -9,3 +9,12 @@
 
 **Retest** (independent model tester, Kafka and ingest). None of 32 producers stalled in four restarts of the only Kafka node; transactional
 librdkafka producers that send offsets can still stall after three nodes restart together, as before the fix.
+
+**Transactional producers (open, in the client).** librdkafka 2.14.1 discards a broker that a metadata response omits, but keeps it
+in its cache of group coordinators. `send_offsets_to_transaction` then waits for that broker, beyond its own timeout. To repeat it,
+commit one transaction with offsets, and restart the group's coordinator with a `list_topics` call while it is down and another after.
+Ten restarts of all nodes under load did not show it.
+
+Listing fenced brokers in every response removed the stall in that case, and was rejected: all clients would keep sending metadata
+and admin requests to nodes that are down or deposed. Apache Kafka omits them too. No test shows this, because `kcat`, the only
+librdkafka client of the tests, cannot be driven through these steps.

@@ -1,12 +1,12 @@
 package io.loglake.ingest.broker;
 
+import io.loglake.ingest.fetch.TransactionMarkers;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import io.loglake.ingest.fetch.TransactionMarkers;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
 import org.apache.kafka.common.record.internal.FileRecords;
@@ -32,25 +32,30 @@ final class MarkerScan {
    * Returns nothing if the index decides: it has no entry that could be corrupt, or the log is
    * corrupt or has changed before the last required marker.
    */
-  static Optional<List<AbortedTransaction>> findAbortedTransactions(UnifiedLog log, FetchDataInfo fetch) {
+  static Optional<List<AbortedTransaction>> findAbortedTransactions(
+      UnifiedLog log, FetchDataInfo fetch) {
     // Listing segments takes the log's lock, which an append holds during its fsync.
     LogSegment activeSegment = log.activeSegment();
     long baseOffset = fetch.fetchOffsetMetadata.segmentBaseOffset;
     List<LogSegment> segments =
-        baseOffset == activeSegment.baseOffset() ? List.of(activeSegment) : log.logSegments(baseOffset, Long.MAX_VALUE);
+        baseOffset == activeSegment.baseOffset()
+            ? List.of(activeSegment)
+            : log.logSegments(baseOffset, Long.MAX_VALUE);
     if (segments.stream().allMatch(segment -> segment.txnIndex().isEmpty())
         || !(fetch.records instanceof FileRecords records)
         || !records.channel().equals(segments.getFirst().log().channel())) {
       return Optional.empty();
     }
     try {
-      return new MarkerScan().scanLog(records, segments, fetch.fetchOffsetMetadata.relativePositionInSegment);
+      return new MarkerScan()
+          .scanLog(records, segments, fetch.fetchOffsetMetadata.relativePositionInSegment);
     } catch (KafkaException _) {
       return Optional.empty();
     }
   }
 
-  private Optional<List<AbortedTransaction>> scanLog(FileRecords records, List<LogSegment> segments, int startPosition) {
+  private Optional<List<AbortedTransaction>> scanLog(
+      FileRecords records, List<LogSegment> segments, int startPosition) {
     int position = startPosition;
     for (RecordBatch batch : records.batches()) {
       // Log compaction can keep an empty batch without its marker.

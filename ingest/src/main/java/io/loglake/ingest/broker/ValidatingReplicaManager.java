@@ -1,6 +1,5 @@
 package io.loglake.ingest.broker;
 
-import org.apache.kafka.storage.internals.log.FetchDataInfo;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
@@ -22,6 +21,7 @@ import org.apache.kafka.common.requests.FetchRequest.PartitionData;
 import org.apache.kafka.server.quota.ReplicaQuota;
 import org.apache.kafka.server.storage.log.FetchParams;
 import org.apache.kafka.server.transaction.AddPartitionsToTxnManager;
+import org.apache.kafka.storage.internals.log.FetchDataInfo;
 import org.apache.kafka.storage.internals.log.LogOffsetMetadata;
 import org.apache.kafka.storage.internals.log.LogReadResult;
 import org.apache.kafka.storage.internals.log.LogSegment;
@@ -178,7 +178,9 @@ final class ValidatingReplicaManager extends ReplicaManager {
       LogOffsetMetadata start = result.info().fetchOffsetMetadata;
       if (start.messageOffset > request.fetchOffset) {
         // After a gap from log compaction, the follower's next fetch gives its position.
-        return isIntact ? applyMarkers(partition, result) : new LogReadResult(Errors.CORRUPT_MESSAGE);
+        return isIntact
+            ? applyMarkers(partition, result)
+            : new LogReadResult(Errors.CORRUPT_MESSAGE);
       }
       if (parameters.isFromFollower()
           && !keepsFollowerState
@@ -211,11 +213,16 @@ final class ValidatingReplicaManager extends ReplicaManager {
     if (fetch.abortedTransactions.isEmpty() || fetch.records.sizeInBytes() == 0) {
       return result;
     }
-    var abortedTransactions = MarkerScan.findAbortedTransactions(partition.localLogOrException(), fetch);
+    var abortedTransactions =
+        MarkerScan.findAbortedTransactions(partition.localLogOrException(), fetch);
     return abortedTransactions.isEmpty()
         ? result
         : new LogReadResult(
-            new FetchDataInfo(fetch.fetchOffsetMetadata, fetch.records, fetch.firstEntryIncomplete, abortedTransactions),
+            new FetchDataInfo(
+                fetch.fetchOffsetMetadata,
+                fetch.records,
+                fetch.firstEntryIncomplete,
+                abortedTransactions),
             result.divergingEpoch(),
             result.highWatermark(),
             result.leaderLogStartOffset(),

@@ -14,7 +14,8 @@ public final class TransactionMarkers {
   /** Returns false for a control batch that log compaction has emptied. */
   public static boolean isAbortMarker(RecordBatch controlBatch) {
     var records = controlBatch.iterator();
-    return records.hasNext() && ControlRecordType.parse(records.next().key()) == ControlRecordType.ABORT;
+    return records.hasNext()
+        && ControlRecordType.parse(records.next().key()) == ControlRecordType.ABORT;
   }
 
   /** Counts the leading batches whose visibility no marker in {@code batches} contradicts. */
@@ -28,7 +29,8 @@ public final class TransactionMarkers {
       }
       if (header.isControlBatch()) {
         isAbortedByProducerId.put(header.producerId(), isAbortMarker(header));
-      } else if (Objects.equals(isAbortedByProducerId.get(header.producerId()), batches.get(index).isVisible())) {
+      } else if (Objects.equals(
+          isAbortedByProducerId.get(header.producerId()), batches.get(index).isVisible())) {
         consistentCount = index;
       }
     }

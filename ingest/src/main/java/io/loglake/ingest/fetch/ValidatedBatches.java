@@ -91,7 +91,8 @@ record ValidatedBatches(List<FetchResult.SourceBatch> batches, @Nullable String 
   }
 
   /** The broker's list of aborted transactions comes from an index without a checksum. */
-  private static ValidatedBatches checkMarkers(List<FetchResult.SourceBatch> batches, @Nullable String error) {
+  private static ValidatedBatches checkMarkers(
+      List<FetchResult.SourceBatch> batches, @Nullable String error) {
     int consistentCount = TransactionMarkers.countConsistentBatches(batches);
     return consistentCount == batches.size()
         ? new ValidatedBatches(batches, error)

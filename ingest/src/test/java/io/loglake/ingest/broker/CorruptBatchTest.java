@@ -239,10 +239,14 @@ class CorruptBatchTest {
       cluster.createTopic(Collections.nCopies(4, List.of(1)));
       for (int partition = 0; partition < 4; partition++) {
         TestTransactions.produceTransactions(
-            cluster.createClientProperties(), partition, partition < 2 ? 10 : TestTransactions.LARGE_RECORD_BYTES);
+            cluster.createClientProperties(),
+            partition,
+            partition < 2 ? 10 : TestTransactions.LARGE_RECORD_BYTES);
         flipBits(
             cluster.getFirstSegment(1, partition).resolveSibling("%020d.txnindex".formatted(0)),
-            partition % 2 == 0 ? TestTransactions.PRODUCER_ID_INDEX : TestTransactions.FIRST_OFFSET_INDEX,
+            partition % 2 == 0
+                ? TestTransactions.PRODUCER_ID_INDEX
+                : TestTransactions.FIRST_OFFSET_INDEX,
             2);
 
         List<FetchResult.SourceBatch> batches = new ArrayList<>();

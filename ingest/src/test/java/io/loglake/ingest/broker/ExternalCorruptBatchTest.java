@@ -1,6 +1,5 @@
 package io.loglake.ingest.broker;
 
-import java.util.HashMap;
 import static io.loglake.ingest.broker.KafkaTestCluster.TOPIC;
 import static io.loglake.ingest.broker.KafkaTestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +13,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
@@ -57,25 +57,23 @@ class ExternalCorruptBatchTest {
         .setMetadataLogDirectory(directory.toString())
         .setControllerListenerName("CONTROLLER")
         .run();
-    Map<String, String> properties = new HashMap<>(Map.of(
-                    "node.id", "1",
-                    "process.roles", "broker,controller",
-                    "listeners",
-                        "PLAINTEXT://" + CLIENT_ADDRESS + ",CONTROLLER://" + CONTROLLER_ADDRESS,
-                    "controller.listener.names", "CONTROLLER",
-                    "controller.quorum.voters", "1@" + CONTROLLER_ADDRESS,
-                    "initial.broker.registration.timeout.ms", "600000",
-                    "num.partitions", "6",
-                    "message.max.bytes", "" + MAX_BATCH_BYTES,
-                    "log.dirs", directory.toString()));
+    Map<String, String> properties =
+        new HashMap<>(
+            Map.of(
+                "node.id", "1",
+                "process.roles", "broker,controller",
+                "listeners",
+                    "PLAINTEXT://" + CLIENT_ADDRESS + ",CONTROLLER://" + CONTROLLER_ADDRESS,
+                "controller.listener.names", "CONTROLLER",
+                "controller.quorum.voters", "1@" + CONTROLLER_ADDRESS,
+                "initial.broker.registration.timeout.ms", "600000",
+                "num.partitions", "6",
+                "message.max.bytes", "" + MAX_BATCH_BYTES,
+                "log.dirs", directory.toString()));
     for (String key : List.of("replication.factor", "min.isr", "num.partitions")) {
       properties.put("transaction.state.log." + key, "1");
     }
-    server =
-        new KafkaRaftServer(
-            new KafkaConfig(
-                properties),
-            Time.SYSTEM);
+    server = new KafkaRaftServer(new KafkaConfig(properties), Time.SYSTEM);
     server.startup();
     createLogWithCorruptLastBatch(0, BASE_OFFSET_INDEX, 3);
     createLogWithCorruptLastBatch(1, EPOCH_INDEX, 3);
@@ -128,17 +126,23 @@ class ExternalCorruptBatchTest {
   @Test
   @ExpectedFailure("N138")
   void rejectsACorruptTransactionIndexBeforeItFetchesTheMarker() throws IOException {
-    assertThat(fetchAbortedBatch(5, TestTransactions.LARGE_RECORD_BYTES)).noneMatch(FetchResult.SourceBatch::isVisible);
+    assertThat(fetchAbortedBatch(5, TestTransactions.LARGE_RECORD_BYTES))
+        .noneMatch(FetchResult.SourceBatch::isVisible);
   }
 
-  private static List<FetchResult.SourceBatch> fetchAbortedBatch(int partition, int recordBytes) throws IOException {
-    TestTransactions.produceTransactions(Map.of("bootstrap.servers", CLIENT_ADDRESS), partition, recordBytes);
+  private static List<FetchResult.SourceBatch> fetchAbortedBatch(int partition, int recordBytes)
+      throws IOException {
+    TestTransactions.produceTransactions(
+        Map.of("bootstrap.servers", CLIENT_ADDRESS), partition, recordBytes);
     CorruptBatchTest.flipBits(
-        directory.resolve("%s-%d/%020d.txnindex".formatted(TOPIC, partition, 0)), TestTransactions.PRODUCER_ID_INDEX, 2);
+        directory.resolve("%s-%d/%020d.txnindex".formatted(TOPIC, partition, 0)),
+        TestTransactions.PRODUCER_ID_INDEX,
+        2);
     return fetchBatches(partition, 2, false);
   }
 
-  /** Appends offset 0 and a batch of {@code recordCount} records, and flips a bit at {@code
+  /**
+   * Appends offset 0 and a batch of {@code recordCount} records, and flips a bit at {@code
    * byteIndex} of the latter.
    */
   private static void createLogWithCorruptLastBatch(int partition, int byteIndex, int recordCount)
@@ -182,11 +186,14 @@ class ExternalCorruptBatchTest {
   }
 
   private static List<RecordBatch> fetchFromOffsetOne(int partition, boolean allowsGaps) {
-    return fetchBatches(partition, 1, allowsGaps).stream().map(FetchResult.SourceBatch::header).toList();
+    return fetchBatches(partition, 1, allowsGaps).stream()
+        .map(FetchResult.SourceBatch::header)
+        .toList();
   }
 
   /** Returns no batch if the fetcher reports the corruption. */
-  private static List<FetchResult.SourceBatch> fetchBatches(int partition, long offset, boolean allowsGaps) {
+  private static List<FetchResult.SourceBatch> fetchBatches(
+      int partition, long offset, boolean allowsGaps) {
     List<FetchResult.SourceBatch> batches = new ArrayList<>();
     try (BatchFetcher fetcher =
         new BatchFetcher(

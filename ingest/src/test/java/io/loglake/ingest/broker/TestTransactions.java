@@ -1,11 +1,11 @@
 package io.loglake.ingest.broker;
 
+import io.loglake.core.Futures;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
-import io.loglake.core.Futures;
 
 /** Produces a log with one entry in its transaction index. */
 final class TestTransactions {
@@ -20,15 +20,20 @@ final class TestTransactions {
   private TestTransactions() {}
 
   /** Commits offset 0, aborts offset 2 and commits offset 4. The odd offsets are markers. */
-  static void produceTransactions(Map<String, Object> clientProperties, int partition, int recordBytes) {
+  static void produceTransactions(
+      Map<String, Object> clientProperties, int partition, int recordBytes) {
     Map<String, Object> properties = new HashMap<>(clientProperties);
     properties.put("transactional.id", "producer-" + partition);
     properties.put("max.request.size", 2 * LARGE_RECORD_BYTES);
-    try (var producer = new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer())) {
+    try (var producer =
+        new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer())) {
       producer.initTransactions();
       for (int index = 0; index < 3; index++) {
         producer.beginTransaction();
-        Futures.await(producer.send(new ProducerRecord<>(KafkaTestCluster.TOPIC, partition, null, new byte[recordBytes])));
+        Futures.await(
+            producer.send(
+                new ProducerRecord<>(
+                    KafkaTestCluster.TOPIC, partition, null, new byte[recordBytes])));
         if (index == 1) {
           producer.abortTransaction();
         } else {
