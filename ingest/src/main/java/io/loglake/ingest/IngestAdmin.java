@@ -1,5 +1,6 @@
 package io.loglake.ingest;
 
+import com.google.common.collect.Maps;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.CommitResult;
@@ -111,6 +112,16 @@ public final class IngestAdmin {
             (partition, offset) ->
                 replacements.putIfAbsent(
                     partition, new SourcePosition(topic.topicId(), offset, -1)));
+        // The table may have read this topic before.
+        replacements.putAll(
+            Maps.filterEntries(
+                ReplacedPositions.findPositions(catalog, tableId, topic.topicId()),
+                earlier -> earlier.getValue().nextOffset() >= startOffsets.getOrDefault(earlier.getKey(), 0L)));
+        Map<Integer, SourcePosition> replaced = new HashMap<>(expected);
+        stoppedPartitions.forEach(
+            (partition, stopped) ->
+                replaced.put(partition, new SourcePosition(stopped.position().topicId(), stopped.resumeOffset(), -1)));
+        new ReplacedPositions(snapshot.getSnapshotId(), replaced).storePositions(catalog, tableId);
       }
       new ReusedOffsets(reusedRanges).storeRanges(catalog, tableId, snapshot.getSnapshotId());
       if (!expected.isEmpty()

@@ -1,5 +1,6 @@
 package io.loglake.ingest;
 
+import org.apache.kafka.clients.admin.DescribeTopicsResult;
 import static io.loglake.ingest.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -141,6 +142,31 @@ class StartOffsetTest {
         .containsExactly(1);
     cluster.admin.resumePartitions("shrunk", _ -> {});
     assertThat(cluster.admin.listPartitions(cluster.getTable("shrunk"))).hasSize(1);
+  }
+
+  @Test
+  void resumesAfterTheSavedRecordsOfATopicThatReturns() {
+    cluster.createTable("returning", 1);
+    cluster.produceIds("returning", 1, 0, 2);
+    cluster.startWriter("a");
+    cluster.assertIds("returning", LongStream.range(0, 2));
+    cluster.stopWriter("a");
+    cluster.createForeignTopic("interim", Map.of());
+    var interim = Futures.await(cluster.topics.getAdmin().describeTopics(List.of("interim")).allTopicNames()).get("interim");
+    var description = new DescribeTopicsResult(null, Map.of("returning", KafkaFuture.completedFuture(interim))) {};
+    try (SourceTopics topics =
+        new SourceTopics(
+            Settings.DEFAULTS,
+            cluster.catalog,
+            properties -> WriterTest.intercept(Admin.class, Admin.create(properties), "describeTopics", (_, _) -> description))) {
+      assertThat(new IngestAdmin(cluster.catalog, topics).resumePartitions("returning", _ -> {})).isOne();
+    }
+    cluster.produceIds("returning", 1, 2, 4);
+
+    cluster.admin.resumePartitions("returning", _ -> {});
+
+    cluster.startWriter("a");
+    cluster.assertIds("returning", LongStream.range(0, 4));
   }
 
   @Test
