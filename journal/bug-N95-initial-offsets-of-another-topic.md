@@ -12,8 +12,7 @@ id.
 
 **Test.** `StartOffsetTest.ignoresTheTopicOfAFailedCreateTableOfTheSameName`.
 
-**Cost.** None. As after any failed `DROP TABLE`, such a table on a user's topic starts at the offsets that are the earliest
-at its first read.
+**Cost.** None. The surviving table lost its own initial offsets, which N142 corrects.
 
 **Retest** (independent model tester, Kafka and ingest). The original script with the failed DROP-and-CREATE transaction passed; no other input was
 tried.

@@ -116,11 +116,15 @@ public final class IngestAdmin {
         replacements.putAll(
             Maps.filterEntries(
                 ReplacedPositions.findPositions(catalog, tableId, topic.topicId()),
-                earlier -> earlier.getValue().nextOffset() >= startOffsets.getOrDefault(earlier.getKey(), 0L)));
+                earlier ->
+                    earlier.getValue().nextOffset()
+                        >= startOffsets.getOrDefault(earlier.getKey(), 0L)));
         Map<Integer, SourcePosition> replaced = new HashMap<>(expected);
         stoppedPartitions.forEach(
             (partition, stopped) ->
-                replaced.put(partition, new SourcePosition(stopped.position().topicId(), stopped.resumeOffset(), -1)));
+                replaced.put(
+                    partition,
+                    new SourcePosition(stopped.position().topicId(), stopped.resumeOffset(), -1)));
         new ReplacedPositions(snapshot.getSnapshotId(), replaced).storePositions(catalog, tableId);
       }
       new ReusedOffsets(reusedRanges).storeRanges(catalog, tableId, snapshot.getSnapshotId());

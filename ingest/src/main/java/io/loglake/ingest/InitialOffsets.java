@@ -1,6 +1,7 @@
 package io.loglake.ingest;
 
 import io.loglake.catalog.Catalog;
+import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.table.TableDefinition;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 record InitialOffsets(
     String topicId, Map<Integer, Long> offsetsByPartition, @Nullable String topicName) {
-  /** Ignores the value of a failed CREATE TABLE with the same table name and another topic. */
+  /** Ignores the value of a table with the same name and another topic. */
   static @Nullable InitialOffsets findOffsets(Catalog catalog, TableDefinition table) {
     return openProperty(catalog, table).read().value() instanceof InitialOffsets initial
             && (initial.topicName == null
@@ -24,7 +25,15 @@ record InitialOffsets(
   }
 
   static VersionedProperty<InitialOffsets> openProperty(Catalog catalog, TableDefinition table) {
-    return new VersionedProperty<>(
-        catalog, "ingest/initial_offsets/" + table.name(), InitialOffsets.class);
+    return new VersionedProperty<>(catalog, getKey(table), InitialOffsets.class);
+  }
+
+  static void addToBatch(
+      TableDefinition table, DefinitionBatch batch, @Nullable InitialOffsets offsets) {
+    batch.setProperty(getKey(table), offsets == null ? null : VersionedProperty.encode(offsets));
+  }
+
+  private static String getKey(TableDefinition table) {
+    return "ingest/initial_offsets/" + table.name();
   }
 }

@@ -23,7 +23,8 @@ record ReplacedPositions(long snapshotId, Map<Integer, SourcePosition> positions
   /** {@code positions} must not be empty. */
   void storePositions(Catalog catalog, long tableId) {
     String topicId = positions.values().iterator().next().topicId();
-    new VersionedProperty<>(catalog, getKeyPrefix(tableId, topicId) + snapshotId, ReplacedPositions.class)
+    new VersionedProperty<>(
+            catalog, getKeyPrefix(tableId, topicId) + snapshotId, ReplacedPositions.class)
         .compareAndSet(0, this);
   }
 

@@ -2,6 +2,7 @@ package io.loglake.ingest;
 
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.catalog.DefinitionBatch;
 import io.loglake.catalog.TableOptions;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
@@ -12,7 +13,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -36,16 +36,19 @@ public final class TopicLifecycle {
     this.topics = topics;
   }
 
-  /** Creates the topic of a new table, or checks that the existing one can deliver every record. */
-  public void prepareCreate(TableDefinition table, Consumer<String> noticeConsumer) {
+  /**
+   * Creates the topic of a new table, or checks that the existing one can deliver every record.
+   * Adds the table's {@link InitialOffsets} to {@code batch}.
+   */
+  public void prepareCreate(
+      TableDefinition table, DefinitionBatch batch, Consumer<String> noticeConsumer) {
     TableOptions options = TableOptions.parse(table);
-    var initialEntry = InitialOffsets.openProperty(catalog, table).read();
     SourceTopics.Topic topic = topics.findTopic(options.kafkaTopic()).orElse(null);
     if (topic == null) {
       topics.createTopicIfMissing(table);
-      storeInitialOffsets(
+      InitialOffsets.addToBatch(
           table,
-          initialEntry,
+          batch,
           topics
               .findTopic(options.kafkaTopic())
               .map(created -> new InitialOffsets(created.topicId(), Map.of(), created.name()))
@@ -65,7 +68,7 @@ public final class TopicLifecycle {
           "Topic %s holds records that may belong to a dropped table. To read them, add the table option kafka_start = 'earliest'; otherwise choose another kafka_topic or delete the topic"
               .formatted(topic.name()));
     }
-    checkDeletedOffsets(table, topic, initialEntry, noticeConsumer);
+    checkDeletedOffsets(table, topic, batch, noticeConsumer);
     if (table.options().containsKey(TableOptions.KAFKA_PARTITIONS)
         && options.kafkaPartitions() != topic.partitionCount()) {
       noticeConsumer.accept(
@@ -90,14 +93,14 @@ public final class TopicLifecycle {
   private void checkDeletedOffsets(
       TableDefinition table,
       SourceTopics.Topic topic,
-      VersionedProperty.Entry<InitialOffsets> initialEntry,
+      DefinitionBatch batch,
       Consumer<String> noticeConsumer) {
     Optional<Map<Integer, Long>> requiredOffsets = findRequiredStartOffsets(table, topic);
     Map<Integer, Long> earliestOffsets =
         topics.listOffsets(topic, OffsetSpec.earliest(), FAILOVER_TIMEOUT);
-    storeInitialOffsets(
+    InitialOffsets.addToBatch(
         table,
-        initialEntry,
+        batch,
         new InitialOffsets(
             topic.topicId(),
             !topics.isOwnedTopic(topic) && earliestOffsets.size() == topic.partitionCount()
@@ -191,16 +194,6 @@ public final class TopicLifecycle {
     return offsets.size() < topic.partitionCount() ? null : offsets;
   }
 
-  /** Stores nothing if another statement has replaced {@code previous}. */
-  private void storeInitialOffsets(
-      TableDefinition table,
-      VersionedProperty.Entry<InitialOffsets> previous,
-      @Nullable InitialOffsets offsets) {
-    if (!Objects.equals(previous.value(), offsets)) {
-      InitialOffsets.openProperty(catalog, table).compareAndSet(previous.version(), offsets);
-    }
-  }
-
   /**
    * Returns the first offset of {@code table} in each partition; an absent partition starts at 0.
    * The result is empty if the table starts at whichever offsets are the earliest.
@@ -291,7 +284,10 @@ public final class TopicLifecycle {
         }
       }
     }
-    storeInitialOffsets(definition, initialEntry, null);
+    // A table without positions needs its initial offsets if the drop fails.
+    if (initialEntry.value() != null && !observedOffsets.isEmpty()) {
+      InitialOffsets.openProperty(catalog, definition).compareAndSet(initialEntry.version(), null);
+    }
     if (topicId == null
         || !new TopicOwnership(catalog).isOwned(SourceTopics.getTopicName(definition), topicId)) {
       return true;

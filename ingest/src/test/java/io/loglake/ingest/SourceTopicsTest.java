@@ -137,7 +137,9 @@ class SourceTopicsTest {
     cluster.catalog.dropTable("forgotten");
 
     assertThatThrownBy(
-            () -> new TopicLifecycle(cluster.catalog, cluster.topics).prepareCreate(table, _ -> {}))
+            () ->
+                new TopicLifecycle(cluster.catalog, cluster.topics)
+                    .prepareCreate(table, cluster.catalog.createValidationBatch(), _ -> {}))
         .hasMessageContainingAll("dropped table", "kafka_start");
   }
 

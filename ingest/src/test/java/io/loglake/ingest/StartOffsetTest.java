@@ -1,6 +1,5 @@
 package io.loglake.ingest;
 
-import org.apache.kafka.clients.admin.DescribeTopicsResult;
 import static io.loglake.ingest.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,6 +28,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.AbstractOptions;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTopicsResult;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -152,14 +152,24 @@ class StartOffsetTest {
     cluster.assertIds("returning", LongStream.range(0, 2));
     cluster.stopWriter("a");
     cluster.createForeignTopic("interim", Map.of());
-    var interim = Futures.await(cluster.topics.getAdmin().describeTopics(List.of("interim")).allTopicNames()).get("interim");
-    var description = new DescribeTopicsResult(null, Map.of("returning", KafkaFuture.completedFuture(interim))) {};
+    var interim =
+        Futures.await(cluster.topics.getAdmin().describeTopics(List.of("interim")).allTopicNames())
+            .get("interim");
+    var description =
+        new DescribeTopicsResult(
+            null, Map.of("returning", KafkaFuture.completedFuture(interim))) {};
     try (SourceTopics topics =
         new SourceTopics(
             Settings.DEFAULTS,
             cluster.catalog,
-            properties -> WriterTest.intercept(Admin.class, Admin.create(properties), "describeTopics", (_, _) -> description))) {
-      assertThat(new IngestAdmin(cluster.catalog, topics).resumePartitions("returning", _ -> {})).isOne();
+            properties ->
+                WriterTest.intercept(
+                    Admin.class,
+                    Admin.create(properties),
+                    "describeTopics",
+                    (_, _) -> description))) {
+      assertThat(new IngestAdmin(cluster.catalog, topics).resumePartitions("returning", _ -> {}))
+          .isOne();
     }
     cluster.produceIds("returning", 1, 2, 4);
 
@@ -172,8 +182,10 @@ class StartOffsetTest {
   @Test
   void stopsAtATopicThatWasRecreatedBeforeTheFirstRead() {
     cluster.createTable("replaced", 1);
-    new TopicLifecycle(cluster.catalog, cluster.topics)
-        .prepareCreate(cluster.getTable("replaced").getDefinition(), _ -> {});
+    cluster.catalog.changeDefinitions(
+        batch ->
+            new TopicLifecycle(cluster.catalog, cluster.topics)
+                .prepareCreate(cluster.getTable("replaced").getDefinition(), batch, _ -> {}));
     Futures.await(cluster.topics.getAdmin().deleteTopics(List.of("replaced")).all());
     waitUntil("the deletion", () -> cluster.topics.findTopic("replaced").isEmpty());
     cluster.createForeignTopic("replaced", Map.of());
@@ -197,13 +209,34 @@ class StartOffsetTest {
     if (startsAtEarliest) {
       cluster.catalog.setTableOptions(name, Map.of("kafka_start", "earliest"));
     }
-    new TopicLifecycle(cluster.catalog, cluster.topics)
-        .prepareCreate(cluster.getTable(name).getDefinition(), _ -> {});
+    cluster.catalog.changeDefinitions(
+        batch ->
+            new TopicLifecycle(cluster.catalog, cluster.topics)
+                .prepareCreate(cluster.getTable(name).getDefinition(), batch, _ -> {}));
     cluster.topics.deleteRecords(topic, Map.of(0, 5L));
 
     cluster.startWriter("a");
 
     WriterTest.waitUntilStopped(cluster, "Offsets 2 to 4 were deleted");
+  }
+
+  @Test
+  void stopsAtExpiredOffsetsAfterAFailedDropAndCreate() {
+    SourceTopics.Topic topic = cluster.createForeignTopic("kept", Map.of());
+    cluster.produceIds("kept", 1, 0, 10);
+    cluster.createTable("kept", 1);
+    TableSnapshot table = cluster.getTable("kept");
+    var lifecycle = new TopicLifecycle(cluster.catalog, cluster.topics);
+    cluster.catalog.changeDefinitions(
+        batch -> lifecycle.prepareCreate(table.getDefinition(), batch, _ -> {}));
+    cluster.topics.deleteRecords(topic, Map.of(0, 5L));
+
+    lifecycle.prepareDrop(table);
+    lifecycle.prepareCreate(
+        table.getDefinition(), cluster.catalog.createValidationBatch(), _ -> {});
+
+    cluster.startWriter("a");
+    WriterTest.waitUntilStopped(cluster, "Offsets 0 to 4 were deleted");
   }
 
   @Test
@@ -256,8 +289,10 @@ class StartOffsetTest {
   void startsAfterTheFirstRowsOfATableThatWasDroppedWithoutKafka() {
     cluster.createTable("first_rows", 1);
     TableSnapshot unreadTable = cluster.getTable("first_rows");
-    new TopicLifecycle(cluster.catalog, cluster.topics)
-        .prepareCreate(unreadTable.getDefinition(), _ -> {});
+    cluster.catalog.changeDefinitions(
+        batch ->
+            new TopicLifecycle(cluster.catalog, cluster.topics)
+                .prepareCreate(unreadTable.getDefinition(), batch, _ -> {}));
     try (SourceTopics unreachable = createUnreachableTopics()) {
       new TopicLifecycle(cluster.catalog, unreachable).prepareDrop(unreadTable);
     }
@@ -341,9 +376,9 @@ class StartOffsetTest {
 
     try (SourceTopics topics = createTopicsWithTimeout(methodName)) {
       TopicLifecycle lifecycle = new TopicLifecycle(cluster.catalog, topics);
-      lifecycle.prepareCreate(table, _ -> {});
+      cluster.catalog.changeDefinitions(batch -> lifecycle.prepareCreate(table, batch, _ -> {}));
       // The second call finds an existing topic.
-      lifecycle.prepareCreate(table, _ -> {});
+      cluster.catalog.changeDefinitions(batch -> lifecycle.prepareCreate(table, batch, _ -> {}));
 
       assertThat(topics.findTopic("retried_" + methodName).filter(topics::isOwnedTopic))
           .isPresent();
@@ -394,7 +429,10 @@ class StartOffsetTest {
     cluster.createTable("surviving", 1);
     cluster.produceIds("surviving", 1, 0, 3);
 
-    new TopicLifecycle(cluster.catalog, cluster.topics).prepareCreate(uncommitted, _ -> {});
+    cluster.catalog.changeDefinitions(
+        batch ->
+            new TopicLifecycle(cluster.catalog, cluster.topics)
+                .prepareCreate(uncommitted, batch, _ -> {}));
 
     cluster.startWriter("a");
     cluster.assertIds("surviving", LongStream.range(0, 3));

@@ -40,8 +40,9 @@ record SqlIngestControl(IngestAdmin admin, TopicLifecycle lifecycle) implements 
   }
 
   @Override
-  public void prepareCreate(TableDefinition table, Consumer<String> noticeConsumer) {
-    lifecycle.prepareCreate(table, noticeConsumer);
+  public void prepareCreate(
+      TableDefinition table, DefinitionBatch batch, Consumer<String> noticeConsumer) {
+    lifecycle.prepareCreate(table, batch, noticeConsumer);
   }
 
   @Override

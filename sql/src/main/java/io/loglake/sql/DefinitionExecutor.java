@@ -148,7 +148,7 @@ final class DefinitionExecutor {
         batch.createTable(create.name(), create.columns(), create.options());
         TableOptions.validateNewOptions(create.options());
         TableDefinition table = batch.getTable(create.name());
-        topicActionConsumer.accept(control -> control.prepareCreate(table, noticeConsumer));
+        topicActionConsumer.accept(control -> control.prepareCreate(table, batch, noticeConsumer));
       }
       case Command.AddColumn add -> {
         if (add.ifNotExists()

@@ -10,9 +10,10 @@ import org.jspecify.annotations.Nullable;
 /** The part of table definitions that concerns Kafka, and the state of ingest. */
 public interface IngestControl {
   /**
-   * Creates or checks the topic of a table that is about to be created. The table has no id yet.
+   * Creates or checks the topic of a table that {@code batch} is about to create. The table has no
+   * id yet.
    */
-  void prepareCreate(TableDefinition table, Consumer<String> noticeConsumer);
+  void prepareCreate(TableDefinition table, DefinitionBatch batch, Consumer<String> noticeConsumer);
 
   /** Adds partitions to the topic of {@code table} until it has {@code kafka_partitions}. */
   void resizeTopic(TableDefinition table);
