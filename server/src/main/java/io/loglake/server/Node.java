@@ -81,6 +81,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  /** How long the other roles wait for Kafka, so that the first statement can use it. */
+  private static final Duration KAFKA_START_TIMEOUT = Duration.ofSeconds(30);
+
   private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(5);
 
   private final Set<Role> roles;
@@ -211,6 +215,7 @@ public final class Node implements AutoCloseable {
       kafka =
           addService(
               KafkaService.start(createContext(Role.KAFKA), catalogClient, rpcServer, rpcClient));
+kafka.waitUntilStarted(KAFKA_START_TIMEOUT);
     }
     if (roles.contains(Role.WRITER)) {
       startWriter(connection, rpcServer);
@@ -218,6 +223,9 @@ public final class Node implements AutoCloseable {
     if (roles.contains(Role.QUERY)) {
       startQuery(connection, rpcServer, authenticator, http, httpAuthenticator);
     }
+if (kafka != null) {
+kafka.waitUntilStarted();
+}
     isServing = true;
     LOG.info("Ready: rpcAddress={}", rpcServer.getAddress());
   }

@@ -131,21 +131,28 @@ public final class KafkaService implements AutoCloseable {
         .register(context.meterRegistry());
   }
 
-  /**
-   * Registers this node in the catalog, and returns once the broker serves clients. With an emptied
-   * or rolled-back disk, that waits for the other nodes.
-   */
+  /** Begins to register this node in the catalog and to start the broker. */
   public static KafkaService start(
       NodeContext context, Catalog catalog, RpcServer rpcServer, RpcClient rpcClient) {
     try {
       KafkaDisk disk = new KafkaDisk(context.dataDirectory());
       KafkaService service =
           new KafkaService(context, catalog, rpcServer, rpcClient, disk, CHECK_INTERVAL);
-      Futures.await(service.startSupervisor());
+      var _ = service.startSupervisor();
       return service;
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+  }
+
+  /** Returns once the broker serves clients, which may need other nodes or disk space. Throws if it cannot start. */
+  public void waitUntilStarted() {
+    Futures.await(firstStart);
+  }
+
+  /** Like {@link #waitUntilStarted()}, but also returns after {@code timeout}. */
+  public void waitUntilStarted(Duration timeout) {
+    Futures.await(firstStart.copy().completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS));
   }
 
   /** The result completes when the broker first serves. If it fails, this service is closed. */
