@@ -109,7 +109,7 @@ public final class TestCluster implements AutoCloseable {
             Map.of()));
     kafka =
         KafkaService.start(createContext("kafka", Map.of(), meters), catalog, rpcServer, rpcClient);
-kafka.waitUntilStarted();
+    kafka.waitUntilStarted();
   }
 
   public void restartKafkaOnAnotherPort() {

@@ -56,7 +56,8 @@ class DelayedKafkaStartTest {
 
   private static List<String> selectOne(int sqlPort) throws Exception {
     try (Connection connection =
-            DriverManager.getConnection("jdbc:postgresql://127.0.0.1:%d/loglake".formatted(sqlPort), "admin", PASSWORD);
+            DriverManager.getConnection(
+                "jdbc:postgresql://127.0.0.1:%d/loglake".formatted(sqlPort), "admin", PASSWORD);
         Statement statement = connection.createStatement()) {
       return TestCluster.readRows(statement.executeQuery("SELECT 1"));
     }

@@ -215,7 +215,7 @@ public final class Node implements AutoCloseable {
       kafka =
           addService(
               KafkaService.start(createContext(Role.KAFKA), catalogClient, rpcServer, rpcClient));
-kafka.waitUntilStarted(KAFKA_START_TIMEOUT);
+      kafka.waitUntilStarted(KAFKA_START_TIMEOUT);
     }
     if (roles.contains(Role.WRITER)) {
       startWriter(connection, rpcServer);
@@ -223,9 +223,9 @@ kafka.waitUntilStarted(KAFKA_START_TIMEOUT);
     if (roles.contains(Role.QUERY)) {
       startQuery(connection, rpcServer, authenticator, http, httpAuthenticator);
     }
-if (kafka != null) {
-kafka.waitUntilStarted();
-}
+    if (kafka != null) {
+      kafka.waitUntilStarted();
+    }
     isServing = true;
     LOG.info("Ready: rpcAddress={}", rpcServer.getAddress());
   }

@@ -145,14 +145,18 @@ public final class KafkaService implements AutoCloseable {
     }
   }
 
-  /** Returns once the broker serves clients, which may need other nodes or disk space. Throws if it cannot start. */
+  /**
+   * Returns once the broker serves clients, which may need other nodes or disk space. Throws if it
+   * cannot start.
+   */
   public void waitUntilStarted() {
     Futures.await(firstStart);
   }
 
   /** Like {@link #waitUntilStarted()}, but also returns after {@code timeout}. */
   public void waitUntilStarted(Duration timeout) {
-    Futures.await(firstStart.copy().completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS));
+    Futures.await(
+        firstStart.copy().completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS));
   }
 
   /** The result completes when the broker first serves. If it fails, this service is closed. */

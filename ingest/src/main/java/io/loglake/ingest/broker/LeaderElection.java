@@ -7,12 +7,14 @@ import io.loglake.core.Futures;
 import io.loglake.ingest.KafkaRegistry;
 import io.loglake.ingest.VersionedProperty;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import kafka.server.ControllerServer;
 import org.apache.kafka.common.ElectionType;
@@ -62,17 +64,22 @@ final class LeaderElection {
   }
 
   /**
-   * Returns the replica with the longest log, unless an absent replica may hold an acknowledged
-   * record that the others lack. Each such record is on {@code minInSyncCount} replicas.
+   * Returns a replica that has every acknowledged record, or the best one if all are present. Each
+   * such record is on {@code minInSyncCount} replicas. A later epoch alone does not decide between
+   * diverged logs, because Kafka commits records of earlier epochs too.
    */
   static Optional<Integer> selectLeader(
       Map<Integer, LogDirectory.LogEnd> logEnds, int replicaCount, int minInSyncCount) {
-    long completeCount = logEnds.values().stream().filter(end -> !end.isIncomplete()).count();
-    return logEnds.size() < replicaCount && replicaCount - completeCount >= minInSyncCount
-        ? Optional.empty()
-        : logEnds.entrySet().stream()
-            .max(Map.Entry.comparingByValue(LogDirectory.LogEnd.ORDER))
-            .map(Map.Entry::getKey);
+    List<LogDirectory.LogEnd> completeEnds =
+        logEnds.values().stream().filter(end -> !end.isIncomplete()).toList();
+    Predicate<LogDirectory.LogEnd> isSafe =
+        end -> completeEnds.stream().filter(end::coversLog).count() > replicaCount - minInSyncCount;
+    return logEnds.entrySet().stream()
+        .max(
+            Map.Entry.comparingByValue(
+                Comparator.comparing(isSafe::test).thenComparing(LogDirectory.LogEnd.ORDER)))
+        .filter(entry -> logEnds.size() == replicaCount || isSafe.test(entry.getValue()))
+        .map(Map.Entry::getKey);
   }
 
   private void electLeader(

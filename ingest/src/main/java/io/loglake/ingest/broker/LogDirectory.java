@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -33,9 +34,14 @@ import kafka.server.KafkaConfig;
 import kafka.tools.StorageTool;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.KafkaStorageException;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.metadata.properties.MetaProperties;
+import org.apache.kafka.storage.internals.checkpoint.OffsetCheckpointFile;
+import org.apache.kafka.storage.internals.log.EpochEntry;
+import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
+import org.jspecify.annotations.Nullable;
 
 /** Kafka's log directory, and the calls with which other nodes read it during recovery. */
 final class LogDirectory {
@@ -57,12 +63,46 @@ final class LogDirectory {
   record Identity(String clusterId, int brokerId) {}
 
   /**
-   * The last record batch of a replica. The greatest one among replicas has every acknowledged
-   * record. {@code isIncomplete} is set if the replica may lack records that it acknowledged.
+   * The last record batch of a replica.
+   *
+   * @param isIncomplete whether the replica may lack records that it acknowledged
+   * @param highWatermark every record below this offset is committed
+   * @param epochStarts null if the node runs an earlier version
    */
-  record LogEnd(int leaderEpoch, long nextOffset, boolean isIncomplete) {
+  record LogEnd(
+      int leaderEpoch,
+      long nextOffset,
+      boolean isIncomplete,
+      long highWatermark,
+      @Nullable List<EpochEntry> epochStarts) {
     static final Comparator<LogEnd> ORDER =
         Comparator.comparingInt(LogEnd::leaderEpoch).thenComparingLong(LogEnd::nextOffset);
+
+    /**
+     * Returns whether this log provably has every record of {@code other} that may be committed.
+     */
+    boolean coversLog(LogEnd other) {
+      if (other.nextOffset <= highWatermark
+          || (other.nextOffset <= nextOffset
+              && (other.leaderEpoch < 0
+                  || other.leaderEpoch == leaderEpoch
+                  || other.leaderEpoch == findEpoch(other.nextOffset - 1)))) {
+        return true;
+      }
+      // Of two logs that differ at a committed record, the other commits nothing after the split.
+      int committedEpoch = findEpoch(highWatermark - 1);
+      int otherEpoch = other.findEpoch(highWatermark - 1);
+      return committedEpoch >= 0 && otherEpoch >= 0 && committedEpoch != otherEpoch;
+    }
+
+    /** Returns -1 if the epoch is unknown. */
+    private int findEpoch(long offset) {
+      return Objects.requireNonNullElse(epochStarts, List.<EpochEntry>of()).stream()
+          .filter(entry -> entry.startOffset() <= offset)
+          .mapToInt(EpochEntry::epoch)
+          .max()
+          .orElse(-1);
+    }
   }
 
   private record PartitionName(String topic, int partition) {}
@@ -274,9 +314,33 @@ final class LogDirectory {
     boolean wasIncomplete = isIncomplete.test(partition);
     try {
       SegmentFiles.BatchEnd end = SegmentFiles.readLogEnd(getPartitionPath(partition));
-      return new LogEnd(end.leaderEpoch(), end.nextOffset(), wasIncomplete);
+      return new LogEnd(
+          end.leaderEpoch(),
+          end.nextOffset(),
+          wasIncomplete,
+          // Only committed records are trimmed.
+          end.leaderEpoch() < 0
+              ? end.nextOffset()
+              : Math.min(end.nextOffset(), readHighWatermark(partition)),
+          end.leaderEpoch() < 0
+              ? List.of()
+              : SegmentFiles.readLeaderEpochs(getPartitionPath(partition)));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Returns the value that Kafka stores every five seconds, or 0 if it is unknown. */
+  private long readHighWatermark(TopicPartition partition) throws IOException {
+    Path file = path.resolve("replication-offset-checkpoint");
+    try {
+      return Files.exists(file)
+          ? new OffsetCheckpointFile(file.toFile(), new LogDirFailureChannel(1))
+              .read()
+              .getOrDefault(partition, 0L)
+          : 0;
+    } catch (KafkaStorageException _) {
+      return 0;
     }
   }
 }

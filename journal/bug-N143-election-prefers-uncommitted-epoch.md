@@ -1,0 +1,18 @@
+# N143: an election truncated acknowledged records
+
+**Found by.** An independent model tester, history check.
+
+**How it showed.** A leader of epoch 1 stored one uncommitted record and was killed. The leader of epoch 2 then acknowledged 1,000 records
+of epoch 0. After all nodes had crashed, the log with epoch 1 was elected, and those records were lost without an error.
+
+**Cause.** `LeaderElection` compared logs as Raft does. That needs Raft's rule that a leader commits only through an entry of its own term,
+which Kafka lacks.
+
+**Fix.** A replica also reports its epoch history and stored high watermark. It covers a log that is its prefix, or that differs from it at
+a committed record. It is elected if it covers two complete logs of three, its own included, because one of any two has each acknowledged
+record. The first version required it to cover all, and so fell back to the old order whenever three diverged logs were present.
+
+**Test.** `LeaderElectionTest`, and the tester's script.
+
+**Cost.** After all replicas crash, a partition with two diverged logs and no such proof waits for its third replica. If that one has also
+lost its disk, nothing shows which branch was acknowledged in the last five seconds, and the later epoch wins.
