@@ -5,4 +5,5 @@
 - **Cause:** The row count of a subquery was checked below the sort. PostgreSQL evaluates such subqueries above it.
 - **Fix:** `PlanBuilder` moves the check above the limit, unless the value is a sort key. Rows that `OFFSET` skips are checked, as in PostgreSQL.
 - **Test:** `StatementComparisonTest`.
-- **Cost:** The sort carries the row count too. The subquery itself is still a join over all rows, so another error within it, such as a division by zero, still fails the statement.
+- **Cost:** The sort carries the row count too.
+- **Open:** The subquery itself is a join below the sort, so another error within it, such as a division by zero, still fails the statement. Joining above the limit needs a second sort and a stored outer relation, and was not tried. Expected failure: `StatementComparisonTest.raisesNoErrorWithinTheSubqueryOfARowPastTheLimit`.

@@ -2,6 +2,7 @@ package io.loglake.engine;
 
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
+import io.loglake.engine.expression.ResultCacheBudget;
 import io.loglake.engine.operator.JoinTable;
 import io.loglake.engine.operator.OperatorFactory;
 import io.loglake.engine.plan.PlanNode;
@@ -34,16 +35,28 @@ public final class Engine {
   }
 
   private static BatchStream bindContext(BatchStream rows, QueryContext context) {
+    ResultCacheBudget budget = new ResultCacheBudget();
     return new BatchStream() {
       @Override
       public @Nullable Batch readBatch() {
-        return ScopedValue.where(Cancellation.CONTEXT, context)
-            .call(() -> Optional.ofNullable(rows.readBatch()))
-            .orElse(null);
+        Batch batch = null;
+        try {
+          batch =
+              ScopedValue.where(Cancellation.CONTEXT, context)
+                  .where(ResultCacheBudget.CURRENT, budget)
+                  .call(() -> Optional.ofNullable(rows.readBatch()))
+                  .orElse(null);
+          return batch;
+        } finally {
+          if (batch == null) {
+            budget.close();
+          }
+        }
       }
 
       @Override
       public void close() {
+        budget.close();
         rows.close();
       }
     };

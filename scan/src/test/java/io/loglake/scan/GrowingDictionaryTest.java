@@ -24,11 +24,13 @@ import io.loglake.scan.covering.CoveringScan;
 import io.loglake.scan.covering.EntryGroups;
 import io.loglake.scan.covering.GroupCounts;
 import io.loglake.scan.filter.Bitmaps;
+import io.loglake.scan.filter.BlockName;
 import io.loglake.scan.filter.Condition;
 import io.loglake.scan.filter.RowFilter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
@@ -100,6 +102,22 @@ class GrowingDictionaryTest {
       }
       assertThat(matchCount).isEqualTo(2000);
     }
+  }
+
+  @Test
+  void namesALongListWithoutRetainingItsValues() {
+    appendRows(1, _ -> "user", _ -> "a");
+
+    assertThat(createListName(0)).isEqualTo(createListName(0)).isNotEqualTo(createListName(1));
+    assertThat(createListName(0).toString()).hasSizeLessThan(200);
+  }
+
+  private BlockName createListName(int firstValue) {
+    Object[] kinds = IntStream.range(firstValue, 1000).mapToObj(kind -> "kind-" + kind).toArray();
+    TableCache cache = table.service.getCache().getTable(table.getSnapshot());
+    return Objects.requireNonNull(
+        new Condition(cache, SCHEMA.columns(), plans.compare("kind", "in", kinds), true, _ -> false)
+            .getName());
   }
 
   @Test

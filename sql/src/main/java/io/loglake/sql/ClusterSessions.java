@@ -27,8 +27,8 @@ final class ClusterSessions {
   private static final RpcMethod SIGNAL_BACKEND = new RpcMethod("sql.signal_backend", false);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
 
-  /** A finished query with the longest recorded text, as JSON and decoded. */
-  private static final long SUMMARY_BYTES = 5 << 10;
+  /** A reply as JSON and decoded. */
+  private static final long HEAP_BYTES_PER_REPLY_BYTE = 2;
 
   private final Membership membership;
   private final QueryRegistry queries;
@@ -82,12 +82,24 @@ final class ClusterSessions {
     List<NodeInfo> peers = listPeers();
     int peerFinishedCount =
         Math.min(maxFinishedCount, Math.ceilDiv(historySize, Math.max(1, peers.size())));
-    memoryReserver.accept(SUMMARY_BYTES * peerFinishedCount * peers.size());
+    // Each reply is reserved as it arrives, and dropped if that fails.
+    List<CompletableFuture<byte[]>> replies =
+        callNodes(peers, LIST_QUERIES, peerFinishedCount).stream()
+            .map(
+                reply ->
+                    reply
+                        .exceptionally(_ -> Json.encode(List.of()))
+                        .thenApply(
+                            json -> {
+                              memoryReserver.accept(HEAP_BYTES_PER_REPLY_BYTE * json.length);
+                              return json;
+                            }))
+            .toList();
+    // No reservation may follow the end of the statement.
+    Futures.await(CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new)));
     List<QuerySummary> summaries = new ArrayList<>(queries.listQueries(maxFinishedCount));
-    for (CompletableFuture<byte[]> reply : callNodes(peers, LIST_QUERIES, peerFinishedCount)) {
-      byte[] json = Futures.await(reply.exceptionally(_ -> Json.encode(List.of())));
-      summaries.addAll(List.of(Json.decode(json, QuerySummary[].class)));
-    }
+    replies.forEach(
+        reply -> summaries.addAll(List.of(Json.decode(reply.join(), QuerySummary[].class))));
     return summaries;
   }
 

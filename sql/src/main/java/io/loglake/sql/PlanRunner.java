@@ -11,6 +11,7 @@ import io.loglake.engine.Engine;
 import io.loglake.engine.PlanExecutor;
 import io.loglake.engine.QueryContext;
 import io.loglake.engine.QueryContext.Counter;
+import io.loglake.engine.memory.BatchMemory;
 import io.loglake.engine.memory.MemoryPool;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.engine.plan.PlanNode;
@@ -164,9 +165,12 @@ final class PlanRunner implements QueryContext, AutoCloseable {
 
   private BatchStream openRows(QueryPlan.Rows rows) {
     BatchStream stream = rows.opener().get();
+    BatchMemory batchMemory = new BatchMemory(this);
     return () -> {
       checkCanceled();
-      return stream.readBatch();
+      Batch batch = stream.readBatch();
+      batchMemory.setSize(batch == null ? 0 : batch.getSizeBytes());
+      return batch;
     };
   }
 

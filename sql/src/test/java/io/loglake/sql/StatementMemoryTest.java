@@ -15,12 +15,14 @@ import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.BatchStream;
 import io.loglake.core.vector.Vectors;
 import io.loglake.engine.memory.MemoryPool;
 import io.loglake.format.DataFileWriter;
 import io.loglake.format.EncodedFile;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -54,6 +56,33 @@ final class StatementMemoryTest {
   void refusesLargeBatchesOnlyWhileOthersHoldTheMemory(String sql) {
     assertRefusedInFullPool(sql);
     assertThat(queryRows(sql)).hasSize(1);
+  }
+
+  @Test
+  void reservesTheQueryHistoryInSmallBatches() {
+    for (int index = 0; index < 1000; index++) {
+      queryRows("SELECT '" + "x".repeat(2000) + "'");
+    }
+    MemoryPool.Owner other =
+        pool.createQueryOwner("other", MemoryPool.Priority.SCAN, Long.MAX_VALUE);
+    other.reserve(other.getLimitBytes());
+
+    assertFirstBatchIsReserved("SELECT * FROM system.queries");
+
+    other.release(other.getLimitBytes());
+  }
+
+  @Test
+  void reservesColumnsOfConstants() {
+    assertFirstBatchIsReserved("SELECT " + "1, ".repeat(100) + "n FROM generate_series(1, 9000) n");
+  }
+
+  private void assertFirstBatchIsReserved(String sql) {
+    long earlierBytes = pool.getReservedBytes();
+    try (BatchStream rows = session.prepareStatement(sql, List.of()).execute(List.of()).rows()) {
+      Batch batch = Objects.requireNonNull(Objects.requireNonNull(rows).readBatch());
+      assertThat(pool.getReservedBytes() - earlierBytes).isGreaterThan(batch.getSizeBytes());
+    }
   }
 
   @Test

@@ -30,7 +30,7 @@ final class DictionaryNode implements ExpressionNode {
   private final ExpressionNode function;
 
   private final DataType type;
-  private final DictionaryCache cache = new DictionaryCache();
+  private DictionaryCache cache = new DictionaryCache();
 
   /** Per dictionary entry, the position of its value in {@code results}, or -1 for NULL. */
   private int @Nullable [] resultPositions;
@@ -38,6 +38,11 @@ final class DictionaryNode implements ExpressionNode {
   private VectorBuilder resultBuilder;
   private ColumnVector results;
   private long resultBytes;
+
+  /** Null outside a plan, where an expression is evaluated only once. */
+  private @Nullable ResultCacheBudget budget;
+
+  private long reservedBytes;
 
   DictionaryNode(ExpressionNode source, ExpressionNode function, DataType type) {
     this.source = source;
@@ -58,14 +63,48 @@ final class DictionaryNode implements ExpressionNode {
     if (slots == null) {
       return function.evaluate(new Batch(List.of(input), count));
     }
+    try {
+      return evaluateCodes((DictionaryVector) input, count, slots);
+    } finally {
+      reserveOrDiscardCache(slots);
+    }
+  }
+
+  private void reserveOrDiscardCache(int[] slots) {
+    if (budget == null) {
+      if (!ResultCacheBudget.CURRENT.isBound()) {
+        return;
+      }
+      budget = ResultCacheBudget.CURRENT.get();
+    }
+    if (resultBytes <= MAX_RESULT_BYTES) {
+      // The builder's arrays may be twice as large as their content.
+      long cacheBytes =
+          (long) Integer.BYTES * slots.length
+              + 2 * (resultBytes + (long) Integer.BYTES * resultBuilder.size());
+      if (cacheBytes <= reservedBytes || budget.tryReserve(cacheBytes - reservedBytes)) {
+        reservedBytes = Math.max(reservedBytes, cacheBytes);
+        return;
+      }
+    }
+    budget.releaseBytes(reservedBytes);
+    reservedBytes = 0;
+    cache = new DictionaryCache();
+    resetResults(null);
+  }
+
+  private void resetResults(int @Nullable [] slots) {
+    resultBytes = 0;
+    resultPositions = slots;
+    resultBuilder = new VectorBuilder(type);
+    results = resultBuilder.build();
+  }
+
+  private ColumnVector evaluateCodes(DictionaryVector encoded, int count, int[] slots) {
     if (slots != resultPositions || resultBytes > MAX_RESULT_BYTES) {
       Arrays.fill(slots, 0, slots == resultPositions ? slots.length : 0, DictionaryCache.EMPTY);
-      resultBytes = 0;
-      resultPositions = slots;
-      resultBuilder = new VectorBuilder(type);
-      results = resultBuilder.build();
+      resetResults(slots);
     }
-    DictionaryVector encoded = (DictionaryVector) input;
     int[] positions = new int[count];
     if (!mapCodes(encoded.codes(), slots, positions)) {
       evaluateNewEntries(encoded, count, slots);

@@ -10,12 +10,15 @@ import io.loglake.core.vector.Vectors;
 import io.loglake.engine.function.BatchTooLargeException;
 import io.loglake.engine.memory.Batches;
 import io.loglake.engine.plan.Expression.Literal;
+import java.lang.ref.WeakReference;
 import java.util.Collections;
 
 /** Repeats a constant, reusing one vector's arrays for all batches. */
 final class LiteralNode implements ExpressionNode {
   private final ColumnVector value;
-  private ColumnVector repeated;
+
+  /** Is weak because no query reserves it, and a statement may have thousands of constants. */
+  private WeakReference<ColumnVector> cachedVector;
 
   LiteralNode(Literal literal) {
     ColumnVector single =
@@ -24,17 +27,19 @@ final class LiteralNode implements ExpressionNode {
         literal.value() instanceof String
             ? new DictionaryVector(new int[1], (BytesVector) single, 1)
             : single;
-    repeated = value;
+    cachedVector = new WeakReference<>(value);
   }
 
   @Override
   public ColumnVector evaluateRows(Selection rows) {
     int count = rows.count();
-    if (repeated.size() < count) {
+    ColumnVector repeated = cachedVector.get();
+    if (repeated == null || repeated.size() < count || repeated.size() > 2 * count) {
       if (value instanceof BytesVector || value instanceof MapVector) {
         BatchTooLargeException.checkSize(value.getSizeBytes() * count);
       }
       repeated = value.gather(new int[count], count);
+      cachedVector = new WeakReference<>(repeated);
     }
     return switch (repeated) {
       case LongVector longs -> new LongVector(longs.values(), longs.nulls(), count);

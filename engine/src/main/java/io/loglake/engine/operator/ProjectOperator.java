@@ -9,7 +9,6 @@ import io.loglake.engine.QueryContext;
 import io.loglake.engine.function.BatchTooLargeException;
 import io.loglake.engine.memory.Batches;
 import io.loglake.engine.plan.Expression;
-import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expressions;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -88,7 +87,10 @@ final class ProjectOperator extends Operator {
     long bytes = 0;
     for (int index = 0; index < columns.length; index++) {
       columns[index] = evaluators.get(index).evaluate(batch);
-      bytes += expressions.get(index) instanceof Call ? columns[index].getSizeBytes() : 0;
+      bytes +=
+          expressions.get(index) instanceof Expression.ColumnReference
+              ? 0
+              : columns[index].getSizeBytes();
       if (bytes > outputBytes) {
         if (batch.rowCount() > 1) {
           BatchTooLargeException.checkSize(bytes);

@@ -117,6 +117,13 @@ RETURNING row_to_json(day_sales)""")
   }
 
   @Test
+  @ExpectedFailure("N119")
+  void raisesNoErrorWithinTheSubqueryOfARowPastTheLimit() {
+    comparison.assertSameResults(
+        "SELECT n, (SELECT max(1 / (day - 1)) FROM day_sales WHERE day = n) FROM generate_series(1, 3) n ORDER BY -n LIMIT 2");
+  }
+
+  @Test
   void widensArithmeticOnSmallintColumns() {
     assertThat(
             StatementResult.executeStatement(

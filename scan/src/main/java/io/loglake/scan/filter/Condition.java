@@ -1,15 +1,18 @@
 package io.loglake.scan.filter;
 
+import com.google.common.hash.Hashing;
 import io.loglake.cache.SegmentReader;
 import io.loglake.cache.TableCache;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.column.ValueDictionary;
+import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.ObjectVector;
 import io.loglake.engine.Evaluator;
 import io.loglake.engine.ExpressionCompiler;
 import io.loglake.engine.QueryContext;
@@ -36,6 +39,11 @@ public final class Condition {
 
   /** The literals of a WHERE clause vary, and the bitmap of each takes 1/8 byte a row. */
   private static final int MAX_ROWS_PER_WHERE_MATCH = 80;
+
+  /** The cache keeps names on the heap, so a larger predicate is named by its digest. */
+  private static final long MAX_NAME_BYTES = 1024;
+
+  private static final long NODE_BYTES = 32;
 
   private final int maxRowsPerMatch;
   private final TableCache table;
@@ -73,8 +81,19 @@ public final class Condition {
     name =
         BlockName.of(
             columns.stream().map(Column::fieldId).toList(),
-            values != null ? values : this.predicate);
+            estimateBytes(this.predicate) > MAX_NAME_BYTES
+                ? Hashing.sha256().hashBytes(Json.encode(this.predicate))
+                : values != null ? values : this.predicate);
     this.isFrequent = isDeterministic && values == null && isFrequent.test(name);
+  }
+
+  private static long estimateBytes(Expression expression) {
+    return NODE_BYTES
+        + switch (expression) {
+          case Call call -> call.arguments().stream().mapToLong(Condition::estimateBytes).sum();
+          case Literal literal -> ObjectVector.estimateBytes(literal.value());
+          case ColumnReference _ -> 0;
+        };
   }
 
   /** Returns a name that is equal for equal predicates, or null if the result may vary. */

@@ -3,6 +3,7 @@ package io.loglake.sql.plan;
 import com.google.common.collect.Lists;
 import io.loglake.core.table.Column;
 import io.loglake.core.vector.BatchStream;
+import io.loglake.core.vector.ObjectVector;
 import io.loglake.core.vector.Vectors;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.ColumnReference;
@@ -42,7 +43,10 @@ public sealed interface Relation {
       long rowCount,
       boolean readsLiveState,
       Function<List<Integer>, BatchStream> opener)
-      implements Relation {}
+      implements Relation {
+    /** Keeps a batch small enough to be reserved while other queries hold the memory. */
+    private static final long MAX_BATCH_BYTES = 256 << 10;
+  }
 
   /** Keeps the rows for which {@code predicate} is true. */
   record Filter(Relation input, Expression predicate) implements Relation {}
@@ -106,8 +110,12 @@ public sealed interface Relation {
           Iterator<? extends List<? extends @Nullable Object>> iterator = rows.get();
           return () -> {
             List<List<? extends @Nullable Object>> batchRows = new ArrayList<>();
-            while (batchRows.size() < 4096 && iterator.hasNext()) {
+            long sizeBytes = 0;
+            while (batchRows.size() < 4096
+                && sizeBytes < Source.MAX_BATCH_BYTES
+                && iterator.hasNext()) {
               batchRows.add(Lists.transform(indexes, iterator.next()::get));
+              sizeBytes += ObjectVector.estimateBytes(batchRows.getLast());
             }
             return batchRows.isEmpty()
                 ? null

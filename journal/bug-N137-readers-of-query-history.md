@@ -1,0 +1,15 @@
+# N137: readers of `system.queries` end a node or are refused
+
+**Found by.** An independent model tester, load and memory.
+
+**How it showed.** 67 clients that stopped reading the table ended a lone 4 GiB query node. With two nodes, 11 of 20 concurrent reads got `53000` on an idle cluster.
+
+**Cause.** A system table's batch had 4,096 rows of any width, without a reservation. A read from peers reserved 50 MiB whatever they sent.
+
+**Fix.** Batches of system tables and `VALUES` have about 256 KiB and are reserved. A peer's reply is reserved by its size when it arrives.
+
+**Test.** `StatementMemoryTest.reservesTheQueryHistoryInSmallBatches`, `ClusterSessionsTest`. In the tester's scripts, 500 idle cursors and 300 concurrent reads succeed.
+
+**Cost.** A peer encodes its history even for a read that is then refused.
+
+**Open.** Over 8 MiB of history from peers is still refused while other queries hold the memory; `system.recent_queries` is not. A fix needs a paged protocol, and was not tried. Expected failure: `ClusterSessionsTest.listsAFullHistoryOfLongStatementsWhileOthersHoldTheMemory`.
