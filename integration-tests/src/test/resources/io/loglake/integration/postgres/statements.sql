@@ -201,5 +201,13 @@ SELECT grouping(current_date), max(current_date + day) - min(current_date) FROM 
 SELECT sum(count(current_date)) OVER (), mode() WITHIN GROUP (ORDER BY current_date) IS NULL FROM day_sales GROUP BY ROLLUP (current_date)
 SELECT percentile_disc(CASE WHEN current_date IS NULL THEN 0 ELSE 1 END) WITHIN GROUP (ORDER BY day) FROM day_sales GROUP BY ROLLUP (current_date) -- refused
 SELECT count(current_date) OVER () FROM day_sales GROUP BY ROLLUP (current_date) -- refused
+SELECT sum(count(*)) OVER w FROM day_sales GROUP BY ROLLUP (current_date) WINDOW w AS (PARTITION BY current_date - 1) -- refused
+SELECT day, sum(day) / 100 FROM day_sales GROUP BY day ORDER BY sum(day) / 100. DESC, day
+SELECT day / 10, count(*) FROM day_sales GROUP BY day / 10, day / 10e0 ORDER BY 1, 2
+SELECT count(*) FROM day_sales GROUP BY (SELECT day / 10), (SELECT day / 10.) ORDER BY 1
+SELECT day, count(day) FROM day_sales GROUP BY day ORDER BY count(DISTINCT day), day
+SELECT day, day BETWEEN 2 AND 1 FROM day_sales ORDER BY day BETWEEN SYMMETRIC 2 AND 1, day
+SELECT day, day BETWEEN 1 AND 2 FROM day_sales ORDER BY day NOT BETWEEN 1 AND 2, day
+SELECT (day * 1.0)::text FROM day_sales ORDER BY (day * 1.00)::text = '1.00', (day * 1.0)::text = '1.00', day
 SELECT count(*) FILTER (WHERE current_date IS NULL) OVER () FROM day_sales GROUP BY ROLLUP (current_date) -- refused
 SELECT day, n, report_date IS NULL FROM (SELECT current_date AS report_date, day, count(*) FILTER (WHERE date '2000-01-01' + day < current_date - 7000) n FROM day_sales GROUP BY ROLLUP (1, 2)) t ORDER BY 1, 2, 3

@@ -1,5 +1,6 @@
 package io.loglake.sql.binder;
 
+import com.google.common.collect.Streams;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
@@ -34,7 +35,6 @@ import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.SqlOrderBy;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlWindow;
-import org.apache.calcite.util.Litmus;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the clauses of one SELECT in their order of evaluation. */
@@ -277,9 +277,12 @@ final class SelectBinder {
 
   /** Constant folding hides {@code key}, such as {@code current_date}, in a larger expression. */
   private void checkConstantKey(SqlSelect select, SqlNode key) {
-    if (Stream.concat(boundTerms.keySet().stream(), Stream.ofNullable(select.getHaving()))
+    if (Streams.concat(
+            boundTerms.keySet().stream(),
+            Stream.ofNullable(select.getHaving()),
+            select.getWindowList().stream())
         .flatMap(term -> SyntaxTrees.streamNodesOutsideAggregates(term).skip(1))
-        .anyMatch(node -> key.equalsDeep(node, Litmus.IGNORE))) {
+        .anyMatch(node -> SyntaxTrees.hasEqualSyntax(key, node))) {
       throw BindErrors.createUnsupportedError(
           key, "an expression over a constant that only some grouping sets contain");
     }

@@ -13,6 +13,7 @@ import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.SqlUnresolvedFunction;
 import org.apache.calcite.util.Litmus;
 import org.jspecify.annotations.Nullable;
@@ -40,10 +41,23 @@ final class SyntaxTrees {
   /** Returns the first value whose key has the same syntax as {@code node}. */
   static <T> @Nullable T findEqualKey(Map<SqlNode, T> values, SqlNode node) {
     return values.entrySet().stream()
-        .filter(entry -> entry.getKey().equalsDeep(node, Litmus.IGNORE))
+        .filter(entry -> hasEqualSyntax(entry.getKey(), node))
         .map(Map.Entry::getValue)
         .findFirst()
         .orElse(null);
+  }
+
+  /** Calcite compares numbers by value, but {@code 10} and {@code 10.} have different types. */
+  static boolean hasEqualSyntax(SqlNode first, SqlNode second) {
+    return first.equalsDeep(second, Litmus.IGNORE)
+        && listIntegerFlags(first).equals(listIntegerFlags(second));
+  }
+
+  private static List<Boolean> listIntegerFlags(SqlNode root) {
+    return streamNodes(root)
+        .filter(SqlNumericLiteral.class::isInstance)
+        .map(number -> ((SqlNumericLiteral) number).isExact())
+        .toList();
   }
 
   private static List<SqlNode> listChildrenOutsideAggregates(SqlNode node) {
