@@ -303,7 +303,7 @@ public final class Node implements AutoCloseable {
             settings.get(NodeSettings.CLUSTER_SECRET),
             name -> Optional.of(computeFingerprint(authenticator.getCredential(name))),
             context.clock());
-    http.addHandler(
+    http.addCpuBoundHandler(
         RestCatalogHandler.PATH_PREFIX,
         new RestCatalogHandler(
             connection.getCatalog(),
@@ -314,7 +314,7 @@ public final class Node implements AutoCloseable {
                   credential.user().name(), computeFingerprint(credential));
             },
             context.clock()));
-    http.addHandler(
+    http.addCpuBoundHandler(
         S3ReadHandler.PATH_PREFIX,
         new S3ReadHandler(connection.getCatalog(), connection.getObjectStore(), s3Credentials));
     http.addHandler("/", new ConsoleAssets());

@@ -1,6 +1,8 @@
 package io.loglake.server.http;
 
+import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
@@ -36,6 +38,9 @@ public final class HttpListener implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("http-write-timeout").daemon().factory());
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private final ExecutorService cpuBoundExecutor =
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().name("http-handler-", 0).daemon().factory());
 
   /** Binds the port that {@code portSetting} names and serves. */
   public HttpListener(Settings settings, Setting<Integer> portSetting) {
@@ -83,24 +88,41 @@ public final class HttpListener implements AutoCloseable {
 
   /** Serves every path that starts with {@code pathPrefix} and has no longer registered prefix. */
   public void addHandler(String pathPrefix, HttpHandler handler) {
+    server.createContext(pathPrefix, exchange -> serveRequest(exchange, handler));
+  }
+
+  /**
+   * Like {@link #addHandler}, but on platform threads. A virtual thread is not preempted, so a
+   * handler that computes for long would delay all others, including {@code /health}.
+   */
+  public void addCpuBoundHandler(String pathPrefix, HttpHandler handler) {
     server.createContext(
         pathPrefix,
-        exchange -> {
-          ResponseStream response = new ResponseStream(exchange);
-          exchange.setStreams(null, response);
-          runningResponses.add(response);
-          try (exchange) {
-            try {
-              exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
-              exchange.getResponseHeaders().set("Cross-Origin-Resource-Policy", "same-origin");
-              handler.handle(exchange);
-            } catch (RuntimeException failure) {
-              HttpResponses.sendError(exchange, LogLakeException.from(failure));
-            }
-          } finally {
-            runningResponses.remove(response);
-          }
-        });
+        exchange ->
+            Futures.getChecked(
+                cpuBoundExecutor.submit(
+                    () -> {
+                      serveRequest(exchange, handler);
+                      return exchange;
+                    }),
+                IOException.class));
+  }
+
+  private void serveRequest(HttpExchange exchange, HttpHandler handler) throws IOException {
+    ResponseStream response = new ResponseStream(exchange);
+    exchange.setStreams(null, response);
+    runningResponses.add(response);
+    try (exchange) {
+      try {
+        exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
+        exchange.getResponseHeaders().set("Cross-Origin-Resource-Policy", "same-origin");
+        handler.handle(exchange);
+      } catch (RuntimeException failure) {
+        HttpResponses.sendError(exchange, LogLakeException.from(failure));
+      }
+    } finally {
+      runningResponses.remove(response);
+    }
   }
 
   /** Refuses new connections and lets running requests finish. */
@@ -114,6 +136,7 @@ public final class HttpListener implements AutoCloseable {
     } while (stopper.isAlive() && !runningResponses.isEmpty());
     server.stop(0);
     executor.shutdown();
+    cpuBoundExecutor.shutdown();
     timer.shutdown();
   }
 }

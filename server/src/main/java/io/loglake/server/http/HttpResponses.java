@@ -21,13 +21,26 @@ final class HttpResponses {
 
   static void sendBytes(HttpExchange exchange, int status, String contentType, byte[] body)
       throws IOException {
+    if (sendHeaders(exchange, status, contentType, body.length)) {
+      exchange.getResponseBody().write(body);
+    }
+  }
+
+  /** Encodes {@code body} while the client reads, so a stalled client holds no copy of its text. */
+  static void streamJson(HttpExchange exchange, Object body) throws IOException {
+    if (sendHeaders(exchange, 200, JSON_TYPE, 0)) {
+      Json.MAPPER.writeValue(exchange.getResponseBody(), body);
+    }
+  }
+
+  /** Returns whether a body must follow. It is chunked if {@code bodyBytes} is 0. */
+  private static boolean sendHeaders(
+      HttpExchange exchange, int status, String contentType, int bodyBytes) throws IOException {
     exchange.getResponseHeaders().set("Content-Type", contentType);
     exchange.getResponseHeaders().set("Cache-Control", "no-store");
     boolean isHead = exchange.getRequestMethod().equals("HEAD");
-    exchange.sendResponseHeaders(status, isHead ? -1 : body.length);
-    if (!isHead) {
-      exchange.getResponseBody().write(body);
-    }
+    exchange.sendResponseHeaders(status, isHead ? -1 : bodyBytes);
+    return !isHead;
   }
 
   static void sendText(HttpExchange exchange, int status, String text) throws IOException {

@@ -3,6 +3,7 @@ package io.loglake.server.http;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.Json;
@@ -65,44 +66,39 @@ public final class StatusEndpoint {
 
   public void register(HttpListener listener, HttpAuthenticator authenticator) {
     // However many consoles are open, the cluster sees one poll.
-    Supplier<Object> status =
-        Suppliers.memoizeWithExpiration(this::describeCluster, Duration.ofSeconds(2));
+    Supplier<byte[]> status =
+        Suppliers.memoizeWithExpiration(
+            () -> Json.encode(describeCluster()), Duration.ofSeconds(2));
     listener.addHandler(
         "/v1/status",
         authenticator.requireUser(
             exchange ->
-                HttpResponses.sendBytes(
-                    exchange, 200, HttpResponses.JSON_TYPE, Json.encode(status.get()))));
-    listener.addHandler(
+                HttpResponses.sendBytes(exchange, 200, HttpResponses.JSON_TYPE, status.get())));
+    listener.addCpuBoundHandler(
         "/v1/tables",
         authenticator.requireUser(
-            exchange ->
-                HttpResponses.sendBytes(
-                    exchange, 200, HttpResponses.JSON_TYPE, Json.encode(describeTables()))));
+            exchange -> HttpResponses.streamJson(exchange, describeTables())));
   }
 
+  /** Returns a lazy view of the catalog's definitions, which all requests share. */
   private Object describeTables() {
     try (CatalogSnapshot snapshot = catalog.openLocalSnapshot()) {
-      return Map.of(
-          "tables",
+      List<TableDefinition> tables =
           snapshot.getTables().stream()
               .map(TableSnapshot::getDefinition)
               .sorted(Comparator.comparing(TableDefinition::name))
-              .map(
-                  table ->
-                      Map.of(
-                          "name",
-                          table.name(),
-                          "columns",
-                          table.schema().columns().stream()
-                              .filter(column -> !column.isHidden())
-                              .map(
-                                  column ->
-                                      Map.of(
-                                          "name", column.name(), "type", column.type().toString()))
-                              .toList()))
-              .toList());
+              .toList();
+      return Map.of(
+          "tables",
+          Lists.transform(
+              tables, table -> Map.of("name", table.name(), "columns", describeColumns(table))));
     }
+  }
+
+  private static List<Map<String, String>> describeColumns(TableDefinition table) {
+    return Lists.transform(
+        table.schema().columns().stream().filter(column -> !column.isHidden()).toList(),
+        column -> Map.of("name", column.name(), "type", column.type().toString()));
   }
 
   private Object describeCluster() {

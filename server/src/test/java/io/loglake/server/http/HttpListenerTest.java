@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -61,6 +62,32 @@ class HttpListenerTest {
   }
 
   @Test
+  void runsACpuBoundHandlerOnAPlatformThreadWithTheWriteTimeout() throws IOException {
+    CompletableFuture<Thread> handlerThread = new CompletableFuture<>();
+    try (HttpListener listener =
+        new HttpListener(
+            new Settings(Map.of("http.port", "0")),
+            ServerSettings.HTTP_PORT,
+            Duration.ofSeconds(1))) {
+      listener.addCpuBoundHandler(
+          "/",
+          exchange -> {
+            try {
+              HttpResponses.sendBytes(exchange, 200, "application/octet-stream", body);
+            } finally {
+              handlerThread.complete(Thread.currentThread());
+            }
+          });
+      try (Socket socket = sendRequest(listener)) {
+        await().atMost(TIMEOUT).until(handlerThread::isDone);
+
+        assertThat(handlerThread.join().isVirtual()).isFalse();
+        assertThat(ByteStreams.exhaust(socket.getInputStream())).isLessThan(body.length);
+      }
+    }
+  }
+
+  @Test
   void timesOutNeitherASlowHandlerNorASlowReader() throws IOException {
     try (HttpListener listener = startListener(Duration.ofSeconds(6), Duration.ofSeconds(7));
         Socket socket = sendRequest(listener)) {
@@ -89,7 +116,7 @@ class HttpListenerTest {
     }
   }
 
-  private static long measureLiveBytes() {
+  static long measureLiveBytes() {
     ManagementFactory.getMemoryMXBean().gc();
     return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
   }

@@ -2,12 +2,89 @@ package io.loglake.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.loglake.catalog.Catalog;
+import io.loglake.catalog.LocalCatalog;
+import io.loglake.core.Json;
+import io.loglake.core.cluster.NodeContext;
+import io.loglake.core.config.Settings;
+import io.loglake.core.type.DataType;
 import io.loglake.ingest.IngestAdmin.PartitionStatus;
+import io.loglake.ingest.SourceTopics;
+import io.loglake.server.auth.Authenticator;
+import io.loglake.server.config.ServerSettings;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class StatusEndpointTest {
+  @Test
+  void holdsNoCopyOfTheTableListForStalledClients() throws IOException {
+    Settings settings = new Settings(Map.of("http.port", "0"));
+    LocalCatalog catalog = new LocalCatalog(Clock.systemUTC());
+    List<Catalog.ColumnDefinition> columns =
+        IntStream.range(0, 500)
+            .mapToObj(
+                index ->
+                    new Catalog.ColumnDefinition("c%060d".formatted(index), DataType.BIGINT, true))
+            .toList();
+    for (int index = 0; index < 200; index++) {
+      catalog.createTable("t" + index, columns, Map.of());
+    }
+    NodeContext context =
+        new NodeContext(
+            "test",
+            Path.of("."),
+            settings,
+            1,
+            1 << 20,
+            0,
+            Clock.systemUTC(),
+            new SimpleMeterRegistry());
+    List<HttpURLConnection> connections = new ArrayList<>();
+    try (HttpListener listener = new HttpListener(settings, ServerSettings.HTTP_PORT);
+        SourceTopics topics = new SourceTopics(settings, catalog)) {
+      new StatusEndpoint(context, catalog, topics)
+          .register(
+              listener, new HttpAuthenticator(new Authenticator("secret", _ -> Optional.empty())));
+      URI uri =
+          URI.create("http://127.0.0.1:%d/v1/tables".formatted(listener.getAddress().getPort()));
+      long initialBytes = HttpListenerTest.measureLiveBytes();
+      try {
+        for (int index = 0; index < 20; index++) {
+          HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection();
+          connections.add(connection);
+          connection.setRequestProperty(
+              "Authorization",
+              "Basic "
+                  + Base64.getEncoder()
+                      .encodeToString("admin:secret".getBytes(StandardCharsets.UTF_8)));
+          assertThat(connection.getResponseCode()).isEqualTo(200);
+        }
+
+        // Each response has 9 MB.
+        assertThat(HttpListenerTest.measureLiveBytes() - initialBytes).isLessThan(60 << 20);
+        assertThat(Json.MAPPER.readTree(connections.getFirst().getInputStream()).required("tables"))
+            .hasSize(200)
+            .allMatch(table -> table.required("columns").size() == columns.size());
+      } finally {
+        connections.forEach(HttpURLConnection::disconnect);
+      }
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({
     "running, 10, 0, 0",

@@ -1,0 +1,10 @@
+# N156: stalled readers of /v1/tables ended a query node
+
+- **Found by:** an independent model tester, scale and memory.
+- **Symptom:** With 200 tables of 500 columns, about 150 clients that stopped reading `/v1/tables` exhausted the heap of a 4 GiB node.
+  With 50,000 snapshots, `/health` waited up to 20 s during 300 concurrent Iceberg table loads.
+- **Cause:** Each request held its own encoded copy of the list. Iceberg metadata was serialized on virtual threads, which are not preempted.
+- **Fix:** The list is encoded from the catalog's shared definitions while the client reads it, and requests for `/v1/status` share one encoded copy.
+  The table list, the Iceberg catalog and the S3 endpoint run on platform threads.
+- **Test:** `StatusEndpointTest.holdsNoCopyOfTheTableListForStalledClients`, `HttpListenerTest.runsACpuBoundHandlerOnAPlatformThreadWithTheWriteTimeout`.
+- **Cost:** The list is sent chunked. Each running request to these three endpoints holds a pooled platform thread, as a SQL request does.
