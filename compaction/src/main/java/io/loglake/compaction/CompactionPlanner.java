@@ -75,6 +75,7 @@ final class CompactionPlanner implements AutoCloseable {
    */
   private final LongSupplier monotonicMillis;
 
+  private final long startMillis;
   private final LongSupplier retentionMillis;
   private volatile double maxDebt;
 
@@ -100,6 +101,7 @@ final class CompactionPlanner implements AutoCloseable {
     this.catalog = catalog;
     this.store = store;
     this.monotonicMillis = monotonicMillis;
+    startMillis = monotonicMillis.getAsLong();
     dispatcher = new TaskDispatcher(catalog, client);
     dataPolicy = new CompactionPolicy(settings);
     rejectedPolicy = new CompactionPolicy(settings, MAX_REJECTED_RECORD_BYTES);
@@ -115,8 +117,17 @@ final class CompactionPlanner implements AutoCloseable {
         outageMillis.getCount() == 0 ? 0 : outageMillis.getMax() - outageMillis.getMin());
   }
 
-  boolean hasMerged() {
-    return hasMerged;
+  /** Returns for how long the jobs of one file have kept failing with {@code UNAVAILABLE}. */
+  private Duration getFileOutageDuration() {
+    return Duration.ofMillis(
+        fileSets.values().stream().mapToLong(FileSet::computeMaxOutageMillis).max().orElse(0));
+  }
+
+  /** Releases {@code lease} if jobs have kept failing for too long. */
+  void reportProgress(PlannerLease lease) {
+    lease.checkProgress(hasMerged, getOutageDuration());
+    lease.checkFileProgress(
+        Duration.ofMillis(monotonicMillis.getAsLong() - startMillis), getFileOutageDuration());
   }
 
   private void recordFailure(LogLakeException failure, long nowMillis) {
@@ -318,6 +329,7 @@ final class CompactionPlanner implements AutoCloseable {
     try {
       problem =
           Futures.await(job.result) instanceof CommitResult.Conflict(String reason) ? reason : "";
+      job.files.clearOutage(job.plan.inputs());
       if (!problem.isEmpty()) {
         job.files.invalidate();
       } else if (job.plan.operation() == TableChange.Operation.COMPACT) {
@@ -328,6 +340,9 @@ final class CompactionPlanner implements AutoCloseable {
     } catch (LogLakeException exception) {
       problem = String.valueOf(exception.getMessage());
       job.files.setJobsFailing(true);
+      if (exception.getErrorCode() == ErrorCode.UNAVAILABLE) {
+        job.files.recordOutage(job.plan.inputs(), nowMillis);
+      }
       recordFailure(exception, nowMillis);
     }
     for (DataFile file : job.plan.inputs()) {

@@ -134,7 +134,7 @@ public final class CompactionService implements AutoCloseable {
       planner = current;
     }
     current.planJobs();
-    lease.checkProgress(current.hasMerged(), current.getOutageDuration());
+    current.reportProgress(lease);
   }
 
   /** If no writer compacts, debts from an earlier run would slow ingest for ever. */

@@ -10,6 +10,7 @@ import io.loglake.core.table.TimeRange;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -25,6 +26,10 @@ final class FileSet {
   private final Set<String> busyPaths = new HashSet<>();
   private final Map<String, Long> retryMillisByPath = new HashMap<>();
   private final Set<String> unreadablePaths = new HashSet<>();
+
+  /** For each file, the times at which its jobs failed to reach the store or a writer. */
+  private final Map<String, LongSummaryStatistics> outageMillisByPath = new HashMap<>();
+
   private long unreadableRetryMillis;
   private Set<String> expiringPaths = Set.of();
   private boolean areJobsFailing;
@@ -111,6 +116,26 @@ final class FileSet {
   void markUnreadable(DataFile file, long retryMillis) {
     unreadablePaths.add(file.path());
     unreadableRetryMillis = retryMillis;
+  }
+
+  void recordOutage(List<DataFile> files, long nowMillis) {
+    for (DataFile file : files) {
+      outageMillisByPath
+          .computeIfAbsent(file.path(), _ -> new LongSummaryStatistics())
+          .accept(nowMillis);
+    }
+  }
+
+  void clearOutage(List<DataFile> files) {
+    files.forEach(file -> outageMillisByPath.remove(file.path()));
+  }
+
+  /** Returns the longest time between the first and the last recorded outage of one file. */
+  long computeMaxOutageMillis() {
+    return outageMillisByPath.values().stream()
+        .mapToLong(times -> times.getMax() - times.getMin())
+        .max()
+        .orElse(0);
   }
 
   /** Keeps merges from using {@code files}, until the next call. */

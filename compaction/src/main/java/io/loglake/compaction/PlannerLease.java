@@ -18,12 +18,16 @@ final class PlannerLease {
   private static final Duration MIN_OUTAGE_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration MAX_OUTAGE_TIMEOUT = Duration.ofMinutes(15);
 
+  /** Exceeds the default level-1 delay, which restarts with each planner. */
+  private static final Duration MAX_FILE_OUTAGE_TIMEOUT = Duration.ofHours(2);
+
   private final Catalog catalog;
   private final String nodeId;
   private final LongSupplier monotonicMillis;
   private volatile boolean isHeld;
   private volatile long nextRenewalMillis;
   private Duration outageTimeout = MIN_OUTAGE_TIMEOUT;
+  private Duration fileOutageTimeout = MIN_OUTAGE_TIMEOUT;
 
   PlannerLease(Catalog catalog, String nodeId, LongSupplier monotonicMillis) {
     this.catalog = catalog;
@@ -56,14 +60,36 @@ final class PlannerLease {
     if (hasMerged) {
       outageTimeout = MIN_OUTAGE_TIMEOUT;
     }
-    if (outageDuration.compareTo(outageTimeout) >= 0 && hasOtherWriter()) {
-      LOGGER.warn(
-          "Compaction jobs keep failing, so another writer will plan them: outageSeconds={}",
-          outageDuration.toSeconds());
+    if (releaseAfterTimeout(outageDuration, outageTimeout)) {
       outageTimeout = Comparators.min(outageTimeout.multipliedBy(2), MAX_OUTAGE_TIMEOUT);
-      nextRenewalMillis = monotonicMillis.getAsLong() + DURATION.toMillis();
-      releaseLease();
     }
+  }
+
+  /**
+   * Like {@link #checkProgress}, for files whose jobs keep failing while others merge. Those merges
+   * do not reset this timeout, or a file that no writer reaches would keep moving the lease.
+   */
+  void checkFileProgress(Duration plannerUptime, Duration outageDuration) {
+    if (outageDuration.isZero() && plannerUptime.compareTo(MAX_OUTAGE_TIMEOUT) >= 0) {
+      fileOutageTimeout = MIN_OUTAGE_TIMEOUT;
+    }
+    if (releaseAfterTimeout(outageDuration, fileOutageTimeout)) {
+      fileOutageTimeout =
+          Comparators.min(fileOutageTimeout.multipliedBy(4), MAX_FILE_OUTAGE_TIMEOUT);
+    }
+  }
+
+  /** Returns whether it released the lease. */
+  private boolean releaseAfterTimeout(Duration outageDuration, Duration timeout) {
+    if (!isHeld || outageDuration.compareTo(timeout) < 0 || !hasOtherWriter()) {
+      return false;
+    }
+    LOGGER.warn(
+        "Compaction jobs keep failing, so another writer will plan them: outageSeconds={}",
+        outageDuration.toSeconds());
+    nextRenewalMillis = monotonicMillis.getAsLong() + DURATION.toMillis();
+    releaseLease();
+    return true;
   }
 
   private boolean hasOtherWriter() {

@@ -17,12 +17,14 @@ import io.loglake.core.table.TableSchema;
 import io.loglake.core.type.DataType;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -293,6 +295,37 @@ class CompactionTest {
 
     assertThat(lease.renewLease()).isFalse();
     assertThat(otherLease.renewLease()).isTrue();
+  }
+
+  @Test
+  void passesTheLeaseOnWithBackoffWhileOnlySomeFilesAreUnreachable() {
+    AtomicLong leaseMillis = new AtomicLong();
+    PlannerLease lease =
+        new PlannerLease(harness.catalog.createClient("writer-0"), "writer-0", leaseMillis::get);
+    String path = harness.appendRows(10, NOW_MILLIS).path();
+    byte[] content = await(harness.store.readObject(path));
+    await(harness.store.deleteObject(path));
+    List<Integer> releaseRounds = new ArrayList<>();
+
+    for (int round = 0; round < 12; round++) {
+      if (round == 5) {
+        await(harness.store.writeObject(path, content));
+      }
+      leaseMillis.addAndGet(MINUTE.toMillis());
+      assertThat(lease.renewLease()).isTrue();
+      DataFile reachableFile = harness.appendRows(10, NOW_MILLIS);
+      harness.runJobs(MINUTE);
+      harness.runJobs(Duration.ofSeconds(5));
+      assertThat(harness.listFiles())
+          .extracting(DataFile::path)
+          .doesNotContain(reachableFile.path());
+      harness.getPlanner().reportProgress(lease);
+      if (!lease.isHeld()) {
+        releaseRounds.add(round);
+      }
+    }
+
+    assertThat(releaseRounds).containsExactly(1, 2);
   }
 
   @Test
