@@ -13,21 +13,36 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class MemoryPool {
   private static final double SCARCE_POOL_SHARE = 0.65;
+  private static final double STATEMENT_POOL_SHARE = 0.5;
+
+  /** A connection with few prepared statements can add some after others have used their share. */
+  private static final double SMALL_STATEMENT_POOL_SHARE = 0.6;
+
+  private static final long MAX_SMALL_STATEMENT_BYTES = 64 << 10;
 
   private final long queryLimitBytes;
   private final long requestLimitBytes;
   private final SpillDisk spillDisk;
   private final AtomicLong reservedBytes = new AtomicLong();
+
+  /** The part of {@code reservedBytes} that prepared statements hold, which has no timeout. */
+  private final AtomicLong statementBytes = new AtomicLong();
+
   private final Map<String, AtomicLong> bytesByQuery = new MapMaker().weakValues().makeMap();
   private final long capacityBytes;
 
-  /** How far an owner may fill the pool while it is small, and afterward. */
+  /**
+   * How far an owner may fill the pool while it is small, and afterward. The shares apply to the
+   * capacity that prepared statements leave.
+   */
   public enum Priority {
     LOOKUP(16 << 20, 1, 0.8),
 
     SCAN(2 << 20, 0.86, 0.8),
     /** Statements and parameters, which must leave room for their own execution. */
     REQUEST(512 << 10, 0.96, 0.5),
+    /** Named prepared statements, which stay while their connection is idle. */
+    STATEMENT(512 << 10, 0.96, 0.5),
     /** Encoded result rows, which exist beside the memory of their query. */
     RESPONSE(512 << 10, 0.96, 0.8);
 
@@ -93,6 +108,11 @@ public final class MemoryPool {
     return new Owner(new AtomicLong(), Priority.REQUEST, requestLimitBytes);
   }
 
+  /** Returns an owner for the named prepared statements of one connection. */
+  public Owner createStatementOwner() {
+    return new Owner(new AtomicLong(), Priority.STATEMENT, requestLimitBytes);
+  }
+
   /** Returns an owner for the unsent rows of one connection. */
   public Owner createResponseOwner() {
     return new Owner(new AtomicLong(), Priority.RESPONSE, requestLimitBytes);
@@ -104,11 +124,38 @@ public final class MemoryPool {
     return ((long) (capacityBytes * Priority.RESPONSE.largeShare) - queryBytes) / 2;
   }
 
-  private void reserveWithinLimit(long bytes, long maxTotalBytes) {
+  /** Returns the value of {@code reservedBytes} at which {@code share} is used up. */
+  private long computeMaxTotalBytes(double share) {
+    long retainedBytes = statementBytes.get();
+    return retainedBytes + (long) ((capacityBytes - retainedBytes) * share);
+  }
+
+  private static boolean tryAddBytes(AtomicLong totalBytes, long bytes, long maxTotalBytes) {
     long maxBytes = maxTotalBytes - bytes;
     // A refused reservation never counts, so it cannot cause the refusal of another.
-    if (reservedBytes.getAndUpdate(total -> total > maxBytes ? total : total + bytes) > maxBytes
-        && bytes > 0) {
+    return totalBytes.getAndUpdate(total -> total > maxBytes ? total : total + bytes) <= maxBytes
+        || bytes <= 0;
+  }
+
+  private void reserveStatementBytes(long bytes, long connectionBytes, long maxTotalBytes) {
+    double share =
+        connectionBytes <= MAX_SMALL_STATEMENT_BYTES
+            ? SMALL_STATEMENT_POOL_SHARE
+            : STATEMENT_POOL_SHARE;
+    long limitBytes = (long) (capacityBytes * share);
+    reserveWithinLimit(bytes, maxTotalBytes);
+    if (!tryAddBytes(statementBytes, bytes, limitBytes)) {
+      reservedBytes.addAndGet(-bytes);
+      throw new LogLakeException(
+          ErrorCode.OVERLOADED,
+          "The prepared statements of all connections to a node need too much memory; deallocate"
+              + " some or close idle connections: limitBytes="
+              + limitBytes);
+    }
+  }
+
+  private void reserveWithinLimit(long bytes, long maxTotalBytes) {
+    if (!tryAddBytes(reservedBytes, bytes, maxTotalBytes)) {
       throw new LogLakeException(
           ErrorCode.OVERLOADED,
           "Other statements hold the query memory of a node; retry later: capacityBytes="
@@ -147,9 +194,10 @@ public final class MemoryPool {
             neededBytes <= MAX_SMALL_BYTES ? owner.priority.smallShare : owner.priority.largeShare;
         // A query that fills the pool by itself must not be refused, because no retry would
         // succeed.
-        long maxBytes = ((long) (capacityBytes * share) - owner.ownedBytes.get()) / 2;
+        long maxTotalBytes = computeMaxTotalBytes(share);
+        long maxBytes = (maxTotalBytes - statementBytes.get() - owner.ownedBytes.get()) / 2;
         long addedBytes = Math.max(0, Math.min(neededBytes, maxBytes) - heldBytes);
-        reserveWithinLimit(addedBytes, (long) (capacityBytes * share));
+        reserveWithinLimit(addedBytes, maxTotalBytes);
         owner.batchReservedBytes.addAndGet(addedBytes);
         heldBytes += addedBytes;
       }
@@ -187,8 +235,13 @@ public final class MemoryPool {
       }
       double share =
           neededBytes <= priority.maxSmallBytes ? priority.smallShare : priority.largeShare;
+      long maxTotalBytes = computeMaxTotalBytes(share) + batchReservedBytes.get();
       try {
-        reserveWithinLimit(bytes, (long) (capacityBytes * share) + batchReservedBytes.get());
+        if (priority == Priority.STATEMENT) {
+          reserveStatementBytes(bytes, neededBytes, maxTotalBytes);
+        } else {
+          reserveWithinLimit(bytes, maxTotalBytes);
+        }
       } catch (LogLakeException overload) {
         // No retry helps a row that does not fit beside its own query.
         long maxBytes = priority == Priority.RESPONSE ? computeMaxRowBytes() : limitBytes;
@@ -206,6 +259,9 @@ public final class MemoryPool {
     public void release(long bytes) {
       ownedBytes.addAndGet(-bytes);
       reservedBytes.addAndGet(-bytes);
+      if (priority == Priority.STATEMENT) {
+        statementBytes.addAndGet(-bytes);
+      }
     }
 
     public BatchReservation createBatchReservation() {
@@ -221,7 +277,7 @@ public final class MemoryPool {
      */
     public boolean isMemoryScarce(double limitShare) {
       return ownedBytes.get() > limitShare * limitBytes
-          || reservedBytes.get() > SCARCE_POOL_SHARE * capacityBytes;
+          || reservedBytes.get() > computeMaxTotalBytes(SCARCE_POOL_SHARE);
     }
 
     public SpillFile createSpillFile() {
@@ -232,7 +288,7 @@ public final class MemoryPool {
       if (priority == Priority.RESPONSE) {
         return "A result row is too large for the query memory of a node";
       }
-      return priority == Priority.REQUEST
+      return priority == Priority.REQUEST || priority == Priority.STATEMENT
           ? "The statements and parameters of one connection need too much memory"
           : "Query needs more memory on one node than %s allows"
               .formatted(

@@ -2,7 +2,7 @@ package io.loglake.server.postgres;
 
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
-import io.loglake.sql.RequestMemory;
+import io.loglake.engine.memory.MemoryPool;
 import io.loglake.sql.SqlSession;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -44,7 +44,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   /** {@code processIdListener} learns the id of the session before the client does. */
   void startSession(
-      Supplier<SqlSession> sessionSupplier, RequestMemory memory, IntConsumer processIdListener) {
+      Supplier<SqlSession> sessionSupplier, MemoryPool memory, IntConsumer processIdListener) {
     submitTask(
         0,
         () -> {

@@ -11,7 +11,6 @@ import io.loglake.rpc.Tls;
 import io.loglake.server.auth.Authenticator;
 import io.loglake.server.auth.SessionFactory;
 import io.loglake.server.config.ServerSettings;
-import io.loglake.sql.RequestMemory;
 import io.loglake.sql.UserIdentity;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -167,7 +166,7 @@ public final class PostgresServer implements AutoCloseable {
     channel.closeFuture().addListener(_ -> connections.remove(connection));
     connection.startSession(
         () -> sessionFactory.openSession(user, parameters),
-        new RequestMemory(memory.createRequestOwner()),
+        memory,
         processId -> {
           connectionByProcessId.put(processId, connection);
           channel.closeFuture().addListener(_ -> connectionByProcessId.remove(processId));

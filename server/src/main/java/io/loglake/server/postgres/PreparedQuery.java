@@ -1,5 +1,6 @@
 package io.loglake.server.postgres;
 
+import com.google.common.base.CharMatcher;
 import io.loglake.sql.SqlSession;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,18 +10,31 @@ import org.jspecify.annotations.Nullable;
  *
  * @param statement null for an empty query
  * @param parameterOids the declared type of each parameter, or the inferred one
+ * @param textBytes the heap of the name and the SQL text
  * @param planningBytes the heap that each execution needs for the statement
  */
 record PreparedQuery(
     SqlSession.@Nullable Statement statement,
     List<Integer> parameterOids,
-    int messageBytes,
+    long textBytes,
     long planningBytes) {
   private static final long BYTES_PER_FIELD = 64;
 
-  /** Returns the heap of the text and the description. The syntax tree is not retained. */
+  /** The statement's objects and its entry in the connection's map. */
+  private static final long OVERHEAD_BYTES = 256;
+
+  /** Returns the heap of the characters of {@code text}. The JVM stores ASCII in one byte each. */
+  static long measureTextBytes(String text) {
+    return (CharMatcher.ascii().matchesAllOf(text) ? 1L : 2L) * text.length();
+  }
+
+  /** Returns the heap of the text and the description. A query retains no syntax tree. */
   long getSizeBytes() {
-    return 2L * messageBytes + BYTES_PER_FIELD * (parameterOids.size() + getColumns().size());
+    // A statement without a result also retains its parsed names and values.
+    long copyCount = getColumns().isEmpty() ? 2 : 1;
+    return OVERHEAD_BYTES
+        + copyCount * textBytes
+        + BYTES_PER_FIELD * (parameterOids.size() + getColumns().size());
   }
 
   List<SqlSession.ResultColumn> getColumns() {

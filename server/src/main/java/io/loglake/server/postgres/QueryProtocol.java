@@ -4,6 +4,7 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.PostgresType;
+import io.loglake.engine.memory.MemoryPool;
 import io.loglake.sql.RequestMemory;
 import io.loglake.sql.SqlSession;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
   private final SqlSession session;
   private final BackendWriter writer;
   private final RequestMemory memory;
+  private final RequestMemory statementMemory;
   private final Executor connectionExecutor;
   private final Map<String, PreparedQuery> preparedQueries = new HashMap<>();
   private final Map<String, Portal> portals = new HashMap<>();
@@ -38,9 +40,10 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
 
   /** {@code connectionExecutor} runs tasks between messages. */
   QueryProtocol(
-      SqlSession session, BackendWriter writer, RequestMemory memory, Executor connectionExecutor) {
+      SqlSession session, BackendWriter writer, MemoryPool pool, Executor connectionExecutor) {
     this.connectionExecutor = connectionExecutor;
-    this.memory = memory;
+    memory = new RequestMemory(pool.createRequestOwner());
+    statementMemory = new RequestMemory(pool.createStatementOwner());
     this.session = session;
     this.writer = writer;
   }
@@ -156,14 +159,19 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
 
   /** Reserves the open statements and portals, and {@code messageBytes} for the current message. */
   private void resizeMemory(long messageBytes) {
+    statementMemory.resizeReservation(measurePreparedBytes() - measureUnnamedBytes());
     memory.resizeReservation(
         messageBytes
-            + measurePreparedBytes()
+            + measureUnnamedBytes()
             + portals.values().stream().mapToLong(Portal::getPlanningBytes).sum());
   }
 
   private long measurePreparedBytes() {
     return preparedQueries.values().stream().mapToLong(PreparedQuery::getSizeBytes).sum();
+  }
+
+  private long measureUnnamedBytes() {
+    return preparedQueries.get("") instanceof PreparedQuery query ? query.getSizeBytes() : 0;
   }
 
   void sendReadyForQuery() {
@@ -295,14 +303,21 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
         }
       }
     }
-    PreparedQuery query = new PreparedQuery(statement, oids, message.getSizeBytes(), planningBytes);
-    if (measurePreparedBytes() + query.getSizeBytes() > MAX_PREPARED_BYTES) {
+    long textBytes = PreparedQuery.measureTextBytes(name) + PreparedQuery.measureTextBytes(sql);
+    PreparedQuery query = new PreparedQuery(statement, oids, textBytes, planningBytes);
+    long preparedBytes = measurePreparedBytes() + query.getSizeBytes();
+    if (preparedBytes > MAX_PREPARED_BYTES) {
       throw new LogLakeException(
           ErrorCode.PROGRAM_LIMIT_EXCEEDED,
           "The prepared statements of a connection may take at most %d bytes"
               .formatted(MAX_PREPARED_BYTES));
     }
-    resizeMemory(query.getSizeBytes());
+    if (name.isEmpty()) {
+      resizeMemory(query.getSizeBytes());
+    } else {
+      resizeMemory(0);
+      statementMemory.resizeReservation(preparedBytes - measureUnnamedBytes());
+    }
     preparedQueries.put(name, query);
     writer.writeMessage('1');
   }
@@ -458,7 +473,8 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
   public void close() {
     isInRequest = false;
     try (session;
-        memory) {
+        memory;
+        statementMemory) {
       closePortals();
     }
   }

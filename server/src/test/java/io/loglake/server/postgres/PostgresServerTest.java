@@ -64,6 +64,10 @@ class PostgresServerTest {
   private PostgresServer server = startServer(Map.of());
 
   private PostgresServer startServer(Map<String, String> overrides) {
+    return startServer(overrides, memory);
+  }
+
+  private PostgresServer startServer(Map<String, String> overrides, MemoryPool pool) {
     Map<String, String> values = new HashMap<>(overrides);
     values.put("sql.port", "0");
 
@@ -81,7 +85,7 @@ class PostgresServerTest {
             "admin-password",
             name -> Optional.of(analystLookup.get()).filter(_ -> name.equals("analyst"))),
         (_, _) -> new FakeSession(probe),
-        memory);
+        pool);
   }
 
   @AfterEach
@@ -134,6 +138,52 @@ class PostgresServerTest {
       otherQuery.reserve(190 << 20);
 
       assertSqlState("53000", () -> countRows(connection, "text 40000000"));
+    }
+  }
+
+  private static void prepareNamedStatements(Connection connection, int count) throws SQLException {
+    for (int index = 0; index < count; index++) {
+      try (PreparedStatement statement =
+          connection.prepareStatement("series 1 " + index + "x".repeat(8000))) {
+        statement.executeQuery().close();
+      }
+    }
+  }
+
+  @Test
+  void leavesMemoryForQueriesBesideThePreparedStatementsOfIdleConnections() throws SQLException {
+    MemoryPool pool = new MemoryPool(8 << 20, 8 << 20);
+    server.close();
+    server = startServer(Map.of(), pool);
+    MemoryPool.Owner scan = pool.createQueryOwner("scan", MemoryPool.Priority.SCAN, Long.MAX_VALUE);
+    List<Connection> connections = new ArrayList<>();
+    try {
+      for (int index = 0; index < 30; index++) {
+        connections.add(connect("prepareThreshold=1"));
+        try {
+          prepareNamedStatements(connections.getLast(), 25);
+        } catch (SQLException failure) {
+          assertThat(failure.getSQLState()).isEqualTo("53000");
+          assertThat(index).isGreaterThan(18);
+        }
+      }
+
+      scan.reserve(3 << 19);
+      assertThat(scan.isMemoryScarce(1)).isFalse();
+      scan.release(3 << 19);
+      connections.add(connect("prepareThreshold=1"));
+      prepareNamedStatements(connections.getLast(), 1);
+      connections.getFirst().unwrap(BaseConnection.class).setPrepareThreshold(0);
+      assertThat(countRows(connections.getFirst(), "series 3 " + "x".repeat(100_000))).isEqualTo(3);
+    } finally {
+      for (Connection connection : connections) {
+        connection.close();
+      }
+    }
+
+    await().atMost(Duration.ofMinutes(1)).until(() -> pool.getReservedBytes() == 0);
+    try (Connection connection = connect("prepareThreshold=1")) {
+      prepareNamedStatements(connection, 250);
     }
   }
 
