@@ -191,6 +191,22 @@ class ClusterOperationsTest {
   }
 
   @Test
+  void refusesToStartBesideAnIncompatibleVersion() {
+    cluster.getLocalCluster().stopNodes(List.of("writer-1"));
+    try {
+      assertThatThrownBy(
+              () ->
+                  cluster
+                      .getLocalCluster()
+                      .start(
+                          ClusterOptions.DEFAULTS, MonitoringEndpoints.COMPATIBILITY_VERSION + 1))
+          .hasMessageContainingAll("catalog-1", "loglake cluster stop");
+    } finally {
+      cluster.getLocalCluster().start(ClusterOptions.DEFAULTS);
+    }
+  }
+
+  @Test
   void decommissionMovesReplicasToANewNode() throws SQLException {
     assertThat(
             Programs.runLogLake("node", "decommission", "--dir", directory, "blob-1").errorOutput())

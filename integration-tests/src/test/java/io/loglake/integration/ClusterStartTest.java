@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.loglake.core.cluster.Role;
+import io.loglake.rpc.TlsChecks;
 import io.loglake.server.local.ClusterOptions;
 import io.loglake.server.local.ClusterStatus;
 import io.loglake.server.local.LaunchCustomizer;
@@ -180,6 +181,16 @@ class ClusterStartTest {
 
       assertThat(nodes.getRestartGroups()).hasSameSizeAs(nodes.getNodeIds());
     }
+  }
+
+  @Test
+  void trustsACertificateFileThatAlsoHoldsItsKey(@TempDir Path directory) throws IOException {
+    Path certificate = directory.resolve("node.pem");
+    Path combined = directory.resolve("combined.pem");
+    Programs.createCertificate(certificate.toString(), combined.toString());
+    Files.writeString(combined, Files.readString(certificate), StandardOpenOption.APPEND);
+
+    assertThat(TlsChecks.isTrusted(combined.toString(), certificate.toString())).isTrue();
   }
 
   @Test

@@ -5,13 +5,11 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslContext;
+import java.io.File;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
@@ -57,13 +55,13 @@ public final class TlsChecks {
     try {
       KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
       trustStore.load(null, null);
-      for (X509Certificate certificate : readCertificates(trustFile)) {
+      for (X509Certificate certificate : CertificateReader.readCertificates(trustFile)) {
         trustStore.setCertificateEntry(Integer.toString(trustStore.size()), certificate);
       }
       var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
       factory.init(trustStore);
       ((X509TrustManager) factory.getTrustManagers()[0])
-          .checkServerTrusted(readCertificates(certificateFile), AUTH_TYPE);
+          .checkServerTrusted(CertificateReader.readCertificates(certificateFile), AUTH_TYPE);
       return true;
     } catch (GeneralSecurityException | IOException | RuntimeException _) {
       // The JDK reports an empty chain or trust store with a RuntimeException.
@@ -71,12 +69,10 @@ public final class TlsChecks {
     }
   }
 
-  private static X509Certificate[] readCertificates(String file)
-      throws GeneralSecurityException, IOException {
-    try (InputStream input = Files.newInputStream(Path.of(file))) {
-      return CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
-          .map(X509Certificate.class::cast)
-          .toArray(X509Certificate[]::new);
+  /** Exposes the reader with which nodes load certificates, which skips a key in the same file. */
+  private abstract static class CertificateReader extends SslContext {
+    static X509Certificate[] readCertificates(String file) throws GeneralSecurityException {
+      return toX509Certificates(new File(file));
     }
   }
 

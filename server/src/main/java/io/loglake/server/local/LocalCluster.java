@@ -119,7 +119,16 @@ public final class LocalCluster {
    * all but the paused nodes serve.
    */
   public ClusterStatus start(ClusterOptions options) {
+    return start(options, MonitoringEndpoints.COMPATIBILITY_VERSION);
+  }
+
+  /** Starts no node beside one that reports another version than {@code compatibilityVersion}. */
+  public ClusterStatus start(ClusterOptions options, int compatibilityVersion) {
     if (exists()) {
+      int runningCount = readRunningSettings().size();
+      if (runningCount > 0 && runningCount < getNodeIds().size()) {
+        checkRollingRestart(compatibilityVersion);
+      }
       stopNodesAwaitingOverride(options);
     }
     // A node that was shutting down counted as running, and needs another launch.
