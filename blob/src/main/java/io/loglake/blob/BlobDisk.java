@@ -37,6 +37,7 @@ public final class BlobDisk {
   private final String previousNodeId;
   private volatile DiskState state;
   private boolean isSaved = true;
+  private volatile boolean wasEverSaved;
 
   private BlobDisk(NodeContext context) throws IOException {
     store =
@@ -77,6 +78,11 @@ public final class BlobDisk {
   /** Returns the node id of this disk's previous start, if it differs from the current one. */
   public Optional<String> findPreviousNodeId() {
     return Optional.of(previousNodeId).filter(nodeId -> !nodeId.equals(state.nodeId()));
+  }
+
+  /** Returns whether the directory was emptied while it was open, which outdates this object. */
+  boolean wasEmptied() {
+    return wasEverSaved && Files.notExists(stateFile);
   }
 
   ReplicaStore getStore() {
@@ -152,6 +158,9 @@ public final class BlobDisk {
 
   /** A full disk must still serve reads, so a failed write is repeated at the next update. */
   private void saveState() {
+    if (wasEmptied()) {
+      return;
+    }
     byte[] json = Json.encode(state);
     Path temporaryFile = stateFile.resolveSibling(".disk-state.tmp");
     try {
@@ -163,6 +172,7 @@ public final class BlobDisk {
       Files.move(temporaryFile, stateFile, StandardCopyOption.ATOMIC_MOVE);
       ReplicaStore.forceFile(store.getObjectDirectory());
       isSaved = true;
+      wasEverSaved = true;
     } catch (IOException exception) {
       if (isSaved) {
         LOGGER.warn("Cannot write {} yet: {}", stateFile, exception.toString());

@@ -7,6 +7,7 @@ import io.loglake.blob.BlobProtocol.StatRequest;
 import io.loglake.blob.BlobProtocol.StatResponse;
 import io.loglake.blob.BlobProtocol.WritePart;
 import io.loglake.blob.BlobProtocol.WriteResponse;
+import io.loglake.core.BackgroundThreads;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
@@ -18,7 +19,9 @@ import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.rpc.RpcClient;
 import io.loglake.rpc.RpcServer;
+import java.io.IOError;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,7 +31,9 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -99,6 +104,9 @@ public final class BlobService implements AutoCloseable {
   private final ExecutorService readPool;
   private final ExecutorService writePool;
   private final ExecutorService maintenancePool = createPool("maintenance", 2);
+  private final ScheduledExecutorService diskCheckExecutor =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().daemon().name("blob-disk-check").factory());
 
   private BlobService(
       NodeContext context,
@@ -158,7 +166,22 @@ public final class BlobService implements AutoCloseable {
     service.repair.start();
     service.catchUp.start();
     service.quorumSynchronizer.start(() -> service.catchUp.findRegistration().isPresent());
+    var _ =
+        service.diskCheckExecutor.scheduleWithFixedDelay(
+            BackgroundThreads.reportFailures(service::requireSameDisk), 1, 1, TimeUnit.SECONDS);
     return service;
+  }
+
+  /** The error ends the process, whose next start treats the disk as a new one. */
+  private void requireSameDisk() {
+    if (disk.wasEmptied()) {
+      diskCheckExecutor.shutdown();
+      throw new IOError(
+          new NoSuchFileException(
+              store.getObjectDirectory().toString(),
+              null,
+              "the blob directory was emptied while in use; start the node again to refill it"));
+    }
   }
 
   /**
@@ -384,6 +407,7 @@ public final class BlobService implements AutoCloseable {
   /** Stops repair and finishes the queued calls. */
   @Override
   public void close() {
+    diskCheckExecutor.shutdownNow();
     quorumSynchronizer.close();
     catchUp.close();
     repair.close();

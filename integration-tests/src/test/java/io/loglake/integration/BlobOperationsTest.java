@@ -75,6 +75,20 @@ class BlobOperationsTest {
   }
 
   @Test
+  void blobNodeExitsIfItsDirectoryIsEmptiedAndThenRefillsIt() throws Exception {
+    Path blobDirectory = getBlobDirectory("blob-2");
+    try {
+      Files.move(blobDirectory, cluster.getDirectory().resolve("removed-disk"));
+
+      await().atMost(TestCluster.TIMEOUT).until(() -> nodes.findProcess("blob-2").isEmpty());
+    } finally {
+      nodes.start(ClusterOptions.DEFAULTS);
+    }
+
+    assertThat(blobDirectory).isDirectoryRecursivelyContaining("glob:**.parquet*");
+  }
+
+  @Test
   void replacesEveryDiskRenamesANodeAndVerifiesManifests() throws Exception {
     for (String nodeId : List.of("blob-1", "blob-2", "blob-3")) {
       nodes.stopNodes(List.of(nodeId));
