@@ -8,7 +8,7 @@
 
 **Fix.** Each catalog replica keeps the positions that a table had when it applies the drop's commit (`FinalPositions`), and
 images and backups hold them. The next table starts after each final position that moved since the statement read it. One that
-did not move may lie beyond a truncated log, so the end offset still decides there.
+did not move may lie beyond a truncated log, so the end offset still decides for a stopped partition (N151).
 
 A new command or command field was considered: a member of an earlier version cannot decode the first and ignores the second, so
 its sequence or properties would differ. Derived data changes no log entry, delta or outcome. An image that an earlier version

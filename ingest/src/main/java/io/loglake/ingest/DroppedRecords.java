@@ -1,5 +1,7 @@
 package io.loglake.ingest;
 
+import com.google.common.collect.Maps;
+import io.loglake.core.table.SourcePosition;
 import io.loglake.catalog.Catalog;
 import io.loglake.core.table.TableDefinition;
 import java.util.HashMap;
@@ -13,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param endOffsets the end of each partition when the table was dropped
  * @param startOffsets where the table itself starts, in case its DROP TABLE fails; null means 0
- * @param observedOffsets the table's committed offsets that {@code endOffsets} accounts for; null
+ * @param observedOffsets the table's committed offsets that Kafka's end offsets account for; null
  *     if an earlier version stored the value
  */
 record DroppedRecords(
@@ -27,19 +29,20 @@ record DroppedRecords(
     if (table.tableId() == tableId) {
       return Objects.requireNonNullElse(startOffsets, Map.of());
     }
-    if (observedOffsets == null) {
-      return endOffsets;
-    }
     Map<Integer, Long> offsets = new HashMap<>(endOffsets);
-    for (var position : catalog.getFinalPositions(tableId, table.name(), topicId).entrySet()) {
-      // Checkpoints commit until the drop does. An unchanged position may be beyond a truncated
-      // log.
-      long finalOffset = position.getValue().nextOffset();
-      if (finalOffset != observedOffsets.getOrDefault(position.getKey(), 0L)) {
-        offsets.merge(position.getKey(), finalOffset, Math::max);
-      }
-    }
+    getUnobservedPositions(catalog, table)
+        .forEach((partition, position) -> offsets.merge(partition, position.nextOffset(), Math::max));
     return offsets;
+  }
+
+  /**
+   * Returns the dropped table's final positions that Kafka's end offsets may not cover, such as
+   * those of a checkpoint just before the drop's commit.
+   */
+  Map<Integer, SourcePosition> getUnobservedPositions(Catalog catalog, TableDefinition table) {
+    return Maps.filterEntries(
+        catalog.getFinalPositions(tableId, table.name(), topicId),
+        position -> observedOffsets != null && position.getValue().nextOffset() != observedOffsets.getOrDefault(position.getKey(), 0L));
   }
 
   static VersionedProperty<DroppedRecords> openProperty(Catalog catalog, TableDefinition table) {

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.jspecify.annotations.Nullable;
@@ -154,11 +155,19 @@ public final class TopicLifecycle {
         return false;
       }
     }
+    Map<Integer, SourcePosition> finalPositions =
+        requiredOffsets.isPresent()
+                && DroppedRecords.openProperty(catalog, table.getDefinition()).read().value() instanceof DroppedRecords dropped
+                && dropped.topicId().equals(topicId)
+            ? dropped.getUnobservedPositions(catalog, table.getDefinition())
+            : Map.of();
     Map<Integer, SourcePosition> startPositions = new HashMap<>();
     for (int partition = 0; partition < topic.partitionCount(); partition++) {
       if (!positions.containsKey(partition)) {
+        long offset = offsets.getOrDefault(partition, 0L);
+        // With the dropped table's leader epoch, a log that was truncated below it stops this one.
         startPositions.put(
-            partition, new SourcePosition(topicId, offsets.getOrDefault(partition, 0L), -1));
+            partition, finalPositions.get(partition) instanceof SourcePosition inherited && inherited.nextOffset() == offset ? inherited : new SourcePosition(topicId, offset, -1));
       }
     }
     boolean hasUnreachablePartition = false;
@@ -267,25 +276,29 @@ public final class TopicLifecycle {
           exception.getMessage());
     }
     Map<Integer, Long> observedOffsets = new HashMap<>();
+    boolean hasPositions;
     try (CatalogSnapshot latest = catalog.openLatestSnapshot()) {
       TableSnapshot current = latest.findTable(definition.tableId()).orElse(null);
       if (current == null) {
         // A concurrent DROP TABLE has committed, so endOffsets may cover the next table's records.
         return true;
       }
-      // Writers kept committing meanwhile. A position that stayed may be beyond a truncated log.
+      hasPositions = !current.getSourcePositions().isEmpty();
+      Set<Integer> stoppedPartitions = StoppedPartition.findAll(catalog, current).keySet();
       for (var position : current.getSourcePositions().entrySet()) {
-        observedOffsets.put(position.getKey(), position.getValue().nextOffset());
-        boolean hasMoved =
-            !position.getValue().equals(table.getSourcePositions().get(position.getKey()));
-        if (position.getValue().topicId().equals(topicId)
-            && (hasMoved || !endOffsets.containsKey(position.getKey()))) {
-          endOffsets.merge(position.getKey(), position.getValue().nextOffset(), Math::max);
+        int partition = position.getKey();
+        long offset = position.getValue().nextOffset();
+        Long endOffset = endOffsets.get(partition);
+        // A lower end offset may be a deposed leader's, unless the partition stopped as truncated.
+        if (endOffset != null && (endOffset >= offset || stoppedPartitions.contains(partition))) {
+          observedOffsets.put(partition, offset);
+        } else if (position.getValue().topicId().equals(topicId)) {
+          endOffsets.put(partition, offset);
         }
       }
     }
     // A table without positions needs its initial offsets if the drop fails.
-    if (initialEntry.value() != null && !observedOffsets.isEmpty()) {
+    if (initialEntry.value() != null && hasPositions) {
       InitialOffsets.openProperty(catalog, definition).compareAndSet(initialEntry.version(), null);
     }
     if (topicId == null

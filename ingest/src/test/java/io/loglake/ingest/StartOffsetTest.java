@@ -423,6 +423,24 @@ class StartOffsetTest {
   }
 
   @Test
+  void inheritsAPositionBeyondTheEndOffsetOfAnUnrecognizedDeposedLeader() {
+    cluster.createTable("inherited", 1);
+    cluster.produceIds("inherited", 1, 0, 4);
+    cluster.startWriter("a");
+    cluster.assertIds("inherited", LongStream.range(0, 4));
+    cluster.stopWriter("a");
+    var expected = cluster.getTable("inherited").getSourcePositions();
+
+    prepareDropWithDeposedLeader("inherited", expected.get(0).leaderEpoch());
+
+    cluster.catalog.dropTable("inherited");
+    cluster.createTable("inherited", 1);
+    cluster.startWriter("a");
+    waitUntil("a position", () -> !cluster.getTable("inherited").getSourcePositions().isEmpty());
+    assertThat(cluster.getTable("inherited").getSourcePositions()).isEqualTo(expected);
+  }
+
+  @Test
   void ignoresTheTopicOfAFailedCreateTableOfTheSameName() {
     TableDefinition uncommitted = createTableWithoutTopic("surviving", "other");
     cluster.catalog.dropTable("surviving");
@@ -476,6 +494,16 @@ class StartOffsetTest {
 
   /** The topic has 4 records, but the first response is end offset 1 in {@code previousEpoch}. */
   private static void assertDropIgnoresDeposedLeader(String name, int previousEpoch) {
+    prepareDropWithDeposedLeader(name, previousEpoch);
+
+    cluster.catalog.dropTable(name);
+    cluster.createTable(name, 1);
+    cluster.produceIds(name, 1, 4, 6);
+    cluster.startWriter("a");
+    cluster.assertIds(name, LongStream.range(4, 6));
+  }
+
+  private static void prepareDropWithDeposedLeader(String name, int previousEpoch) {
     var outdatedResult =
         new ListOffsetsResult(
             Map.of(
@@ -498,11 +526,6 @@ class StartOffsetTest {
       new TopicLifecycle(cluster.catalog, topics).prepareDrop(cluster.getTable(name));
     }
 
-    cluster.catalog.dropTable(name);
-    cluster.createTable(name, 1);
-    cluster.produceIds(name, 1, 4, 6);
-    cluster.startWriter("a");
-    cluster.assertIds(name, LongStream.range(4, 6));
   }
 
   private static TableDefinition createTableWithoutTopic(String name, String topicName) {
