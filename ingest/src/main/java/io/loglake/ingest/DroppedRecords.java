@@ -1,8 +1,8 @@
 package io.loglake.ingest;
 
 import com.google.common.collect.Maps;
-import io.loglake.core.table.SourcePosition;
 import io.loglake.catalog.Catalog;
+import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
 import java.util.HashMap;
 import java.util.Map;
@@ -31,7 +31,8 @@ record DroppedRecords(
     }
     Map<Integer, Long> offsets = new HashMap<>(endOffsets);
     getUnobservedPositions(catalog, table)
-        .forEach((partition, position) -> offsets.merge(partition, position.nextOffset(), Math::max));
+        .forEach(
+            (partition, position) -> offsets.merge(partition, position.nextOffset(), Math::max));
     return offsets;
   }
 
@@ -42,7 +43,10 @@ record DroppedRecords(
   Map<Integer, SourcePosition> getUnobservedPositions(Catalog catalog, TableDefinition table) {
     return Maps.filterEntries(
         catalog.getFinalPositions(tableId, table.name(), topicId),
-        position -> observedOffsets != null && position.getValue().nextOffset() != observedOffsets.getOrDefault(position.getKey(), 0L));
+        position ->
+            observedOffsets != null
+                && position.getValue().nextOffset()
+                    != observedOffsets.getOrDefault(position.getKey(), 0L));
   }
 
   static VersionedProperty<DroppedRecords> openProperty(Catalog catalog, TableDefinition table) {

@@ -157,7 +157,8 @@ public final class TopicLifecycle {
     }
     Map<Integer, SourcePosition> finalPositions =
         requiredOffsets.isPresent()
-                && DroppedRecords.openProperty(catalog, table.getDefinition()).read().value() instanceof DroppedRecords dropped
+                && DroppedRecords.openProperty(catalog, table.getDefinition()).read().value()
+                    instanceof DroppedRecords dropped
                 && dropped.topicId().equals(topicId)
             ? dropped.getUnobservedPositions(catalog, table.getDefinition())
             : Map.of();
@@ -167,7 +168,11 @@ public final class TopicLifecycle {
         long offset = offsets.getOrDefault(partition, 0L);
         // With the dropped table's leader epoch, a log that was truncated below it stops this one.
         startPositions.put(
-            partition, finalPositions.get(partition) instanceof SourcePosition inherited && inherited.nextOffset() == offset ? inherited : new SourcePosition(topicId, offset, -1));
+            partition,
+            finalPositions.get(partition) instanceof SourcePosition inherited
+                    && inherited.nextOffset() == offset
+                ? inherited
+                : new SourcePosition(topicId, offset, -1));
       }
     }
     boolean hasUnreachablePartition = false;

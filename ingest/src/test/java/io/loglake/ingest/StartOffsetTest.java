@@ -525,7 +525,6 @@ class StartOffsetTest {
                     (call, _) -> isFirstCall.getAndSet(false) ? outdatedResult : call.call()))) {
       new TopicLifecycle(cluster.catalog, topics).prepareDrop(cluster.getTable(name));
     }
-
   }
 
   private static TableDefinition createTableWithoutTopic(String name, String topicName) {

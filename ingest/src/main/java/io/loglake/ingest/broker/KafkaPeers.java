@@ -29,7 +29,14 @@ final class KafkaPeers {
   private static final RpcMethod GET_STATUS = new RpcMethod("kafka.get_status", false);
   private static final RpcMethod EXCHANGE_STATUSES =
       new RpcMethod("kafka.exchange_statuses", false);
+  private static final RpcMethod ECHO = new RpcMethod("kafka.echo", false);
+  private static final RpcMethod BULK_ECHO = new RpcMethod("kafka.bulk_echo", true);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration ECHO_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration ECHO_TIMEOUT = Duration.ofSeconds(30);
+
+  /** Fills a jumbo frame. */
+  private static final int ECHO_BYTES = 10_000;
 
   private final String nodeId;
   private final VersionedProperty<KafkaRegistry> registry;
@@ -38,6 +45,13 @@ final class KafkaPeers {
   private final Map<String, Status> recentStatusesByNodeId =
       CacheBuilder.newBuilder().expireAfterWrite(REPORT_MAX_AGE).<String, Status>build().asMap();
   private final Set<String> unreachableNodeIds = ConcurrentHashMap.newKeySet();
+  private final Set<String> echoFailureNodeIds = ConcurrentHashMap.newKeySet();
+  private final Set<String> recentEchoNodeIds =
+      Collections.newSetFromMap(
+          CacheBuilder.newBuilder()
+              .expireAfterWrite(ECHO_INTERVAL)
+              .<String, Boolean>build()
+              .asMap());
   private final Set<String> pendingNodeIds = ConcurrentHashMap.newKeySet();
 
   /**
@@ -68,6 +82,8 @@ final class KafkaPeers {
   }
 
   void registerHandlers(RpcServer rpcServer, Supplier<Status> localStatus) {
+    rpcServer.registerHandler(ECHO, CompletableFuture::completedFuture);
+    rpcServer.registerHandler(BULK_ECHO, CompletableFuture::completedFuture);
     rpcServer.registerHandler(
         GET_STATUS, _ -> CompletableFuture.completedFuture(Json.encode(localStatus.get())));
     rpcServer.registerHandler(
@@ -117,11 +133,13 @@ final class KafkaPeers {
       Status status = Json.decode(response, Status.class);
       statusesByNodeId.put(peer.nodeId(), status);
       recentStatusesByNodeId.put(peer.nodeId(), status);
+      sendEchoIfDue(peer);
       if (!unreachableNodeIds.isEmpty() || status.unreachableNodeIds().contains(nodeId)) {
         exchangeStatuses(peer, localStatus.get());
       }
     } catch (LogLakeException _) {
       statusesByNodeId.remove(peer.nodeId());
+      echoFailureNodeIds.remove(peer.nodeId());
     } finally {
       pendingNodeIds.remove(peer.nodeId());
     }
@@ -139,8 +157,34 @@ final class KafkaPeers {
                         Json.decode(response, ExchangeResponse.class).statusesByNodeId()));
   }
 
+  /** A link that drops only large packets passes handshakes and statuses, but no records. */
+  private void sendEchoIfDue(KafkaRegistry.Broker peer) {
+    if (recentEchoNodeIds.contains(peer.nodeId())) {
+      return;
+    }
+    recentEchoNodeIds.add(peer.nodeId());
+    // The empty echo fails on an earlier version, which serves neither method.
+    var _ =
+        rpcClient
+            .call(peer.rpcAddress(), ECHO, new byte[0], PROBE_TIMEOUT)
+            .thenCompose(
+                _ ->
+                    rpcClient
+                        .call(peer.rpcAddress(), BULK_ECHO, new byte[ECHO_BYTES], ECHO_TIMEOUT)
+                        .handle((_, failure) -> failure != null))
+            .exceptionally(_ -> false)
+            .thenAccept(
+                hasFailed -> {
+                  if (hasFailed) {
+                    echoFailureNodeIds.add(peer.nodeId());
+                  } else {
+                    echoFailureNodeIds.remove(peer.nodeId());
+                  }
+                });
+  }
+
   private void probeClientPort(KafkaRegistry.Broker peer) {
-    if (BrokerProbe.canConnect(peer)) {
+    if (BrokerProbe.canConnect(peer) && !echoFailureNodeIds.contains(peer.nodeId())) {
       unreachableNodeIds.remove(peer.nodeId());
     } else {
       unreachableNodeIds.add(peer.nodeId());

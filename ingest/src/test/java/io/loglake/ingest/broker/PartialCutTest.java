@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.loglake.catalog.LocalCatalog;
+import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
@@ -27,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -47,6 +50,7 @@ class PartialCutTest {
   private final List<NodeInfo> writers = new ArrayList<>();
   private final Set<String> stoppedIds = ConcurrentHashMap.newKeySet();
   private List<String> nodeIds = List.of("a", "b", "c");
+  private volatile int maxBytesOfNodeA = Integer.MAX_VALUE;
   private long metadataOffset;
   private boolean isOnlyInSyncReplica;
 
@@ -63,6 +67,16 @@ class PartialCutTest {
     startNodes(Map.of("a", Set.of("b", "c")), Set.of());
 
     assertThat(runChecks(100)).containsExactly("a");
+  }
+
+  @Test
+  void stopsANodeWhoseLinksDropLargePacketsUntilTheyRecover() {
+    maxBytesOfNodeA = 1_400;
+    nodeIds.forEach(nodeId -> startNode(nodeId, Set.of()));
+
+    waitForFaultyNodes(Set.of("a"));
+    maxBytesOfNodeA = Integer.MAX_VALUE;
+    waitForFaultyNodes(Set.of());
   }
 
   @Test
@@ -178,13 +192,31 @@ class PartialCutTest {
             0,
             Clock.systemUTC(),
             new SimpleMeterRegistry());
-    KafkaPeers peers = new KafkaPeers(nodeId, createCatalog(unreachableIds), rpcClient);
+    KafkaPeers peers =
+        new KafkaPeers(
+            nodeId,
+            createCatalog(unreachableIds),
+            (address, method, request, timeout) ->
+                request.length > maxBytesOfNodeA
+                        && (nodeId.equals("a") || address.equals(getServer("a").getAddress()))
+                    ? CompletableFuture.failedFuture(
+                        new LogLakeException(ErrorCode.UNAVAILABLE, "Injected timeout"))
+                    : rpcClient.call(address, method, request, timeout));
     WriterReports reports = new WriterReports(() -> writers, rpcClient);
     BrokerHealth health =
         new BrokerHealth(
             context, new KafkaTestCluster.TestDisk(directory), peers, reports, Duration.ZERO);
     nodes.put(nodeId, new TestNode(peers, reports, health));
     peers.registerHandlers(getServer(nodeId), () -> getStatus(nodeId));
+  }
+
+  private void waitForFaultyNodes(Set<String> expectedIds) {
+    waitUntil(
+        "the faulty nodes " + expectedIds,
+        () -> {
+          nodes.forEach((nodeId, node) -> node.peers().pollPeers(() -> getStatus(nodeId)));
+          return runChecks(100).equals(expectedIds);
+        });
   }
 
   private void startWriter(Set<String> unreachableIds) {
