@@ -85,6 +85,9 @@ public final class BatchFetcher implements AutoCloseable {
     boolean isAtBatchStart;
     boolean hasReportedSuccess;
 
+    /** The epoch of the last leader whose log lacked {@link #offset}, or -1. */
+    int missingOffsetEpoch = -1;
+
     /** Replaces {@link #offset} and {@link #lastEpoch} in the next fetch. */
     @Nullable HeaderProbe pendingProbe;
 
@@ -198,8 +201,8 @@ public final class BatchFetcher implements AutoCloseable {
         continue;
       }
       Metadata.LeaderAndEpoch leader = metadata.currentLeader(cursor.partition);
-      Node node = leader.leader.map(leaderNode -> selectReplica(cursor, leaderNode)).orElse(null);
-      if (node == null || isOutdatedLeader(cursor, leader.epoch.orElse(Integer.MAX_VALUE))) {
+      Node node = leader.leader.map(leaderNode -> prepareFetch(cursor, leaderNode)).orElse(null);
+      if (node == null) {
         metadata.requestUpdate(false);
       } else if (!requestNanosByNode.containsKey(node)) {
         boolean hasConnectionFailed = client.connectionFailed(node);
@@ -277,15 +280,41 @@ public final class BatchFetcher implements AutoCloseable {
   }
 
   /**
-   * A leader older than the last record is normally a deposed one, whose short log proves nothing.
-   * If it stays, the cluster was rolled back, and the broker is asked where its current epoch
-   * began.
+   * Returns the broker of the next fetch, or null if the fetch must wait for new metadata.
+   *
+   * <p>A leader that lacks the offset, or is older than the last record, may be a deposed one, so
+   * its followers are probed first. Those connections also serve later metadata requests. If the
+   * followers confirm an older epoch and it stays, the cluster was rolled back, and the leader is
+   * asked where its current epoch began.
    */
-  private static boolean isOutdatedLeader(Cursor cursor, int leaderEpoch) {
-    if (leaderEpoch < cursor.lastEpoch && cursor.hasEpochMismatchPersisted()) {
+  private @Nullable Node prepareFetch(Cursor cursor, Node leader) {
+    int leaderEpoch = getLeaderEpoch(cursor);
+    boolean isOutdated = leaderEpoch >= 0 && leaderEpoch < cursor.lastEpoch;
+    if ((isOutdated || leaderEpoch == cursor.missingOffsetEpoch)
+        && startEpochProbe(cursor, leader) instanceof Node follower) {
+      return follower;
+    }
+    if (isOutdated) {
+      if (!cursor.hasEpochMismatchPersisted()) {
+        return null;
+      }
       cursor.lastEpoch = leaderEpoch - 1;
     }
-    return leaderEpoch < cursor.lastEpoch;
+    return selectReplica(cursor, leader);
+  }
+
+  /**
+   * Returns the follower to probe, or null if all in-sync followers have confirmed the leader
+   * epoch. A deposed leader cannot shrink its in-sync set, which thus includes its successor.
+   */
+  private @Nullable Node startEpochProbe(Cursor cursor, Node leader) {
+    var probe = new HeaderProbe.CurrentEpoch(getLeaderEpoch(cursor));
+    for (Node replica : listReplicas(cursor, leader)) {
+      if (probe.leaderEpoch() >= 0 && !replica.equals(leader) && startProbe(cursor, replica, probe)) {
+        return replica;
+      }
+    }
+    return null;
   }
 
   private boolean isReady(Node node, long nowMillis) {
@@ -343,6 +372,10 @@ public final class BatchFetcher implements AutoCloseable {
         switchReplica(cursor, node, "The replica lacks offset " + cursor.offset);
         return;
       }
+      if (!isCurrentLeader(cursor, node) || startEpochProbe(cursor, node) != null) {
+        cursor.missingOffsetEpoch = getLeaderEpoch(cursor);
+        return;
+      }
       cursors.remove(partition);
       results.add(
           error == Errors.NONE
@@ -368,24 +401,34 @@ public final class BatchFetcher implements AutoCloseable {
       boolean hasRoom) {
     MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(data);
     byteCounter.accept(records.sizeInBytes());
-    List<FetchResult.SourceBatch> batches =
-        ValidatedBatches.splitRecords(records, List.of(), probe.offset(), false, true).batches();
-    if (batches.isEmpty() && !hasRoom) {
+    List<RecordBatch> headers = HeaderProbe.listHeaders(records);
+    if (headers.isEmpty() && !hasRoom && data.errorCode() == Errors.NONE.code()) {
       return;
     }
     cursor.pendingProbe = null;
-    if (probe instanceof HeaderProbe.Successor successor
-        && successor.findContradiction(data) instanceof String cause) {
+    String cause =
+        switch (probe) {
+          case HeaderProbe.Successor successor -> successor.findContradiction(data);
+          case HeaderProbe.BatchStart start -> start.findContradiction(headers, allowsGaps);
+          case HeaderProbe.Predecessor _, HeaderProbe.CurrentEpoch _ -> null;
+        };
+    if (cause != null) {
       switchReplica(
           cursor, node, "The batch at offset %d is corrupt: %s".formatted(cursor.offset, cause));
-      return;
+    } else if (probe instanceof HeaderProbe.Predecessor predecessor) {
+      headers.stream()
+          .takeWhile(header -> header.nextOffset() <= cursor.offset)
+          .reduce((_, last) -> last)
+          .ifPresent(cursor.confirmation::addPredecessor);
+      cursor.pendingProbe =
+          predecessor.createNextProbe(headers, cursor.offset, Math.max(0, data.logStartOffset()));
+      if (cursor.pendingProbe == null) {
+        cursor.completedProbes.add(
+            Map.entry(node.id(), HeaderProbe.Predecessor.createFirstProbe(cursor.offset)));
+      }
+    } else {
+      cursor.completedProbes.add(Map.entry(node.id(), probe));
     }
-    if (probe instanceof HeaderProbe.Predecessor
-        && !batches.isEmpty()
-        && batches.getFirst().header().nextOffset() <= cursor.offset) {
-      cursor.confirmation.addPredecessor(batches.getFirst().header());
-    }
-    cursor.completedProbes.add(Map.entry(node.id(), probe));
   }
 
   private void handleRecords(
@@ -403,10 +446,9 @@ public final class BatchFetcher implements AutoCloseable {
     List<FetchResult.SourceBatch> batches = validated.batches();
     boolean hasUnexpectedHeader = hasUnexpectedHeader(cursor, batches, data.lastStableOffset());
     if (hasUnexpectedHeader && hasSeveralReplicas(cursor)) {
-      if (!cursor.isAtBatchStart
-          && batches.getFirst().header().baseOffset() > cursor.offset
+      if (batches.getFirst().header().baseOffset() > cursor.offset
           && cursor.offset > Math.max(0, data.logStartOffset())
-          && startProbe(cursor, node, new HeaderProbe.Predecessor(cursor.offset - 1))) {
+          && startProbe(cursor, node, HeaderProbe.Predecessor.createFirstProbe(cursor.offset))) {
         return;
       }
       batches = cursor.confirmation.confirmBatches(node.id(), batches);
@@ -425,6 +467,9 @@ public final class BatchFetcher implements AutoCloseable {
       hasUnexpectedHeader = !cursor.confirmation.hasSeveralResponses();
     }
     if (hasUnexpectedHeader) {
+      if (startBatchStartProbe(cursor, node, batches.getFirst().header(), data.logStartOffset())) {
+        return;
+      }
       batches = confirmByProbes(cursor, node, batches, data.lastStableOffset());
       if (batches.isEmpty()) {
         return;
@@ -434,6 +479,7 @@ public final class BatchFetcher implements AutoCloseable {
       cursor.confirmation.clearResponses();
       cursor.confirmation.replacePredecessor(batches.getLast().header());
       cursor.completedProbes.clear();
+      cursor.missingOffsetEpoch = -1;
       cursor.offset = batches.getLast().header().nextOffset();
       cursor.lastEpoch = batches.getLast().header().partitionLeaderEpoch();
       cursor.isAtBatchStart = true;
@@ -546,6 +592,21 @@ public final class BatchFetcher implements AutoCloseable {
     return batches;
   }
 
+  /** Returns false if the base offset of {@code header} is confirmed, or nothing precedes it. */
+  private static boolean startBatchStartProbe(
+      Cursor cursor, Node node, RecordBatch header, long logStartOffset) {
+    if (cursor.isAtBatchStart || header.magic() < RecordBatch.MAGIC_VALUE_V2) {
+      return false;
+    }
+    long offset =
+        Math.max(Math.min(header.baseOffset(), cursor.offset) - 1, Math.max(0, logStartOffset));
+    return offset < cursor.offset
+        && startProbe(
+            cursor,
+            node,
+            new HeaderProbe.BatchStart(offset, header.baseOffset(), header.lastOffset()));
+  }
+
   /** Returns false if {@code probe} has already succeeded on {@code node}. */
   private static boolean startProbe(Cursor cursor, Node node, HeaderProbe probe) {
     if (cursor.completedProbes.contains(Map.entry(node.id(), probe))) {
@@ -556,8 +617,11 @@ public final class BatchFetcher implements AutoCloseable {
   }
 
   private boolean isFallbackReplica(Cursor cursor, Node node) {
-    return cursor.failureCount > 0
-        && !metadata.currentLeader(cursor.partition).leader.equals(Optional.of(node));
+    return cursor.failureCount > 0 && !isCurrentLeader(cursor, node);
+  }
+
+  private boolean isCurrentLeader(Cursor cursor, Node node) {
+    return metadata.currentLeader(cursor.partition).leader.equals(Optional.of(node));
   }
 
   /** Handles an error that new metadata or time resolves. */

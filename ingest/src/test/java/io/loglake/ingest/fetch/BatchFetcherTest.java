@@ -1,0 +1,207 @@
+package io.loglake.ingest.fetch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.loglake.testing.ExpectedFailure;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** In a log, a batch is written baseOffset:values, with one character for each record. */
+class BatchFetcherTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  private final List<FakeBroker> brokers = new CopyOnWriteArrayList<>();
+
+  @AfterEach
+  void stopBrokers() throws IOException {
+    for (FakeBroker broker : brokers) {
+      broker.close();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 1})
+  void switchesFromADeposedLeaderToItsSuccessor(int lastEpoch) throws IOException {
+    startBroker("0:a");
+    FakeBroker successor = startBroker("0:a 1:b 2:c");
+    successor.leaderId = 1;
+    successor.leaderEpoch = 1;
+
+    try (BatchFetcher fetcher = startFetcher(2, lastEpoch, false)) {
+      assertThat(fetchBaseOffsets(fetcher)).containsExactly(2L);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 1})
+  void reportsNoMissingOffsetWhileAnInSyncFollowerIsUnreachable(int lastEpoch) throws IOException {
+    startBroker("0:a");
+    startBroker("0:a");
+    startBroker("0:a 1:b").close();
+
+    try (BatchFetcher fetcher = startFetcher(2, lastEpoch, false)) {
+      assertThat(waitForResult(fetcher, _ -> true)).isInstanceOf(FetchResult.Failed.class);
+    }
+  }
+
+  @Test
+  void reportsAMissingOffsetOfAConfirmedLeader() throws IOException {
+    startBroker("0:a");
+    startBroker("0:a");
+
+    try (BatchFetcher fetcher = startFetcher(2, -1, false)) {
+      assertThat(waitForResult(fetcher, result -> !(result instanceof FetchResult.Failed)))
+          .isEqualTo(new FetchResult.OutOfRange(0));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0:abc 2:def 5:g, 3",
+    "0:ab 3:cde 6:f, 5",
+    "0:ab 3:c 4:d, 3",
+    "0:a 0:bcd 3:e, 1",
+    "0:abc 2:d 3:e 4:f, 3"
+  })
+  void rejectsACorruptBaseOffsetAfterWhichTheOnlyReplicaAppended(String log, long position)
+      throws IOException {
+    startBroker(log);
+
+    assertCorruptionIsReported(position);
+  }
+
+  /** Batch def was at offset 3. The responses equal those of a log trimmed within a batch. */
+  @Test
+  @ExpectedFailure("N149")
+  void rejectsSuchABaseOffsetIfThePrecedingBatchIsTrimmed() throws IOException {
+    startBroker("0:abc 2:def 5:g").logStartOffset = 3;
+
+    assertCorruptionIsReported(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0:abc 3:def 6:g, 0, 1, false, 0",
+    "0:abc 3:def 6:g, 0, 3, false, 3",
+    "0:abc 3:def 6:g, 0, 5, false, 3",
+    "0:abc 3:def 6:g, 3, 3, false, 3",
+    "0:abc 3:def 6:g, 3, 5, false, 3",
+    "0:abc 3:def 6:g, 4, 5, false, 3",
+    "0:a 3:def 6:g, 0, 4, true, 3",
+    "0:a 3:def 6:g, 0, 2, true, 3"
+  })
+  void acceptsTheIntactFirstBatchOfTheOnlyReplica(
+      String log, long logStartOffset, long position, boolean allowsGaps, long expectedOffset)
+      throws IOException {
+    startBroker(log).logStartOffset = logStartOffset;
+
+    try (BatchFetcher fetcher = startFetcher(position, 0, allowsGaps)) {
+      assertThat(fetchBaseOffsets(fetcher)).startsWith(expectedOffset);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0:a 1:b 6:y 7:z, 0:a 5:b 6:y 7:z, 4, 6",
+    "0:a 1:b 6:y 7:z, 0:a 5:b 6:y 7:z, 5, 6",
+    "0:a 1:b 2:c 3:d 9:e 900:z, 0:a 1:b 2:c 3:d 521:e 900:z, 500, 900",
+    "0:a 1:b 6:y 7:z, 0:a 1:b 5:x 6:y 7:z, 4, 5",
+    "6:y 7:z, 5:x 6:y 7:z, 4, 5"
+  })
+  void acceptsAFollowersBatchInAGapUnlessTheLeaderHasItBeforeThePosition(
+      String leaderLog, String followerLog, long position, long expectedOffset) throws IOException {
+    startBroker(leaderLog);
+    startBroker(followerLog);
+
+    try (BatchFetcher fetcher = startFetcher(position, 0, true)) {
+      assertThat(fetchBaseOffsets(fetcher)).startsWith(expectedOffset);
+    }
+  }
+
+  @Test
+  void rejectsAnAlreadyReadBatchInAGapThatAppearsDuringASession() throws IOException {
+    FakeBroker leader = startBroker("0:a 1:b 2:c");
+    FakeBroker follower = startBroker("0:a 1:b 2:c");
+
+    try (BatchFetcher fetcher = startFetcher(0, -1, true)) {
+      assertThat(fetchBaseOffsets(fetcher)).containsExactly(0L, 1L, 2L);
+      follower.log = parseLog("0:a 5:b 6:z");
+      leader.log = parseLog("0:a 1:b 6:z");
+
+      assertThat(fetchBaseOffsets(fetcher)).containsExactly(6L);
+    }
+  }
+
+  private FakeBroker startBroker(String log) throws IOException {
+    FakeBroker broker = new FakeBroker(brokers);
+    broker.log = parseLog(log);
+    brokers.add(broker);
+    return broker;
+  }
+
+  private BatchFetcher startFetcher(long position, int lastEpoch, boolean allowsGaps) {
+    Map<String, Object> properties = Map.of("bootstrap.servers", brokers.getFirst().getAddress());
+    var fetcher = new BatchFetcher(properties, FakeBroker.TOPIC, allowsGaps, _ -> {}, () -> {});
+    fetcher.startPartition(0, position, lastEpoch);
+    return fetcher;
+  }
+
+  private void assertCorruptionIsReported(long position) {
+    try (BatchFetcher fetcher = startFetcher(position, 0, false)) {
+      assertThat(
+              waitForResult(
+                  fetcher,
+                  result ->
+                      !(result instanceof FetchResult.Failed failed)
+                          || failed.cause().contains("corrupt")))
+          .isInstanceOf(FetchResult.Failed.class);
+    }
+  }
+
+  private static List<Long> fetchBaseOffsets(BatchFetcher fetcher) {
+    FetchResult fetched = waitForResult(fetcher, result -> !(result instanceof FetchResult.Failed));
+    assertThat(fetched).isInstanceOf(FetchResult.Batches.class);
+    return ((FetchResult.Batches) fetched)
+        .batches().stream().map(batch -> batch.header().baseOffset()).toList();
+  }
+
+  private static FetchResult waitForResult(BatchFetcher fetcher, Predicate<FetchResult> filter) {
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    while (System.nanoTime() - deadlineNanos < 0) {
+      for (FetchResult result : fetcher.pollResults(Duration.ofMillis(10), () -> true)) {
+        if (filter.test(result)) {
+          return result;
+        }
+      }
+    }
+    throw new IllegalStateException("No matching fetch result within " + TIMEOUT);
+  }
+
+  private static List<RecordBatch> parseLog(String log) {
+    return Stream.of(log.split(" ")).map(batch -> createBatch(batch.split(":"))).toList();
+  }
+
+  private static RecordBatch createBatch(String[] fields) {
+    SimpleRecord[] records =
+        fields[1]
+            .chars()
+            .mapToObj(value -> new SimpleRecord(new byte[] {(byte) value}))
+            .toArray(SimpleRecord[]::new);
+    return MemoryRecords.withRecords(Long.parseLong(fields[0]), Compression.NONE, 0, records)
+        .firstBatch();
+  }
+}

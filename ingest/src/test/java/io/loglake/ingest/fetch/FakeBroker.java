@@ -1,0 +1,136 @@
+package io.loglake.ingest.fetch;
+
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.apache.kafka.common.message.ApiMessageType;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.ApiVersionsResponse;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.requests.ResponseHeader;
+import org.apache.kafka.common.utils.Utils;
+
+/** Serves one partition over Kafka's protocol, from a log and metadata that the test sets. */
+final class FakeBroker implements AutoCloseable {
+  static final String TOPIC = "events";
+  private static final String HOST = "127.0.0.1";
+  private static final int MAX_RESPONSE_BATCH_COUNT = 3;
+
+  volatile List<RecordBatch> log = List.of();
+  volatile long logStartOffset;
+  volatile int leaderId;
+  volatile int leaderEpoch;
+
+  private final List<FakeBroker> replicas;
+  private final ServerSocket serverSocket = new ServerSocket(0, 0, InetAddress.ofLiteral(HOST));
+
+  /** {@code replicas} are in sync, and the index of each is its broker id. */
+  FakeBroker(List<FakeBroker> replicas) throws IOException {
+    this.replicas = replicas;
+    Thread.startVirtualThread(this::serveConnection);
+  }
+
+  String getAddress() {
+    return HOST + ":" + serverSocket.getLocalPort();
+  }
+
+  @Override
+  public void close() throws IOException {
+    serverSocket.close();
+  }
+
+  private void serveConnection() {
+    try (Socket socket = serverSocket.accept()) {
+      Thread.startVirtualThread(this::serveConnection);
+      socket.setTcpNoDelay(true);
+      var input = new DataInputStream(socket.getInputStream());
+      var output = new DataOutputStream(socket.getOutputStream());
+      while (true) {
+        byte[] request = new byte[input.readInt()];
+        input.readFully(request);
+        byte[] response = handleRequest(ByteBuffer.wrap(request));
+        output.writeInt(response.length);
+        output.write(response);
+      }
+    } catch (IOException _) {
+      // The client or the test closed the socket.
+    }
+  }
+
+  private byte[] handleRequest(ByteBuffer request) {
+    RequestHeader header = RequestHeader.parse(request);
+    ApiMessage response =
+        switch (header.apiKey()) {
+          case API_VERSIONS ->
+              new ApiVersionsResponseData()
+                  .setApiKeys(
+                      ApiVersionsResponse.filterApis(
+                          ApiMessageType.ListenerType.BROKER, false, false));
+          case METADATA -> createMetadataResponse();
+          case FETCH ->
+              createFetchResponse(
+                  new FetchRequestData(new ByteBufferAccessor(request), header.apiVersion()));
+          default -> throw new IllegalArgumentException("Unexpected request " + header);
+        };
+    ResponseHeader responseHeader = header.toResponseHeader();
+    return Utils.toArray(
+        RequestUtils.serialize(
+            responseHeader.data(), responseHeader.headerVersion(), response, header.apiVersion()));
+  }
+
+  private MetadataResponseData createMetadataResponse() {
+    var response = new MetadataResponseData();
+    var partition =
+        new MetadataResponseData.MetadataResponsePartition()
+            .setLeaderId(leaderId)
+            .setLeaderEpoch(leaderEpoch);
+    for (int id = 0; id < replicas.size(); id++) {
+      partition.replicaNodes().add(id);
+      partition.isrNodes().add(id);
+      var broker = new MetadataResponseData.MetadataResponseBroker().setNodeId(id).setHost(HOST);
+      response.brokers().add(broker.setPort(replicas.get(id).serverSocket.getLocalPort()));
+    }
+    var topic = new MetadataResponseData.MetadataResponseTopic().setName(TOPIC);
+    response.topics().add(topic.setPartitions(List.of(partition)));
+    return response;
+  }
+
+  private FetchResponseData createFetchResponse(FetchRequestData request) {
+    var partition = request.topics().getFirst().partitions().getFirst();
+    long offset = partition.fetchOffset();
+    long endOffset = log.getLast().nextOffset();
+    var data = new FetchResponseData.PartitionData().setRecords(MemoryRecords.EMPTY);
+    if (partition.currentLeaderEpoch() < leaderEpoch) {
+      data.setErrorCode(Errors.FENCED_LEADER_EPOCH.code());
+    } else if (partition.currentLeaderEpoch() > leaderEpoch) {
+      data.setErrorCode(Errors.UNKNOWN_LEADER_EPOCH.code());
+    } else if (offset < logStartOffset || offset > endOffset) {
+      data.setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code());
+    } else {
+      ByteBuffer bytes = ByteBuffer.allocate(log.stream().mapToInt(RecordBatch::sizeInBytes).sum());
+      log.stream()
+          .dropWhile(batch -> batch.lastOffset() < offset)
+          .limit(MAX_RESPONSE_BATCH_COUNT)
+          .forEach(batch -> batch.writeTo(bytes));
+      data.setLogStartOffset(logStartOffset)
+          .setLastStableOffset(endOffset)
+          .setRecords(MemoryRecords.readableRecords(bytes.flip()));
+    }
+    var topic = new FetchResponseData.FetchableTopicResponse().setTopic(TOPIC);
+    return new FetchResponseData().setResponses(List.of(topic.setPartitions(List.of(data))));
+  }
+}
