@@ -40,6 +40,6 @@ A fetch carries the epoch of the last record, and the broker reports divergence.
   nothing looks wrong. The node now compares its logs with the committed positions before it serves, and stops those
   partitions itself (`TruncatedLogTest`).
 - A deposed leader behind a network cut has a short log, which would stop a healthy partition. Writers do not fetch from
-  a leader older than their last record unless that lasts a minute.
+  a leader older than their last record unless its in-sync followers confirm it and that lasts a minute.
 
 A stopped partition is never retried by itself, because a truncated log that grows again would then be accepted.

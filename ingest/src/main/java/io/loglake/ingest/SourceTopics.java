@@ -82,7 +82,7 @@ public final class SourceTopics implements AutoCloseable {
   private static final Duration PLACEMENT_RETRY_DELAY = Duration.ofMillis(250);
   private static final Duration AUTHENTICATION_RETRY_DELAY = Duration.ofSeconds(5);
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(30);
-  private static final Duration DEPOSED_LEADER_TIMEOUT = Duration.ofSeconds(60);
+  private static final int DEPOSED_LEADER_TIMEOUT_FACTOR = 3;
   private static final Duration DEPOSED_LEADER_RETRY_DELAY = Duration.ofMillis(500);
   private static final int CALL_TIMEOUT_MILLIS = 15_000;
   private static final int ATTEMPT_TIMEOUT_MILLIS = 3_000;
@@ -386,17 +386,18 @@ public final class SourceTopics implements AutoCloseable {
 
   /**
    * Like {@link #listUncommittedOffsets} for the latest offsets, but asks again while a leader's
-   * epoch is older than that in {@code positions} or in any broker's metadata. A deposed leader
-   * stops Kafka within {@link #DEPOSED_LEADER_TIMEOUT}; one that stays was rolled back, and its
-   * offset is right.
+   * epoch is older than that in {@code positions} or in any broker's metadata. After {@link
+   * #DEPOSED_LEADER_TIMEOUT_FACTOR} times {@code timeout}, it omits the partition if a broker has
+   * the newer epoch. Otherwise the cluster was rolled back, and the offset is right.
    */
   Map<Integer, Long> listCurrentEndOffsets(
       Topic topic, Map<Integer, SourcePosition> positions, Duration timeout) {
-    long deadlineNanos = System.nanoTime() + DEPOSED_LEADER_TIMEOUT.toNanos();
+    long deadlineNanos = System.nanoTime() + timeout.multipliedBy(DEPOSED_LEADER_TIMEOUT_FACTOR).toNanos();
     Map<Integer, Integer> minEpochs =
         new HashMap<>(
             LeaderEpochs.fetchHighestEpochs(
                 createClientProperties(), topic.name(), topic.topicId()));
+    Map<Integer, Integer> brokerEpochs = Map.copyOf(minEpochs);
     // The broker that described the topic may not know of added partitions.
     List<Integer> partitions =
         IntStream.range(0, Math.max(topic.partitionCount(), minEpochs.size())).boxed().toList();
@@ -411,17 +412,21 @@ public final class SourceTopics implements AutoCloseable {
               OffsetSpec.latest(),
               IsolationLevel.READ_UNCOMMITTED,
               timeout);
-      boolean hasOutdatedLeader =
-          responses.entrySet().stream()
-              .anyMatch(
-                  response ->
-                      response.getValue().leaderEpoch().orElse(Integer.MAX_VALUE)
-                          < minEpochs.getOrDefault(response.getKey(), -1));
-      if (!hasOutdatedLeader || System.nanoTime() - deadlineNanos >= 0) {
-        return extractOffsets(responses);
+      if (omitOutdatedResponses(responses, minEpochs).size() == responses.size()
+          || System.nanoTime() - deadlineNanos >= 0) {
+        return extractOffsets(omitOutdatedResponses(responses, brokerEpochs));
       }
       Uninterruptibles.sleepUninterruptibly(DEPOSED_LEADER_RETRY_DELAY);
     }
+  }
+
+  private static Map<Integer, ListOffsetsResultInfo> omitOutdatedResponses(
+      Map<Integer, ListOffsetsResultInfo> responses, Map<Integer, Integer> minEpochs) {
+    return Maps.filterEntries(
+        responses,
+        response ->
+            response.getValue().leaderEpoch().orElse(Integer.MAX_VALUE)
+                >= minEpochs.getOrDefault(response.getKey(), -1));
   }
 
   private static Map<Integer, Long> extractOffsets(Map<Integer, ListOffsetsResultInfo> responses) {

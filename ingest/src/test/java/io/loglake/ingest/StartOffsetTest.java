@@ -20,6 +20,7 @@ import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -423,6 +424,16 @@ class StartOffsetTest {
   }
 
   @Test
+  void omitsTheEndOffsetOfADeposedLeaderThatKeepsAnswering() {
+    cluster.createTable("answering", 1);
+    SourceTopics.Topic topic = cluster.topics.findTopic("answering").orElseThrow();
+
+    try (SourceTopics topics = createTopicsWithDeposedLeader("answering", -1, Integer.MAX_VALUE)) {
+      assertThat(topics.listCurrentEndOffsets(topic, Map.of(), Duration.ofMillis(100))).isEmpty();
+    }
+  }
+
+  @Test
   void inheritsAPositionBeyondTheEndOffsetOfAnUnrecognizedDeposedLeader() {
     cluster.createTable("inherited", 1);
     cluster.produceIds("inherited", 1, 0, 4);
@@ -504,6 +515,13 @@ class StartOffsetTest {
   }
 
   private static void prepareDropWithDeposedLeader(String name, int previousEpoch) {
+    try (SourceTopics topics = createTopicsWithDeposedLeader(name, previousEpoch, 1)) {
+      new TopicLifecycle(cluster.catalog, topics).prepareDrop(cluster.getTable(name));
+    }
+  }
+
+  private static SourceTopics createTopicsWithDeposedLeader(
+      String name, int previousEpoch, int outdatedResponseCount) {
     var outdatedResult =
         new ListOffsetsResult(
             Map.of(
@@ -511,20 +529,17 @@ class StartOffsetTest {
                 KafkaFuture.completedFuture(
                     new ListOffsetsResult.ListOffsetsResultInfo(
                         1, -1, Optional.of(previousEpoch)))));
-    AtomicBoolean isFirstCall = new AtomicBoolean(true);
-
-    try (SourceTopics topics =
-        new SourceTopics(
-            Settings.DEFAULTS,
-            cluster.catalog,
-            properties ->
-                WriterTest.intercept(
-                    Admin.class,
-                    Admin.create(properties),
-                    "listOffsets",
-                    (call, _) -> isFirstCall.getAndSet(false) ? outdatedResult : call.call()))) {
-      new TopicLifecycle(cluster.catalog, topics).prepareDrop(cluster.getTable(name));
-    }
+    AtomicInteger callCount = new AtomicInteger();
+    return new SourceTopics(
+        Settings.DEFAULTS,
+        cluster.catalog,
+        properties ->
+            WriterTest.intercept(
+                Admin.class,
+                Admin.create(properties),
+                "listOffsets",
+                (call, _) ->
+                    callCount.getAndIncrement() < outdatedResponseCount ? outdatedResult : call.call()));
   }
 
   private static TableDefinition createTableWithoutTopic(String name, String topicName) {

@@ -55,6 +55,7 @@ public final class BatchFetcher implements AutoCloseable {
 
   private static final int MAX_EMPTY_RESPONSE_COUNT = 5;
   private static final Duration MAX_EPOCH_MISMATCH = Duration.ofSeconds(60);
+  private static final Duration FOLLOWER_CONNECTION_INTERVAL = Duration.ofSeconds(30);
 
   private final String topicName;
   private final boolean allowsGaps;
@@ -81,6 +82,7 @@ public final class BatchFetcher implements AutoCloseable {
     int lastEpoch;
     boolean isInFlight;
     long retryNanos = System.nanoTime();
+    long nextFollowerConnectionNanos = System.nanoTime();
     @Nullable Long epochMismatchNanos;
     boolean isAtBatchStart;
     boolean hasReportedSuccess;
@@ -504,11 +506,27 @@ public final class BatchFetcher implements AutoCloseable {
       // An empty response of a follower does not resolve the leader's failure.
       cursor.confirmation.recordLaggingReplica();
       cursor.failureCount++;
-    } else if (!cursor.hasReportedSuccess) {
-      cursor.confirmation.clearResponses();
-      cursor.hasReportedSuccess = true;
-      cursor.failureCount = 0;
-      results.add(new FetchResult.Idle(partition));
+    } else {
+      connectToFollowers(cursor, node);
+      if (!cursor.hasReportedSuccess) {
+        cursor.confirmation.clearResponses();
+        cursor.hasReportedSuccess = true;
+        cursor.failureCount = 0;
+        results.add(new FetchResult.Idle(partition));
+      }
+    }
+  }
+
+  /**
+   * A leader without new records may be a deposed one that still names itself in its metadata, and
+   * the client prefers connected brokers for its periodic metadata request.
+   */
+  private void connectToFollowers(Cursor cursor, Node leader) {
+    if (System.nanoTime() - cursor.nextFollowerConnectionNanos >= 0) {
+      cursor.nextFollowerConnectionNanos = System.nanoTime() + FOLLOWER_CONNECTION_INTERVAL.toNanos();
+      for (Node replica : listReplicas(cursor, leader)) {
+        client.ready(replica, MonotonicTime.INSTANCE.milliseconds());
+      }
     }
   }
 

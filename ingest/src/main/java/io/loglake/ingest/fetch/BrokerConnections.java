@@ -52,6 +52,8 @@ final class BrokerConnections implements AutoCloseable {
                 ByteArrayDeserializer.class,
                 "value.deserializer",
                 ByteArrayDeserializer.class,
+                "metadata.max.age.ms",
+                METADATA_MAX_AGE_MILLIS,
                 "receive.buffer.bytes",
                 -1,
                 "request.timeout.ms",
@@ -65,7 +67,7 @@ final class BrokerConnections implements AutoCloseable {
         new Metadata(
             RETRY_DELAY_MILLIS,
             5 * RETRY_DELAY_MILLIS,
-            METADATA_MAX_AGE_MILLIS,
+            configuration.getLong("metadata.max.age.ms"),
             logContext,
             new ClusterResourceListeners()) {
           @Override

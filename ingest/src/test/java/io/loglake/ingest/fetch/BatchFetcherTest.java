@@ -59,6 +59,18 @@ class BatchFetcherTest {
   }
 
   @Test
+  void switchesFromAnIdleDeposedLeaderToItsSuccessor() throws IOException {
+    startBroker("0:a");
+    FakeBroker successor = startBroker("0:a 1:b");
+    successor.leaderId = 1;
+    successor.leaderEpoch = 1;
+
+    try (BatchFetcher fetcher = startFetcher(1, 0, false)) {
+      assertThat(fetchBaseOffsets(fetcher)).containsExactly(1L);
+    }
+  }
+
+  @Test
   void reportsAMissingOffsetOfAConfirmedLeader() throws IOException {
     startBroker("0:a");
     startBroker("0:a");
@@ -154,7 +166,7 @@ class BatchFetcherTest {
   }
 
   private BatchFetcher startFetcher(long position, int lastEpoch, boolean allowsGaps) {
-    Map<String, Object> properties = Map.of("bootstrap.servers", brokers.getFirst().getAddress());
+    Map<String, Object> properties = Map.of("bootstrap.servers", brokers.getFirst().getAddress(), "metadata.max.age.ms", 300);
     var fetcher = new BatchFetcher(properties, FakeBroker.TOPIC, allowsGaps, _ -> {}, () -> {});
     fetcher.startPartition(0, position, lastEpoch);
     return fetcher;
@@ -173,7 +185,7 @@ class BatchFetcherTest {
   }
 
   private static List<Long> fetchBaseOffsets(BatchFetcher fetcher) {
-    FetchResult fetched = waitForResult(fetcher, result -> !(result instanceof FetchResult.Failed));
+    FetchResult fetched = waitForResult(fetcher, result -> !(result instanceof FetchResult.Failed || result instanceof FetchResult.Idle));
     assertThat(fetched).isInstanceOf(FetchResult.Batches.class);
     return ((FetchResult.Batches) fetched)
         .batches().stream().map(batch -> batch.header().baseOffset()).toList();
