@@ -9,10 +9,18 @@ was saved again.
 compaction usually has removed at a gap. A running session knew only the last batch that it had read.
 
 **Fix.** At every gap, the reader searches each compared replica for its last batch before the position
-(`HeaderProbe.Predecessor`): backwards in growing steps, then by bisection if a response ends before the position.
+(`HeaderProbe.Predecessor`): backwards in growing steps, then by bisection if a response ends before the position. Two replicas
+that have the same batch on different sides of the position do not confirm each other, so a third decides.
 
-**Test.** `BatchFetcherTest.acceptsAFollowersBatchInAGapUnlessTheLeaderHasItBeforeThePosition` and
+A first attempt counted the batch that the search found as already read. `CorruptBatchTest` showed that this skips an unread batch
+whose base offset was lowered.
+
+**Test.** `BatchFetcherTest.outvotesAReplicaWhoseBatchMovedAcrossThePosition`,
+`stallsIfTwoReplicasHaveABatchOnDifferentSidesOfThePosition` and
 `rejectsAnAlreadyReadBatchInAGapThatAppearsDuringASession`.
 
 **Cost.** With `kafka_allow_compacted`, a response that starts after a gap takes at least two more fetches from each compared
-replica. The moved batch is still accepted if the intact replica has removed it, or rewritten it to another checksum.
+replica. With only two readable replicas, such corruption stalls the partition.
+
+**Limit.** The moved batch is still accepted if the intact replica has removed it, or rewritten it to another checksum. By reasoning,
+not run: with two readable replicas, a batch that is lowered into a gap and ends exactly at a new session's position counts as read.

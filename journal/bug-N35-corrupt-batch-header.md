@@ -32,7 +32,8 @@ partition stalls with the cause. That costs two more fetches at the start and en
 **Limit.** With `kafka_allow_compacted` and one readable replica, a base offset that is lowered below the position, or raised into a gap,
 gives the responses of an intact compacted log: the broker passes over the batch, or serves it in the gap. No client can tell the two apart
 at its position, and stored checksums cannot either, because the log cleaner rewrites batches. Expected failure:
-`ExternalCorruptBatchTest.rejectsAGapThatALoweredBaseOffsetLeavesInACompactedTopic`.
+`BatchFetcherTest.rejectsABaseOffsetLoweredIntoAGapOfTheOnlyReplica`. A new session does detect an overlap with the preceding batch
+([N149](bug-N149-corrupt-last-base-offset.md)).
 
 **Retest** (independent model tester, Kafka and ingest). Under load, with another node down, random header bits were flipped in every data partition
 of one node six times, and leaders repaired them; but a writer skipped an intact batch (N91), a compacted topic stalled (N93), and a flip in the

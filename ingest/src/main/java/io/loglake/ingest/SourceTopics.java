@@ -392,7 +392,8 @@ public final class SourceTopics implements AutoCloseable {
    */
   Map<Integer, Long> listCurrentEndOffsets(
       Topic topic, Map<Integer, SourcePosition> positions, Duration timeout) {
-    long deadlineNanos = System.nanoTime() + timeout.multipliedBy(DEPOSED_LEADER_TIMEOUT_FACTOR).toNanos();
+    long deadlineNanos =
+        System.nanoTime() + timeout.multipliedBy(DEPOSED_LEADER_TIMEOUT_FACTOR).toNanos();
     Map<Integer, Integer> minEpochs =
         new HashMap<>(
             LeaderEpochs.fetchHighestEpochs(

@@ -20,12 +20,12 @@ import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.AbstractOptions;
 import org.apache.kafka.clients.admin.Admin;
@@ -539,7 +539,9 @@ class StartOffsetTest {
                 Admin.create(properties),
                 "listOffsets",
                 (call, _) ->
-                    callCount.getAndIncrement() < outdatedResponseCount ? outdatedResult : call.call()));
+                    callCount.getAndIncrement() < outdatedResponseCount
+                        ? outdatedResult
+                        : call.call()));
   }
 
   private static TableDefinition createTableWithoutTopic(String name, String topicName) {

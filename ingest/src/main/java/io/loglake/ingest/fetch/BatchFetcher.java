@@ -312,7 +312,9 @@ public final class BatchFetcher implements AutoCloseable {
   private @Nullable Node startEpochProbe(Cursor cursor, Node leader) {
     var probe = new HeaderProbe.CurrentEpoch(getLeaderEpoch(cursor));
     for (Node replica : listReplicas(cursor, leader)) {
-      if (probe.leaderEpoch() >= 0 && !replica.equals(leader) && startProbe(cursor, replica, probe)) {
+      if (probe.leaderEpoch() >= 0
+          && !replica.equals(leader)
+          && startProbe(cursor, replica, probe)) {
         return replica;
       }
     }
@@ -418,10 +420,15 @@ public final class BatchFetcher implements AutoCloseable {
       switchReplica(
           cursor, node, "The batch at offset %d is corrupt: %s".formatted(cursor.offset, cause));
     } else if (probe instanceof HeaderProbe.Predecessor predecessor) {
+      if (!cursor.isAtBatchStart
+          && !headers.isEmpty()
+          && headers.getFirst().nextOffset() == cursor.offset) {
+        cursor.confirmation.addPredecessor(headers.getFirst());
+      }
       headers.stream()
           .takeWhile(header -> header.nextOffset() <= cursor.offset)
-          .reduce((_, last) -> last)
-          .ifPresent(cursor.confirmation::addPredecessor);
+          .reduce((last, next) -> next.nextOffset() > last.nextOffset() ? next : last)
+          .ifPresent(header -> cursor.confirmation.recordEarlierBatch(node.id(), header));
       cursor.pendingProbe =
           predecessor.createNextProbe(headers, cursor.offset, Math.max(0, data.logStartOffset()));
       if (cursor.pendingProbe == null) {
@@ -510,6 +517,8 @@ public final class BatchFetcher implements AutoCloseable {
       connectToFollowers(cursor, node);
       if (!cursor.hasReportedSuccess) {
         cursor.confirmation.clearResponses();
+        cursor.completedProbes.clear();
+        cursor.missingOffsetEpoch = -1;
         cursor.hasReportedSuccess = true;
         cursor.failureCount = 0;
         results.add(new FetchResult.Idle(partition));
@@ -523,7 +532,8 @@ public final class BatchFetcher implements AutoCloseable {
    */
   private void connectToFollowers(Cursor cursor, Node leader) {
     if (System.nanoTime() - cursor.nextFollowerConnectionNanos >= 0) {
-      cursor.nextFollowerConnectionNanos = System.nanoTime() + FOLLOWER_CONNECTION_INTERVAL.toNanos();
+      cursor.nextFollowerConnectionNanos =
+          System.nanoTime() + FOLLOWER_CONNECTION_INTERVAL.toNanos();
       for (Node replica : listReplicas(cursor, leader)) {
         client.ready(replica, MonotonicTime.INSTANCE.milliseconds());
       }

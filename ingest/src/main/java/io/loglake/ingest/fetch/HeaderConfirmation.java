@@ -23,6 +23,9 @@ final class HeaderConfirmation {
   /** The checksums of the batch before the offset; log compaction makes them differ by replica. */
   private final Set<Long> predecessorChecksums = new HashSet<>();
 
+  /** The checksum of each replica's last batch before the offset, which may not have been read. */
+  private final Map<Integer, Long> earlierChecksumsByNodeId = new HashMap<>();
+
   private int laggingResponseCount;
   private boolean awaitsLaggingReplica;
 
@@ -48,14 +51,14 @@ final class HeaderConfirmation {
     int confirmedCount =
         isRepeated && headersByNodeId.isEmpty() && !awaitsLaggingReplica ? headers.size() : 0;
     awaitsLaggingReplica = false;
-    for (List<Header> others : headersByNodeId.values()) {
+    headersByNodeId.put(nodeId, headers);
+    for (List<Header> others : listComparableResponses(nodeId)) {
       // A broker also passes over a batch with a lowered base offset, so the replica that has the
       // earlier batch is asked again first.
       if (isRepeated || others.getFirst().lastOffset() >= headers.getFirst().baseOffset()) {
         confirmedCount = Math.max(confirmedCount, countConfirmedHeaders(headers, others));
       }
     }
-    headersByNodeId.put(nodeId, headers);
     if (confirmedCount > 0 && hasSeveralResponses()) {
       replacePredecessor(batches.get(confirmedCount - 1).header());
     }
@@ -64,6 +67,37 @@ final class HeaderConfirmation {
 
   boolean hasSeveralResponses() {
     return headersByNodeId.size() > 1;
+  }
+
+  void recordEarlierBatch(int nodeId, RecordBatch batch) {
+    earlierChecksumsByNodeId.put(nodeId, batch.checksum());
+  }
+
+  /**
+   * Returns the responses of the other replicas. If one of two replicas has a batch before the
+   * offset and the other after it, either may be corrupt, so neither confirms the other.
+   */
+  private List<List<Header>> listComparableResponses(int nodeId) {
+    return headersByNodeId.entrySet().stream()
+        .filter(
+            other ->
+                other.getKey() != nodeId
+                    && !hasFirstBatchBeforeOffset(nodeId, other.getKey())
+                    && !hasFirstBatchBeforeOffset(other.getKey(), nodeId))
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
+  /**
+   * Returns whether {@code nodeId} has the first batch of {@code otherId} before the offset
+   * instead, and that batch is not known to have been read.
+   */
+  private boolean hasFirstBatchBeforeOffset(int nodeId, int otherId) {
+    Header first = Objects.requireNonNull(headersByNodeId.get(otherId)).getFirst();
+    return Objects.equals(earlierChecksumsByNodeId.get(nodeId), first.checksum())
+        && !predecessorChecksums.contains(first.checksum())
+        && Objects.requireNonNull(headersByNodeId.get(nodeId)).stream()
+            .noneMatch(first::isSameBatch);
   }
 
   void addPredecessor(RecordBatch batch) {
@@ -114,15 +148,13 @@ final class HeaderConfirmation {
   boolean hasContradiction(int nodeId) {
     List<Header> headers = Objects.requireNonNull(headersByNodeId.get(nodeId));
     return hasSeveralResponses()
-        && headersByNodeId.entrySet().stream()
-            .noneMatch(
-                other ->
-                    other.getKey() != nodeId
-                        && countConfirmedHeaders(other.getValue(), headers) > 0);
+        && listComparableResponses(nodeId).stream()
+            .noneMatch(response -> countConfirmedHeaders(response, headers) > 0);
   }
 
   void clearResponses() {
     headersByNodeId.clear();
+    earlierChecksumsByNodeId.clear();
     laggingResponseCount = 0;
   }
 

@@ -107,9 +107,8 @@ class ExternalCorruptBatchTest {
         .containsExactly(0L);
   }
 
-  /** The broker passes over the batch, exactly as if log compaction had removed it. */
+  /** The broker passes over the batch, but a fetch of the preceding one shows the overlap. */
   @Test
-  @ExpectedFailure("N35")
   void rejectsAGapThatALoweredBaseOffsetLeavesInACompactedTopic() throws IOException {
     createLogWithCorruptLastBatch(3, BASE_OFFSET_INDEX, 1);
     produceBatch(3, 1, 10);

@@ -93,7 +93,7 @@ class BatchFetcherTest {
       throws IOException {
     startBroker(log);
 
-    assertCorruptionIsReported(position);
+    assertCorruptionIsReported(position, false);
   }
 
   /** Batch def was at offset 3. The responses equal those of a log trimmed within a batch. */
@@ -102,7 +102,7 @@ class BatchFetcherTest {
   void rejectsSuchABaseOffsetIfThePrecedingBatchIsTrimmed() throws IOException {
     startBroker("0:abc 2:def 5:g").logStartOffset = 3;
 
-    assertCorruptionIsReported(3);
+    assertCorruptionIsReported(3, false);
   }
 
   @ParameterizedTest
@@ -131,28 +131,72 @@ class BatchFetcherTest {
     "0:a 1:b 6:y 7:z, 0:a 5:b 6:y 7:z, 4, 6",
     "0:a 1:b 6:y 7:z, 0:a 5:b 6:y 7:z, 5, 6",
     "0:a 1:b 2:c 3:d 9:e 900:z, 0:a 1:b 2:c 3:d 521:e 900:z, 500, 900",
-    "0:a 1:b 6:y 7:z, 0:a 1:b 5:x 6:y 7:z, 4, 5",
-    "6:y 7:z, 5:x 6:y 7:z, 4, 5"
+    "0:a 5:b 6:y 7:z, 0:a 1:b 6:y 7:z, 4, 5"
   })
-  void acceptsAFollowersBatchInAGapUnlessTheLeaderHasItBeforeThePosition(
-      String leaderLog, String followerLog, long position, long expectedOffset) throws IOException {
-    startBroker(leaderLog);
-    startBroker(followerLog);
+  void outvotesAReplicaWhoseBatchMovedAcrossThePosition(
+      String intactLog, String corruptLog, long position, long expectedOffset) throws IOException {
+    for (int index = 0; index < 3; index++) {
+      startBroker(intactLog);
+    }
 
-    try (BatchFetcher fetcher = startFetcher(position, 0, true)) {
-      assertThat(fetchBaseOffsets(fetcher)).startsWith(expectedOffset);
+    for (FakeBroker broker : brokers) {
+      broker.log = parseLog(corruptLog);
+      try (BatchFetcher fetcher = startFetcher(position, 0, true)) {
+        assertThat(fetchBaseOffsets(fetcher)).startsWith(expectedOffset);
+      }
+      broker.log = parseLog(intactLog);
     }
   }
 
   @Test
+  void stallsIfTwoReplicasHaveABatchOnDifferentSidesOfThePosition() throws IOException {
+    startBroker("0:a 1:b 6:z");
+    startBroker("0:a 5:b 6:z");
+
+    try (BatchFetcher fetcher = startFetcher(4, 0, true)) {
+      for (int attempt = 0; attempt < 3; attempt++) {
+        assertThat(waitForResult(fetcher, _ -> true)).isInstanceOf(FetchResult.Failed.class);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0:a 1:b 6:z, 0:a 1:b 5:x 6:z",
+    "6:z, 5:x 6:z",
+    "6:z, 1:x 5:x 6:z",
+    "0:a 1:b 1:x 6:z, 0:a 1:b 5:x 6:z"
+  })
+  void acceptsAnUnreadBatchThatOnlyTheFollowerServes(String leaderLog, String followerLog)
+      throws IOException {
+    startBroker(leaderLog);
+    startBroker(followerLog);
+
+    try (BatchFetcher fetcher = startFetcher(4, 0, true)) {
+      assertThat(fetchBaseOffsets(fetcher)).containsExactly(5L, 6L);
+    }
+  }
+
+  /** Batch b was at offset 5. The log equals an intact compacted one. */
+  @Test
+  @ExpectedFailure("N35")
+  void rejectsABaseOffsetLoweredIntoAGapOfTheOnlyReplica() throws IOException {
+    startBroker("0:a 1:b 6:z");
+
+    assertCorruptionIsReported(4, true);
+  }
+
+  @Test
   void rejectsAnAlreadyReadBatchInAGapThatAppearsDuringASession() throws IOException {
-    FakeBroker leader = startBroker("0:a 1:b 2:c");
-    FakeBroker follower = startBroker("0:a 1:b 2:c");
+    for (int index = 0; index < 3; index++) {
+      startBroker("0:a 1:b 2:c");
+    }
 
     try (BatchFetcher fetcher = startFetcher(0, -1, true)) {
       assertThat(fetchBaseOffsets(fetcher)).containsExactly(0L, 1L, 2L);
-      follower.log = parseLog("0:a 5:b 6:z");
-      leader.log = parseLog("0:a 1:b 6:z");
+      brokers.get(2).log = parseLog("0:a 1:b 6:z");
+      brokers.get(1).log = parseLog("0:a 5:b 6:z");
+      brokers.get(0).log = parseLog("0:a 1:b 6:z");
 
       assertThat(fetchBaseOffsets(fetcher)).containsExactly(6L);
     }
@@ -166,14 +210,15 @@ class BatchFetcherTest {
   }
 
   private BatchFetcher startFetcher(long position, int lastEpoch, boolean allowsGaps) {
-    Map<String, Object> properties = Map.of("bootstrap.servers", brokers.getFirst().getAddress(), "metadata.max.age.ms", 300);
+    Map<String, Object> properties =
+        Map.of("bootstrap.servers", brokers.getFirst().getAddress(), "metadata.max.age.ms", 1_000);
     var fetcher = new BatchFetcher(properties, FakeBroker.TOPIC, allowsGaps, _ -> {}, () -> {});
     fetcher.startPartition(0, position, lastEpoch);
     return fetcher;
   }
 
-  private void assertCorruptionIsReported(long position) {
-    try (BatchFetcher fetcher = startFetcher(position, 0, false)) {
+  private void assertCorruptionIsReported(long position, boolean allowsGaps) {
+    try (BatchFetcher fetcher = startFetcher(position, 0, allowsGaps)) {
       assertThat(
               waitForResult(
                   fetcher,
@@ -185,7 +230,11 @@ class BatchFetcherTest {
   }
 
   private static List<Long> fetchBaseOffsets(BatchFetcher fetcher) {
-    FetchResult fetched = waitForResult(fetcher, result -> !(result instanceof FetchResult.Failed || result instanceof FetchResult.Idle));
+    FetchResult fetched =
+        waitForResult(
+            fetcher,
+            result ->
+                !(result instanceof FetchResult.Failed || result instanceof FetchResult.Idle));
     assertThat(fetched).isInstanceOf(FetchResult.Batches.class);
     return ((FetchResult.Batches) fetched)
         .batches().stream().map(batch -> batch.header().baseOffset()).toList();

@@ -1,5 +1,6 @@
 package io.loglake.ingest.fetch;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -7,6 +8,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.common.message.ApiMessageType;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -121,6 +123,9 @@ final class FakeBroker implements AutoCloseable {
     } else if (offset < logStartOffset || offset > endOffset) {
       data.setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code());
     } else {
+      if (offset == endOffset) {
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(request.maxWaitMs()));
+      }
       ByteBuffer bytes = ByteBuffer.allocate(log.stream().mapToInt(RecordBatch::sizeInBytes).sum());
       log.stream()
           .dropWhile(batch -> batch.lastOffset() < offset)
