@@ -8,8 +8,8 @@ commas. A quoted stack trace in a TSV file became several rows.
 **Cause.** A tie between separators had a fixed order, and one column always meant a comma. The first and last lines of a quoted cell each
 seemed to hold a literal quote.
 
-**Fix.** The number of valid rows breaks a tie, then the extension `.tsv`; a remaining tie is an error. A TSV file that is valid CSV with a
-multiline row is read so, or needs `--quoting` if its lines are valid rows too.
+**Fix.** A tie is an error, unless the extension `.tsv` or `--decimal-comma` decides it. A TSV file whose quotes may join lines needs
+`--quoting`. The first version also decided by the validity of rows (N167).
 
 **Test.** `CsvHeaderFinderTest`.
 

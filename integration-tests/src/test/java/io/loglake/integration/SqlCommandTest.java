@@ -108,7 +108,8 @@ final class SqlCommandTest {
         "LOGLAKE_JAVA_OPTS=-XX:+UseZGC",
         "LOGLAKE_JAVA_OPTS=-Xmx200m",
         "LOGLAKE_JAVA_OPTS=-XX:MaxHeapSize=200m",
-        "_JAVA_OPTIONS=-Xmx200m", "LOGLAKE_JAVA_OPTS=@flags; cd \"$2\"; echo -Xmx200m >flags"
+        "_JAVA_OPTIONS=-Xmx200m",
+        "LOGLAKE_JAVA_OPTS=@flags; cd \"$2\"; echo -Xmx200m >flags"
       })
   void launcherCombinesTheUsersFlagsWithTheComputedOnes(String variable) {
     // Without a password, the server exits before it binds a port.

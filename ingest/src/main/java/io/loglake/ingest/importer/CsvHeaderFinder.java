@@ -5,12 +5,12 @@ import io.loglake.core.table.TableSchema;
 import io.loglake.ingest.json.ColumnMatcher;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
@@ -50,43 +50,31 @@ final class CsvHeaderFinder {
     matcher = new ColumnMatcher<>(columns, column -> column);
   }
 
-  /**
-   * The separator is the one that splits the most {@code lines} into one cell per name, and then
-   * into valid rows.
-   */
-  CsvHeader createHeader(List<String> names, List<String> lines) {
-    List<CsvHeader> candidates =
-        separators.stream()
-            .limit(names.size() == 1 ? 1 : separators.size())
-            .map(separator -> CsvHeader.matchNames(0, separator, names, matcher))
-            .toList();
-    List<CsvHeader> matches =
-        selectBestHeaders(candidates, lines, (_, cells) -> cells.size() == names.size());
-    List<CsvHeader> validMatches = selectBestHeaders(matches, lines, encoder::isValidRow);
-    List<CsvHeader> best = validMatches.isEmpty() ? matches : validMatches;
-    if (best.size() > 1 && !(file.hasExtension("tsv") && best.getFirst().separator() == '\t')) {
-      throw file.createError(
-          "the separator may be %s; add a header line instead of --columns"
-              .formatted(
-                  best.stream()
-                      .map(
-                          header ->
-                              header.separator() == '\t' ? "a tab" : "'" + header.separator() + "'")
-                      .collect(Collectors.joining(" or "))));
-    }
-    return validateHeader((best.isEmpty() ? candidates : best).getFirst());
-  }
-
-  /** Returns the {@code headers} that match the most {@code lines}, and at least one. */
-  private static List<CsvHeader> selectBestHeaders(
-      List<CsvHeader> headers, List<String> lines, BiPredicate<CsvHeader, List<String>> isMatch) {
-    ToLongFunction<CsvHeader> countMatches =
-        header ->
+  /** The separator is the one that splits the most {@code lines} into one cell per name. */
+  CsvHeader createHeader(ImportOptions options, List<String> lines) {
+    List<String> names = options.columnNames();
+    ToLongFunction<Character> countMatches =
+        separator ->
             lines.stream()
-                .filter(line -> isMatch.test(header, parseLine(line, header.separator())))
+                .filter(line -> parseLine(line, separator).size() == names.size())
                 .count();
-    long maxCount = headers.stream().mapToLong(countMatches).reduce(1, Math::max);
-    return headers.stream().filter(header -> countMatches.applyAsLong(header) == maxCount).toList();
+    long maxCount = separators.stream().mapToLong(countMatches).max().orElseThrow();
+    List<Character> candidates = new ArrayList<>(separators);
+    if (names.size() > 1 && maxCount > 0) {
+      candidates.removeIf(separator -> countMatches.applyAsLong(separator) < maxCount);
+      if (candidates.size() > 1 && options.hasDecimalComma()) {
+        candidates.remove(Character.valueOf(','));
+      }
+      if (candidates.size() > 1 && !(file.hasExtension("tsv") && candidates.contains('\t'))) {
+        throw file.createError(
+            "the separator may be %s; add a header line instead of --columns"
+                .formatted(
+                    candidates.stream()
+                        .map(separator -> separator == '\t' ? "a tab" : "'" + separator + "'")
+                        .collect(Collectors.joining(" or "))));
+      }
+    }
+    return validateHeader(CsvHeader.matchNames(0, candidates.getFirst(), names, matcher));
   }
 
   /** Returns the first of {@code lines} that is a header. */

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class CsvReader {
   private static final Pattern QUOTED_CELL = Pattern.compile(" *(\"[^\"]*+\")++ *");
 
+  private static final String QUOTING_HINT =
+      "pass --quoting none if quotes are text, else --quoting csv";
+
   private final InputFile file;
   private final ImportOptions options;
   private final Consumer<String> warningConsumer;
@@ -57,9 +60,7 @@ final class CsvReader {
     }
     boolean hasHeader = options.columnNames().isEmpty();
     CsvHeader header =
-        hasHeader
-            ? headerFinder.findFirstHeader(lines)
-            : headerFinder.createHeader(options.columnNames(), lines);
+        hasHeader ? headerFinder.findFirstHeader(lines) : headerFinder.createHeader(options, lines);
     textConsumer.accept(lines.stream().limit(header.lineNumber()).toList());
     String headerLine = hasHeader ? lines.get((int) header.lineNumber() - 1) : "";
     boolean hasQuoting =
@@ -178,7 +179,10 @@ final class CsvReader {
         }
       }
     }
-    return hasLiteralQuote && !isCsvWithMultilineRow(header);
+    if (hasLiteralQuote && isCsvWithMultilineRow(header)) {
+      throw file.createError("quotes may join several lines into one row; " + QUOTING_HINT);
+    }
+    return hasLiteralQuote;
   }
 
   /** The first and the last line of a quoted cell each seem to have a literal quote. */
@@ -236,10 +240,10 @@ final class CsvReader {
             .count();
     if (rowCount > 1) {
       String problem =
-          "quotes join lines %d to %d into one row, but they are also valid as separate rows; pass --quoting none if quotes are text, else --quoting csv"
-              .formatted(lastLineNumber - lines.size() + 1, lastLineNumber);
-      // Any line is a valid row of one text column, so quotes decide unless the file is TSV.
-      if (header.names().size() > 1 || header.separator() == '\t') {
+          "quotes join lines %d to %d into one row, but they are also valid as separate rows; %s"
+              .formatted(lastLineNumber - lines.size() + 1, lastLineNumber, QUOTING_HINT);
+      // Any line is a valid row of one text column.
+      if (header.names().size() > 1) {
         throw file.createError(problem);
       }
       warningConsumer.accept(problem);

@@ -76,7 +76,11 @@ final class CsvRowEncoder {
     if (!header.acceptsCellCount(cells)) {
       return false;
     }
-    byte[] record = encodeRow(header, new ArrayList<>(cells), (_, text) -> text.replace(',', '.'));
+    byte[] record =
+        encodeRow(
+            header,
+            new ArrayList<>(cells),
+            (_, text) -> text.contains(",") ? text.replace(".", "").replace(',', '.') : text);
     converter.addRecord(record, 0, record.length, 0, 0, 0);
     return converter.takeBatches().rows().rowCount() == 1;
   }

@@ -112,9 +112,14 @@ class CsvHeaderFinderTest {
   }
 
   @Test
-  void selectsTheSeparatorThatGivesValidRows() throws IOException {
-    assertThat(readCities("1,Lyon; Bron", createHeaderlessOptions("clicks", "city")))
-        .containsExactly("Lyon; Bron ");
+  void takesNoDecimalCommaForTheSeparator() throws IOException {
+    String text = "Lyon;980,00/Osaka;about 1.234,00";
+    ImportOptions options =
+        new ImportOptions(null, StandardCharsets.UTF_8, "", true, List.of("city", "zip"), null, "");
+
+    assertThat(readCities(text, options)).containsExactly("Lyon ", "Osaka ");
+    assertThatThrownBy(() -> readCities(text, createHeaderlessOptions("city", "clicks")))
+        .hasMessageContaining("separator may be");
   }
 
   @Test
@@ -126,12 +131,16 @@ class CsvHeaderFinderTest {
         .containsExactly("Lyon, ", ", ");
   }
 
-  @Test
-  void readsAQuotedTsvCellWhoseLinesStartWithATab() throws IOException {
-    assertThat(readCities("city\tclicks\tcountry/Lyon\t1\t\"FR/\tat\tEU\""))
-        .containsExactly("Lyon FR\n\tat\tEU");
-    assertThatThrownBy(() -> readCities("city\tcountry/Lyon\t\"FR/\tEU\""))
-        .hasMessageContaining("--quoting");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "city\tclicks\tcountry/Lyon\t1\t\"FR/\tat\tEU\"",
+        "city\tcountry/Lyon\t\"FR/\tEU\"",
+        "city\tclicks/\"Lyon\t1/Osaka\"\tNA",
+        "city;clicks/\"Lyon;1.234,00/Osaka\";2.000,00"
+      })
+  void refusesQuotesThatMayOrMayNotJoinLines(String text) {
+    assertThatThrownBy(() -> readCities(text)).hasMessageContaining("--quoting");
   }
 
   private static ImportOptions createHeaderlessOptions(String... columnNames) {

@@ -114,7 +114,9 @@ public record ResourcePlan(Set<Role> roles, int coreCount, long memoryBytes) {
     // The JVM refuses an initial heap above the user's maximum, which a file of flags may set too.
     if (Stream.of("LOGLAKE_JAVA_OPTS", "_JAVA_OPTIONS")
         .map(name -> System.getenv().getOrDefault(name, ""))
-        .noneMatch(Pattern.compile("-Xmx|-XX:(MaxHeapSize|VMOptionsFile|Flags)=|(^|\\s)@").asPredicate())) {
+        .noneMatch(
+            Pattern.compile("-Xmx|-XX:(MaxHeapSize|VMOptionsFile|Flags)=|(^|\\s)@")
+                .asPredicate())) {
       options.add("-Xms" + minHeapBytes / MIB + "m");
     }
     if (roles.contains(Role.QUERY) || roles.contains(Role.WRITER)) {
