@@ -1,24 +1,31 @@
 package io.loglake.compaction;
 
-import com.google.common.collect.Sets;
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Longs;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.rpc.RpcClient;
 import io.loglake.rpc.RpcMethod;
 import io.loglake.rpc.RpcServer;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
+import java.net.SocketException;
+import java.net.UnknownHostException;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reads the wall clocks of other nodes, so that the clock of one node cannot expire rows. */
 public final class PeerClocks {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PeerClocks.class);
   private static final RpcMethod READ_CLOCK = new RpcMethod("node.read_clock", false);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
   private static final int MAX_PEER_COUNT = 5;
@@ -46,14 +53,16 @@ public final class PeerClocks {
 
   /**
    * Returns, in ascending order, how far the clocks of a sample of peers are ahead of {@code
-   * referenceMillis} when they answer. Another host is sampled at most once.
+   * referenceMillis} when they answer. Another host is sampled at most once, and only if its name
+   * resolves.
    */
   static List<Long> readOffsetsMillis(
       RpcClient client, String localAddress, List<NodeInfo> nodes, LongSupplier referenceMillis) {
     List<NodeInfo> peers = new ArrayList<>(nodes);
     peers.removeIf(node -> node.rpcAddress().equals(localAddress));
-    Set<String> sampledHosts = findLocalHostNames(localAddress, nodes);
+    Set<InetAddress> sampledHosts = new HashSet<>();
     boolean hasOneHost = hasOneHost(localAddress, nodes);
+    peers.removeIf(node -> !hasOneHost && getHost(node.rpcAddress()).equals(getHost(localAddress)));
     Collections.shuffle(peers);
     var calls =
         peers.stream()
@@ -61,9 +70,12 @@ public final class PeerClocks {
             .filter(
                 node ->
                     hasOneHost
-                        || (!isOnHost(node, sampledHosts)
-                            && sampledHosts.addAll(getHostNames(node))))
+                        || resolveHost(node.rpcAddress())
+                            .map(host -> !isLocalHost(host, localAddress) && sampledHosts.add(host))
+                            .orElse(true))
+            // Failed lookups count toward the limit, because each can take seconds.
             .limit(MAX_PEER_COUNT)
+            .filter(node -> hasOneHost || resolveHost(node.rpcAddress()).isPresent())
             .map(
                 node ->
                     client
@@ -80,26 +92,43 @@ public final class PeerClocks {
   }
 
   static boolean hasOneHost(String localAddress, List<NodeInfo> nodes) {
-    Set<String> localNames = findLocalHostNames(localAddress, nodes);
-    return nodes.stream().allMatch(node -> isOnHost(node, localNames));
+    return nodes.stream()
+        .map(NodeInfo::rpcAddress)
+        .allMatch(
+            address ->
+                getHost(address).equals(getHost(localAddress))
+                    || resolveHost(address)
+                        .filter(host -> isLocalHost(host, localAddress))
+                        .isPresent());
   }
 
-  private static Set<String> findLocalHostNames(String localAddress, List<NodeInfo> nodes) {
-    Set<String> names = Sets.newHashSet(getHost(localAddress));
-    nodes.stream()
-        .filter(node -> node.rpcAddress().equals(localAddress))
-        .forEach(node -> names.addAll(getHostNames(node)));
-    return names;
+  /** Different loopback addresses count as different hosts, so one machine can simulate several. */
+  private static boolean isLocalHost(InetAddress host, String localAddress) {
+    Optional<InetAddress> localHost = resolveHost(localAddress);
+    if (localHost.equals(Optional.of(host))) {
+      return true;
+    }
+    if (host.isLoopbackAddress()) {
+      return localHost.filter(InetAddress::isLoopbackAddress).isEmpty();
+    }
+    try {
+      return NetworkInterface.getByInetAddress(host) != null;
+    } catch (SocketException exception) {
+      LOGGER.warn("Cannot list the network interfaces: cause={}", exception.getMessage());
+      return false;
+    }
   }
 
-  private static boolean isOnHost(NodeInfo node, Set<String> hostNames) {
-    return !Collections.disjoint(hostNames, getHostNames(node));
-  }
-
-  /** Returns the advertised host and its IP address, which an earlier version does not register. */
-  private static List<String> getHostNames(NodeInfo node) {
-    String host = getHost(node.rpcAddress());
-    return List.of(host, node.attributes().getOrDefault(NodeInfo.HOST_ADDRESS, host));
+  /**
+   * Only the results of one machine's resolver are comparable, because many machines resolve their
+   * own names to the same address, such as 127.0.1.1.
+   */
+  private static Optional<InetAddress> resolveHost(String address) {
+    try {
+      return Optional.of(InetAddress.getByName(getHost(address)));
+    } catch (UnknownHostException _) {
+      return Optional.empty();
+    }
   }
 
   private static String getHost(String address) {

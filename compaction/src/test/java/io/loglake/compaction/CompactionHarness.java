@@ -116,7 +116,7 @@ final class CompactionHarness implements AutoCloseable {
               "writer-" + index,
               Set.of(Role.WRITER),
               "zone",
-              "writer-" + index,
+              "127.0.0.1" + index,
               1,
               NodeInfo.State.UP,
               Map.of()));

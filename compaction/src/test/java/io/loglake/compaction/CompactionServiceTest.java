@@ -39,7 +39,7 @@ class CompactionServiceTest {
           failedCalls.countDown();
           return CompletableFuture.failedFuture(new TimeoutException());
         };
-    RpcServer server = Reflection.newProxy(RpcServer.class, (_, _, _) -> "standby");
+    RpcServer server = Reflection.newProxy(RpcServer.class, (_, _, _) -> "127.0.0.1");
     try (var harness = new CompactionHarness(Map.of("retention", "3d"))) {
       harness.stopPlanners();
       DataFile file = harness.appendRows(100, NOW_MILLIS);

@@ -191,7 +191,7 @@ class CompactionTest {
     List<List<Object>> expected = harness.readRows();
     harness.network =
         (address, call) ->
-            address.equals("writer-1")
+            address.equals("127.0.0.11")
                 ? call.get()
                     .thenCompose(
                         _ ->
@@ -199,7 +199,7 @@ class CompactionTest {
                                 new LogLakeException(ErrorCode.UNAVAILABLE, "lost")))
                 : call.get();
     harness.runJobs(MINUTE);
-    assertThat(harness.callCounts).containsKey("writer-1");
+    assertThat(harness.callCounts).containsKey("127.0.0.11");
     assertThat(harness.listFiles()).allMatch(file -> file.level() == 1);
     assertThat(harness.readRows()).isEqualTo(expected);
   }

@@ -7,7 +7,6 @@ import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
 import io.loglake.rpc.RpcClient;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,60 +19,113 @@ class PeerClocksTest {
 
   @Test
   void ignoresTheClockOfTheLocalHost() {
-    assertThat(readMedianMillis(Map.of("a:1", 900L, "a:2", 900L, "a:3", 900L, "b:1", 100L)))
+    assertThat(
+            readMedianMillis(
+                Map.of(
+                    "127.0.0.1:1",
+                    900L,
+                    "127.0.0.1:2",
+                    900L,
+                    "127.0.0.1:3",
+                    900L,
+                    "127.0.0.2:1",
+                    100L)))
         .isEqualTo(100);
-    assertThat(readMedianMillis(Map.of("a:1", 900L, "a:2", 900L, "b:1", NO_ANSWER))).isZero();
+    assertThat(
+            readMedianMillis(
+                Map.of("127.0.0.1:1", 900L, "127.0.0.1:2", 900L, "127.0.0.2:1", NO_ANSWER)))
+        .isZero();
   }
 
   @Test
   void countsTwoNamesOfOneAddressAsOneHost() {
-    List<NodeInfo> nodes = new ArrayList<>(createNodes(Map.of("192.0.2.1:2", 0L, "b:1", 0L)));
-    nodes.add(
-        new NodeInfo(
-            "a:1",
-            Set.of(Role.WRITER),
-            "zone",
-            "a:1",
-            1,
-            NodeInfo.State.UP,
-            Map.of(NodeInfo.HOST_ADDRESS, "192.0.2.1")));
-    RpcClient client = createClient(Map.of("a:1", 900L, "192.0.2.1:2", 900L, "b:1", 100L));
+    Map<String, Long> millisByAddress =
+        Map.of("127.0.0.1:1", 900L, "localhost:2", 900L, "127.0.0.2:1", 100L);
+    List<NodeInfo> nodes = createNodes(millisByAddress);
+    RpcClient client = createClient(millisByAddress);
 
-    assertThat(PeerClocks.readMedianMillis(client, "a:1", nodes)).isEqualTo(100);
-    assertThat(PeerClocks.readMedianMillis(client, "192.0.2.1:2", nodes)).isEqualTo(100);
+    assertThat(PeerClocks.readMedianMillis(client, "127.0.0.1:1", nodes)).isEqualTo(100);
+    assertThat(PeerClocks.readMedianMillis(client, "localhost:2", nodes)).isEqualTo(100);
+  }
+
+  @Test
+  void separatesHostsThatResolveTheirOwnNamesToOneAddress() {
+    Map<String, Long> millisByAddress =
+        Map.of("127.0.0.1:1", 900L, "127.0.0.1:2", 900L, "127.0.0.2:1", 100L);
+    List<NodeInfo> nodes = createNodes(millisByAddress, Map.of("node.host_address", "127.0.1.1"));
+
+    assertThat(PeerClocks.readMedianMillis(createClient(millisByAddress), "127.0.0.1:1", nodes))
+        .isEqualTo(100);
+  }
+
+  @Test
+  void countsANameThatResolvesToLoopbackAsTheLocalHost() {
+    Map<String, Long> millisByAddress =
+        Map.of("203.0.113.76:1", 900L, "localhost:2", 900L, "203.0.113.77:1", 100L);
+
+    assertThat(
+            PeerClocks.readMedianMillis(
+                createClient(millisByAddress), "203.0.113.76:1", createNodes(millisByAddress)))
+        .isEqualTo(100);
   }
 
   @Test
   void ignoresOnePeerWithWrongClock() {
-    assertThat(readMedianMillis(Map.of("a:1", 100L, "b:1", 1L, "c:1", 100L))).isEqualTo(100);
-    assertThat(readMedianMillis(Map.of("a:1", 900L, "b:1", 900L, "c:1", 100L, "d:1", 100L)))
+    assertThat(
+            readMedianMillis(Map.of("127.0.0.1:1", 100L, "127.0.0.2:1", 1L, "127.0.0.3:1", 100L)))
+        .isEqualTo(100);
+    assertThat(
+            readMedianMillis(
+                Map.of(
+                    "127.0.0.1:1",
+                    900L,
+                    "127.0.0.2:1",
+                    900L,
+                    "127.0.0.3:1",
+                    100L,
+                    "127.0.0.4:1",
+                    100L)))
         .isEqualTo(100);
   }
 
   @Test
   void usesTheOtherProcessesInClusterOfOneHost() {
-    assertThat(readMedianMillis(Map.of("a:1", 900L, "a:2", 100L))).isEqualTo(100);
-    assertThat(readMedianMillis(Map.of("a:1", 900L))).isEqualTo(Long.MAX_VALUE);
+    assertThat(readMedianMillis(Map.of("127.0.0.1:1", 900L, "127.0.0.1:2", 100L))).isEqualTo(100);
+    assertThat(readMedianMillis(Map.of("127.0.0.1:1", 900L))).isEqualTo(Long.MAX_VALUE);
   }
 
   @Test
   void clusterClockOutvotesOneHostWithWrongClock() {
-    assertThat(readClusterMillis(Map.of("a:1", 0L, "a:2", 0L, "b:1", 50_000L))).isEqualTo(50_000);
-    assertThat(readClusterMillis(Map.of("a:1", 90_000L, "b:1", 50_000L, "c:1", 50_000L)))
+    assertThat(
+            readClusterMillis(Map.of("127.0.0.1:1", 0L, "127.0.0.1:2", 0L, "127.0.0.2:1", 50_000L)))
         .isEqualTo(50_000);
     assertThat(
             readClusterMillis(
-                Map.of("a:1", 50_000L, "b:1", 0L, "b:2", 0L, "b:3", 0L, "c:1", 49_900L)))
+                Map.of("127.0.0.1:1", 90_000L, "127.0.0.2:1", 50_000L, "127.0.0.3:1", 50_000L)))
+        .isEqualTo(50_000);
+    assertThat(
+            readClusterMillis(
+                Map.of(
+                    "127.0.0.1:1",
+                    50_000L,
+                    "127.0.0.2:1",
+                    0L,
+                    "127.0.0.2:2",
+                    0L,
+                    "127.0.0.2:3",
+                    0L,
+                    "127.0.0.3:1",
+                    49_900L)))
         .isEqualTo(50_000);
   }
 
   private static long readClusterMillis(Map<String, Long> millisByAddress) {
-    Instant localTime = Instant.ofEpochMilli(millisByAddress.getOrDefault("a:1", 0L));
+    Instant localTime = Instant.ofEpochMilli(millisByAddress.getOrDefault("127.0.0.1:1", 0L));
     try (var clock =
         new ClusterClock(
             () -> localTime,
             createClient(millisByAddress),
-            "a:1",
+            "127.0.0.1:1",
             () -> createNodes(millisByAddress))) {
       clock.updateOffset();
       return clock.millis();
@@ -82,7 +134,7 @@ class PeerClocksTest {
 
   private static long readMedianMillis(Map<String, Long> millisByAddress) {
     return PeerClocks.readMedianMillis(
-        createClient(millisByAddress), "a:1", createNodes(millisByAddress));
+        createClient(millisByAddress), "127.0.0.1:1", createNodes(millisByAddress));
   }
 
   private static RpcClient createClient(Map<String, Long> millisByAddress) {
@@ -95,11 +147,22 @@ class PeerClocksTest {
   }
 
   private static List<NodeInfo> createNodes(Map<String, Long> millisByAddress) {
+    return createNodes(millisByAddress, Map.of());
+  }
+
+  private static List<NodeInfo> createNodes(
+      Map<String, Long> millisByAddress, Map<String, String> attributes) {
     return millisByAddress.keySet().stream()
         .map(
             address ->
                 new NodeInfo(
-                    address, Set.of(Role.WRITER), "zone", address, 1, NodeInfo.State.UP, Map.of()))
+                    address,
+                    Set.of(Role.WRITER),
+                    "zone",
+                    address,
+                    1,
+                    NodeInfo.State.UP,
+                    attributes))
         .toList();
   }
 }

@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The planner runs on host {@code a}, whose clock is fast. */
+/** The planner runs on 127.0.0.1, whose clock is fast. */
 class PeerTimeTest {
   private static final long FAST_MILLIS = 900;
   private static final long CORRECT_MILLIS = 100;
@@ -33,15 +33,16 @@ class PeerTimeTest {
                       : method.invoke(catalog, arguments)),
           (address, _, _, _) ->
               CompletableFuture.completedFuture(
-                  Longs.toByteArray(address.startsWith("a:") ? FAST_MILLIS : CORRECT_MILLIS)),
-          "a:1",
+                  Longs.toByteArray(
+                      address.startsWith("127.0.0.1:") ? FAST_MILLIS : CORRECT_MILLIS)),
+          "127.0.0.1:1",
           () -> monotonicMillis);
 
   @BeforeEach
   void registerTwoHosts() {
-    updateNode("a:1", NodeInfo.State.UP);
-    updateNode("a:2", NodeInfo.State.UP);
-    updateNode("b:1", NodeInfo.State.UP);
+    updateNode("127.0.0.1:1", NodeInfo.State.UP);
+    updateNode("127.0.0.1:2", NodeInfo.State.UP);
+    updateNode("127.0.0.2:1", NodeInfo.State.UP);
     assertThat(readMillis()).isEqualTo(CORRECT_MILLIS);
   }
 
@@ -51,7 +52,7 @@ class PeerTimeTest {
     incarnationId = "restored";
 
     assertThat(readMillis()).isZero();
-    updateNode("b:1", NodeInfo.State.UP);
+    updateNode("127.0.0.2:1", NodeInfo.State.UP);
     assertThat(readMillis()).isEqualTo(CORRECT_MILLIS);
   }
 
@@ -83,8 +84,8 @@ class PeerTimeTest {
   }
 
   private void removeSecondHost() {
-    updateNode("b:1", NodeInfo.State.DOWN);
-    catalog.removeNode("b:1");
+    updateNode("127.0.0.2:1", NodeInfo.State.DOWN);
+    catalog.removeNode("127.0.0.2:1");
   }
 
   private void updateNode(String address, NodeInfo.State state) {

@@ -53,8 +53,6 @@ import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.UnknownHostException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -330,13 +328,6 @@ public final class Node implements AutoCloseable {
     }
     if (blobDisk != null) {
       attributes.put(NodeInfo.BLOB_DISK_ID, blobDisk.getDiskId());
-    }
-    try {
-      attributes.put(
-          NodeInfo.HOST_ADDRESS,
-          InetAddress.getByName(NodeSettings.getAdvertisedHost(settings)).getHostAddress());
-    } catch (UnknownHostException exception) {
-      LOG.warn("This machine cannot resolve node.advertised_host: {}", exception.getMessage());
     }
     return new NodeInfo(
         nodeId,

@@ -20,9 +20,6 @@ public record NodeInfo(
   /** The attribute that identifies the disk of a blob node. */
   public static final String BLOB_DISK_ID = "blob.disk_id";
 
-  /** The attribute with the IP address to which the node resolves its advertised host. */
-  public static final String HOST_ADDRESS = "node.host_address";
-
   /** Returns the id of the node's blob disk, or empty if it has registered none. */
   public String getBlobDiskId() {
     return attributes.getOrDefault(BLOB_DISK_ID, "");
