@@ -41,10 +41,11 @@ public final class BlobObjectStore implements ObjectStore {
   /** Deletes and replica checks cover the target nodes and the first handoff nodes. */
   static final int NEARBY_NODE_COUNT = 2 * Placement.REPLICA_COUNT;
 
+  static final int STAT_BATCH_SIZE = 2000;
+
   private static final int MAX_CONCURRENT_UPLOADS = 8;
   private static final int MAX_CONCURRENT_VERIFICATIONS = 8;
   private static final int MAX_RANGES_PER_PART = 256;
-  private static final int STAT_BATCH_SIZE = 2000;
   private static final Duration DELETE_TIMEOUT = Duration.ofSeconds(2);
 
   private final RpcClient client;
@@ -302,6 +303,11 @@ public final class BlobObjectStore implements ObjectStore {
   @Override
   public CompletableFuture<List<ObjectInfo>> listUndeletedObjects(String prefix) {
     return runBlocking(() -> listing.listUndeletedObjects(prefix));
+  }
+
+  @Override
+  public CompletableFuture<Set<String>> findDeletedObjects(Set<String> paths) {
+    return runBlocking(() -> listing.findDeletedObjects(paths));
   }
 
   /**

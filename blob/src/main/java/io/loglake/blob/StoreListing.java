@@ -1,10 +1,15 @@
 package io.loglake.blob;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import io.loglake.blob.BlobProtocol.ObjectList;
+import io.loglake.blob.BlobProtocol.ReplicaState;
+import io.loglake.blob.BlobProtocol.StatRequest;
+import io.loglake.blob.BlobProtocol.StatResponse;
 import io.loglake.blob.BlobProtocol.WritePart;
 import io.loglake.blob.BlobProtocol.WriteResponse;
 import io.loglake.core.ErrorCode;
@@ -20,7 +25,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Lists the objects of all blob nodes, and decides whether a listing is complete.
@@ -124,6 +131,44 @@ final class StoreListing {
                 2 * (markerLists.size() - paths.count(object.path() + BlobProtocol.MARKER_SUFFIX))
                     < nodeCount)
         .toList();
+  }
+
+  /** Returns those of {@code paths} that a node which receives their deletion reports deleted. */
+  Set<String> findDeletedObjects(Set<String> paths) throws InterruptedException {
+    ListMultimap<NodeInfo, String> pathsByNode = ArrayListMultimap.create();
+    for (String path : paths) {
+      placement
+          .selectNodes(
+              path, BlobObjectStore.NEARBY_NODE_COUNT, node -> node.state() != NodeInfo.State.DOWN)
+          .forEach(node -> pathsByNode.put(node, path));
+    }
+    Set<String> deletedPaths = ConcurrentHashMap.newKeySet();
+    var _ =
+        NodeResponses.collect(
+            List.copyOf(pathsByNode.keySet()),
+            node -> collectDeletedPaths(node, pathsByNode.get(node), deletedPaths));
+    return deletedPaths;
+  }
+
+  /** Sends one batch at a time, so that a silent {@code node} costs only one timeout. */
+  private CompletableFuture<Void> collectDeletedPaths(
+      NodeInfo node, List<String> paths, Set<String> deletedPaths) {
+    CompletableFuture<Void> result = CompletableFuture.allOf();
+    for (List<String> batch : Iterables.partition(paths, BlobObjectStore.STAT_BATCH_SIZE)) {
+      var request = new StatRequest(batch, false);
+      result =
+          result
+              .thenCompose(
+                  _ ->
+                      BlobProtocol.callJson(
+                          client, node, BlobProtocol.STAT, request, StatResponse.class))
+              .thenAccept(
+                  response ->
+                      IntStream.range(0, batch.size())
+                          .filter(index -> response.states().get(index) == ReplicaState.DELETED)
+                          .forEach(index -> deletedPaths.add(batch.get(index))));
+    }
+    return result;
   }
 
   private Map<String, ObjectList> fetchCompleteLists(String prefix, Set<String> expectedNodeIds)

@@ -18,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -240,6 +241,26 @@ class BlobRecoveryTest {
     waitUntil(() -> listUndeleted(prefix).equals(List.of(prefix + "kept")));
     stopNodes(0);
     assertThat(listUndeleted(prefix)).containsExactly(prefix + "deleted", prefix + "kept");
+  }
+
+  @Test
+  void findsDeletionThatOtherNodesMissed() throws Exception {
+    startNodes(3);
+    writeObjects(2);
+    waitUntilReplicated("t/0");
+    // Only one node applies the deletion.
+    cluster.setState(1, NodeInfo.State.DOWN);
+    cluster.setState(2, NodeInfo.State.DOWN);
+    Futures.await(cluster.store.deleteObject("t/0"));
+    cluster.setState(1, NodeInfo.State.UP);
+    cluster.setState(2, NodeInfo.State.UP);
+    cluster.stopNode(2);
+    Set<String> paths = new LinkedHashSet<>();
+    for (int index = BlobObjectStore.STAT_BATCH_SIZE + 1; index >= 0; index--) {
+      paths.add("t/" + index);
+    }
+
+    assertThat(Futures.await(cluster.store.findDeletedObjects(paths))).containsExactly("t/0");
   }
 
   private List<String> listUndeleted(String prefix) {

@@ -1,5 +1,6 @@
 package io.loglake.catalog;
 
+import com.google.common.collect.Sets;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
@@ -204,10 +205,8 @@ final class CatalogBackups {
       return image;
     }
     Set<String> storedPaths =
-        Futures.await(objectStore.listObjectsFromQuorum(ObjectPaths.getTablePrefix(storageId)))
-            .stream()
-            .map(ObjectStore.ObjectInfo::path)
-            .collect(Collectors.toSet());
+        findUndeletedPaths(
+            objectStore.listObjectsFromQuorum(ObjectPaths.getTablePrefix(storageId)));
     List<TableState.Image> tables = new ArrayList<>();
     for (TableState.Image tableImage : image.baseSnapshot().tables()) {
       TableState table = TableState.fromImage(tableImage, manifestStore);
@@ -230,6 +229,15 @@ final class CatalogBackups {
         image.nodes(),
         image.properties(),
         image.finalPositions());
+  }
+
+  /** Omits the replicas of nodes that missed a deletion, because repair will remove them. */
+  private Set<String> findUndeletedPaths(CompletableFuture<List<ObjectStore.ObjectInfo>> listing) {
+    Set<String> paths =
+        Futures.await(listing).stream()
+            .map(ObjectStore.ObjectInfo::path)
+            .collect(Collectors.toSet());
+    return Sets.difference(paths, Futures.await(objectStore.findDeletedObjects(paths)));
   }
 
   private static boolean isComplete(TableState table, Set<String> storedPaths) {
@@ -271,11 +279,8 @@ final class CatalogBackups {
   /** Throws {@code UNAVAILABLE} unless every object that {@code image} refers to exists. */
   void checkObjectsExist(CatalogState.Image image, ManifestStore manifestStore) {
     Set<String> storedPaths =
-        Futures.await(
-                objectStore.listObjects(ObjectPaths.getTablePrefix(image.header().storageId())))
-            .stream()
-            .map(ObjectStore.ObjectInfo::path)
-            .collect(Collectors.toSet());
+        findUndeletedPaths(
+            objectStore.listObjects(ObjectPaths.getTablePrefix(image.header().storageId())));
     SnapshotState.fromImage(image.baseSnapshot(), manifestStore)
         .tables()
         .values()

@@ -22,6 +22,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import io.loglake.core.storage.ObjectStore;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
@@ -227,6 +229,7 @@ class CatalogOwnershipTest {
   @ValueSource(booleans = {false, true})
   void freesFullStoreAndKeepsNewestBackupRestorable(boolean hasStaleNode) {
     List<DataFile> keptFiles;
+    List<ObjectStore.ObjectInfo> tableObjects;
     try (var cluster = startCluster("first", 1)) {
       CatalogClient client = cluster.startClient("writer");
       long tableId = createTable(client, "events");
@@ -234,6 +237,7 @@ class CatalogOwnershipTest {
       saveCheckpoint(
           client, TestTables.createCheckpoint(client, createTable(client, "dropped"), 0, 0, 1));
       waitUntil(() -> client.getBackupSnapshotId() == 6);
+      tableObjects = store.listObjects("tables/").join();
       List<DataFile> files = TestTables.listFiles(client, tableId);
       keptFiles = files.subList(1, 3);
       DataFile merged = TestTables.createFile(client.allocateFilePath(tableId), 1, 2);
@@ -259,6 +263,10 @@ class CatalogOwnershipTest {
       assertThat(listRequiredPaths(client)).containsAll(listPaths("tables/"));
     }
     store.isFull = false;
+    if (hasStaleNode) {
+      store.staleObjects =
+          Stream.concat(store.staleObjects.stream(), tableObjects.stream()).toList();
+    }
     try (var cluster = startCluster("second", 1)) {
       CatalogClient client = cluster.startClient("tool");
       List<String> omissions = new ArrayList<>();
@@ -536,6 +544,14 @@ class CatalogOwnershipTest {
           ? CompletableFuture.failedFuture(
               new LogLakeException(ErrorCode.UNAVAILABLE, "Injected fault"))
           : listObjects(prefix).thenApply(objects -> addStaleObjects(objects, prefix));
+    }
+
+    @Override
+    public CompletableFuture<Set<String>> findDeletedObjects(Set<String> paths) {
+      return CompletableFuture.completedFuture(
+          paths.stream()
+              .filter(path -> listObjects(path).join().isEmpty())
+              .collect(Collectors.toSet()));
     }
 
     private List<ObjectInfo> addStaleObjects(List<ObjectInfo> objects, String prefix) {

@@ -143,6 +143,30 @@ class CatalogRestorerTest {
   }
 
   @Test
+  void refusesBackupWithADeletedFileThatIsStillListed() throws IOException {
+    ObjectStore store =
+        new ForwardingObjectStore(new MemoryObjectStore()) {
+          @Override
+          public CompletableFuture<Set<String>> findDeletedObjects(Set<String> paths) {
+            return CompletableFuture.completedFuture(paths);
+          }
+        };
+    try (var cluster = startCluster(store)) {
+      CatalogClient client = cluster.startClient("client");
+      long tableId = createTable(client, "events");
+      appendRows(client, tableId, 0, 1);
+      String path = TestTables.listFiles(client, tableId).getFirst().path();
+      store.writeObject(path, new byte[1]).join();
+      // DDL returns once a backup holds it, and with it the file.
+      addColumn(client, tableId, "extra");
+      emptyCatalog(cluster);
+
+      assertThatThrownBy(() -> client.restoreBackup(null))
+          .hasMessageContainingAll("missing object", path);
+    }
+  }
+
+  @Test
   void sharesNothingWithCatalogThatItReplaces() throws IOException {
     try (var cluster = startCluster()) {
       CatalogClient client = cluster.startClient("client");

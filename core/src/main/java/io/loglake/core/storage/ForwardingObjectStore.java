@@ -55,6 +55,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
+  public CompletableFuture<Set<String>> findDeletedObjects(Set<String> paths) {
+    return delegate.findDeletedObjects(paths);
+  }
+
+  @Override
   public CompletableFuture<Void> writeReplacement(String path, byte[] content) {
     return delegate.writeReplacement(path, content);
   }

@@ -61,6 +61,14 @@ public interface ObjectStore {
     return listObjectsFromQuorum(prefix);
   }
 
+  /**
+   * Returns those of {@code paths} whose deletion a reachable node remembers. Listings include such
+   * an object until the nodes that missed the deletion have removed their replicas.
+   */
+  default CompletableFuture<Set<String>> findDeletedObjects(Set<String> paths) {
+    return CompletableFuture.completedFuture(Set.of());
+  }
+
   /** The order in which queued reads are served, most urgent first. */
   enum ReadPriority {
     LOOKUP,
