@@ -12,6 +12,7 @@ import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TimeRange;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -29,6 +30,7 @@ import java.util.stream.Collectors;
 /** Writes and finds images of the latest snapshot and the properties in the object store. */
 final class CatalogBackups {
   private static final int RETAINED_BACKUP_COUNT = 2;
+  private static final String TOMBSTONE_SUFFIX = ".replaced";
   private static final Pattern PATH =
       Pattern.compile(ObjectPaths.BACKUP_PREFIX + "(\\w+)/00(\\d{18})-\\w+\\.backup");
 
@@ -106,13 +108,50 @@ final class CatalogBackups {
     return findNewestBackup(storageId).map(CatalogBackups::parseSequence).orElse(0L);
   }
 
-  /** Returns the newest backup of each storage id other than {@code storageId}. */
+  /**
+   * Returns the newest backup of each storage id other than {@code storageId}, except those of the
+   * catalogs without tables that a restore has replaced.
+   */
   List<String> findBackupsOfOtherCatalogs(String storageId) {
+    List<ObjectStore.ObjectInfo> objects =
+        Futures.await(objectStore.listObjectsFromQuorum(ObjectPaths.BACKUP_PREFIX));
     Map<String, String> newestByStorageId = new TreeMap<>();
-    listBackups(ObjectPaths.BACKUP_PREFIX)
-        .forEach(path -> newestByStorageId.put(parseStorageId(path), path));
+    sortBackupPaths(objects).forEach(path -> newestByStorageId.put(parseStorageId(path), path));
     newestByStorageId.remove(storageId);
-    return List.copyOf(newestByStorageId.values());
+    return newestByStorageId.values().stream().filter(path -> !isReplaced(path, objects)).toList();
+  }
+
+  /**
+   * A backup after the tombstone was either being written during the restore, or comes from a
+   * catalog disk that is older than the restore and may have gained tables since.
+   */
+  private boolean isReplaced(String backupPath, List<ObjectStore.ObjectInfo> objects) {
+    String prefix = getPrefix(parseStorageId(backupPath));
+    return objects.stream()
+        .map(ObjectStore.ObjectInfo::path)
+        .filter(path -> path.startsWith(prefix) && path.endsWith(TOMBSTONE_SUFFIX))
+        .max(Comparator.naturalOrder())
+        .filter(tombstonePath -> backupPath.compareTo(tombstonePath) < 0 || !hasTables(backupPath))
+        .isPresent();
+  }
+
+  boolean hasTables(String backupPath) {
+    return !readBackup(backupPath).baseSnapshot().tables().isEmpty();
+  }
+
+  /**
+   * Deletes {@code paths}, the ascending backups of a replaced catalog, and ignores failures. A
+   * tombstone covers them on the blob nodes that miss the deletion.
+   */
+  void deleteReplacedBackups(List<String> paths) {
+    if (!paths.isEmpty()) {
+      Futures.await(
+          objectStore
+              .writeObject(
+                  paths.getLast() + TOMBSTONE_SUFFIX, new byte[] {CatalogCodec.FORMAT_VERSION})
+              .exceptionally(_ -> null)
+              .thenCompose(_ -> deleteBackups(paths)));
+    }
   }
 
   /** Returns {@code backupPath} and the path of every object that the backup refers to. */
@@ -125,7 +164,7 @@ final class CatalogBackups {
   }
 
   /** Ignores failures. */
-  CompletableFuture<Void> deleteBackups(List<String> paths) {
+  private CompletableFuture<Void> deleteBackups(List<String> paths) {
     return CompletableFuture.allOf(
             paths.stream().map(objectStore::deleteObject).toArray(CompletableFuture<?>[]::new))
         .exceptionally(_ -> null);

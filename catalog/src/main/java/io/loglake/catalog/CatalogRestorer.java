@@ -2,7 +2,6 @@ package io.loglake.catalog;
 
 import com.google.common.primitives.Longs;
 import io.loglake.core.ErrorCode;
-import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.storage.ObjectStore;
 import java.util.ArrayList;
@@ -103,7 +102,7 @@ final class CatalogRestorer {
     }
     submitImage(image, claim);
     // The replaced catalog had no tables. Its backups would make the next restore ambiguous.
-    Futures.await(backups.deleteBackups(obsoletePaths));
+    backups.deleteReplacedBackups(obsoletePaths);
     return finalPath;
   }
 
@@ -120,9 +119,7 @@ final class CatalogRestorer {
    */
   private List<String> listBackupsIfEmpty(String storageId) {
     List<String> paths = backups.listBackupsOf(storageId);
-    return paths.isEmpty() || backups.readBackup(paths.getLast()).baseSnapshot().tables().isEmpty()
-        ? paths
-        : List.of();
+    return paths.isEmpty() || !backups.hasTables(paths.getLast()) ? paths : List.of();
   }
 
   /** Concurrent restores get either the same number, which suspends both, or disjoint id ranges. */

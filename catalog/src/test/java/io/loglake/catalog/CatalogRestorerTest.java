@@ -189,6 +189,40 @@ class CatalogRestorerTest {
   }
 
   @Test
+  void ignoresLeftoverBackupsOfReplacedCatalogUnlessTheyHaveNewTables() throws IOException {
+    ObjectStore store =
+        new ForwardingObjectStore(new MemoryObjectStore()) {
+          @Override
+          public CompletableFuture<Void> deleteObject(String path) {
+            return path.endsWith(".backup") ? CompletableFuture.allOf() : super.deleteObject(path);
+          }
+        };
+    try (var cluster = startCluster(store)) {
+      CatalogClient client = cluster.startClient("client");
+      long tableId = createTable(client, "events");
+      emptyCatalog(cluster);
+      createTable(client, "scratch");
+      byte[] backupWithTable = store.readObject(findNewestBackup(cluster, client)).join();
+      client.dropTable("scratch");
+      byte[] emptyBackup = store.readObject(findNewestBackup(cluster, client)).join();
+      String prefix = ObjectPaths.BACKUP_PREFIX + client.state.getHeader().storageId();
+
+      client.restoreBackup(null);
+      assertThat(client.listPathsOfOtherCatalogs()).isEmpty();
+
+      // The replaced leader finishes a backup after the restore.
+      store.writeObject(prefix + "/00000000000000100000-a.backup", emptyBackup).join();
+      emptyCatalog(cluster);
+      client.restoreBackup(null);
+      assertThat(readTable(client, tableId).getDefinition().name()).isEqualTo("events");
+
+      String laterPath = prefix + "/00000000000000100001-a.backup";
+      store.writeObject(laterPath, backupWithTable).join();
+      assertThat(client.listPathsOfOtherCatalogs()).containsExactly(laterPath);
+    }
+  }
+
+  @Test
   void restoresOnlyNamedBackupWhileItsBlobNodesAreMissing() throws IOException {
     ObjectStore store =
         new ForwardingObjectStore(new MemoryObjectStore()) {
