@@ -92,7 +92,17 @@ final class BlobProtocol {
       List<ReplicaState> states, long availableBytes, long reservedBytes, @Nullable String nodeId)
       implements NodeResponse {}
 
-  record ObjectList(List<ObjectInfo> objects, @Nullable DiskState disk) implements NodeResponse {
+  /**
+   * Only {@link #LIST_SHARE} returns {@code handoffObjects}: those outside the caller's share that
+   * its disk may have stored in place of a target node. Nodes of an earlier version send null.
+   */
+  record ObjectList(
+      List<ObjectInfo> objects, @Nullable DiskState disk, @Nullable List<ObjectInfo> handoffObjects)
+      implements NodeResponse {
+    List<ObjectInfo> getHandoffObjects() {
+      return handoffObjects == null ? List.of() : handoffObjects;
+    }
+
     @Override
     public @Nullable String nodeId() {
       return disk == null ? null : disk.nodeId();

@@ -272,15 +272,15 @@ public final class BlobService implements AutoCloseable {
         new ObjectList(
             store.listObjects(prefix),
             new DiskState(
-                state.diskId(), state.nodeId(), state.isCaughtUp(), state.hasMarkers(), members)));
+                state.diskId(), state.nodeId(), state.isCaughtUp(), state.hasMarkers(), members),
+            null));
   }
 
   private byte[] handleListShare(NodeInfo caller) throws IOException {
     disk.addMembers(placement);
     disk.mergeMembers(
         Map.of(caller.nodeId(), new DiskState.Member(caller.getBlobDiskId(), false, 0)));
-    DiskState state = disk.getState();
-    return Json.encode(new ObjectList(repair.listShare(caller), state));
+    return Json.encode(repair.listShare(caller));
   }
 
   /** A node that this one still sees as live would become a member again. */

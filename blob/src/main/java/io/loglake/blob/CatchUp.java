@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import io.loglake.blob.BlobProtocol.ObjectList;
+import io.loglake.blob.BlobProtocol.ReplicaState;
 import io.loglake.core.BackgroundThreads;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
@@ -133,12 +134,8 @@ final class CatchUp implements AutoCloseable {
     Set<String> silentNodeIds = disk.getState().findMissingPeerIds(lists.keySet());
     List<DiskState> caughtUpPeers = peerStates.stream().filter(DiskState::isCaughtUp).toList();
     boolean hasLostNothing = wasCaughtUp || disk.getState().isFirstDiskOfNode(caughtUpPeers);
-    // An object with three replicas is on one of any two other nodes.
-    boolean isShareKnown =
-        silentNodeIds.isEmpty()
-            || (silentNodeIds.size() == 1
-                && !peerStates.isEmpty()
-                && caughtUpPeers.size() == peerStates.size());
+    // A write needs only two replicas: one on the lost disk and one on any silent node.
+    boolean isShareKnown = silentNodeIds.isEmpty();
     try {
       if (!hasLostNothing) {
         copyReplicas(listLastReplicas(lists.values()));
@@ -158,8 +155,7 @@ final class CatchUp implements AutoCloseable {
       throw failure;
     }
     // Half of the nodes have every marker, because a majority stored it.
-    if (silentNodeIds.isEmpty()
-        || (hasLostNothing && caughtUpPeers.size() >= silentNodeIds.size())) {
+    if (isShareKnown || (hasLostNothing && caughtUpPeers.size() >= silentNodeIds.size())) {
       disk.markCaughtUp();
     }
     if (hasLostNothing || isShareKnown) {
@@ -194,7 +190,7 @@ final class CatchUp implements AutoCloseable {
         .thenApply(
             list ->
                 new ObjectList(
-                    list.objects().stream().filter(this::isInShare).toList(), list.disk()));
+                    list.objects().stream().filter(this::isInShare).toList(), list.disk(), null));
   }
 
   private boolean isInShare(ObjectInfo object) {
@@ -214,8 +210,12 @@ final class CatchUp implements AutoCloseable {
   private List<ObjectInfo> listLastReplicas(Collection<ObjectList> lists) {
     Multiset<ObjectInfo> replicas = HashMultiset.create();
     lists.forEach(list -> replicas.addAll(list.objects()));
-    return disk.listMissingObjects(lists, false).stream()
-        .filter(object -> replicas.count(object) == 1)
+    if (!disk.getState().isFirstDiskOfNode(lists.stream().map(ObjectList::getDiskState).toList())) {
+      lists.forEach(list -> replicas.addAll(list.getHandoffObjects()));
+    }
+    return replicas.elementSet().stream()
+        .filter(object -> replicas.count(object) == 1 && !BlobProtocol.isMarker(object.path()))
+        .filter(object -> disk.getStore().getState(object.path()) == ReplicaState.MISSING)
         .toList();
   }
 

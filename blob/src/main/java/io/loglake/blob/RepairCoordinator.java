@@ -2,6 +2,7 @@ package io.loglake.blob;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import io.loglake.blob.BlobProtocol.ObjectList;
 import io.loglake.blob.BlobProtocol.ReplicaState;
 import io.loglake.blob.BlobProtocol.StatRequest;
 import io.loglake.blob.BlobProtocol.StatResponse;
@@ -110,11 +111,17 @@ final class RepairCoordinator implements AutoCloseable {
     isPassRequested.set(true);
   }
 
-  /** Returns this node's markers, and those of its objects for which {@code node} is a target. */
-  List<ObjectInfo> listShare(NodeInfo node) throws IOException {
+  /**
+   * Returns this node's markers, and those of its objects for which {@code node} is a target or a
+   * handoff node.
+   */
+  ObjectList listShare(NodeInfo node) throws IOException {
+    // A disk that catches up during the listing must not vouch for it, so the state is read first.
+    DiskState state = disk.getState();
     Placement current = placement.withNode(node);
     Set<String> corruptPaths = store.getCorruptPaths();
     List<ObjectInfo> share = new ArrayList<>();
+    List<ObjectInfo> handoffObjects = new ArrayList<>();
     for (ObjectInfo object : store.listObjects("")) {
       Set<String> skippedIds =
           Sets.union(excludedNodeIds, fullNodeIdsByPath.getOrDefault(object.path(), Set.of()));
@@ -129,9 +136,14 @@ final class RepairCoordinator implements AutoCloseable {
       if (BlobProtocol.isMarker(object.path())
           || (targets.contains(node) && !corruptPaths.contains(object.path()))) {
         share.add(object);
+      } else if (!corruptPaths.contains(object.path())
+          && current
+              .selectNodes(object.path(), BlobObjectStore.NEARBY_NODE_COUNT, _ -> true)
+              .contains(node)) {
+        handoffObjects.add(object);
       }
     }
-    return share;
+    return new ObjectList(share, state, handoffObjects);
   }
 
   private interface DiskTask {

@@ -116,10 +116,63 @@ class BlobRecoveryTest {
     waitForReason(0, "[blob-1, blob-2]");
 
     cluster.startNode(1);
-    cluster.waitUntilReady();
+    waitForReason(0, "[blob-2]");
     assertThat(cluster.listHolders("a")).containsExactly(0, 1);
     // An object with two replicas could have been on the old disk and on the third node.
     assertThatThrownBy(() -> listFromQuorum("")).hasMessageContaining("[blob-0, blob-2]");
+
+    Futures.await(cluster.store.removeMember("blob-2"));
+    cluster.deregisterNode(2);
+    cluster.waitUntilReady();
+  }
+
+  @Test
+  void replacedDiskWaitsForTheOnlyOtherHolderOfAnObject() throws Exception {
+    startNodes(3);
+    stopNodes(2);
+    writeObject("a");
+    stopNodes(0, 1);
+    MoreFiles.deleteRecursively(cluster.getDirectory(0));
+    cluster.startNode(2);
+    cluster.startNode(0);
+    waitForReason(0, "[blob-1]");
+
+    cluster.startNode(1);
+    cluster.waitUntilReady();
+    assertThat(cluster.listHolders("a")).contains(0);
+  }
+
+  @Test
+  void replacedDiskCopiesTheLastReplicaOfAnObjectThatItHeldByHandoff() throws Exception {
+    cluster.settings.put("blob.repair_delay", "1h");
+    startNodes(4);
+    String path =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "t/" + index)
+            .filter(
+                candidate ->
+                    cluster.store.listTargetNodes(candidate).stream()
+                        .noneMatch(node -> node.nodeId().equals("blob-0")))
+            .findFirst()
+            .orElseThrow();
+    stopNodes(1, 2);
+    writeObject(path);
+    stopNodes(0, 3);
+    MoreFiles.deleteRecursively(cluster.getDirectory(0));
+    for (int node : new int[] {1, 2}) {
+      cluster.startNode(node);
+      // The target nodes have not reached the object in their repair queues.
+      cluster
+          .getServer(node)
+          .registerHandler(BlobProtocol.REPLICATE, _ -> new CompletableFuture<>());
+    }
+    cluster.waitUntilReady();
+
+    cluster.startNode(3);
+    cluster.startNode(0);
+
+    cluster.waitUntilReady();
+    assertThat(cluster.listHolders(path)).containsExactly(0, 3);
   }
 
   @Test
