@@ -8,11 +8,12 @@ import java.util.Map;
 /**
  * Where a table continues if a topic that RESUME INGEST has left returns.
  *
- * @param snapshotId the snapshot that the statement read
+ * @param snapshotId the snapshot from which the value was derived
  */
-record ReplacedPositions(long snapshotId, Map<Integer, SourcePosition> positions) {
+public record ReplacedPositions(long snapshotId, Map<Integer, SourcePosition> positions) {
   /** Returns no positions if the table has never left the topic {@code topicId}. */
-  static Map<Integer, SourcePosition> findPositions(Catalog catalog, long tableId, String topicId) {
+  public static Map<Integer, SourcePosition> findPositions(
+      Catalog catalog, long tableId, String topicId) {
     return catalog.getProperties(getKeyPrefix(tableId, topicId)).values().stream()
         .map(property -> VersionedProperty.decode(property.value(), ReplacedPositions.class))
         .max(Comparator.comparingLong(ReplacedPositions::snapshotId))
@@ -21,11 +22,12 @@ record ReplacedPositions(long snapshotId, Map<Integer, SourcePosition> positions
   }
 
   /** {@code positions} must not be empty. */
-  void storePositions(Catalog catalog, long tableId) {
+  public void storePositions(Catalog catalog, long tableId) {
     String topicId = positions.values().iterator().next().topicId();
-    new VersionedProperty<>(
-            catalog, getKeyPrefix(tableId, topicId) + snapshotId, ReplacedPositions.class)
-        .compareAndSet(0, this);
+    var property =
+        new VersionedProperty<>(
+            catalog, getKeyPrefix(tableId, topicId) + snapshotId, ReplacedPositions.class);
+    property.compareAndSet(property.read().version(), this);
   }
 
   private static String getKeyPrefix(long tableId, String topicId) {

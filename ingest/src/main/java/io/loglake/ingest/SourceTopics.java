@@ -398,6 +398,7 @@ public final class SourceTopics implements AutoCloseable {
         new HashMap<>(
             LeaderEpochs.fetchHighestEpochs(
                 createClientProperties(), topic.name(), topic.topicId()));
+    long missingDeadlineNanos = System.nanoTime() + timeout.toNanos();
     Map<Integer, Integer> brokerEpochs = Map.copyOf(minEpochs);
     // The broker that described the topic may not know of added partitions.
     List<Integer> partitions =
@@ -413,7 +414,10 @@ public final class SourceTopics implements AutoCloseable {
               OffsetSpec.latest(),
               IsolationLevel.READ_UNCOMMITTED,
               timeout);
-      if (omitOutdatedResponses(responses, minEpochs).size() == responses.size()
+      // A request fails at once if the broker that was asked for the leaders lacks the topic.
+      boolean isComplete =
+          responses.size() == partitions.size() || System.nanoTime() - missingDeadlineNanos >= 0;
+      if ((isComplete && omitOutdatedResponses(responses, minEpochs).size() == responses.size())
           || System.nanoTime() - deadlineNanos >= 0) {
         return extractOffsets(omitOutdatedResponses(responses, brokerEpochs));
       }

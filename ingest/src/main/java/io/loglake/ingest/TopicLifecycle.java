@@ -146,11 +146,12 @@ public final class TopicLifecycle {
                     instanceof InitialOffsets initial
             ? initial.topicId()
             : topic.topicId();
+    var initialTopic = new SourceTopics.Topic(topic.name(), topicId, topic.partitionCount());
     Optional<Map<Integer, Long>> requiredOffsets =
-        findRequiredStartOffsets(table.getDefinition(), topic);
+        findRequiredStartOffsets(table.getDefinition(), initialTopic);
     Map<Integer, Long> offsets = requiredOffsets.orElse(Map.of());
     if (requiredOffsets.isEmpty() && positions.isEmpty()) {
-      offsets = findEarliestOffsets(table.getDefinition(), topic);
+      offsets = findEarliestOffsets(table.getDefinition(), initialTopic);
       if (offsets == null) {
         return false;
       }
@@ -265,15 +266,21 @@ public final class TopicLifecycle {
             .orElse(null);
     Map<Integer, Long> endOffsets = new HashMap<>();
     try {
-      Optional<SourceTopics.Topic> topic = topics.findTopic(SourceTopics.getTopicName(definition));
-      if (topic.isPresent()) {
-        topicId = topic.get().topicId();
+      String topicName = SourceTopics.getTopicName(definition);
+      Optional<SourceTopics.Topic> topic = topics.findTopic(topicName);
+      topicId = topic.map(SourceTopics.Topic::topicId).orElse(topicId);
+      if (topicId != null) {
         // A stopped partition may have been rolled back to an older leader epoch.
         Map<Integer, SourcePosition> positions = new HashMap<>(table.getSourcePositions());
         positions.keySet().removeAll(StoppedPartition.findAll(catalog, table).keySet());
-        endOffsets.putAll(topics.listCurrentEndOffsets(topic.get(), positions, FAILOVER_TIMEOUT));
-        topics.completeCreation(topic.get());
+        // A broker that is cut off may not know the topic; the others then tell its partitions.
+        endOffsets.putAll(
+            topics.listCurrentEndOffsets(
+                topic.orElse(new SourceTopics.Topic(topicName, topicId, 0)),
+                positions,
+                FAILOVER_TIMEOUT));
       }
+      topic.ifPresent(topics::completeCreation);
     } catch (LogLakeException exception) {
       LOG.warn(
           "Dropping only the saved records of table {}: {}",

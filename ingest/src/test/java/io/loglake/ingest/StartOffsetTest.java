@@ -14,6 +14,7 @@ import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.type.DataType;
+import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -452,6 +453,54 @@ class StartOffsetTest {
   }
 
   @Test
+  void dropsUnsavedRecordsAlthoughOneBrokerLacksTheTopic() {
+    cluster.createTable("unknown", 1);
+    prepareCreate("unknown");
+    cluster.produceIds("unknown", 1, 0, 2);
+    var missing = cluster.topics.getAdmin().describeTopics(List.of("missing"));
+
+    try (SourceTopics topics =
+        new SourceTopics(
+            Settings.DEFAULTS,
+            cluster.catalog,
+            properties ->
+                WriterTest.intercept(
+                    Admin.class, Admin.create(properties), "describeTopics", (_, _) -> missing))) {
+      new TopicLifecycle(cluster.catalog, topics).prepareDrop(cluster.getTable("unknown"));
+    }
+
+    cluster.catalog.dropTable("unknown");
+    cluster.createTable("unknown", 1);
+    cluster.produceIds("unknown", 1, 2, 4);
+    cluster.startWriter("a");
+    cluster.assertIds("unknown", LongStream.range(2, 4));
+  }
+
+  @Test
+  void startsAfterDroppedRecordsAlthoughAWriterFirstSeesAnotherTopic() {
+    recreateAfterTwoRecords("first_seen");
+
+    new TopicLifecycle(cluster.catalog, cluster.topics)
+        .commitStartOffsets(
+            cluster.getTable("first_seen"), new SourceTopics.Topic("first_seen", "interim", 1));
+
+    assertThat(cluster.getTable("first_seen").getSourcePositions().get(0).nextOffset())
+        .isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedFailure("N172")
+  void resumesAfterDroppedRecordsInATopicThatReturns() {
+    recreateAfterTwoRecords("successor");
+    cluster.catalog.resetSourcePositions(
+        getTableId("successor"), Map.of(), Map.of(0, new SourcePosition("interim", 0, -1)));
+
+    cluster.admin.resumePartitions("successor", _ -> {});
+
+    assertThat(cluster.getTable("successor").getSourcePositions().get(0).nextOffset()).isEqualTo(2);
+  }
+
+  @Test
   void ignoresTheTopicOfAFailedCreateTableOfTheSameName() {
     TableDefinition uncommitted = createTableWithoutTopic("surviving", "other");
     cluster.catalog.dropTable("surviving");
@@ -542,6 +591,21 @@ class StartOffsetTest {
                     callCount.getAndIncrement() < outdatedResponseCount
                         ? outdatedResult
                         : call.call()));
+  }
+
+  private static void recreateAfterTwoRecords(String name) {
+    cluster.createTable(name, 1);
+    cluster.produceIds(name, 1, 0, 2);
+    new TopicLifecycle(cluster.catalog, cluster.topics).prepareDrop(cluster.getTable(name));
+    cluster.catalog.dropTable(name);
+    cluster.createTable(name, 1);
+    prepareCreate(name);
+  }
+
+  private static void prepareCreate(String name) {
+    var lifecycle = new TopicLifecycle(cluster.catalog, cluster.topics);
+    cluster.catalog.changeDefinitions(
+        batch -> lifecycle.prepareCreate(cluster.getTable(name).getDefinition(), batch, _ -> {}));
   }
 
   private static TableDefinition createTableWithoutTopic(String name, String topicName) {

@@ -1,0 +1,14 @@
+# N171: the only Kafka node's truncation check ignored topic ids
+
+**Found by.** An independent model tester, in the fix of N145.
+
+**How it showed.** An older copy of a disk returned after a `RESUME INGEST`, its log grew again, and the next one skipped 100
+records. A start on the disk with the other topic of that name stopped the table as truncated, and resuming repeated 200 rows.
+
+**Cause.** The check compared the table's current positions with any directory of the topic's name, and ignored `ReplacedPositions`.
+
+**Fix.** It checks the positions with the disk's topic id. A replaced position beyond the log is lowered to its end.
+
+**Test.** `LogDirectoryTest.checksThePositionsOfTheTopicOnTheDisk`.
+
+**Cost.** None.
