@@ -9,12 +9,12 @@ cluster of its own.
 **Cause.** With one controller, the first empty node completes a new registry and formats its disk. The intact nodes then took
 their own disks for those of another cluster.
 
-**Fix.** Among clusters with one controller, a disk with records replaces the registry of a cluster whose nodes have never had
-one. Such a node then stops Kafka, renames its log directory and joins as an emptied disk. Waiting for other nodes before
-founding was considered, but they may start at any later time. In a first version, a stopped node that the new registry did not
-list waited forever to be probed.
+**Fix.** The restored catalog decides. A node without records whose cluster it does not name stops Kafka, renames its log
+directory and joins as an emptied disk. Until then the intact nodes wait. A first fix let any disk with records replace an unused
+cluster, which left N165 and caused N166. In its first version, a stopped node that the new registry did not list waited forever to
+be probed.
 
 **Test.** `BrokerRegistrationTest.keepsTheRecordsWhenTheCatalogAndTheOnlyControllerAreEmptied` and
 `joinsTheEarlierClusterAfterFoundingAnUnusedOne`.
 
-**Cost.** If both clusters have records, the later node is still refused, and an operator must choose.
+**Cost.** The intact nodes are not ready before the restore. If the operator creates a table instead, they are refused.

@@ -31,6 +31,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.CreatePartitionsOptions;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
@@ -167,6 +168,7 @@ public final class SourceTopics implements AutoCloseable {
       completeCreation(existing.get());
       return;
     }
+    waitForRegisteredCluster();
     int replicaCount = Math.min(MAX_REPLICA_COUNT, countBrokers(name));
     int partitionCount = TableOptions.parse(table).kafkaPartitions();
     Map<String, String> options = new HashMap<>(TOPIC_OPTIONS);
@@ -201,6 +203,35 @@ public final class SourceTopics implements AutoCloseable {
       waitForPartitions(name, 1).ifPresent(this::completeCreation);
     }
     waitForPartitions(name, 1).ifPresent(this::waitForLeaders);
+  }
+
+  /**
+   * After a restore, bundled nodes of another cluster either register it or discard it. They can
+   * discard it only while it has no record.
+   */
+  private void waitForRegisteredCluster() {
+    long deadlineNanos = System.nanoTime() + Duration.ofMillis(CALL_TIMEOUT_MILLIS).toNanos();
+    while (settings.get(IngestSettings.BOOTSTRAP_SERVERS).isEmpty()
+        && registry.read().value() instanceof KafkaRegistry bundled
+        && catalog.isRestored()) {
+      String clusterId =
+          retryAfterTimeouts(
+              CALL_TIMEOUT_MILLIS,
+              timeoutMillis ->
+                  getAdmin()
+                      .describeCluster(new DescribeClusterOptions().timeoutMs(timeoutMillis))
+                      .clusterId());
+      if (bundled.clusterId().equals(clusterId)) {
+        return;
+      }
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        throw new LogLakeException(
+            ErrorCode.UNAVAILABLE,
+            "A Kafka node has not joined the restored catalog's cluster yet; retry: clusterId=%s, expectedClusterId=%s"
+                .formatted(clusterId, bundled.clusterId()));
+      }
+      Uninterruptibles.sleepUninterruptibly(PLACEMENT_RETRY_DELAY);
+    }
   }
 
   /**

@@ -2,6 +2,7 @@ package io.loglake.ingest.broker;
 
 import com.google.common.net.HostAndPort;
 import io.loglake.catalog.Catalog;
+import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.Json;
@@ -39,7 +40,6 @@ import org.slf4j.LoggerFactory;
 final class BrokerRegistration {
   private static final Logger LOG = LoggerFactory.getLogger(BrokerRegistration.class);
   private static final RpcMethod GET_IDENTITY = new RpcMethod("kafka.get_identity", false);
-  private static final RpcMethod IS_UNUSED = new RpcMethod("kafka.is_unused", false);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final int POLLS_PER_LOG_MESSAGE = 100;
@@ -80,9 +80,6 @@ final class BrokerRegistration {
         _ ->
             CompletableFuture.completedFuture(
                 Optional.ofNullable(diskIdentity).map(Json::encode).orElse(new byte[0])));
-    rpcServer.registerHandler(
-        IS_UNUSED,
-        _ -> LogDirectory.readAsynchronously(() -> Json.encode(logDirectory.isUnused())));
   }
 
   /**
@@ -94,7 +91,7 @@ final class BrokerRegistration {
         catalog.openLatestSnapshot().close();
         if (isDiskSuperseded()) {
           LOG.warn(
-              "Joining the other nodes' Kafka cluster, because {} has never had a record",
+              "Joining the restored catalog's Kafka cluster, because {} has never had a record",
               logDirectory.getPath());
           logDirectory.archiveStorage();
         }
@@ -150,18 +147,37 @@ final class BrokerRegistration {
   }
 
   /**
-   * Returns whether this disk's cluster has no record on it, and another cluster has replaced it in
-   * the catalog. With one controller, an empty node beside an emptied catalog founds a cluster at
-   * once, although the nodes of an earlier one may return.
+   * Returns whether this disk has no record, and a restored catalog names another cluster whose
+   * disks may exist. With one controller, an empty node beside an emptied catalog founds a cluster
+   * at once, because it cannot distinguish that from a first start.
    */
   boolean isDiskSuperseded() throws IOException {
     return readIdentity() instanceof LogDirectory.Identity identity
         && property.read().value() instanceof KafkaRegistry current
         && !hasClusterId(current, identity.clusterId())
+        && catalog.isRestored()
         && readCopy(identity) instanceof KafkaRegistry copy
         && haveOneController(current, copy)
         && logDirectory.isUnused()
-        && listPeerClusterIds().contains(current.clusterId());
+        && (listPeerClusterIds().contains(current.clusterId()) || mayBrokerReturn(current));
+  }
+
+  /** The brokers in a clone's registry belong to the original, and never join the clone. */
+  private boolean mayBrokerReturn(KafkaRegistry registry) {
+    List<String> reformattedNodeIds =
+        listPeers()
+            .filter(
+                peer ->
+                    fetchIdentity(peer)
+                        .filter(identity -> !hasClusterId(registry, identity.clusterId()))
+                        .isPresent())
+            .map(NodeInfo::nodeId)
+            .toList();
+    return !registry.listMemberBrokers(catalog).isEmpty()
+        && registry.brokers().stream()
+            .map(KafkaRegistry.Broker::nodeId)
+            .anyMatch(
+                nodeId -> !nodeId.equals(self.nodeId()) && !reformattedNodeIds.contains(nodeId));
   }
 
   private KafkaRegistry selectForEmptyDisk(@Nullable KafkaRegistry current) {
@@ -174,11 +190,10 @@ final class BrokerRegistration {
         throw createNodeIdError("address " + self.clientAddress(), other);
       }
     }
-    // An earlier version's disk knows only its own id, which this node must leave to it.
-    if (current.findBrokerId(self.nodeId()) == 0
-        && fetchPeerIdentities()
-            .contains(
-                new LogDirectory.Identity(current.clusterId(), current.brokers().size() + 1))) {
+    // An earlier version's disk knows only its own id, which this node must leave to it. And a
+    // restored registry may lack the nodes from which this one must copy the metadata log.
+    if (fetchPeerIdentities()
+        .contains(new LogDirectory.Identity(current.clusterId(), current.brokers().size() + 1))) {
       throw new LogLakeException(
           ErrorCode.UNAVAILABLE, "Waiting for the Kafka nodes that have data");
     }
@@ -251,32 +266,30 @@ final class BrokerRegistration {
     String message =
         "%s belongs to the Kafka cluster %s, but the catalog names %s"
             .formatted(logDirectory.getPath(), replacement.clusterId(), current.clusterId());
-    List<NodeInfo> currentPeers =
-        listPeers()
-            .filter(
-                peer ->
-                    fetchIdentity(peer)
-                        .filter(identity -> hasClusterId(current, identity.clusterId()))
-                        .isPresent())
-            .toList();
-    if (!currentPeers.isEmpty()) {
-      if (haveOneController(current, replacement)) {
-        if (isDiskSuperseded()) {
-          throw new LogLakeException(ErrorCode.UNAVAILABLE, message);
-        }
-        if (!logDirectory.isUnused()
-            && currentPeers.stream()
-                .allMatch(peer -> callPeer(peer, IS_UNUSED, Boolean.class).orElse(false))) {
-          return;
-        }
+    if (isDiskSuperseded()) {
+      throw new LogLakeException(ErrorCode.UNAVAILABLE, message);
+    }
+    List<String> otherClusterIds = listPeerClusterIds();
+    if (otherClusterIds.contains(current.clusterId())) {
+      // A restore needs a catalog without tables, and may have completed since current was read.
+      if (haveOneController(current, replacement)
+          && (!hasTables() || !current.equals(property.read().value()))) {
+        throw new LogLakeException(
+            ErrorCode.UNAVAILABLE, message + ": restore the catalog, or check node.data_dir");
       }
       throw new LogLakeException(
           ErrorCode.INVALID_CONFIGURATION, message + ": check node.data_dir");
     }
-    if (Collections.frequency(listPeerClusterIds(), replacement.clusterId())
+    if (Collections.frequency(otherClusterIds, replacement.clusterId())
         < replacement.controllerCount() / 2) {
       throw new LogLakeException(
           ErrorCode.UNAVAILABLE, message + ", and no other Kafka node confirms either");
+    }
+  }
+
+  private boolean hasTables() {
+    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
+      return !snapshot.getTables().isEmpty();
     }
   }
 
@@ -299,18 +312,14 @@ final class BrokerRegistration {
   }
 
   private Optional<LogDirectory.Identity> fetchIdentity(NodeInfo peer) {
-    return callPeer(peer, GET_IDENTITY, LogDirectory.Identity.class);
-  }
-
-  private <T> Optional<T> callPeer(NodeInfo peer, RpcMethod method, Class<T> responseType) {
     byte[] response =
         Futures.await(
             rpcClient
-                .call(peer.rpcAddress(), method, new byte[0], CALL_TIMEOUT)
+                .call(peer.rpcAddress(), GET_IDENTITY, new byte[0], CALL_TIMEOUT)
                 .exceptionally(_ -> new byte[0]));
     return response.length == 0
         ? Optional.empty()
-        : Optional.of(Json.decode(response, responseType));
+        : Optional.of(Json.decode(response, LogDirectory.Identity.class));
   }
 
   private LogLakeException createNodeIdError(String resource, KafkaRegistry.Broker owner) {

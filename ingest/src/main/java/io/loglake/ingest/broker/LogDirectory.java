@@ -172,9 +172,15 @@ final class LogDirectory {
         new PrintStream(OutputStream.nullOutputStream(), false, StandardCharsets.UTF_8));
   }
 
-  /** Returns whether no partition on this disk has ever had a record. */
+  /**
+   * Returns whether no partition on this disk has ever had a record. Internal topics do not count,
+   * because a transactional producer writes to one as soon as it connects.
+   */
   boolean isUnused() throws IOException {
     for (TopicPartition partition : SegmentFiles.listPartitions(path)) {
+      if (Topic.isInternal(partition.topic())) {
+        continue;
+      }
       for (Path segment : SegmentFiles.listSegments(getPartitionPath(partition))) {
         if (SegmentFiles.getBaseOffset(segment) > 0 || Files.size(segment) > 0) {
           return false;

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.HostAndPort;
+import io.loglake.catalog.Catalog;
 import io.loglake.catalog.LocalCatalog;
 import io.loglake.core.Futures;
 import io.loglake.core.config.Settings;
+import io.loglake.core.table.TableDefinition;
+import io.loglake.core.type.DataType;
 import io.loglake.ingest.KafkaRegistry;
 import io.loglake.ingest.SourceTopics;
 import io.loglake.ingest.VersionedProperty;
@@ -25,7 +28,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,7 +75,7 @@ class BrokerRegistrationTest {
       cluster.startNodes(2, 3);
       cluster.createTopic(List.of(List.of(1, 2, 3)));
       cluster.produceRecords(0, 10, 100);
-      String expectedId = cluster.getRegistry().clusterId();
+      KafkaRegistry backup = cluster.getRegistry();
       // Without the controller, all three stay in the in-sync replicas.
       cluster.refuseConnections(1);
       cluster.stopNodes(1, 2, 3);
@@ -78,9 +83,38 @@ class BrokerRegistrationTest {
       cluster.emptyDisk(1);
 
       cluster.startNodes(1);
-      cluster.startNodes(2, 3);
+      Map<String, Object> properties = cluster.createClientProperties();
+      properties.put("transactional.id", "producer");
+      try (var producer =
+          new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer())) {
+        producer.initTransactions();
+      }
 
-      assertThat(cluster.getRegistry().clusterId()).isEqualTo(expectedId);
+      try (SourceTopics topics =
+          new SourceTopics(Settings.DEFAULTS, cluster.createCatalogClient())) {
+        TableDefinition table = createTable(cluster);
+        cluster.restoreRegistry(backup);
+        CompletableFuture<Void> creation =
+            CompletableFuture.runAsync(
+                () ->
+                    waitUntil(
+                        "the topic creation",
+                        () -> {
+                          topics.createTopicIfMissing(table);
+                          return true;
+                        }),
+                Thread.ofVirtual()::start);
+        Path identityFile = cluster.getDataDirectory(1).resolve("log/meta.properties");
+        waitUntil(
+            "the restored cluster id",
+            () -> Files.readString(identityFile).contains(backup.clusterId()));
+        cluster.startNodes(2, 3);
+
+        Futures.await(creation);
+        waitUntil(
+            "the topic in the restored cluster", () -> topics.findTopic(table.name()).isPresent());
+      }
+      assertThat(cluster.getRegistry().clusterId()).isEqualTo(backup.clusterId());
       cluster.waitForRecordCount(0, 10);
     }
   }
@@ -92,21 +126,57 @@ class BrokerRegistrationTest {
       cluster.startControllers();
       cluster.createTopic(List.of(List.of(1)));
       cluster.produceRecords(0, 10, 100);
-      String expectedId = cluster.getRegistry().clusterId();
+      KafkaRegistry backup = cluster.getRegistry();
       cluster.stopNodes(1);
       cluster.catalog = new LocalCatalog();
 
       cluster.startNodes(2, 3);
       cluster.launchNodes(1);
+      cluster.getNode(1).service().waitUntilStarted(Duration.ofSeconds(1));
+      assertThat(cluster.getRegistry().clusterId()).isNotEqualTo(backup.clusterId());
+      cluster.restoreRegistry(backup);
 
       waitUntil(
           "three nodes in the earlier cluster",
           () ->
               cluster.getRegistry() instanceof KafkaRegistry registry
-                  && registry.clusterId().equals(expectedId)
+                  && registry.clusterId().equals(backup.clusterId())
                   && registry.brokers().size() == 3);
       cluster.waitUntilReady();
       cluster.waitForRecordCount(0, 10);
+    }
+  }
+
+  @Test
+  void keepsTheNewClusterIfEveryRestoredBrokerWasEmptied() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 1)) {
+      cluster.startControllers();
+      cluster.startNodes(2);
+      KafkaRegistry expected = cluster.getRegistry();
+
+      cluster.restoreRegistry(new KafkaRegistry("earlier", 1, expected.brokers()));
+
+      waitUntil("the running nodes' registry", () -> cluster.getRegistry().equals(expected));
+    }
+  }
+
+  @Test
+  void refusesAnotherClustersDiskBeforeTheFirstRecord() throws IOException {
+    try (KafkaTestCluster other = new KafkaTestCluster(directory, 1)) {
+      other.startControllers();
+      other.createTopic(List.of(List.of(1)));
+      other.produceRecords(0, 10, 100);
+    }
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 1)) {
+      cluster.startNodes(2);
+      createTable(cluster);
+      KafkaRegistry expected = cluster.getRegistry();
+
+      CompletableFuture<Void> start = cluster.launchNode(1, Map.of()).start();
+
+      assertThatThrownBy(() -> start.get(1, TimeUnit.MINUTES))
+          .hasMessageContaining("check node.data_dir");
+      assertThat(cluster.getRegistry()).isEqualTo(expected);
     }
   }
 
@@ -276,6 +346,13 @@ class BrokerRegistrationTest {
       assertThat(topics.getBootstrapServers())
           .isEqualTo(clone.getRegistry().getBroker(1).clientAddress());
     }
+  }
+
+  private static TableDefinition createTable(KafkaTestCluster cluster) {
+    return cluster.catalog.createTable(
+        "orders",
+        List.of(new Catalog.ColumnDefinition("id", DataType.BIGINT, false)),
+        Map.of("kafka_partitions", "1"));
   }
 
   private static void writeRegistry(KafkaTestCluster cluster, String clusterId) {

@@ -3,7 +3,9 @@ package io.loglake.ingest.broker;
 import com.google.common.collect.Maps;
 import com.google.common.io.Closer;
 import com.google.common.primitives.Ints;
+import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.loglake.catalog.Catalog;
 import io.loglake.catalog.LocalCatalog;
 import io.loglake.core.Futures;
 import io.loglake.core.cluster.NodeContext;
@@ -16,6 +18,7 @@ import io.loglake.rpc.NettyRpcServer;
 import io.loglake.rpc.RpcOptions;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -69,6 +72,7 @@ final class KafkaTestCluster implements AutoCloseable {
   private final NettyRpcClient rpcClient = new NettyRpcClient(RpcOptions.create("secret"));
   private final Map<Integer, TestNode> nodes = new ConcurrentHashMap<>();
   private final Map<Integer, Closer> proxies = new ConcurrentHashMap<>();
+  private volatile boolean isCatalogRestored;
 
   record TestNode(
       KafkaService service,
@@ -163,7 +167,7 @@ final class KafkaTestCluster implements AutoCloseable {
     acceptConnections(number);
     TestDisk disk = new TestDisk(context.dataDirectory());
     KafkaService service =
-        new KafkaService(context, catalog, rpcServer, rpcClient, disk, checkInterval);
+        new KafkaService(context, createCatalogClient(), rpcServer, rpcClient, disk, checkInterval);
     nodes.put(number, new TestNode(service, service.startSupervisor(), disk, rpcServer));
     return getNode(number);
   }
@@ -189,6 +193,46 @@ final class KafkaTestCluster implements AutoCloseable {
 
   KafkaRegistry getRegistry() {
     return KafkaRegistry.openProperty(catalog).read().value();
+  }
+
+  /** Returns a view of {@link #catalog} that is restored after {@link #restoreRegistry}. */
+  Catalog createCatalogClient() {
+    Catalog target = catalog;
+    return Reflection.newProxy(
+        Catalog.class,
+        (_, method, arguments) -> {
+          try {
+            return method.getName().equals("isRestored")
+                ? isCatalogRestored
+                : method.invoke(target, arguments);
+          } catch (InvocationTargetException exception) {
+            throw exception.getCause();
+          }
+        });
+  }
+
+  /** Restores {@code backup} as if the running nodes had kept their RPC ports. */
+  void restoreRegistry(KafkaRegistry backup) {
+    List<KafkaRegistry.Broker> brokers =
+        backup.brokers().stream()
+            .map(
+                broker ->
+                    catalog.getNodes().stream()
+                        .filter(node -> node.nodeId().equals(broker.nodeId()))
+                        .map(
+                            node ->
+                                new KafkaRegistry.Broker(
+                                    broker.nodeId(),
+                                    broker.clientAddress(),
+                                    broker.controllerAddress(),
+                                    node.rpcAddress()))
+                        .findAny()
+                        .orElse(broker))
+            .toList();
+    var restored = new KafkaRegistry(backup.clusterId(), backup.controllerCount(), brokers);
+    var property = KafkaRegistry.openProperty(catalog);
+    isCatalogRestored = true;
+    waitUntil("the restore", () -> property.compareAndSet(property.read().version(), restored));
   }
 
   Path getDataDirectory(int number) {
