@@ -8,6 +8,7 @@
 - **Fix:** A replaced disk waits for every member. Peers also list the files that rank it among their first six nodes, and it copies those that have one replica.
 - **Test:** In `BlobRecoveryTest`: `replacedDiskWaitsForTheOnlyOtherHolderOfAnObject` and `replacedDiskCopiesTheLastReplicaOfAnObjectThatItHeldByHandoff`.
   `replacedDiskWaitsForItsPeersAlsoAfterARestart` asserted the early readiness; it now expects it after the silent node's removal.
+  The handoff test first failed intermittently: it could stop a node before its disk had recorded that it had caught up. `BlobCluster` now waits for that write.
 - **Cost:** A process with a replaced disk is not ready until every other blob node is started or decommissioned, though it copies and serves meanwhile.
   Intact disks and added nodes wait no longer than before. The response of `blob.list_share` has a new field, which earlier versions ignore, and up to twice the size.
 - **Limit:** Readiness does not cover a replica that was handed off beyond the sixth node, or a rolled-back disk, which [counts as intact](bug-C1-empty-blob-node-is-ready.md).

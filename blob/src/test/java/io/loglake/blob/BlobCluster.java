@@ -112,7 +112,14 @@ final class BlobCluster implements AutoCloseable {
   }
 
   void waitUntilCaughtUp() throws InterruptedException {
-    waitUntil(() -> disks.values().stream().allMatch(disk -> disk.getState().isCaughtUp()));
+    waitUntil(() -> disks.values().stream().allMatch(BlobCluster::isCaughtUp));
+  }
+
+  /** The lock waits for the write of the state file, which stopping the node would interrupt. */
+  private static boolean isCaughtUp(BlobDisk disk) {
+    synchronized (disk) {
+      return disk.getState().isCaughtUp();
+    }
   }
 
   void waitUntilReady() throws InterruptedException {
