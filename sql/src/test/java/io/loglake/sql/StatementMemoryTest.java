@@ -77,6 +77,19 @@ final class StatementMemoryTest {
     assertFirstBatchIsReserved("SELECT " + "1, ".repeat(100) + "n FROM generate_series(1, 9000) n");
   }
 
+  @Test
+  void reservesNoCopyOfAConstantArrayForEachRow() {
+    String sql =
+        "SELECT weights[1 + n % 2] FROM (SELECT n, ARRAY["
+            + "7, ".repeat(199)
+            + "7] weights FROM generate_series(1, 9000) n UNION ALL SELECT n, ARRAY[1] FROM generate_series(1, 9000) n) q";
+
+    try (BatchStream rows = session.prepareStatement(sql, List.of()).execute(List.of()).rows()) {
+      assertThat(Objects.requireNonNull(rows.readBatch()).rowCount()).isGreaterThan(1000);
+      assertThat(pool.getReservedBytes()).isLessThan(2 << 20);
+    }
+  }
+
   private void assertFirstBatchIsReserved(String sql) {
     long earlierBytes = pool.getReservedBytes();
     try (BatchStream rows = session.prepareStatement(sql, List.of()).execute(List.of()).rows()) {

@@ -16,6 +16,7 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import io.loglake.core.vector.ObjectVector;
 
 /** Filters rows and computes expressions. Columns that only the predicate reads are not copied. */
 final class ProjectOperator extends Operator {
@@ -86,11 +87,16 @@ final class ProjectOperator extends Operator {
     ColumnVector[] columns = new ColumnVector[evaluators.size()];
     long bytes = 0;
     for (int index = 0; index < columns.length; index++) {
-      columns[index] = evaluators.get(index).evaluate(batch);
+      ColumnVector column = evaluators.get(index).evaluate(batch);
+      columns[index] = column;
       bytes +=
-          expressions.get(index) instanceof Expression.ColumnReference
-              ? 0
-              : columns[index].getSizeBytes();
+          switch (expressions.get(index)) {
+            case Expression.ColumnReference _ -> 0;
+            // All rows refer to the one object in the plan.
+            case Expression.Literal _ when column instanceof ObjectVector ->
+                (long) Long.BYTES * batch.rowCount();
+            default -> column.getSizeBytes();
+          };
       if (bytes > outputBytes) {
         if (batch.rowCount() > 1) {
           BatchTooLargeException.checkSize(bytes);
