@@ -3,6 +3,7 @@ package io.loglake.engine.operator;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.ObjectVector;
 import io.loglake.engine.Evaluator;
 import io.loglake.engine.ExpressionCompiler;
 import io.loglake.engine.QueryContext;
@@ -16,7 +17,6 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.loglake.core.vector.ObjectVector;
 
 /** Filters rows and computes expressions. Columns that only the predicate reads are not copied. */
 final class ProjectOperator extends Operator {

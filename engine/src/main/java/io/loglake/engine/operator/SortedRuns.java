@@ -2,6 +2,12 @@ package io.loglake.engine.operator;
 
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
+import io.loglake.core.vector.BytesVector;
+import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.DictionaryVector;
+import io.loglake.core.vector.DoubleVector;
+import io.loglake.core.vector.LongVector;
+import io.loglake.core.vector.MapVector;
 import io.loglake.engine.memory.Batches;
 import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.engine.memory.RowBuffer;
@@ -45,18 +51,71 @@ final class SortedRuns implements AutoCloseable {
     }
   }
 
-  /** Returns the mean size of a full extent. */
+  /** Returns the size of the largest extent. */
   private long writeSortedRows(Batch rows, SpillWriter writer, MemoryAccount sortMemory) {
     int[] positions = PositionSorter.sortPositions(rows, node.keys(), sortMemory);
     int extentRowCount =
         Math.clamp(
             EXTENT_BYTES * rows.rowCount() / rows.getSizeBytes(), 1, Batches.computeRowLimit(rows));
+    long maxExtentBytes = 0;
     for (int start = 0; start < rows.rowCount(); start += extentRowCount) {
       memory.getContext().checkCanceled();
       int end = Math.min(rows.rowCount(), start + extentRowCount);
-      writer.addBatch(rows.gather(Arrays.copyOfRange(positions, start, end), end - start));
+      maxExtentBytes =
+          Math.max(
+              maxExtentBytes,
+              writeExtents(rows, Arrays.copyOfRange(positions, start, end), writer));
     }
-    return rows.getSizeBytes() / rows.rowCount() * extentRowCount;
+    return maxExtentBytes;
+  }
+
+  /**
+   * Writes the rows at {@code positions} as one extent, or as several if they are much wider than
+   * the mean. Returns the size of the largest.
+   */
+  private static long writeExtents(Batch rows, int[] positions, SpillWriter writer) {
+    long sizeBytes = measureExtentBytes(rows, positions);
+    if (sizeBytes > EXTENT_BYTES * 3 / 2 && positions.length > 1) {
+      int[] first = Arrays.copyOf(positions, positions.length / 2);
+      int[] second = Arrays.copyOfRange(positions, first.length, positions.length);
+      // Halves that repeat the same dictionary entries would only enlarge the file.
+      if (measureExtentBytes(rows, first) + measureExtentBytes(rows, second) < sizeBytes * 3 / 2) {
+        return Math.max(writeExtents(rows, first, writer), writeExtents(rows, second, writer));
+      }
+    }
+    writer.addBatch(rows.gather(positions, positions.length));
+    return sizeBytes;
+  }
+
+  /** Returns the heap that the rows at {@code positions} take when they are read from the file. */
+  private static long measureExtentBytes(Batch rows, int[] positions) {
+    return rows.columns().stream()
+        .mapToLong(
+            column ->
+                switch (column) {
+                  case LongVector _, DoubleVector _ -> (long) Long.BYTES * positions.length;
+                  case BytesVector _ ->
+                      Batches.measureCopiedBytes(column, positions, positions.length);
+                  default -> measureDecodedBytes(column.gather(positions, positions.length));
+                })
+        .sum();
+  }
+
+  private static long measureDecodedBytes(ColumnVector vector) {
+    return switch (vector) {
+      case DictionaryVector(int[] codes, BytesVector dictionary, int size) ->
+          (long) Integer.BYTES * size
+              + Arrays.stream(codes, 0, size)
+                  .filter(code -> code >= 0)
+                  .distinct()
+                  .mapToLong(dictionary::getLength)
+                  .sum();
+      case MapVector maps ->
+          (long) Integer.BYTES * maps.size()
+              + measureDecodedBytes(maps.keys())
+              + measureDecodedBytes(maps.values());
+      default -> vector.getSizeBytes();
+    };
   }
 
   /** Merges runs until an extent of each fits in memory. Call once, after the last run is added. */

@@ -15,8 +15,10 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
+import java.util.function.LongFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,10 +29,25 @@ class ExternalSortTest {
   @ParameterizedTest
   @ValueSource(longs = {3, Long.MAX_VALUE})
   void mergesMoreRunsThanTheLimitHasExtentsFor(long keyCount, @TempDir Path directory) {
-    long[] keys = new Random(1).longs(100_000, 0, keyCount).toArray();
+    assertSortsWithinLimit(
+        new Random(1).longs(100_000, 0, keyCount).toArray(),
+        key -> key + "x".repeat(500),
+        directory);
+  }
+
+  @Test
+  void sortsWideRowsThatAreAdjacentInSortOrder(@TempDir Path directory) {
+    assertSortsWithinLimit(
+        LongStream.range(0, 100_000).map(id -> id % 100 * 100_000 + id * 7919 % 99_991).toArray(),
+        key -> key + "x".repeat(key < 100_000 ? 40_000 : 8),
+        directory);
+  }
+
+  private static void assertSortsWithinLimit(
+      long[] keys, LongFunction<String> payloadFactory, Path directory) {
     Iterator<Batch> batches =
         LongStream.of(keys)
-            .mapToObj(key -> List.<Object>of(key, createPayload(key)))
+            .mapToObj(key -> List.<Object>of(key, payloadFactory.apply(key)))
             .gather(Gatherers.windowFixed(500))
             .map(rows -> Vectors.createBatch(TYPES, rows))
             .iterator();
@@ -47,15 +64,11 @@ class ExternalSortTest {
       for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
         for (int row = 0; row < batch.rowCount(); row++) {
           assertThat(Vectors.getValue(batch.getColumn(1), DataType.VARCHAR, row))
-              .isEqualTo(createPayload(expectedKeys[rowCount++]));
+              .isEqualTo(payloadFactory.apply(expectedKeys[rowCount++]));
         }
       }
     }
 
     assertThat(rowCount).isEqualTo(keys.length);
-  }
-
-  private static String createPayload(long key) {
-    return key + "x".repeat(500);
   }
 }
