@@ -15,6 +15,7 @@ import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -246,6 +247,10 @@ public final class KafkaService implements AutoCloseable {
       generation.deleteDiskValue();
       logDirectory.formatStorage(configuration, registry.clusterId());
       registration.readIdentity();
+    }
+    // Kafka also loads the directories of deleted partitions.
+    for (Path directory : SegmentFiles.listFiles(logDirectory.getPath(), ".+-.+")) {
+      TransactionIndexRepair.repairVersions(directory);
     }
     boolean isOutdated = generation.isDiskOutdated();
     if (isOutdated) {

@@ -173,6 +173,9 @@ final class ValidatingReplicaManager extends ReplicaManager {
     }
     try {
       Partition partition = getPartitionOrException(name.topicPartition());
+      if (result.error() == Errors.UNKNOWN_SERVER_ERROR && partition.isLeader()) {
+        TransactionIndexRepair.repairVersions(partition.localLogOrException().dir().toPath());
+      }
       int byteCount = hasFailed ? Integer.MAX_VALUE : result.info().records.sizeInBytes();
       boolean isIntact = repairHeaders(partition, request.fetchOffset, byteCount);
       LogOffsetMetadata start = result.info().fetchOffsetMetadata;

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
@@ -249,26 +250,39 @@ class CorruptBatchTest {
                 : TestTransactions.FIRST_OFFSET_INDEX,
             2);
 
-        List<FetchResult.SourceBatch> batches = new ArrayList<>();
-        try (BatchFetcher fetcher = createFetcher(cluster)) {
-          fetcher.startPartition(partition, 0, -1);
-          waitUntil(
-              "three transactions",
-              () -> {
-                for (FetchResult result : fetcher.pollResults(Duration.ofMillis(100), () -> true)) {
-                  if (result instanceof FetchResult.Batches fetched) {
-                    batches.addAll(fetched.batches());
-                  }
-                }
-                return batches.size() == 6;
-              });
-        }
-        assertThat(batches)
-            .filteredOn(FetchResult.SourceBatch::isVisible)
-            .extracting(batch -> batch.header().baseOffset())
-            .containsExactly(0L, 4L);
+        assertCommittedBatches(cluster, partition);
       }
+
+      // An entry begins with its version.
+      Path index = cluster.getFirstSegment(1, 0).resolveSibling("%020d.txnindex".formatted(0));
+      flipBits(index, 1, 1);
+      assertCommittedBatches(cluster, 0);
+      cluster.stopNodes(1);
+      flipBits(index, 0, 128);
+      Futures.await(cluster.launchNode(1, Map.of()).start());
+      assertCommittedBatches(cluster, 0);
     }
+  }
+
+  private static void assertCommittedBatches(KafkaTestCluster cluster, int partition) {
+    List<FetchResult.SourceBatch> batches = new ArrayList<>();
+    try (BatchFetcher fetcher = createFetcher(cluster)) {
+      fetcher.startPartition(partition, 0, -1);
+      waitUntil(
+          "three transactions",
+          () -> {
+            for (FetchResult result : fetcher.pollResults(Duration.ofMillis(100), () -> true)) {
+              if (result instanceof FetchResult.Batches fetched) {
+                batches.addAll(fetched.batches());
+              }
+            }
+            return batches.size() == 6;
+          });
+    }
+    assertThat(batches)
+        .filteredOn(FetchResult.SourceBatch::isVisible)
+        .extracting(batch -> batch.header().baseOffset())
+        .containsExactly(0L, 4L);
   }
 
   @Test
