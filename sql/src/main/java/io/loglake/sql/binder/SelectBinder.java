@@ -125,6 +125,7 @@ final class SelectBinder {
                 && !(syntax instanceof SqlLiteral)
                 && grouping.isOptionalKey(key)) {
               checkConstantKey(select, syntax);
+checkEqualConstants(syntax, key);
             }
           });
       checkRepeatedKeys(select, grouping.hasSeveralSets());
@@ -285,6 +286,13 @@ final class SelectBinder {
         .anyMatch(node -> SyntaxTrees.hasEqualSyntax(key, node))) {
       throw BindErrors.createUnsupportedError(
           key, "an expression over a constant that only some grouping sets contain");
+    }
+  }
+
+  /** Constant folding makes a differently written term with the value of {@code key} that key. */
+  private void checkEqualConstants(SqlNode key, Expression value) {
+    if (boundTerms.entrySet().stream().anyMatch(term -> term.getValue().equals(value) && !SyntaxTrees.hasEqualSyntax(key, term.getKey()))) {
+      throw BindErrors.createUnsupportedError(key, "writing a constant of a grouping set in two different ways");
     }
   }
 

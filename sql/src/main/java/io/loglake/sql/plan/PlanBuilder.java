@@ -197,7 +197,7 @@ public final class PlanBuilder {
    * PostgreSQL evaluates no subquery for a row past it. Returns null if there are none.
    */
   private static @Nullable Relation postponeSubqueryChecks(Relation.Sort sort) {
-    if (sort.limit() < 0 || !(sort.input() instanceof Relation.Extend extend)) {
+    if (sort.limit() <= 0 || !(sort.input() instanceof Relation.Extend extend)) {
       return null;
     }
     BitSet keyIds = ScalarExpressions.findColumns(sort.getExpressions());

@@ -1,0 +1,13 @@
+# N181: a constant with the value of a rollup key becomes NULL
+
+**Found by.** An independent model tester, query execution, in the fix of N153.
+
+**How it showed.** `SELECT now()::date ... GROUP BY ROLLUP (current_date)` had NULL in the total row, where PostgreSQL has the date.
+
+**Cause.** Keys are matched after constant folding.
+
+**Fix.** The statement fails with `0A000`.
+
+**Test.** `StatementComparisonTest`.
+
+**Cost.** None.

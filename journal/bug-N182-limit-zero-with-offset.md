@@ -1,0 +1,13 @@
+# N182: `LIMIT 0` evaluates the rows before `OFFSET`
+
+**Found by.** An independent model tester, query execution, in the fix of N119.
+
+**How it showed.** A scalar subquery raised `21000`, where PostgreSQL returns no row.
+
+**Cause.** The postponed check sorted `OFFSET` plus 0 rows.
+
+**Fix.** It is not postponed at a limit of 0.
+
+**Test.** `StatementComparisonTest`.
+
+**Cost.** None.
