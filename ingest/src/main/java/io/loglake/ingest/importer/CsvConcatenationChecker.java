@@ -13,30 +13,33 @@ final class CsvConcatenationChecker {
 
   private final InputFile file;
   private final CsvHeader firstHeader;
-  private final boolean hasTitle;
+  private final long titleLineCount;
   private final Set<Long> headerLineNumbers = new HashSet<>();
 
-  /** The line of the last row if it has one value, as a title does; otherwise 0. */
+  /** The line of the last row with one value, as a title has; 0 if there is none. */
   private long titleLineNumber;
+
+private long rowCountAfterTitle;
 
   CsvConcatenationChecker(InputFile file, CsvHeader firstHeader, List<String> firstLines) {
     this.file = file;
     this.firstHeader = firstHeader;
-    hasTitle =
-        firstLines.stream().limit(firstHeader.lineNumber()).filter(line -> !line.isBlank()).count()
-            > 1;
+titleLineCount = firstLines.stream().limit(firstHeader.lineNumber()).filter(line -> !line.isBlank()).count() - 1;
   }
 
   void addRow(List<String> cells, long lineNumber) {
     if (firstHeader.lineNumber() == 0 && cells.getFirst().startsWith(BYTE_ORDER_MARK)) {
       throw createError(lineNumber, "starts with the byte order mark of another file");
     }
-    titleLineNumber =
-        hasTitle && cells.stream().filter(cell -> !cell.isBlank()).count() == 1 ? lineNumber : 0;
+    rowCountAfterTitle++;
+    if (titleLineCount > 0 && cells.stream().filter(cell -> !cell.isBlank()).count() == 1) {
+      titleLineNumber = lineNumber;
+      rowCountAfterTitle = 0;
+    }
   }
 
   void addHeader(long lineNumber) {
-    if (titleLineNumber > 0) {
+    if (titleLineNumber > 0 && rowCountAfterTitle < titleLineCount) {
       throw createError(titleLineNumber, "may be a row or the title of another export");
     }
     headerLineNumbers.add(lineNumber);
@@ -63,7 +66,7 @@ final class CsvConcatenationChecker {
           throw createError(lineNumber, "has spaces around a cell, and only some headers do");
         } else if (style.isQuoted() != firstStyle.isQuoted()
             && options.nullText().isEmpty()
-            && firstHeader.splitLine(line).contains("\"\"")) {
+            && firstHeader.splitLine(line).stream().anyMatch(cell -> cell.strip().equals("\"\""))) {
           throw createError(lineNumber, "has the cell \"\", and only some headers are quoted");
         }
       }

@@ -91,6 +91,8 @@ class CsvHeaderFinderTest {
         "January,/city,country/Lyon,FR/February,/,/city,country/Osaka,JP",
         "\"city\",\"country\"/\"Lyon\",\"FR\"/city,country/Osaka,\"\"",
         "city, country/Lyon, FR/city,country/Osaka, JP",
+"\"city\", \"country\"/\"Lyon\", \"FR\"/city, country/Osaka, \"\"",
+"Report,/Month,January/city,clicks/Report,/Month,February/city,clicks/Osaka,1",
         "city,country/Lyon,FR/city, country/Osaka, JP"
       })
   void refusesAConcatenatedExportThatWouldReadDifferentlyAlone(String text) {
@@ -120,6 +122,11 @@ class CsvHeaderFinderTest {
     assertThat(readCities(text, options)).containsExactly("Lyon ", "Osaka ");
     assertThatThrownBy(() -> readCities(text, createHeaderlessOptions("city", "clicks")))
         .hasMessageContaining("separator may be");
+  }
+
+  @Test
+  void findsTheTabAfterAnUnnamedFirstColumn() throws IOException {
+    assertThat(readCities("\tcity/0\tLyon")).containsExactly("Lyon ");
   }
 
   @Test
