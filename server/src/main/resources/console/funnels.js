@@ -59,7 +59,10 @@ function isPlainCount(names, columnName) {
     .map((start) => [start, scanArguments(names, start + 1).end])
     .map(([start, end]) => [start, names[end] === "filter" ? scanArguments(names, end + 1).end : end]);
   const aliasIndexes = calls.filter(([, end]) => names[end] !== "over").map(([start, end]) => findAliasIndex(names, start, end));
-  const isInColumnList = (index) => /^\(( [\p{L}_]\S* ,)+ [\p{L}_]\S*$/u.test(names.slice(names.lastIndexOf("(", index), names.indexOf(")", index)).join(" "));
+  const isInColumnList = (index) => {
+    const list = names.slice(names.lastIndexOf("(", index) + 1, names.indexOf(")", index));
+    return list.length > 2 && list.every((name, position) => (position % 2 ? name === "," : !/^(\d+$|')/.test(name)));
+  };
   // An alias ends a select item that it does not start, or is in a column list.
   const isAlias = (index) =>
     isInColumnList(index) || ([",", "from"].includes(names[index + 1]) && !/^(select|distinct|by|[(,.*/+<=>-])$/.test(names[index - 1]));
