@@ -192,6 +192,14 @@ class ClusterOperationsTest {
 
   @Test
   void refusesToStartBesideAnIncompatibleVersion() {
+    assertThatThrownBy(
+            () ->
+                cluster
+                    .getLocalCluster()
+                    .start(
+                        ClusterOptions.DEFAULTS.withNodeCount(Role.QUERY, 3),
+                        MonitoringEndpoints.COMPATIBILITY_VERSION + 1))
+        .hasMessageContaining("loglake cluster stop");
     cluster.getLocalCluster().stopNodes(List.of("writer-1"));
     try {
       assertThatThrownBy(

@@ -19,12 +19,14 @@ final class CsvConcatenationChecker {
   /** The line of the last row with one value, as a title has; 0 if there is none. */
   private long titleLineNumber;
 
-private long rowCountAfterTitle;
+  private long rowCountAfterTitle;
 
   CsvConcatenationChecker(InputFile file, CsvHeader firstHeader, List<String> firstLines) {
     this.file = file;
     this.firstHeader = firstHeader;
-titleLineCount = firstLines.stream().limit(firstHeader.lineNumber()).filter(line -> !line.isBlank()).count() - 1;
+    titleLineCount =
+        firstLines.stream().limit(firstHeader.lineNumber()).filter(line -> !line.isBlank()).count()
+            - 1;
   }
 
   void addRow(List<String> cells, long lineNumber) {

@@ -218,7 +218,8 @@ final class CsvHeaderFinder {
                     CsvHeader.matchNames(
                         lineNumber, separator, parseLine(line, separator), matcher))
             .toList(),
-        Comparator.comparingLong(CsvHeader::countKnownColumns).thenComparingInt(header -> header.names().size()));
+        Comparator.comparingLong(CsvHeader::countKnownColumns)
+            .thenComparingInt(header -> header.names().size()));
   }
 
   /** Returns no cells if a quote is malformed or continues on the next line. */

@@ -91,8 +91,8 @@ class CsvHeaderFinderTest {
         "January,/city,country/Lyon,FR/February,/,/city,country/Osaka,JP",
         "\"city\",\"country\"/\"Lyon\",\"FR\"/city,country/Osaka,\"\"",
         "city, country/Lyon, FR/city,country/Osaka, JP",
-"\"city\", \"country\"/\"Lyon\", \"FR\"/city, country/Osaka, \"\"",
-"Report,/Month,January/city,clicks/Report,/Month,February/city,clicks/Osaka,1",
+        "\"city\", \"country\"/\"Lyon\", \"FR\"/city, country/Osaka, \"\"",
+        "Report,/Month,January/city,clicks/Report,/Month,February/city,clicks/Osaka,1",
         "city,country/Lyon,FR/city, country/Osaka, JP"
       })
   void refusesAConcatenatedExportThatWouldReadDifferentlyAlone(String text) {

@@ -126,7 +126,8 @@ public final class LocalCluster {
   public ClusterStatus start(ClusterOptions options, int compatibilityVersion) {
     if (exists()) {
       int runningCount = readRunningSettings().size();
-      if (runningCount > 0 && runningCount < getNodeIds().size()) {
+      if (runningCount > 0
+          && (runningCount < getNodeIds().size() || !options.nodeCounts().isEmpty())) {
         checkRollingRestart(compatibilityVersion);
       }
       stopNodesAwaitingOverride(options);

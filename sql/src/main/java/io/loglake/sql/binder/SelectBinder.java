@@ -125,7 +125,7 @@ final class SelectBinder {
                 && !(syntax instanceof SqlLiteral)
                 && grouping.isOptionalKey(key)) {
               checkConstantKey(select, syntax);
-checkEqualConstants(syntax, key);
+              checkEqualConstants(syntax, key);
             }
           });
       checkRepeatedKeys(select, grouping.hasSeveralSets());
@@ -291,8 +291,12 @@ checkEqualConstants(syntax, key);
 
   /** Constant folding makes a differently written term with the value of {@code key} that key. */
   private void checkEqualConstants(SqlNode key, Expression value) {
-    if (boundTerms.entrySet().stream().anyMatch(term -> term.getValue().equals(value) && !SyntaxTrees.hasEqualSyntax(key, term.getKey()))) {
-      throw BindErrors.createUnsupportedError(key, "writing a constant of a grouping set in two different ways");
+    if (boundTerms.entrySet().stream()
+        .anyMatch(
+            term ->
+                term.getValue().equals(value) && !SyntaxTrees.hasEqualSyntax(key, term.getKey()))) {
+      throw BindErrors.createUnsupportedError(
+          key, "writing a constant of a grouping set in two different ways");
     }
   }
 

@@ -1,0 +1,13 @@
+# N176: `cluster start` added a node to a cluster of 48cf409
+
+**Found by.** An independent model tester, clients and connectors, in the fix of N147.
+
+**How it showed.** After `cluster start --query=2`, DDL on the new node failed with `XX001`.
+
+**Cause.** The version check ran only if an existing node was stopped.
+
+**Fix.** It also runs with a node count.
+
+**Test.** `ClusterOperationsTest.refusesToStartBesideAnIncompatibleVersion`.
+
+**Cost.** None.
