@@ -12,3 +12,7 @@ records. A start on the disk with the other topic of that name stopped the table
 **Test.** `LogDirectoryTest.checksThePositionsOfTheTopicOnTheDisk`.
 
 **Cost.** None.
+
+**Open.** With the disks swapped twice within seconds, one run of five still stopped the table as truncated. Its logs were not kept.
+From reading: a writer that fetched from the other topic checks the topic id afterwards, and retries that check until Kafka answers,
+by when the original disk can be back (`SessionStarter.handleMissingOffset`). No fix was tried, and no test shows it.
