@@ -15,3 +15,5 @@ would keep stamping `_arrival_time` with the time from before a correction.
 
 **Cost.** A step interrupts that node's Kafka for a few seconds. A running `loglake import` uses Kafka's own producer, and may need to be
 repeated.
+
+The first version missed a step while Kafka was starting, which its tester saw once. The detector now exists before the start.

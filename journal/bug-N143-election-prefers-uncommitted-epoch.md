@@ -14,5 +14,4 @@ record. The first version required it to cover all, and so fell back to the old 
 
 **Test.** `LeaderElectionTest`, and the tester's script.
 
-**Cost.** After all replicas crash, a partition with two diverged logs and no such proof waits for its third replica. If that one has also
-lost its disk, nothing shows which branch was acknowledged in the last five seconds, and the later epoch wins.
+**Cost.** Two diverged logs without such a proof need the metadata log to decide (N185).

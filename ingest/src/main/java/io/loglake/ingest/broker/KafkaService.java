@@ -272,6 +272,7 @@ public final class KafkaService implements AutoCloseable {
     if (!startsControllerFirst) {
       generation.markAsCurrent();
     }
+    ClockStepDetector stepDetector = new ClockStepDetector(context.clock());
     Run current = createRun(configuration, registry, acceptsDataLoss);
     try (KafkaInstance kafka = current.kafka()) {
       kafka.startController();
@@ -282,7 +283,7 @@ public final class KafkaService implements AutoCloseable {
       kafka.startBroker(health::hasSpaceForRecords);
       runTask(disk::createBallast);
       firstStart.complete(null);
-      waitForFault(current);
+      waitForFault(current, stepDetector);
     } catch (RuntimeException failure) {
       if (isClosed || !isStartOutdated(registry)) {
         throw failure;
@@ -315,8 +316,8 @@ public final class KafkaService implements AutoCloseable {
     return run;
   }
 
-  private void waitForFault(Run current) throws InterruptedException {
-    ClockStepDetector stepDetector = new ClockStepDetector(context.clock());
+  private void waitForFault(Run current, ClockStepDetector stepDetector)
+      throws InterruptedException {
     while (!current.stopRequest().await(checkInterval.toMillis(), TimeUnit.MILLISECONDS)) {
       if (stepDetector.hasSteppedBack()) {
         LOG.warn("Restarting Kafka on this node, because the wall clock has stepped back");

@@ -6,6 +6,8 @@ import io.loglake.catalog.Catalog;
 import io.loglake.core.Futures;
 import io.loglake.ingest.KafkaRegistry;
 import io.loglake.ingest.VersionedProperty;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -15,10 +17,13 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import kafka.server.ControllerServer;
 import org.apache.kafka.common.ElectionType;
+import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.ElectLeadersRequestData;
 import org.apache.kafka.common.message.RequestHeaderData;
@@ -69,11 +74,22 @@ final class LeaderElection {
    * diverged logs, because Kafka commits records of earlier epochs too.
    */
   static Optional<Integer> selectLeader(
-      Map<Integer, LogDirectory.LogEnd> logEnds, int replicaCount, int minInSyncCount) {
+      Map<Integer, LogDirectory.LogEnd> logEnds,
+      int replicaCount,
+      int minInSyncCount,
+      Supplier<List<Integer>> lastWritableSet) {
     List<LogDirectory.LogEnd> completeEnds =
         logEnds.values().stream().filter(end -> !end.isIncomplete()).toList();
     Predicate<LogDirectory.LogEnd> isSafe =
         end -> completeEnds.stream().filter(end::coversLog).count() > replicaCount - minInSyncCount;
+    // Reading the metadata log is slow, so it decides only between diverged logs.
+    if (completeEnds.size() > 1 && logEnds.values().stream().noneMatch(isSafe)) {
+      for (int id : lastWritableSet.get()) {
+        if (logEnds.get(id) instanceof LogDirectory.LogEnd end && !end.isIncomplete()) {
+          return Optional.of(id);
+        }
+      }
+    }
     return logEnds.entrySet().stream()
         .max(
             Map.Entry.comparingByValue(
@@ -97,7 +113,11 @@ final class LeaderElection {
             OptionalLong.of(System.nanoTime() + ELECTION_TIMEOUT.toNanos()));
     KafkaMetadata metadata = getMetadata(controller);
     Optional<Integer> leaderId =
-        selectLeader(logEnds, replicaIds.size(), metadata.getMinInSyncCount(partition.topic()))
+        selectLeader(
+                logEnds,
+                replicaIds.size(),
+                metadata.getMinInSyncCount(partition.topic()),
+                () -> readLastWritableSet(metadata, partition))
             .filter(metadata::isBrokerActive);
     if (leaderId.isEmpty() || !metadata.findPartition(partition).equals(Optional.of(state))) {
       return;
@@ -122,6 +142,19 @@ final class LeaderElection {
                 .setPartitions(List.of(partition.partition())));
     Futures.await(controller.controller().electLeaders(context, request));
     setReplicaOrder(controller.controller(), context, partition, replicaIds);
+  }
+
+  private List<Integer> readLastWritableSet(KafkaMetadata metadata, TopicPartition partition) {
+    try {
+      return InSyncHistory.findLastWritableSet(
+          logDirectory.getPartitionPath(Topic.CLUSTER_METADATA_TOPIC_PARTITION),
+          metadata.image().offset(),
+          new TopicIdPartition(
+              metadata.image().topics().getTopic(partition.topic()).id(), partition),
+          metadata.getMinInSyncCount(partition.topic()));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   private static void setReplicaOrder(

@@ -1,0 +1,15 @@
+# N185: an election and an emptied node wait for each other
+
+**Found by.** An independent model tester, Kafka and ingest, in the fix of N143.
+
+**How it showed.** All nodes crashed with diverged logs before they had stored their high watermarks, and the last leader returned empty.
+The partition got no leader.
+
+**Cause.** Neither log could prove that it had every acknowledged record, and the emptied node starts only once others lead.
+
+**Fix.** In that case the controller reads the partition's last in-sync set of two or more from its metadata log, and elects a complete
+member of it. Kafka's own list of eligible replicas cannot serve, because it drops a replica that crashed.
+
+**Test.** `LeaderElectionTest.electsTheDivergedReplicaThatWasLastInSync`, and the tester's script.
+
+**Cost.** One read of the metadata log. If Kafka has deleted that part of it, the partition waits for its third replica.
