@@ -22,13 +22,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -548,10 +548,9 @@ class CatalogOwnershipTest {
 
     @Override
     public CompletableFuture<Set<String>> findDeletedObjects(Set<String> paths) {
-      return CompletableFuture.completedFuture(
-          paths.stream()
-              .filter(path -> listObjects(path).join().isEmpty())
-              .collect(Collectors.toSet()));
+      Set<String> deletedPaths = new HashSet<>(paths);
+      listObjects("").join().forEach(object -> deletedPaths.remove(object.path()));
+      return CompletableFuture.completedFuture(deletedPaths);
     }
 
     private List<ObjectInfo> addStaleObjects(List<ObjectInfo> objects, String prefix) {
