@@ -26,9 +26,6 @@ import io.loglake.rpc.RpcOptions;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -39,8 +36,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Future;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -59,8 +54,6 @@ public final class TestCluster implements AutoCloseable {
   public final MeterRegistry meters = new SimpleMeterRegistry();
   public final SourceTopics topics;
   public final IngestAdmin admin;
-  private static final AtomicInteger PORT_SEQUENCE =
-      new AtomicInteger(ThreadLocalRandom.current().nextInt(900));
 
   private final Path directory;
   private final Map<String, String> settings;
@@ -76,9 +69,9 @@ public final class TestCluster implements AutoCloseable {
         new HashMap<>(
             Map.of(
                 "kafka.port",
-                findFreePort(),
+                TestPorts.findFreePort(),
                 "kafka.controller_port",
-                findFreePort(),
+                TestPorts.findFreePort(),
                 "kafka.controller_count",
                 "1",
                 "writer.checkpoint_interval",
@@ -113,7 +106,7 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public void restartKafkaOnAnotherPort() {
-    restartKafkaWithSetting("kafka.port", findFreePort());
+    restartKafkaWithSetting("kafka.port", TestPorts.findFreePort());
   }
 
   /** Creates a topic as a user would, and waits until the broker knows it. */
@@ -302,18 +295,5 @@ public final class TestCluster implements AutoCloseable {
         0,
         Clock.systemUTC(),
         registry);
-  }
-
-  /** Stays below the ports of local clusters, which other test processes start at the same time. */
-  private static String findFreePort() {
-    while (true) {
-      try (ServerSocket socket =
-          new ServerSocket(
-              1_100 + PORT_SEQUENCE.getAndIncrement() % 900, 1, InetAddress.getLoopbackAddress())) {
-        return Integer.toString(socket.getLocalPort());
-      } catch (IOException _) {
-        continue;
-      }
-    }
   }
 }
