@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param endOffsets the end of each partition when the table was dropped
  * @param startOffsets where the table itself starts, in case its DROP TABLE fails; null means 0
- * @param observedOffsets the table's committed offsets that Kafka's end offsets account for; null
- *     if an earlier version stored the value
+ * @param observedOffsets the table's committed offsets that Kafka's end offsets supersede; null if
+ *     an earlier version stored the value
  */
 record DroppedRecords(
     long tableId,
@@ -37,7 +37,7 @@ record DroppedRecords(
   }
 
   /**
-   * Returns the dropped table's final positions that Kafka's end offsets may not cover, such as
+   * Returns the dropped table's final positions that Kafka's end offsets do not supersede, such as
    * those of a checkpoint just before the drop's commit.
    */
   Map<Integer, SourcePosition> getUnobservedPositions(Catalog catalog, TableDefinition table) {

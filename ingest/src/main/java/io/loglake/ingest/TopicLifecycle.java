@@ -302,7 +302,8 @@ public final class TopicLifecycle {
         long offset = position.getValue().nextOffset();
         Long endOffset = endOffsets.get(partition);
         // A lower end offset may be a deposed leader's, unless the partition stopped as truncated.
-        if (endOffset != null && (endOffset >= offset || stoppedPartitions.contains(partition))) {
+        // An equal one adds nothing to the position, whose leader epoch the next table inherits.
+        if (endOffset != null && (endOffset > offset || stoppedPartitions.contains(partition))) {
           observedOffsets.put(partition, offset);
         } else if (position.getValue().topicId().equals(topicId)) {
           endOffsets.put(partition, offset);

@@ -452,6 +452,30 @@ class StartOffsetTest {
     assertThat(cluster.getTable("inherited").getSourcePositions()).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void inheritsTheLeaderEpochAtTheEndOffsetUnlessThePartitionIsStopped(boolean isStopped) {
+    String name = "epoch_" + isStopped;
+    cluster.createTable(name, 1);
+    cluster.produceIds(name, 1, 0, 4);
+    SourceTopics.Topic topic = cluster.topics.findTopic(name).orElseThrow();
+    var position = new SourcePosition(topic.topicId(), 4, 0);
+    cluster.catalog.resetSourcePositions(getTableId(name), Map.of(), Map.of(0, position));
+    if (isStopped) {
+      StoppedPartition.ofTruncation(0, position, 2)
+          .publish(cluster.catalog, cluster.getTable(name));
+    }
+    var lifecycle = new TopicLifecycle(cluster.catalog, cluster.topics);
+
+    lifecycle.prepareDrop(cluster.getTable(name));
+    cluster.catalog.dropTable(name);
+    cluster.createTable(name, 1);
+
+    waitUntil("a position", () -> lifecycle.commitStartOffsets(cluster.getTable(name), topic));
+    assertThat(cluster.getTable(name).getSourcePositions().values())
+        .containsExactly(new SourcePosition(topic.topicId(), 4, isStopped ? -1 : 0));
+  }
+
   @Test
   void dropsUnsavedRecordsAlthoughOneBrokerLacksTheTopic() {
     cluster.createTable("unknown", 1);

@@ -4,13 +4,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
@@ -54,7 +52,6 @@ public final class BatchFetcher implements AutoCloseable {
   private static final long FAILURE_DELAY_MILLIS = 500;
 
   private static final int MAX_EMPTY_RESPONSE_COUNT = 5;
-  private static final Duration MAX_EPOCH_MISMATCH = Duration.ofSeconds(60);
   private static final Duration FOLLOWER_CONNECTION_INTERVAL = Duration.ofSeconds(30);
 
   private final String topicName;
@@ -74,49 +71,6 @@ public final class BatchFetcher implements AutoCloseable {
 
   private final List<Runnable> responseHandlers = new ArrayList<>();
   private final List<FetchResult> results = new ArrayList<>();
-
-  private static final class Cursor {
-    final TopicPartition partition;
-    final HeaderConfirmation confirmation = new HeaderConfirmation();
-    long offset;
-    int lastEpoch;
-    boolean isInFlight;
-    long retryNanos = System.nanoTime();
-    long nextFollowerConnectionNanos = System.nanoTime();
-    @Nullable Long epochMismatchNanos;
-    boolean isAtBatchStart;
-    boolean hasReportedSuccess;
-
-    /** The epoch of the last leader whose log lacked {@link #offset}, or -1. */
-    int missingOffsetEpoch = -1;
-
-    /** Replaces {@link #offset} and {@link #lastEpoch} in the next fetch. */
-    @Nullable HeaderProbe pendingProbe;
-
-    /** The probes that succeeded at {@link #offset}, each with its broker's id. */
-    final Set<Map.Entry<Integer, HeaderProbe>> completedProbes = new HashSet<>();
-
-    /** Consecutive responses that had room for the next batch and did not hold it. */
-    int emptyResponseCount;
-
-    /**
-     * The failures and unconfirmed responses at {@link #offset}. Each moves the next fetch to
-     * another replica.
-     */
-    int failureCount;
-
-    Cursor(TopicPartition partition, long offset, int lastEpoch) {
-      this.partition = partition;
-      this.offset = offset;
-      this.lastEpoch = lastEpoch;
-    }
-
-    /** Records a mismatch of leader epochs, and returns whether there was no success for long. */
-    boolean hasEpochMismatchPersisted() {
-      epochMismatchNanos = Objects.requireNonNullElse(epochMismatchNanos, System.nanoTime());
-      return System.nanoTime() - epochMismatchNanos > MAX_EPOCH_MISMATCH.toNanos();
-    }
-  }
 
   /**
    * {@code byteCounter} receives the size of every fetched record set. Without {@code allowsGaps},
@@ -208,12 +162,18 @@ public final class BatchFetcher implements AutoCloseable {
         metadata.requestUpdate(false);
       } else if (!requestNanosByNode.containsKey(node)) {
         boolean hasConnectionFailed = client.connectionFailed(node);
-        if (!isReady(node, nowMillis)) {
+        if (!isReady(cursor, node, nowMillis)) {
           if (hasConnectionFailed) {
-            retryLater(cursor, node, "The connection failed");
+            retryLater(
+                cursor,
+                node,
+                client.authenticationException(node) instanceof RuntimeException failure
+                    ? "The connection failed: " + failure.getMessage()
+                    : "The connection failed");
           }
           continue;
         }
+        cursor.requestEpoch = leader.epoch.orElse(-1);
         HeaderProbe probe = cursor.pendingProbe;
         int lastEpoch = probe == null ? cursor.lastEpoch : probe.lastEpoch();
         boolean checksEpoch =
@@ -292,8 +252,13 @@ public final class BatchFetcher implements AutoCloseable {
   private @Nullable Node prepareFetch(Cursor cursor, Node leader) {
     int leaderEpoch = getLeaderEpoch(cursor);
     boolean isOutdated = leaderEpoch >= 0 && leaderEpoch < cursor.lastEpoch;
-    if ((isOutdated || leaderEpoch == cursor.missingOffsetEpoch)
-        && startEpochProbe(cursor, leader) instanceof Node follower) {
+    boolean lacksOffset = leaderEpoch >= 0 && leaderEpoch == cursor.missingOffsetEpoch;
+    if (lacksOffset
+        && cursor.divergence == null
+        && startProbe(cursor, leader, new HeaderProbe.EndOffset(cursor.offset, leaderEpoch))) {
+      return leader;
+    }
+    if ((isOutdated || lacksOffset) && startEpochProbe(cursor, leader) instanceof Node follower) {
       return follower;
     }
     if (isOutdated) {
@@ -321,8 +286,10 @@ public final class BatchFetcher implements AutoCloseable {
     return null;
   }
 
-  private boolean isReady(Node node, long nowMillis) {
-    if (client.authenticationException(node) instanceof RuntimeException failure) {
+  /** Throws if the leader refuses the login, because only a new client reloads the credentials. */
+  private boolean isReady(Cursor cursor, Node node, long nowMillis) {
+    if (client.authenticationException(node) instanceof RuntimeException failure
+        && isCurrentLeader(cursor, node)) {
       throw failure;
     }
     if (client.connectionFailed(node)) {
@@ -369,6 +336,13 @@ public final class BatchFetcher implements AutoCloseable {
     if (cursor.pendingProbe instanceof HeaderProbe probe
         && (error == Errors.NONE || error == Errors.OFFSET_OUT_OF_RANGE)) {
       handleProbe(cursor, node, probe, data, hasRoom);
+    } else if (cursor.pendingProbe == null
+        && cursor.requestEpoch >= 0
+        && cursor.requestEpoch == cursor.missingOffsetEpoch
+        && cursor.divergence instanceof FetchResult.Diverged divergence) {
+      // In this epoch, prepareFetch sends only probes until the followers have confirmed it.
+      cursors.remove(partition);
+      results.add(divergence);
     } else if (error == Errors.OFFSET_OUT_OF_RANGE
         || (error == Errors.NONE && FetchResponse.isDivergingEpoch(data))) {
       if (isFallbackReplica(cursor, node)) {
@@ -376,15 +350,17 @@ public final class BatchFetcher implements AutoCloseable {
         switchReplica(cursor, node, "The replica lacks offset " + cursor.offset);
         return;
       }
+      FetchResult.Diverged divergence =
+          error == Errors.NONE
+              ? new FetchResult.Diverged(partition, data.divergingEpoch().endOffset())
+              : null;
       if (!isCurrentLeader(cursor, node) || startEpochProbe(cursor, node) != null) {
-        cursor.missingOffsetEpoch = getLeaderEpoch(cursor);
+        cursor.missingOffsetEpoch = cursor.requestEpoch;
+        cursor.divergence = divergence;
         return;
       }
       cursors.remove(partition);
-      results.add(
-          error == Errors.NONE
-              ? new FetchResult.Diverged(partition, data.divergingEpoch().endOffset())
-              : new FetchResult.OutOfRange(partition));
+      results.add(divergence == null ? new FetchResult.OutOfRange(partition) : divergence);
     } else if (error == Errors.NONE) {
       handleRecords(cursor, node, data, hasRoom);
     } else if (error.exception() instanceof RetriableException && error != Errors.CORRUPT_MESSAGE) {
@@ -410,11 +386,18 @@ public final class BatchFetcher implements AutoCloseable {
       return;
     }
     cursor.pendingProbe = null;
+    if (probe instanceof HeaderProbe.EndOffset
+        && FetchResponse.isDivergingEpoch(data)
+        && data.divergingEpoch().endOffset() < cursor.offset) {
+      cursor.divergence =
+          new FetchResult.Diverged(data.partitionIndex(), data.divergingEpoch().endOffset());
+    }
     String cause =
         switch (probe) {
           case HeaderProbe.Successor successor -> successor.findContradiction(data);
           case HeaderProbe.BatchStart start -> start.findContradiction(headers, allowsGaps);
-          case HeaderProbe.Predecessor _, HeaderProbe.CurrentEpoch _ -> null;
+          case HeaderProbe.Predecessor _, HeaderProbe.CurrentEpoch _, HeaderProbe.EndOffset _ ->
+              null;
         };
     if (cause != null) {
       switchReplica(

@@ -11,6 +11,8 @@ import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.MetadataRecoveryStrategy;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.internals.ClusterResourceListeners;
 import org.apache.kafka.common.memory.MemoryPool;
 import org.apache.kafka.common.metrics.Metrics;
@@ -73,6 +75,15 @@ final class BrokerConnections implements AutoCloseable {
           @Override
           protected MetadataRequest.Builder newMetadataRequestBuilder() {
             return MetadataRequest.Builder.forTopicNames(List.of(topicName), false);
+          }
+
+          /** After the bootstrap, one broker's refusal must not end the fetches from the others. */
+          @Override
+          public synchronized void fatalError(KafkaException exception) {
+            if (!(exception instanceof AuthenticationException)
+                || fetch().isBootstrapConfigured()) {
+              super.fatalError(exception);
+            }
           }
         };
     this.memoryAcquirer = memoryAcquirer;

@@ -42,6 +42,12 @@ sealed interface HeaderProbe {
   }
 
   /**
+   * Passes the leader's own epoch as {@code lastEpoch}. If the log ends before {@code offset}, the
+   * response has its end offset as the divergence, which OFFSET_OUT_OF_RANGE omits.
+   */
+  record EndOffset(long offset, int lastEpoch) implements HeaderProbe {}
+
+  /**
    * One step of the search for a replica's last batch before the position, in order to recognize
    * that batch at a corrupt base offset. The search goes back exponentially, and bisects if a
    * response ends before the position.

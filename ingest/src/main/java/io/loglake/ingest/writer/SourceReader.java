@@ -199,6 +199,10 @@ final class SourceReader {
           case FetchResult.Batches batches -> convertBatches(task, batches);
           case FetchResult.Failed _, FetchResult.Idle _ -> {}
           case FetchResult.OutOfRange _ -> handleMissingOffset(task, OptionalLong.empty());
+          // An unread stripe depends on no record, and the log may have grown to it again since.
+          case FetchResult.Diverged _
+              when task.followsOtherStripe() && task.position.leaderEpoch() < 0 ->
+              handleMissingOffset(task, OptionalLong.empty());
           case FetchResult.Diverged diverged ->
               handleMissingOffset(task, OptionalLong.of(diverged.divergentOffset()));
         }

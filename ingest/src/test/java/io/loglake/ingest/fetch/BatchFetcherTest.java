@@ -1,19 +1,23 @@
 package io.loglake.ingest.fetch;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.security.plain.PlainLoginModule;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,6 +29,7 @@ class BatchFetcherTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   private final List<FakeBroker> brokers = new CopyOnWriteArrayList<>();
+  private final Map<String, Object> properties = new HashMap<>();
 
   @AfterEach
   void stopBrokers() throws IOException {
@@ -77,7 +82,84 @@ class BatchFetcherTest {
 
     try (BatchFetcher fetcher = startFetcher(2, -1, false)) {
       assertThat(waitForResult(fetcher, result -> !(result instanceof FetchResult.Failed)))
+          .isEqualTo(new FetchResult.Diverged(0, 1));
+    }
+  }
+
+  @Test
+  void reportsAnExpiredOffsetOfAConfirmedLeader() throws IOException {
+    startBroker("3:d").logStartOffset = 3;
+    startBroker("3:d").logStartOffset = 3;
+
+    try (BatchFetcher fetcher = startFetcher(2, -1, false)) {
+      assertThat(waitForResult(fetcher, result -> !(result instanceof FetchResult.Failed)))
           .isEqualTo(new FetchResult.OutOfRange(0));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 1})
+  void reportsATruncationIfTheLogGrowsBeforeTheFollowerConfirms(int lastEpoch) throws IOException {
+    FakeBroker leader = startBroker("0:a");
+    FakeBroker follower = startBroker("0:a");
+    leader.leaderEpoch = 1;
+
+    try (BatchFetcher fetcher = startFetcher(2, lastEpoch, false)) {
+      waitForFailure(fetcher, "broker 1");
+      leader.log = follower.log = parseLog("0:a 1:x 2:y");
+      follower.leaderEpoch = 1;
+
+      assertThat(waitForResult(fetcher, result -> !(result instanceof FetchResult.Failed)))
+          .isEqualTo(new FetchResult.Diverged(0, 1));
+    }
+  }
+
+  @Test
+  void continuesToFetchWhileAFollowerRefusesTheLogin() throws IOException {
+    FakeBroker leader = startBroker("0:a");
+    FakeBroker follower = startBroker("0:a");
+    follower.refusesLogins = true;
+
+    try (BatchFetcher fetcher = startSaslFetcher(0)) {
+      // The client logs in again only after it has handled the first refusal.
+      for (int attempt = 0; follower.loginCount.get() < 2; attempt++) {
+        assertThat(attempt).isLessThan(400);
+        fetcher.startPartition(0, 0, -1);
+        assertThat(fetchBaseOffsets(fetcher)).containsExactly(0L);
+        fetcher.startPartition(0, 1, 0);
+        waitForResult(fetcher, FetchResult.Idle.class::isInstance);
+      }
+      leader.log = parseLog("0:a 1:b");
+
+      assertThat(fetchBaseOffsets(fetcher)).containsExactly(1L);
+    }
+  }
+
+  @Test
+  void retriesAProbeOfAFollowerThatRefusesTheLogin() throws IOException {
+    startBroker("0:a");
+    FakeBroker follower = startBroker("0:a");
+    follower.refusesLogins = true;
+
+    try (BatchFetcher fetcher = startSaslFetcher(2)) {
+      waitForFailure(fetcher, "Authentication failed");
+      follower.refusesLogins = false;
+
+      assertThat(waitForResult(fetcher, result -> !(result instanceof FetchResult.Failed)))
+          .isEqualTo(new FetchResult.Diverged(0, 1));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void throwsIfTheBootstrapServerOrTheLeaderRefusesTheLogin(int brokerId) throws IOException {
+    startBroker("0:a").leaderId = 1;
+    startBroker("0:a").leaderId = 1;
+    brokers.get(brokerId).refusesLogins = true;
+
+    try (BatchFetcher fetcher = startSaslFetcher(0)) {
+      assertThatThrownBy(() -> fetchBaseOffsets(fetcher))
+          .isInstanceOf(AuthenticationException.class);
     }
   }
 
@@ -210,11 +292,27 @@ class BatchFetcherTest {
   }
 
   private BatchFetcher startFetcher(long position, int lastEpoch, boolean allowsGaps) {
-    Map<String, Object> properties =
-        Map.of("bootstrap.servers", brokers.getFirst().getAddress(), "metadata.max.age.ms", 1_000);
+    properties.put("bootstrap.servers", brokers.getFirst().getAddress());
+    properties.put("metadata.max.age.ms", 1_000);
     var fetcher = new BatchFetcher(properties, FakeBroker.TOPIC, allowsGaps, _ -> {}, () -> {});
     fetcher.startPartition(0, position, lastEpoch);
     return fetcher;
+  }
+
+  private BatchFetcher startSaslFetcher(long position) {
+    properties.put("security.protocol", "SASL_PLAINTEXT");
+    properties.put("sasl.mechanism", "PLAIN");
+    properties.put(
+        "sasl.jaas.config",
+        PlainLoginModule.class.getName() + " required username=\"reader\" password=\"secret\";");
+    return startFetcher(position, -1, false);
+  }
+
+  private static void waitForFailure(BatchFetcher fetcher, String expectedText) {
+    waitForResult(
+        fetcher,
+        result ->
+            result instanceof FetchResult.Failed failed && failed.cause().contains(expectedText));
   }
 
   private void assertCorruptionIsReported(long position, boolean allowsGaps) {

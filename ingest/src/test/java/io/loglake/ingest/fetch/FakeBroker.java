@@ -10,11 +10,14 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.message.ApiMessageType;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.SaslAuthenticateResponseData;
+import org.apache.kafka.common.message.SaslHandshakeResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
@@ -36,6 +39,8 @@ final class FakeBroker implements AutoCloseable {
   volatile long logStartOffset;
   volatile int leaderId;
   volatile int leaderEpoch;
+  volatile boolean refusesLogins;
+  final AtomicInteger loginCount = new AtomicInteger();
 
   private final List<FakeBroker> replicas;
   private final ServerSocket serverSocket = new ServerSocket(0, 0, InetAddress.ofLiteral(HOST));
@@ -82,6 +87,14 @@ final class FakeBroker implements AutoCloseable {
                   .setApiKeys(
                       ApiVersionsResponse.filterApis(
                           ApiMessageType.ListenerType.BROKER, false, false));
+          case SASL_HANDSHAKE -> new SaslHandshakeResponseData().setMechanisms(List.of("PLAIN"));
+          case SASL_AUTHENTICATE -> {
+            loginCount.incrementAndGet();
+            Errors error = refusesLogins ? Errors.SASL_AUTHENTICATION_FAILED : Errors.NONE;
+            yield new SaslAuthenticateResponseData()
+                .setErrorCode(error.code())
+                .setErrorMessage(error.message());
+          }
           case METADATA -> createMetadataResponse();
           case FETCH ->
               createFetchResponse(
@@ -120,6 +133,8 @@ final class FakeBroker implements AutoCloseable {
       data.setErrorCode(Errors.FENCED_LEADER_EPOCH.code());
     } else if (partition.currentLeaderEpoch() > leaderEpoch) {
       data.setErrorCode(Errors.UNKNOWN_LEADER_EPOCH.code());
+    } else if (offset > endOffset && partition.lastFetchedEpoch() == leaderEpoch) {
+      data.divergingEpoch().setEpoch(leaderEpoch).setEndOffset(endOffset);
     } else if (offset < logStartOffset || offset > endOffset) {
       data.setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code());
     } else {

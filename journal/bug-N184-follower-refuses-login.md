@@ -1,0 +1,19 @@
+# N184: a follower that refused the login restarted the readers of healthy leaders
+
+**Found by.** An independent model tester, retest of the ingest fixes. The fix of N148 caused it.
+
+**How it showed.** One of three brokers, which led no partition, had another SASL password. Readers restarted 318 times in
+5 minutes and discarded their rows, so that commits were up to 2.5 minutes apart.
+
+**Cause.** An idle reader connects to the followers. Kafka's client stores any broker's authentication failure as a fatal error
+of the metadata, and the reader restarted on it.
+
+**Fix.** An authentication failure ends a reader only during the bootstrap or on a partition's leader. On a follower it counts
+as a failed connection: it is retried, and a partition that needs that follower reports the broker's message.
+
+**Test.** `BatchFetcherTest.continuesToFetchWhileAFollowerRefusesTheLogin`, `retriesAProbeOfAFollowerThatRefusesTheLogin` and
+`throwsIfTheBootstrapServerOrTheLeaderRefusesTheLogin`.
+
+**Cost.** None.
+
+**Limit.** A leader that refuses the login still restarts its reader, and so delays that reader's other partitions.
