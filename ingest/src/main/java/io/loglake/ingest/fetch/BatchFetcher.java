@@ -3,6 +3,7 @@ package io.loglake.ingest.fetch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -230,12 +231,13 @@ public final class BatchFetcher implements AutoCloseable {
     return replicas.get(cursor.failureCount % replicas.size());
   }
 
-  /** Returns {@code leader} and then the in-sync followers. */
+  /** Returns {@code leader} and then the in-sync followers, the preferred one first. */
   private List<Node> listReplicas(Cursor cursor, Node leader) {
     List<Node> replicas = new ArrayList<>(List.of(leader));
     if (metadata.fetch().partition(cursor.partition) instanceof PartitionInfo partition) {
       Arrays.stream(partition.inSyncReplicas())
           .filter(node -> !node.isEmpty() && node.id() != leader.id())
+          .sorted(Comparator.comparing(node -> node.id() != cursor.preferredFollowerId))
           .forEach(replicas::add);
     }
     return replicas;
@@ -468,6 +470,9 @@ public final class BatchFetcher implements AutoCloseable {
       }
     }
     if (!batches.isEmpty()) {
+      if (isFallbackReplica(cursor, node)) {
+        cursor.preferredFollowerId = node.id();
+      }
       cursor.confirmation.clearResponses();
       cursor.confirmation.replacePredecessor(batches.getLast().header());
       cursor.completedProbes.clear();

@@ -47,6 +47,12 @@ final class Cursor {
    */
   int failureCount;
 
+  /**
+   * The follower that confirmed the last batches, or -1. It changes only when {@link #failureCount}
+   * is reset, so that the rotation omits no replica.
+   */
+  int preferredFollowerId = -1;
+
   Cursor(TopicPartition partition, long offset, int lastEpoch) {
     this.partition = partition;
     this.offset = offset;

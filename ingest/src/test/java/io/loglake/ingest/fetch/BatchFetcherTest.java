@@ -284,6 +284,19 @@ class BatchFetcherTest {
     }
   }
 
+  @Test
+  void confirmsLaterGapsWithTheFollowerThatAnswered() throws IOException {
+    for (int index = 0; index < 3; index++) {
+      startBroker("0:a 2:b 4:c 6:d 8:e 10:f");
+    }
+    brokers.get(1).close();
+
+    try (BatchFetcher fetcher = startFetcher(0, -1, true)) {
+      assertThat(fetchBaseOffsets(fetcher)).containsExactly(0L, 2L, 4L);
+      assertThat(waitForResult(fetcher, _ -> true)).isInstanceOf(FetchResult.Batches.class);
+    }
+  }
+
   private FakeBroker startBroker(String log) throws IOException {
     FakeBroker broker = new FakeBroker(brokers);
     broker.log = parseLog(log);
