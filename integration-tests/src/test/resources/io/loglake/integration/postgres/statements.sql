@@ -202,6 +202,7 @@ SELECT sum(count(current_date)) OVER (), mode() WITHIN GROUP (ORDER BY current_d
 SELECT percentile_disc(CASE WHEN current_date IS NULL THEN 0 ELSE 1 END) WITHIN GROUP (ORDER BY day) FROM day_sales GROUP BY ROLLUP (current_date) -- refused
 SELECT count(current_date) OVER () FROM day_sales GROUP BY ROLLUP (current_date) -- refused
 SELECT sum(count(*)) OVER w FROM day_sales GROUP BY ROLLUP (current_date) WINDOW w AS (PARTITION BY current_date - 1) -- refused
+SELECT current_date, grouping(current_date) FROM day_sales GROUP BY ROLLUP (current_date), now()::date -- refused
 SELECT now()::date, count(*) FROM day_sales GROUP BY ROLLUP (current_date) -- refused
 SELECT x, (SELECT y FROM generate_series(1, 3) y WHERE y <= x) FROM generate_series(1, 3) x ORDER BY x LIMIT 0 OFFSET 2
 SELECT day, sum(day) / 100 FROM day_sales GROUP BY day ORDER BY sum(day) / 100. DESC, day

@@ -125,8 +125,11 @@ final class SelectBinder {
                 && !(syntax instanceof SqlLiteral)
                 && grouping.isOptionalKey(key)) {
               checkConstantKey(select, syntax);
-              checkEqualConstants(syntax, key);
-            }
+              checkEqualConstants(syntax, key, boundTerms);
+ }
+ if (key instanceof Literal && grouping.hasSeveralSets()) {
+checkEqualConstants(syntax, key, keyBySyntax);
+}
           });
       checkRepeatedKeys(select, grouping.hasSeveralSets());
       relation = grouping.createAggregate(relation);
@@ -290,8 +293,8 @@ final class SelectBinder {
   }
 
   /** Constant folding makes a differently written term with the value of {@code key} that key. */
-  private void checkEqualConstants(SqlNode key, Expression value) {
-    if (boundTerms.entrySet().stream()
+  private void checkEqualConstants(SqlNode key, Expression value, Map<SqlNode, Expression> terms) {
+    if (terms.entrySet().stream()
         .anyMatch(
             term ->
                 term.getValue().equals(value) && !SyntaxTrees.hasEqualSyntax(key, term.getKey()))) {
