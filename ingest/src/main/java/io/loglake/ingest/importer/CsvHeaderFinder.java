@@ -53,16 +53,12 @@ final class CsvHeaderFinder {
   /** The separator is the one that splits the most {@code lines} into one cell per name. */
   CsvHeader createHeader(ImportOptions options, List<String> lines) {
     List<String> names = options.columnNames();
-    ToLongFunction<Character> countMatches =
-        separator ->
-            lines.stream()
-                .filter(line -> parseLine(line, separator).size() == names.size())
-                .count();
+ToLongFunction<Character> countMatches = separator -> countMatchingLines(lines, separator, names.size());
     long maxCount = separators.stream().mapToLong(countMatches).max().orElseThrow();
     List<Character> candidates = new ArrayList<>(separators);
     if (names.size() > 1 && maxCount > 0) {
       candidates.removeIf(separator -> countMatches.applyAsLong(separator) < maxCount);
-      if (candidates.size() > 1 && options.hasDecimalComma()) {
+      if (candidates.size() > 1 && options.hasDecimalComma() && lines.stream().flatMap(line -> parseLine(line, ',').stream()).noneMatch(cell -> cell.contains(","))) {
         candidates.remove(Character.valueOf(','));
       }
       if (candidates.size() > 1 && !(file.hasExtension("tsv") && candidates.contains('\t'))) {
@@ -75,6 +71,23 @@ final class CsvHeaderFinder {
       }
     }
     return validateHeader(CsvHeader.matchNames(0, candidates.getFirst(), names, matcher));
+  }
+
+  /** Counts the lines of rows with {@code cellCount} cells, whether or not quotes join lines. */
+  private static long countMatchingLines(List<String> lines, char separator, int cellCount) {
+    long joinedCount = 0;
+    try (CSVParser parser = CSVParser.parse(String.join("\n", lines), createFormat(separator))) {
+      for (CSVRecord row : parser) {
+        joinedCount += row.size() == cellCount ? String.join(" ", row).lines().filter(line -> !line.isEmpty()).count() : 0;
+      }
+    } catch (IOException | UncheckedIOException _) {
+      // The lines may end within a quoted cell.
+    }
+    return Math.max(joinedCount, lines.stream().filter(line -> parseLine(line, separator).size() == cellCount).count());
+  }
+
+  private static CSVFormat createFormat(char separator) {
+    return CSVFormat.DEFAULT.builder().setDelimiter(separator).setIgnoreSurroundingSpaces(true).get();
   }
 
   /** Returns the first of {@code lines} that is a header. */
@@ -224,9 +237,7 @@ final class CsvHeaderFinder {
 
   /** Returns no cells if a quote is malformed or continues on the next line. */
   private static List<String> parseLine(String line, char separator) {
-    CSVFormat format =
-        CSVFormat.DEFAULT.builder().setDelimiter(separator).setIgnoreSurroundingSpaces(true).get();
-    try (CSVParser parser = CSVParser.parse(line, format)) {
+    try (CSVParser parser = CSVParser.parse(line, createFormat(separator))) {
       return parser.stream().flatMap(CSVRecord::stream).toList();
     } catch (IOException | UncheckedIOException _) {
       return List.of();
