@@ -53,14 +53,14 @@ function findCountIndex(columns, stepIndex) {
 }
 
 /** Returns whether only calls of the aggregate count define `columnName`, so that no window function does. */
-function isPlainCount(names, columnName) {
+function isPlainCount(tokens, names, columnName) {
   const calls = [...names.keys()]
     .filter((index) => names[index] === "count" && names[index + 1] === "(")
     .map((start) => [start, scanArguments(names, start + 1).end])
     .map(([start, end]) => [start, names[end] === "filter" ? scanArguments(names, end + 1).end : end]);
   const aliasIndexes = calls.filter(([, end]) => names[end] !== "over").map(([start, end]) => findAliasIndex(names, start, end));
   const isInColumnList = (index) => {
-    const list = names.slice(names.lastIndexOf("(", index) + 1, names.indexOf(")", index));
+    const list = tokens.slice(names.lastIndexOf("(", index) + 1, names.indexOf(")", index));
     return list.length > 2 && list.every((name, position) => (position % 2 ? name === "," : !/^(\d+$|')/.test(name)));
   };
   // An alias ends a select item that it does not start, or is in a column list.
@@ -94,7 +94,7 @@ export function findLevelColumn(columns, sql) {
       }
     }
     const levelIndex = columns.findIndex((column) => isNumeric(column) && aliases.has(column.name));
-    const drawsPlainCount = isPlainCount(names, columns[findCountIndex(columns, levelIndex)]?.name);
+    const drawsPlainCount = isPlainCount(tokens, names, columns[findCountIndex(columns, levelIndex)]?.name);
     let isHistogram = true;
     for (const index of names.keys()) {
       const isRedefinition = names[index] === "as" && aliases.has(names[index + 1]) && !aliasIndexes.has(index + 1);

@@ -281,7 +281,7 @@ class ConsoleTest {
             "sum(n) OVER (ORDER BY level DESC) * 1 n FROM (SELECT level, count(*) n FROM levels GROUP BY 1) c",
             "n, sum(n) OVER (ORDER BY level DESC) FROM (SELECT level, count(*) n FROM levels GROUP BY 1) c WHERE n > 0",
             "n FROM (SELECT level, sum(n) OVER (ORDER BY level DESC) FROM (SELECT level, count(*) n FROM levels GROUP BY 1) c) r (level, n)",
-            "n FROM (SELECT sum(n) OVER (ORDER BY level DESC), level, 1 FROM (SELECT level, count(*) n FROM levels GROUP BY 1) c) r (n, level, \"share of all\")",
+            "n FROM (SELECT sum(n) OVER (ORDER BY level DESC), level, 1, 2 FROM (SELECT level, count(*) n FROM levels GROUP BY 1) c) r (n, level, \"share of all\", \"2027\")",
             "n, sum(n) OVER (ORDER BY level DESC) / greatest(1, n) FROM (SELECT level, count(*) n FROM levels GROUP BY 1) c",
             "sum(users) OVER w users FROM (SELECT level, count(*) users FROM levels GROUP BY 1) c WINDOW w AS (ORDER BY level DESC)",
             "count(*) FROM (SELECT max(level) AS level FROM (SELECT level, row_number() OVER () AS id FROM levels) s GROUP BY id) b GROUP BY 1")) {

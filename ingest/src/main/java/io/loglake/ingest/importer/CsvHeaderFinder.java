@@ -53,12 +53,17 @@ final class CsvHeaderFinder {
   /** The separator is the one that splits the most {@code lines} into one cell per name. */
   CsvHeader createHeader(ImportOptions options, List<String> lines) {
     List<String> names = options.columnNames();
-ToLongFunction<Character> countMatches = separator -> countMatchingLines(lines, separator, names.size());
+    ToLongFunction<Character> countMatches =
+        separator -> countMatchingLines(lines, separator, names.size());
     long maxCount = separators.stream().mapToLong(countMatches).max().orElseThrow();
     List<Character> candidates = new ArrayList<>(separators);
     if (names.size() > 1 && maxCount > 0) {
       candidates.removeIf(separator -> countMatches.applyAsLong(separator) < maxCount);
-      if (candidates.size() > 1 && options.hasDecimalComma() && lines.stream().flatMap(line -> parseLine(line, ',').stream()).noneMatch(cell -> cell.contains(","))) {
+      if (candidates.size() > 1
+          && options.hasDecimalComma()
+          && lines.stream()
+              .flatMap(line -> parseLine(line, ',').stream())
+              .noneMatch(cell -> cell.contains(","))) {
         candidates.remove(Character.valueOf(','));
       }
       if (candidates.size() > 1 && !(file.hasExtension("tsv") && candidates.contains('\t'))) {
@@ -78,16 +83,25 @@ ToLongFunction<Character> countMatches = separator -> countMatchingLines(lines, 
     long joinedCount = 0;
     try (CSVParser parser = CSVParser.parse(String.join("\n", lines), createFormat(separator))) {
       for (CSVRecord row : parser) {
-        joinedCount += row.size() == cellCount ? String.join(" ", row).lines().filter(line -> !line.isEmpty()).count() : 0;
+        joinedCount +=
+            row.size() == cellCount
+                ? String.join(" ", row).lines().filter(line -> !line.isEmpty()).count()
+                : 0;
       }
     } catch (IOException | UncheckedIOException _) {
       // The lines may end within a quoted cell.
     }
-    return Math.max(joinedCount, lines.stream().filter(line -> parseLine(line, separator).size() == cellCount).count());
+    return Math.max(
+        joinedCount,
+        lines.stream().filter(line -> parseLine(line, separator).size() == cellCount).count());
   }
 
   private static CSVFormat createFormat(char separator) {
-    return CSVFormat.DEFAULT.builder().setDelimiter(separator).setIgnoreSurroundingSpaces(true).get();
+    return CSVFormat.DEFAULT
+        .builder()
+        .setDelimiter(separator)
+        .setIgnoreSurroundingSpaces(true)
+        .get();
   }
 
   /** Returns the first of {@code lines} that is a header. */

@@ -120,8 +120,10 @@ class CsvHeaderFinderTest {
         new ImportOptions(null, StandardCharsets.UTF_8, "", true, List.of("city", "zip"), null, "");
 
     assertThat(readCities(text, options)).containsExactly("Lyon ", "Osaka ");
-assertThat(readCities("3,50;\"Dupont/12, rue Pasteur\"/4,25;Martin", options)).containsExactly("3,50 ", "4,25 ");
-assertThatThrownBy(() -> readCities("Lyon|Bron,\"980,50\"", options)).hasMessageContaining("separator may be");
+    assertThat(readCities("3,50;\"Dupont/12, rue Pasteur\"/4,25;Martin", options))
+        .containsExactly("3,50 ", "4,25 ");
+    assertThatThrownBy(() -> readCities("Lyon|Bron,\"980,50\"", options))
+        .hasMessageContaining("separator may be");
     assertThatThrownBy(() -> readCities(text, createHeaderlessOptions("city", "clicks")))
         .hasMessageContaining("separator may be");
   }

@@ -126,10 +126,10 @@ final class SelectBinder {
                 && grouping.isOptionalKey(key)) {
               checkConstantKey(select, syntax);
               checkEqualConstants(syntax, key, boundTerms);
- }
- if (key instanceof Literal && grouping.hasSeveralSets()) {
-checkEqualConstants(syntax, key, keyBySyntax);
-}
+            }
+            if (key instanceof Literal && grouping.hasSeveralSets()) {
+              checkEqualConstants(syntax, key, keyBySyntax);
+            }
           });
       checkRepeatedKeys(select, grouping.hasSeveralSets());
       relation = grouping.createAggregate(relation);
