@@ -13,6 +13,18 @@ read the dropped table's records.
 
 **Cost.** None.
 
-**Limit.** A table that is created on the interim topic and then resumed on the original one reads it from its start, dropped
-records included. No fix was tried; it needs `DroppedRecords` for each topic id. Expected failure:
-`StartOffsetTest.resumesAfterDroppedRecordsInATopicThatReturns`.
+## A table that was created on the interim topic
+
+**How it showed.** `RESUME INGEST` on the original topic read it from its start, dropped records included.
+
+**Cause.** `DroppedRecords` covers one topic id, `RESUME INGEST` ignored it, and `ReplacedPositions` were deleted with their table.
+
+**Fix.** `DROP TABLE` stores the positions in each other topic that LogLake created (`ingest/inherited_positions/`). A table that has
+not read a topic itself resumes at those or at `DroppedRecords`, unless it has `kafka_start = 'earliest'`. The only Kafka node lowers
+them if its log is shorter, as in [N171](bug-N171-truncation-check-ignores-topic-id.md).
+
+**Test.** `StartOffsetTest.resumesAfterDroppedRecordsInATopicThatReturns` and `resumesAfterTheRowsOfATableThatWasDroppedOnAnInterimTopic`.
+
+**Cost.** One permanent catalog property for each replaced topic of a dropped table.
+
+**Limit.** Unsaved records in the absent topic become rows of the new table, as after a `DROP TABLE` while Kafka is down.

@@ -36,6 +36,18 @@ record DroppedRecords(
     return offsets;
   }
 
+  /** With the dropped table's leader epoch, a log that was truncated below a position stops it. */
+  Map<Integer, SourcePosition> getStartPositions(Catalog catalog, TableDefinition table) {
+    Map<Integer, SourcePosition> finalPositions = getUnobservedPositions(catalog, table);
+    return Maps.transformEntries(
+        getStartOffsets(catalog, table),
+        (partition, offset) ->
+            finalPositions.get(partition) instanceof SourcePosition inherited
+                    && inherited.nextOffset() == offset
+                ? inherited
+                : new SourcePosition(topicId, offset, -1));
+  }
+
   /**
    * Returns the dropped table's final positions that Kafka's end offsets do not supersede, such as
    * those of a checkpoint just before the drop's commit.

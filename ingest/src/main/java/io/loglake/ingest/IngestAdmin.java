@@ -115,16 +115,11 @@ public final class IngestAdmin {
         // The table may have read this topic before.
         replacements.putAll(
             Maps.filterEntries(
-                ReplacedPositions.findPositions(catalog, tableId, topic.topicId()),
+                ReplacedPositions.findPositions(catalog, table.getDefinition(), topic.topicId()),
                 earlier ->
                     earlier.getValue().nextOffset()
                         >= startOffsets.getOrDefault(earlier.getKey(), 0L)));
-        Map<Integer, SourcePosition> replaced = new HashMap<>(expected);
-        stoppedPartitions.forEach(
-            (partition, stopped) ->
-                replaced.put(
-                    partition,
-                    new SourcePosition(stopped.position().topicId(), stopped.resumeOffset(), -1)));
+        Map<Integer, SourcePosition> replaced = ReplacedPositions.getResumePositions(catalog, table);
         new ReplacedPositions(snapshot.getSnapshotId(), replaced).storePositions(catalog, tableId);
       }
       new ReusedOffsets(reusedRanges).storeRanges(catalog, tableId, snapshot.getSnapshotId());

@@ -2,6 +2,12 @@ package io.loglake.ingest;
 
 import io.loglake.catalog.Catalog;
 import io.loglake.core.table.SourcePosition;
+import io.loglake.catalog.TableOptions;
+import io.loglake.core.table.TableDefinition;
+import io.loglake.core.table.TableSnapshot;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import java.util.HashMap;
 import java.util.Comparator;
 import java.util.Map;
 
@@ -11,26 +17,106 @@ import java.util.Map;
  * @param snapshotId the snapshot from which the value was derived
  */
 public record ReplacedPositions(long snapshotId, Map<Integer, SourcePosition> positions) {
-  /** Returns no positions if the table has never left the topic {@code topicId}. */
+  /**
+   * Returns no positions unless {@code table}, or a dropped table of its name, has left the topic
+   * {@code topicId}.
+   */
   public static Map<Integer, SourcePosition> findPositions(
-      Catalog catalog, long tableId, String topicId) {
-    return catalog.getProperties(getKeyPrefix(tableId, topicId)).values().stream()
-        .map(property -> VersionedProperty.decode(property.value(), ReplacedPositions.class))
+      Catalog catalog, TableDefinition table, String topicId) {
+    return readValues(catalog, getKeyPrefix(table.tableId(), topicId))
         .max(Comparator.comparingLong(ReplacedPositions::snapshotId))
         .map(ReplacedPositions::positions)
-        .orElse(Map.of());
+        .orElseGet(() -> findInheritedPositions(catalog, table, topicId));
+  }
+
+  /** Returns the positions of {@code table}, with the resume offset of each stopped partition. */
+  static Map<Integer, SourcePosition> getResumePositions(Catalog catalog, TableSnapshot table) {
+    Map<Integer, SourcePosition> positions = new HashMap<>(table.getSourcePositions());
+    StoppedPartition.findAll(catalog, table)
+        .forEach(
+            (partition, stopped) ->
+                positions.put(
+                    partition,
+                    new SourcePosition(stopped.position().topicId(), stopped.resumeOffset(), -1)));
+    return positions;
+  }
+
+  /**
+   * Stores where the next table with the name of {@code table} continues in each topic other than
+   * {@code currentTopicId}, which {@link DroppedRecords} covers.
+   */
+  static void storeInheritedPositions(
+      Catalog catalog, long snapshotId, TableSnapshot table, @Nullable String currentTopicId) {
+    TableDefinition definition = table.getDefinition();
+    Map<String, Map<Integer, SourcePosition>> positionsByTopicId = new HashMap<>();
+    Stream.concat(
+            Stream.ofNullable(DroppedRecords.openProperty(catalog, definition).read().value())
+                .map(DroppedRecords::topicId),
+            readValues(catalog, getKeyPrefix(definition.tableId()))
+                .map(ReplacedPositions::findTopicId))
+        .forEach(
+            topicId -> positionsByTopicId.put(topicId, findPositions(catalog, definition, topicId)));
+    var current = new ReplacedPositions(snapshotId, getResumePositions(catalog, table));
+    if (!current.positions().isEmpty()) {
+      positionsByTopicId.put(current.findTopicId(), current.positions());
+    }
+    positionsByTopicId.forEach(
+        (topicId, positions) -> {
+          if (!topicId.equals(currentTopicId)
+              && !positions.isEmpty()
+              && new TopicOwnership(catalog).isOwned(SourceTopics.getTopicName(definition), topicId)) {
+            var property = openInheritedProperty(catalog, definition, topicId);
+            property.compareAndSet(
+                property.read().version(), new ReplacedPositions(snapshotId, positions));
+          }
+        });
   }
 
   /** {@code positions} must not be empty. */
   public void storePositions(Catalog catalog, long tableId) {
-    String topicId = positions.values().iterator().next().topicId();
     var property =
         new VersionedProperty<>(
-            catalog, getKeyPrefix(tableId, topicId) + snapshotId, ReplacedPositions.class);
+            catalog, getKeyPrefix(tableId, findTopicId()) + snapshotId, ReplacedPositions.class);
     property.compareAndSet(property.read().version(), this);
   }
 
+  private String findTopicId() {
+    return positions.values().iterator().next().topicId();
+  }
+
+  private static Map<Integer, SourcePosition> findInheritedPositions(
+      Catalog catalog, TableDefinition table, String topicId) {
+    if (TableOptions.parse(table).startsAtEarliest()) {
+      return Map.of();
+    }
+    Map<Integer, SourcePosition> positions = new HashMap<>();
+    if (openInheritedProperty(catalog, table, topicId).read().value()
+        instanceof ReplacedPositions inherited) {
+      positions.putAll(inherited.positions());
+    }
+    if (DroppedRecords.openProperty(catalog, table).read().value() instanceof DroppedRecords dropped
+        && dropped.topicId().equals(topicId)) {
+      positions.putAll(dropped.getStartPositions(catalog, table));
+    }
+    return positions;
+  }
+
+  private static VersionedProperty<ReplacedPositions> openInheritedProperty(
+      Catalog catalog, TableDefinition table, String topicId) {
+    return new VersionedProperty<>(
+        catalog, "ingest/inherited_positions/" + topicId + "/" + table.name(), ReplacedPositions.class);
+  }
+
+  private static Stream<ReplacedPositions> readValues(Catalog catalog, String keyPrefix) {
+    return catalog.getProperties(keyPrefix).values().stream()
+        .map(property -> VersionedProperty.decode(property.value(), ReplacedPositions.class));
+  }
+
+  private static String getKeyPrefix(long tableId) {
+    return TableProperties.getKeyPrefix(tableId) + "replaced_positions/";
+  }
+
   private static String getKeyPrefix(long tableId, String topicId) {
-    return TableProperties.getKeyPrefix(tableId) + "replaced_positions/" + topicId + "/";
+    return getKeyPrefix(tableId) + topicId + "/";
   }
 }

@@ -156,24 +156,18 @@ public final class TopicLifecycle {
         return false;
       }
     }
-    Map<Integer, SourcePosition> finalPositions =
+    Map<Integer, SourcePosition> inheritedPositions =
         requiredOffsets.isPresent()
                 && DroppedRecords.openProperty(catalog, table.getDefinition()).read().value()
                     instanceof DroppedRecords dropped
                 && dropped.topicId().equals(topicId)
-            ? dropped.getUnobservedPositions(catalog, table.getDefinition())
+            ? dropped.getStartPositions(catalog, table.getDefinition())
             : Map.of();
     Map<Integer, SourcePosition> startPositions = new HashMap<>();
     for (int partition = 0; partition < topic.partitionCount(); partition++) {
       if (!positions.containsKey(partition)) {
         long offset = offsets.getOrDefault(partition, 0L);
-        // With the dropped table's leader epoch, a log that was truncated below it stops this one.
-        startPositions.put(
-            partition,
-            finalPositions.get(partition) instanceof SourcePosition inherited
-                    && inherited.nextOffset() == offset
-                ? inherited
-                : new SourcePosition(topicId, offset, -1));
+        startPositions.put(partition, inheritedPositions.getOrDefault(partition, new SourcePosition(topicId, offset, -1)));
       }
     }
     boolean hasUnreachablePartition = false;
@@ -295,6 +289,7 @@ public final class TopicLifecycle {
         // A concurrent DROP TABLE has committed, so endOffsets may cover the next table's records.
         return true;
       }
+      ReplacedPositions.storeInheritedPositions(catalog, latest.getSnapshotId(), current, topicId);
       hasPositions = !current.getSourcePositions().isEmpty();
       Set<Integer> stoppedPartitions = StoppedPartition.findAll(catalog, current).keySet();
       for (var position : current.getSourcePositions().entrySet()) {

@@ -14,7 +14,7 @@ import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.type.DataType;
-import io.loglake.testing.ExpectedFailure;
+import org.junit.jupiter.params.provider.CsvSource;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -153,23 +153,7 @@ class StartOffsetTest {
     cluster.startWriter("a");
     cluster.assertIds("returning", LongStream.range(0, 2));
     cluster.stopWriter("a");
-    cluster.createForeignTopic("interim", Map.of());
-    var interim =
-        Futures.await(cluster.topics.getAdmin().describeTopics(List.of("interim")).allTopicNames())
-            .get("interim");
-    var description =
-        new DescribeTopicsResult(
-            null, Map.of("returning", KafkaFuture.completedFuture(interim))) {};
-    try (SourceTopics topics =
-        new SourceTopics(
-            Settings.DEFAULTS,
-            cluster.catalog,
-            properties ->
-                WriterTest.intercept(
-                    Admin.class,
-                    Admin.create(properties),
-                    "describeTopics",
-                    (_, _) -> description))) {
+    try (SourceTopics topics = createTopicsWithInterimTopic("returning")) {
       assertThat(new IngestAdmin(cluster.catalog, topics).resumePartitions("returning", _ -> {}))
           .isOne();
     }
@@ -513,7 +497,6 @@ class StartOffsetTest {
   }
 
   @Test
-  @ExpectedFailure("N172")
   void resumesAfterDroppedRecordsInATopicThatReturns() {
     recreateAfterTwoRecords("successor");
     cluster.catalog.resetSourcePositions(
@@ -522,6 +505,39 @@ class StartOffsetTest {
     cluster.admin.resumePartitions("successor", _ -> {});
 
     assertThat(cluster.getTable("successor").getSourcePositions().get(0).nextOffset()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false, 2", "true, false, 2", "true, true, 0"})
+  void resumesAfterTheRowsOfATableThatWasDroppedOnAnInterimTopic(
+      boolean resumesBeforeDrop, boolean startsAtEarliest, long expectedFirstId) {
+    String name = "swapped_" + resumesBeforeDrop + "_" + startsAtEarliest;
+    cluster.createTable(name, 1);
+    cluster.produceIds(name, 1, 0, 2);
+    String topicId = cluster.topics.findTopic(name).orElseThrow().topicId();
+    cluster.catalog.resetSourcePositions(
+        getTableId(name), Map.of(), Map.of(0, new SourcePosition(topicId, 2, 0)));
+    try (SourceTopics topics = createTopicsWithInterimTopic(name)) {
+      SourceTopics.Topic interim = topics.findTopic(name).orElseThrow();
+      new TopicOwnership(cluster.catalog).recordOwnedTopic(name, interim.topicId());
+      if (resumesBeforeDrop) {
+        new IngestAdmin(cluster.catalog, topics).resumePartitions(name, _ -> {});
+      }
+      var lifecycle = new TopicLifecycle(cluster.catalog, topics);
+      lifecycle.prepareDrop(cluster.getTable(name));
+      cluster.catalog.dropTable(name);
+      cluster.createTable(name, 1);
+      if (startsAtEarliest) {
+        cluster.catalog.setTableOptions(name, Map.of("kafka_start", "earliest"));
+      }
+      assertThat(lifecycle.commitStartOffsets(cluster.getTable(name), interim)).isTrue();
+    }
+    cluster.produceIds(name, 1, 2, 4);
+
+    assertThat(cluster.admin.resumePartitions(name, _ -> {})).isOne();
+
+    cluster.startWriter("a");
+    cluster.assertIds(name, LongStream.range(expectedFirstId, 4));
   }
 
   @Test
@@ -615,6 +631,22 @@ class StartOffsetTest {
                     callCount.getAndIncrement() < outdatedResponseCount
                         ? outdatedResult
                         : call.call()));
+  }
+
+  /** Describes the topic {@code name} with the id of another topic. */
+  private static SourceTopics createTopicsWithInterimTopic(String name) {
+    String interimName = cluster.createForeignTopic("interim_" + name, Map.of()).name();
+    var interim =
+        Futures.await(cluster.topics.getAdmin().describeTopics(List.of(interimName)).allTopicNames())
+            .get(interimName);
+    var description =
+        new DescribeTopicsResult(null, Map.of(name, KafkaFuture.completedFuture(interim))) {};
+    return new SourceTopics(
+        Settings.DEFAULTS,
+        cluster.catalog,
+        properties ->
+            WriterTest.intercept(
+                Admin.class, Admin.create(properties), "describeTopics", (_, _) -> description));
   }
 
   private static void recreateAfterTwoRecords(String name) {

@@ -311,7 +311,7 @@ final class LogDirectory {
     // RESUME INGEST may return to this topic after its log has grown again.
     long tableId = table.getDefinition().tableId();
     Map<Integer, SourcePosition> replaced =
-        ReplacedPositions.findPositions(catalog, tableId, topicId);
+        ReplacedPositions.findPositions(catalog, table.getDefinition(), topicId);
     Map<Integer, SourcePosition> truncated = new TreeMap<>(replaced);
     truncated.replaceAll(
         (partition, position) -> {

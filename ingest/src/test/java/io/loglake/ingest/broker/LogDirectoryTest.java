@@ -25,7 +25,8 @@ class LogDirectoryTest {
   void checksThePositionsOfTheTopicOnTheDisk(@TempDir Path directory) throws IOException {
     Catalog catalog = new LocalCatalog();
     var column = new Catalog.ColumnDefinition("id", DataType.BIGINT, false);
-    long tableId = catalog.createTable("events", List.of(column), Map.of()).tableId();
+    var table = catalog.createTable("events", List.of(column), Map.of());
+    long tableId = table.tableId();
     new ReplacedPositions(1, Map.of(0, new SourcePosition("original", 200, 0)))
         .storePositions(catalog, tableId);
     catalog.resetSourcePositions(
@@ -39,7 +40,7 @@ class LogDirectoryTest {
       new LogDirectory(directory, _ -> false, server, client).stopTruncatedPartitions(catalog);
     }
 
-    assertThat(ReplacedPositions.findPositions(catalog, tableId, "original"))
+    assertThat(ReplacedPositions.findPositions(catalog, table, "original"))
         .isEqualTo(Map.of(0, new SourcePosition("original", 100, -1)));
     try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
       assertThat(StoppedPartition.findAll(catalog, snapshot.getTable("events"))).isEmpty();
