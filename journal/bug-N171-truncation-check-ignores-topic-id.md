@@ -13,6 +13,16 @@ records. A start on the disk with the other topic of that name stopped the table
 
 **Cost.** None.
 
-**Open.** With the disks swapped twice within seconds, one run of five still stopped the table as truncated. Its logs were not kept.
-From reading: a writer that fetched from the other topic checks the topic id afterwards, and retries that check until Kafka answers,
-by when the original disk can be back (`SessionStarter.handleMissingOffset`). No fix was tried, and no test shows it.
+## Second cause: writers fetched by topic name
+
+**How it showed.** With the disks swapped twice within seconds, one run of five still stopped the table as truncated. That run's logs
+were not kept. A writer that was paused in `SessionStarter.handleMissingOffset` during the second swap showed the same error.
+
+**Cause.** A writer that fetched from the other topic checked the topic id afterwards, by when the original disk could be back.
+
+**Fix.** A fetch names the topic by id (version 13), so a broker with the other topic refuses it. Confirming a missing offset with a
+second fetch was rejected: a truncated log can grow past the offset in between.
+
+**Test.** `ExternalCorruptBatchTest.fetchesNothingFromAnotherTopicWithTheSameName`.
+
+**Limit.** An external Kafka before 3.1 has no fetch by id, so the race remains there.

@@ -46,6 +46,9 @@ public final class BatchFetcher implements AutoCloseable {
    */
   private static final short FETCH_VERSION = 12;
 
+  /** The first version with topic ids. Brokers before Kafka 3.1 get an older one. */
+  private static final short TOPIC_ID_FETCH_VERSION = 13;
+
   private static final int MIN_RESPONSE_BYTES = 512 << 10;
   private static final int MAX_RESPONSE_BYTES = 4 << 20;
   private static final int MAX_PARTITION_BYTES = 2 << 20;
@@ -56,6 +59,7 @@ public final class BatchFetcher implements AutoCloseable {
   private static final Duration FOLLOWER_CONNECTION_INTERVAL = Duration.ofSeconds(30);
 
   private final String topicName;
+  private final Uuid topicId;
   private final boolean allowsGaps;
   private final BrokerConnections connections;
   private final Metadata metadata;
@@ -76,16 +80,18 @@ public final class BatchFetcher implements AutoCloseable {
   /**
    * {@code byteCounter} receives the size of every fetched record set. Without {@code allowsGaps},
    * a missing offset is a failure. {@code memoryAcquirer} is called before a large response is
-   * received, and may block.
+   * received, and may block. Unless {@code topicId} is zero, a broker that has another topic named {@code topicName} refuses each fetch.
    */
   public BatchFetcher(
       Map<String, Object> clientProperties,
       String topicName,
+      Uuid topicId,
       boolean allowsGaps,
       LongConsumer byteCounter,
       Runnable memoryAcquirer) {
     this.allowsGaps = allowsGaps;
     this.topicName = topicName;
+    this.topicId = topicId;
     this.byteCounter = byteCounter;
     connections = new BrokerConnections(clientProperties, topicName, memoryAcquirer);
     metadata = connections.metadata;
@@ -186,7 +192,7 @@ public final class BatchFetcher implements AutoCloseable {
             .put(
                 cursor.partition,
                 new FetchRequest.PartitionData(
-                    Uuid.ZERO_UUID,
+                    topicId,
                     probe == null ? cursor.offset : probe.offset(),
                     FetchRequest.INVALID_LOG_START_OFFSET,
                     MAX_PARTITION_BYTES,
@@ -206,7 +212,7 @@ public final class BatchFetcher implements AutoCloseable {
           requestNanosByNode.put(node, connections.getActiveNanos());
           FetchRequest.Builder request =
               FetchRequest.Builder.forConsumer(
-                      FETCH_VERSION, MAX_WAIT_MILLIS, MIN_RESPONSE_BYTES, partitions)
+                      topicId.equals(Uuid.ZERO_UUID) ? FETCH_VERSION : TOPIC_ID_FETCH_VERSION, MAX_WAIT_MILLIS, MIN_RESPONSE_BYTES, partitions)
                   .isolationLevel(IsolationLevel.READ_COMMITTED)
                   .setMaxBytes(MAX_RESPONSE_BYTES);
           client.send(

@@ -14,6 +14,7 @@ import io.loglake.ingest.fetch.BatchFetcher;
 import io.loglake.ingest.fetch.FetchResult;
 import io.loglake.ingest.json.RecordConverter;
 import io.micrometer.core.instrument.Counter;
+import org.apache.kafka.common.Uuid;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -158,6 +159,7 @@ final class SourceReader {
         new BatchFetcher(
             context.topics().createClientProperties(),
             SourceTopics.getTopicName(table),
+            Uuid.fromString(topicId),
             TableOptions.parse(table).allowsCompactedTopic(),
             fetchedBytes::increment,
             this::acquireBuffers)) {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.loglake.core.Futures;
 import io.loglake.ingest.fetch.BatchFetcher;
 import io.loglake.ingest.fetch.FetchResult;
+import org.apache.kafka.common.Uuid;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -471,7 +472,7 @@ class CorruptBatchTest {
   }
 
   private static BatchFetcher createFetcher(KafkaTestCluster cluster) {
-    return new BatchFetcher(cluster.createClientProperties(), TOPIC, true, _ -> {}, () -> {});
+    return new BatchFetcher(cluster.createClientProperties(), TOPIC, Uuid.ZERO_UUID, true, _ -> {}, () -> {});
   }
 
   private static byte[] fetchBytes(BatchFetcher fetcher, int minBytes) {

@@ -8,6 +8,9 @@ import io.loglake.core.Futures;
 import io.loglake.ingest.fetch.BatchFetcher;
 import io.loglake.ingest.fetch.FetchResult;
 import io.loglake.testing.ExpectedFailure;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
@@ -129,6 +132,30 @@ class ExternalCorruptBatchTest {
         .noneMatch(FetchResult.SourceBatch::isVisible);
   }
 
+  /** Offset 0 is in the broker's topic, and offset 100 is beyond its end. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 100})
+  void fetchesNothingFromAnotherTopicWithTheSameName(long offset) {
+    try (BatchFetcher fetcher =
+        new BatchFetcher(
+            Map.of("bootstrap.servers", CLIENT_ADDRESS), TOPIC, Uuid.randomUuid(), false, _ -> {}, () -> {})) {
+      fetcher.startPartition(0, offset, 0);
+      List<FetchResult> results = new ArrayList<>();
+      waitUntil(
+          "a response for the topic id",
+          () -> {
+            results.addAll(fetcher.pollResults(Duration.ZERO, () -> true));
+            return results.stream()
+                .anyMatch(
+                    result ->
+                        !(result instanceof FetchResult.Failed failed)
+                            || failed.cause().contains(Errors.UNKNOWN_TOPIC_ID.message()));
+          });
+
+      assertThat(results).hasOnlyElementsOfType(FetchResult.Failed.class);
+    }
+  }
+
   private static List<FetchResult.SourceBatch> fetchAbortedBatch(int partition, int recordBytes)
       throws IOException {
     TestTransactions.produceTransactions(
@@ -196,7 +223,7 @@ class ExternalCorruptBatchTest {
     List<FetchResult.SourceBatch> batches = new ArrayList<>();
     try (BatchFetcher fetcher =
         new BatchFetcher(
-            Map.of("bootstrap.servers", CLIENT_ADDRESS), TOPIC, allowsGaps, _ -> {}, () -> {})) {
+            Map.of("bootstrap.servers", CLIENT_ADDRESS), TOPIC, Uuid.ZERO_UUID, allowsGaps, _ -> {}, () -> {})) {
       fetcher.startPartition(partition, offset, 0);
       waitUntil(
           "a batch or a corruption error",

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.loglake.testing.ExpectedFailure;
+import org.apache.kafka.common.Uuid;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -307,7 +308,7 @@ class BatchFetcherTest {
   private BatchFetcher startFetcher(long position, int lastEpoch, boolean allowsGaps) {
     properties.put("bootstrap.servers", brokers.getFirst().getAddress());
     properties.put("metadata.max.age.ms", 1_000);
-    var fetcher = new BatchFetcher(properties, FakeBroker.TOPIC, allowsGaps, _ -> {}, () -> {});
+    var fetcher = new BatchFetcher(properties, FakeBroker.TOPIC, Uuid.ZERO_UUID, allowsGaps, _ -> {}, () -> {});
     fetcher.startPartition(0, position, lastEpoch);
     return fetcher;
   }
