@@ -17,4 +17,5 @@ if necessary (`MarkerScan`). A writer also refuses a batch that a marker in the 
 **Limit.** With an external Kafka, a batch whose marker is in a later response still depends on the index; so does Kafka's log
 cleaner. Expected failure: `ExternalCorruptBatchTest.rejectsACorruptTransactionIndexBeforeItFetchesTheMarker`. Left to try: the
 writer reads ahead to the marker. That fetches a long transaction once more for each stripe, and needs uncommitted reads, because a
-marker can lie beyond the last stable offset.
+marker can lie beyond the last stable offset. It was not tried, because it changes every transactional fetch from an intact log: the
+writer would have to hold or fetch again all batches up to the marker, without a bound on their size.

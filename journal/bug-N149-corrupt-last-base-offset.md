@@ -20,5 +20,8 @@ the partition, and so does a gap unless the table has `kafka_allow_compacted`.
   would have to record the bounds of its batch; that format change was not attempted. Expected failure:
   `BatchFetcherTest.rejectsSuchABaseOffsetIfThePrecedingBatchIsTrimmed`.
 - If the lowered batch ends below the position, the broker's log does too. The partition stops as truncated, and `RESUME INGEST`
-  continues after that batch, without its unsaved records.
+  continues after that batch, without its unsaved records. Expected failure:
+  `BatchFetcherTest.rejectsALastBatchThatWasLoweredBelowThePosition`. No fix was tried. No resume offset selects that batch, because
+  an earlier one has the same offsets, so a fix can only stall the partition. It would fetch below the log end before it reports a
+  truncation. That delays every real truncation, and one that it mistakes for corruption could never be resumed.
 - By reasoning, not run: a session that outlives the restart reads its last batch again if that was raised by exactly its record count.

@@ -119,7 +119,8 @@ public final class IngestAdmin {
                 earlier ->
                     earlier.getValue().nextOffset()
                         >= startOffsets.getOrDefault(earlier.getKey(), 0L)));
-        Map<Integer, SourcePosition> replaced = ReplacedPositions.getResumePositions(catalog, table);
+        Map<Integer, SourcePosition> replaced =
+            ReplacedPositions.getResumePositions(catalog, table);
         new ReplacedPositions(snapshot.getSnapshotId(), replaced).storePositions(catalog, tableId);
       }
       new ReusedOffsets(reusedRanges).storeRanges(catalog, tableId, snapshot.getSnapshotId());

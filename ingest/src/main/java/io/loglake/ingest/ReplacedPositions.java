@@ -1,15 +1,15 @@
 package io.loglake.ingest;
 
 import io.loglake.catalog.Catalog;
-import io.loglake.core.table.SourcePosition;
 import io.loglake.catalog.TableOptions;
+import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import java.util.HashMap;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a table continues if a topic that RESUME INGEST has left returns.
@@ -55,7 +55,8 @@ public record ReplacedPositions(long snapshotId, Map<Integer, SourcePosition> po
             readValues(catalog, getKeyPrefix(definition.tableId()))
                 .map(ReplacedPositions::findTopicId))
         .forEach(
-            topicId -> positionsByTopicId.put(topicId, findPositions(catalog, definition, topicId)));
+            topicId ->
+                positionsByTopicId.put(topicId, findPositions(catalog, definition, topicId)));
     var current = new ReplacedPositions(snapshotId, getResumePositions(catalog, table));
     if (!current.positions().isEmpty()) {
       positionsByTopicId.put(current.findTopicId(), current.positions());
@@ -64,7 +65,8 @@ public record ReplacedPositions(long snapshotId, Map<Integer, SourcePosition> po
         (topicId, positions) -> {
           if (!topicId.equals(currentTopicId)
               && !positions.isEmpty()
-              && new TopicOwnership(catalog).isOwned(SourceTopics.getTopicName(definition), topicId)) {
+              && new TopicOwnership(catalog)
+                  .isOwned(SourceTopics.getTopicName(definition), topicId)) {
             var property = openInheritedProperty(catalog, definition, topicId);
             property.compareAndSet(
                 property.read().version(), new ReplacedPositions(snapshotId, positions));
@@ -104,7 +106,9 @@ public record ReplacedPositions(long snapshotId, Map<Integer, SourcePosition> po
   private static VersionedProperty<ReplacedPositions> openInheritedProperty(
       Catalog catalog, TableDefinition table, String topicId) {
     return new VersionedProperty<>(
-        catalog, "ingest/inherited_positions/" + topicId + "/" + table.name(), ReplacedPositions.class);
+        catalog,
+        "ingest/inherited_positions/" + topicId + "/" + table.name(),
+        ReplacedPositions.class);
   }
 
   private static Stream<ReplacedPositions> readValues(Catalog catalog, String keyPrefix) {

@@ -167,7 +167,9 @@ public final class TopicLifecycle {
     for (int partition = 0; partition < topic.partitionCount(); partition++) {
       if (!positions.containsKey(partition)) {
         long offset = offsets.getOrDefault(partition, 0L);
-        startPositions.put(partition, inheritedPositions.getOrDefault(partition, new SourcePosition(topicId, offset, -1)));
+        startPositions.put(
+            partition,
+            inheritedPositions.getOrDefault(partition, new SourcePosition(topicId, offset, -1)));
       }
     }
     boolean hasUnreachablePartition = false;

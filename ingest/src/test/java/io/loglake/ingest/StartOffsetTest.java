@@ -14,7 +14,6 @@ import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.type.DataType;
-import org.junit.jupiter.params.provider.CsvSource;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -42,6 +41,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No record below the first committed range of a partition is skipped. */
@@ -637,7 +637,8 @@ class StartOffsetTest {
   private static SourceTopics createTopicsWithInterimTopic(String name) {
     String interimName = cluster.createForeignTopic("interim_" + name, Map.of()).name();
     var interim =
-        Futures.await(cluster.topics.getAdmin().describeTopics(List.of(interimName)).allTopicNames())
+        Futures.await(
+                cluster.topics.getAdmin().describeTopics(List.of(interimName)).allTopicNames())
             .get(interimName);
     var description =
         new DescribeTopicsResult(null, Map.of(name, KafkaFuture.completedFuture(interim))) {};

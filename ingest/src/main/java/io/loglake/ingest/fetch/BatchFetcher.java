@@ -80,7 +80,8 @@ public final class BatchFetcher implements AutoCloseable {
   /**
    * {@code byteCounter} receives the size of every fetched record set. Without {@code allowsGaps},
    * a missing offset is a failure. {@code memoryAcquirer} is called before a large response is
-   * received, and may block. Unless {@code topicId} is zero, a broker that has another topic named {@code topicName} refuses each fetch.
+   * received, and may block. Unless {@code topicId} is zero, a broker that has another topic named
+   * {@code topicName} refuses each fetch.
    */
   public BatchFetcher(
       Map<String, Object> clientProperties,
@@ -212,7 +213,10 @@ public final class BatchFetcher implements AutoCloseable {
           requestNanosByNode.put(node, connections.getActiveNanos());
           FetchRequest.Builder request =
               FetchRequest.Builder.forConsumer(
-                      topicId.equals(Uuid.ZERO_UUID) ? FETCH_VERSION : TOPIC_ID_FETCH_VERSION, MAX_WAIT_MILLIS, MIN_RESPONSE_BYTES, partitions)
+                      topicId.equals(Uuid.ZERO_UUID) ? FETCH_VERSION : TOPIC_ID_FETCH_VERSION,
+                      MAX_WAIT_MILLIS,
+                      MIN_RESPONSE_BYTES,
+                      partitions)
                   .isolationLevel(IsolationLevel.READ_COMMITTED)
                   .setMaxBytes(MAX_RESPONSE_BYTES);
           client.send(

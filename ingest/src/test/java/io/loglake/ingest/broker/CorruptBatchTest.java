@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.loglake.core.Futures;
 import io.loglake.ingest.fetch.BatchFetcher;
 import io.loglake.ingest.fetch.FetchResult;
-import org.apache.kafka.common.Uuid;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -28,6 +27,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.utils.Utils;
@@ -472,7 +472,8 @@ class CorruptBatchTest {
   }
 
   private static BatchFetcher createFetcher(KafkaTestCluster cluster) {
-    return new BatchFetcher(cluster.createClientProperties(), TOPIC, Uuid.ZERO_UUID, true, _ -> {}, () -> {});
+    return new BatchFetcher(
+        cluster.createClientProperties(), TOPIC, Uuid.ZERO_UUID, true, _ -> {}, () -> {});
   }
 
   private static byte[] fetchBytes(BatchFetcher fetcher, int minBytes) {

@@ -8,9 +8,6 @@ import io.loglake.core.Futures;
 import io.loglake.ingest.fetch.BatchFetcher;
 import io.loglake.ingest.fetch.FetchResult;
 import io.loglake.testing.ExpectedFailure;
-import org.apache.kafka.common.protocol.Errors;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
@@ -26,6 +23,7 @@ import kafka.server.KafkaRaftServer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.utils.Time;
@@ -34,6 +32,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Fetches from the only replica of an unmodified Kafka, which serves corrupt batch headers. */
 class ExternalCorruptBatchTest {
@@ -138,7 +138,12 @@ class ExternalCorruptBatchTest {
   void fetchesNothingFromAnotherTopicWithTheSameName(long offset) {
     try (BatchFetcher fetcher =
         new BatchFetcher(
-            Map.of("bootstrap.servers", CLIENT_ADDRESS), TOPIC, Uuid.randomUuid(), false, _ -> {}, () -> {})) {
+            Map.of("bootstrap.servers", CLIENT_ADDRESS),
+            TOPIC,
+            Uuid.randomUuid(),
+            false,
+            _ -> {},
+            () -> {})) {
       fetcher.startPartition(0, offset, 0);
       List<FetchResult> results = new ArrayList<>();
       waitUntil(
@@ -223,7 +228,12 @@ class ExternalCorruptBatchTest {
     List<FetchResult.SourceBatch> batches = new ArrayList<>();
     try (BatchFetcher fetcher =
         new BatchFetcher(
-            Map.of("bootstrap.servers", CLIENT_ADDRESS), TOPIC, Uuid.ZERO_UUID, allowsGaps, _ -> {}, () -> {})) {
+            Map.of("bootstrap.servers", CLIENT_ADDRESS),
+            TOPIC,
+            Uuid.ZERO_UUID,
+            allowsGaps,
+            _ -> {},
+            () -> {})) {
       fetcher.startPartition(partition, offset, 0);
       waitUntil(
           "a batch or a corruption error",

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.loglake.testing.ExpectedFailure;
-import org.apache.kafka.common.Uuid;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -179,6 +179,15 @@ class BatchFetcherTest {
     assertCorruptionIsReported(position, false);
   }
 
+  /** Batch gh was at offset 6. A reported truncation would make RESUME INGEST skip it. */
+  @Test
+  @ExpectedFailure("N149")
+  void rejectsALastBatchThatWasLoweredBelowThePosition() throws IOException {
+    startBroker("0:abc 3:def 2:gh");
+
+    assertCorruptionIsReported(6, false);
+  }
+
   /** Batch def was at offset 3. The responses equal those of a log trimmed within a batch. */
   @Test
   @ExpectedFailure("N149")
@@ -308,7 +317,9 @@ class BatchFetcherTest {
   private BatchFetcher startFetcher(long position, int lastEpoch, boolean allowsGaps) {
     properties.put("bootstrap.servers", brokers.getFirst().getAddress());
     properties.put("metadata.max.age.ms", 1_000);
-    var fetcher = new BatchFetcher(properties, FakeBroker.TOPIC, Uuid.ZERO_UUID, allowsGaps, _ -> {}, () -> {});
+    var fetcher =
+        new BatchFetcher(
+            properties, FakeBroker.TOPIC, Uuid.ZERO_UUID, allowsGaps, _ -> {}, () -> {});
     fetcher.startPartition(0, position, lastEpoch);
     return fetcher;
   }
