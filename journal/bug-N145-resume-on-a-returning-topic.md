@@ -10,6 +10,6 @@ back, a second `RESUME INGEST` gave 2,000 rows for 1,000 records.
 **Fix.** It stores them as a table property (`ReplacedPositions`), and a later statement continues from those of the same topic
 id. They keep their leader epochs, so a truncation in between stops the partition.
 
-**Test.** `StartOffsetTest.resumesAfterTheSavedRecordsOfATopicThatReturns`.
+**Test.** `ReturningTopicTest.resumesAfterTheSavedRecordsOfATopicThatReturns`.
 
 **Cost.** One property for each change of topic. Positions that an earlier version discarded are not recovered.

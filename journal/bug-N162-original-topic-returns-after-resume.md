@@ -10,7 +10,7 @@ returned, and a second `RESUME INGEST` gave 1,200 rows for 900 records.
 **Fix.** The fix of N145 keeps those positions. With that of N165, the first statement fails until the brokers return, and the table
 then continues by itself.
 
-**Test.** `StartOffsetTest.resumesAfterTheSavedRecordsOfATopicThatReturns` and
+**Test.** `ReturningTopicTest.resumesAfterTheSavedRecordsOfATopicThatReturns` and
 `BrokerRegistrationTest.keepsTheRecordsWhenTheCatalogAndTheOnlyControllerAreEmptied`.
 
 **Cost.** None of its own.

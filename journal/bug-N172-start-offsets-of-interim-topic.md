@@ -9,7 +9,7 @@ read the dropped table's records.
 
 **Fix.** Both come from the topic of `CREATE TABLE`.
 
-**Test.** `StartOffsetTest.startsAfterDroppedRecordsAlthoughAWriterFirstSeesAnotherTopic`.
+**Test.** `ReturningTopicTest.startsAfterDroppedRecordsAlthoughAWriterFirstSeesAnotherTopic`.
 
 **Cost.** None.
 
@@ -23,7 +23,7 @@ read the dropped table's records.
 not read a topic itself resumes at those or at `DroppedRecords`, unless it has `kafka_start = 'earliest'`. The only Kafka node lowers
 them if its log is shorter, as in [N171](bug-N171-truncation-check-ignores-topic-id.md).
 
-**Test.** `StartOffsetTest.resumesAfterDroppedRecordsInATopicThatReturns` and `resumesAfterTheRowsOfATableThatWasDroppedOnAnInterimTopic`.
+**Test.** `ReturningTopicTest.resumesAfterDroppedRecordsInATopicThatReturns` and `resumesAfterTheRowsOfATableThatWasDroppedOnAnInterimTopic`.
 
 **Cost.** One permanent catalog property for each replaced topic of a dropped table.
 

@@ -29,7 +29,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.AbstractOptions;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.DescribeTopicsResult;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -41,7 +40,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No record below the first committed range of a partition is skipped. */
@@ -144,25 +142,6 @@ class StartOffsetTest {
         .containsExactly(1);
     cluster.admin.resumePartitions("shrunk", _ -> {});
     assertThat(cluster.admin.listPartitions(cluster.getTable("shrunk"))).hasSize(1);
-  }
-
-  @Test
-  void resumesAfterTheSavedRecordsOfATopicThatReturns() {
-    cluster.createTable("returning", 1);
-    cluster.produceIds("returning", 1, 0, 2);
-    cluster.startWriter("a");
-    cluster.assertIds("returning", LongStream.range(0, 2));
-    cluster.stopWriter("a");
-    try (SourceTopics topics = createTopicsWithInterimTopic("returning")) {
-      assertThat(new IngestAdmin(cluster.catalog, topics).resumePartitions("returning", _ -> {}))
-          .isOne();
-    }
-    cluster.produceIds("returning", 1, 2, 4);
-
-    cluster.admin.resumePartitions("returning", _ -> {});
-
-    cluster.startWriter("a");
-    cluster.assertIds("returning", LongStream.range(0, 4));
   }
 
   @Test
@@ -485,62 +464,6 @@ class StartOffsetTest {
   }
 
   @Test
-  void startsAfterDroppedRecordsAlthoughAWriterFirstSeesAnotherTopic() {
-    recreateAfterTwoRecords("first_seen");
-
-    new TopicLifecycle(cluster.catalog, cluster.topics)
-        .commitStartOffsets(
-            cluster.getTable("first_seen"), new SourceTopics.Topic("first_seen", "interim", 1));
-
-    assertThat(cluster.getTable("first_seen").getSourcePositions().get(0).nextOffset())
-        .isEqualTo(2);
-  }
-
-  @Test
-  void resumesAfterDroppedRecordsInATopicThatReturns() {
-    recreateAfterTwoRecords("successor");
-    cluster.catalog.resetSourcePositions(
-        getTableId("successor"), Map.of(), Map.of(0, new SourcePosition("interim", 0, -1)));
-
-    cluster.admin.resumePartitions("successor", _ -> {});
-
-    assertThat(cluster.getTable("successor").getSourcePositions().get(0).nextOffset()).isEqualTo(2);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"false, false, 2", "true, false, 2", "true, true, 0"})
-  void resumesAfterTheRowsOfATableThatWasDroppedOnAnInterimTopic(
-      boolean resumesBeforeDrop, boolean startsAtEarliest, long expectedFirstId) {
-    String name = "swapped_" + resumesBeforeDrop + "_" + startsAtEarliest;
-    cluster.createTable(name, 1);
-    cluster.produceIds(name, 1, 0, 2);
-    String topicId = cluster.topics.findTopic(name).orElseThrow().topicId();
-    cluster.catalog.resetSourcePositions(
-        getTableId(name), Map.of(), Map.of(0, new SourcePosition(topicId, 2, 0)));
-    try (SourceTopics topics = createTopicsWithInterimTopic(name)) {
-      SourceTopics.Topic interim = topics.findTopic(name).orElseThrow();
-      new TopicOwnership(cluster.catalog).recordOwnedTopic(name, interim.topicId());
-      if (resumesBeforeDrop) {
-        new IngestAdmin(cluster.catalog, topics).resumePartitions(name, _ -> {});
-      }
-      var lifecycle = new TopicLifecycle(cluster.catalog, topics);
-      lifecycle.prepareDrop(cluster.getTable(name));
-      cluster.catalog.dropTable(name);
-      cluster.createTable(name, 1);
-      if (startsAtEarliest) {
-        cluster.catalog.setTableOptions(name, Map.of("kafka_start", "earliest"));
-      }
-      assertThat(lifecycle.commitStartOffsets(cluster.getTable(name), interim)).isTrue();
-    }
-    cluster.produceIds(name, 1, 2, 4);
-
-    assertThat(cluster.admin.resumePartitions(name, _ -> {})).isOne();
-
-    cluster.startWriter("a");
-    cluster.assertIds(name, LongStream.range(expectedFirstId, 4));
-  }
-
-  @Test
   void ignoresTheTopicOfAFailedCreateTableOfTheSameName() {
     TableDefinition uncommitted = createTableWithoutTopic("surviving", "other");
     cluster.catalog.dropTable("surviving");
@@ -631,32 +554,6 @@ class StartOffsetTest {
                     callCount.getAndIncrement() < outdatedResponseCount
                         ? outdatedResult
                         : call.call()));
-  }
-
-  /** Describes the topic {@code name} with the id of another topic. */
-  private static SourceTopics createTopicsWithInterimTopic(String name) {
-    String interimName = cluster.createForeignTopic("interim_" + name, Map.of()).name();
-    var interim =
-        Futures.await(
-                cluster.topics.getAdmin().describeTopics(List.of(interimName)).allTopicNames())
-            .get(interimName);
-    var description =
-        new DescribeTopicsResult(null, Map.of(name, KafkaFuture.completedFuture(interim))) {};
-    return new SourceTopics(
-        Settings.DEFAULTS,
-        cluster.catalog,
-        properties ->
-            WriterTest.intercept(
-                Admin.class, Admin.create(properties), "describeTopics", (_, _) -> description));
-  }
-
-  private static void recreateAfterTwoRecords(String name) {
-    cluster.createTable(name, 1);
-    cluster.produceIds(name, 1, 0, 2);
-    new TopicLifecycle(cluster.catalog, cluster.topics).prepareDrop(cluster.getTable(name));
-    cluster.catalog.dropTable(name);
-    cluster.createTable(name, 1);
-    prepareCreate(name);
   }
 
   private static void prepareCreate(String name) {
