@@ -39,13 +39,17 @@ record DroppedRecords(
   /** With the dropped table's leader epoch, a log that was truncated below a position stops it. */
   Map<Integer, SourcePosition> getStartPositions(Catalog catalog, TableDefinition table) {
     Map<Integer, SourcePosition> finalPositions = getUnobservedPositions(catalog, table);
-    return Maps.transformEntries(
-        getStartOffsets(catalog, table),
-        (partition, offset) ->
-            finalPositions.get(partition) instanceof SourcePosition inherited
-                    && inherited.nextOffset() == offset
-                ? inherited
-                : new SourcePosition(topicId, offset, -1));
+    Map<Integer, SourcePosition> positions = new HashMap<>();
+    getStartOffsets(catalog, table)
+        .forEach(
+            (partition, offset) ->
+                positions.put(
+                    partition,
+                    finalPositions.get(partition) instanceof SourcePosition inherited
+                            && inherited.nextOffset() == offset
+                        ? inherited
+                        : new SourcePosition(topicId, offset, -1)));
+    return positions;
   }
 
   /**
