@@ -17,5 +17,5 @@ later, and a new cluster on a used store would never start.
 `keepsTheNewClusterIfEveryRestoredBrokerWasEmptied` covers the opposite case.
 
 **Cost.** If a broker of the backup is gone for good, the controller needs `kafka.accept_data_loss`, as it does without a restore.
-If no Kafka node of the backup has registered with its id and address before the restore, the cluster counts as a clone and keeps its
-new Kafka cluster.
+
+**Retest.** An independent model tester found N187, N188 and N189.

@@ -175,7 +175,7 @@ final class BrokerHealth {
    * Listens on {@code kafka.port} in place of the stopped broker until the peers can connect. A
    * partial cut prolongs the wait only while all other nodes run Kafka.
    */
-  void waitUntilReachable(Supplier<@Nullable KafkaRegistry> registry)
+  void waitUntilReachable(KafkaRegistry.Broker self, Supplier<@Nullable KafkaRegistry> registry)
       throws IOException, InterruptedException {
     failedCheckCounts.clear();
     Settings settings = context.settings();
@@ -189,9 +189,8 @@ final class BrokerHealth {
       for (int checkCount = 1;
           isUnreachable() || listCutEndpoints(registry.get()).contains(context.nodeId());
           checkCount++) {
-        if (registry.get() instanceof KafkaRegistry latest
-            && latest.findBrokerId(context.nodeId()) == 0) {
-          // The other nodes can probe only a registered node.
+        if (registry.get() instanceof KafkaRegistry latest && !latest.brokers().contains(self)) {
+          // The other nodes can probe only a registered address.
           return;
         }
         logWait(checkCount, (isUnreachable() ? Fault.UNREACHABLE : Fault.PARTIAL_CUT).description);

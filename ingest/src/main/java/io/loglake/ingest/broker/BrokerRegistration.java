@@ -51,7 +51,12 @@ final class BrokerRegistration {
   private final Path copyFile;
   private final KafkaRegistry.Broker self;
   private final int configuredControllerCount;
+  private final CloneDetector cloneDetector;
   private volatile LogDirectory.@Nullable Identity diskIdentity;
+  private boolean hasRegistered;
+
+  /** A cluster that was running before this node first registered. Its nodes may be restarting. */
+  private @Nullable String conflictingClusterId;
 
   BrokerRegistration(
       NodeContext context,
@@ -64,6 +69,7 @@ final class BrokerRegistration {
     this.rpcClient = rpcClient;
     this.logDirectory = logDirectory;
     property = KafkaRegistry.openProperty(catalog);
+    cloneDetector = new CloneDetector(catalog);
     copyFile = context.dataDirectory().resolve("registry.v1");
     Settings settings = context.settings();
     String host = NodeSettings.getAdvertisedHost(settings);
@@ -143,7 +149,16 @@ final class BrokerRegistration {
     if (!registry.equals(copy)) {
       DurableFiles.writeFile(copyFile, Json.encode(registry));
     }
+    if (registry.controllerCount() == 1 && registry.brokers().size() > 1) {
+      cloneDetector.recordAddresses(registry);
+    }
+    hasRegistered = true;
+    conflictingClusterId = null;
     return registry;
+  }
+
+  KafkaRegistry.Broker getLocalBroker() {
+    return self;
   }
 
   /**
@@ -164,25 +179,37 @@ final class BrokerRegistration {
 
   /** The brokers in a clone's registry belong to the original, and never join the clone. */
   private boolean mayBrokerReturn(KafkaRegistry registry) {
-    List<String> reformattedNodeIds =
-        listPeers()
-            .filter(
-                peer ->
-                    fetchIdentity(peer)
-                        .filter(identity -> !hasClusterId(registry, identity.clusterId()))
-                        .isPresent())
-            .map(NodeInfo::nodeId)
-            .toList();
-    return !registry.listMemberBrokers(catalog).isEmpty()
+    List<String> reformattedNodeIds = listReformattedNodeIds(registry);
+    return !cloneDetector.isClone(registry)
         && registry.brokers().stream()
             .map(KafkaRegistry.Broker::nodeId)
             .anyMatch(
                 nodeId -> !nodeId.equals(self.nodeId()) && !reformattedNodeIds.contains(nodeId));
   }
 
+  /** Returns the other nodes of {@code registry} that answer with another cluster's id. */
+  private List<String> listReformattedNodeIds(KafkaRegistry registry) {
+    return listPeers()
+        .filter(peer -> registry.findBrokerId(peer.nodeId()) != 0)
+        .filter(
+            peer ->
+                fetchIdentity(peer)
+                    .filter(identity -> !hasClusterId(registry, identity.clusterId()))
+                    .isPresent())
+        .map(NodeInfo::nodeId)
+        .toList();
+  }
+
   private KafkaRegistry selectForEmptyDisk(@Nullable KafkaRegistry current) {
-    if (current == null || (isComplete(current) && current.listMemberBrokers(catalog).isEmpty())) {
+    if (current == null || (isComplete(current) && cloneDetector.isClone(current))) {
       return new KafkaRegistry(Uuid.randomUuid().toString(), configuredControllerCount, List.of());
+    }
+    // The controller would otherwise copy the metadata log of a superseded cluster.
+    if (current.isOnlyController(self.nodeId())
+        && catalog.isRestored()
+        && !listReformattedNodeIds(current).isEmpty()) {
+      throw new LogLakeException(
+          ErrorCode.UNAVAILABLE, "Waiting for Kafka nodes whose disks belong to another cluster");
     }
     for (KafkaRegistry.Broker other : current.brokers()) {
       if (current.findBrokerId(self.nodeId()) == 0
@@ -270,7 +297,9 @@ final class BrokerRegistration {
       throw new LogLakeException(ErrorCode.UNAVAILABLE, message);
     }
     List<String> otherClusterIds = listPeerClusterIds();
-    if (otherClusterIds.contains(current.clusterId())) {
+    if (otherClusterIds.contains(current.clusterId())
+        || current.clusterId().equals(conflictingClusterId)) {
+      conflictingClusterId = hasRegistered ? null : current.clusterId();
       // A restore needs a catalog without tables, and may have completed since current was read.
       if (haveOneController(current, replacement)
           && (!hasTables() || !current.equals(property.read().value()))) {

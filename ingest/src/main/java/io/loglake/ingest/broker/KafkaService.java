@@ -215,7 +215,8 @@ public final class KafkaService implements AutoCloseable {
         if (firstStart.isDone()) {
           Thread.sleep(checkInterval);
           health.waitForDiskProgress();
-          health.waitUntilReachable(() -> registryProperty.read().value());
+          health.waitUntilReachable(
+              registration.getLocalBroker(), () -> registryProperty.read().value());
         }
         health.waitForSpace(
             () -> registryProperty.read().value(),
@@ -268,7 +269,10 @@ public final class KafkaService implements AutoCloseable {
     }
     // The other nodes elect no leaders without the only controller.
     boolean startsControllerFirst =
-        isOutdated && !acceptsDataLoss && registry.isOnlyController(context.nodeId());
+        isOutdated
+            && !acceptsDataLoss
+            && registry.isOnlyController(context.nodeId())
+            && !recovery.isRestoredWithoutMetadata();
     if (!startsControllerFirst) {
       generation.markAsCurrent();
     }

@@ -106,6 +106,15 @@ final class ReplicaRecovery {
   }
 
   /**
+   * On the only controller after {@link #recoverMetadataLog}, returns whether every node of a
+   * restored cluster has reported an empty disk, so that none can lead a partition.
+   */
+  boolean isRestoredWithoutMetadata() {
+    return catalog.isRestored()
+        && logDirectory.readLogEnd(Topic.CLUSTER_METADATA_TOPIC_PARTITION).nextOffset() <= 0;
+  }
+
+  /**
    * Waits until other nodes lead every replicated partition of this node. Kafka then admits this
    * node to a partition only once it has caught up.
    */

@@ -8,12 +8,18 @@ import com.google.common.net.HostAndPort;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.LocalCatalog;
 import io.loglake.core.Futures;
+import io.loglake.core.Json;
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.cluster.Role;
 import io.loglake.core.config.Settings;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.type.DataType;
 import io.loglake.ingest.KafkaRegistry;
 import io.loglake.ingest.SourceTopics;
 import io.loglake.ingest.VersionedProperty;
+import io.loglake.rpc.NettyRpcServer;
+import io.loglake.rpc.RpcMethod;
+import io.loglake.rpc.RpcOptions;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -24,11 +30,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
@@ -157,6 +167,115 @@ class BrokerRegistrationTest {
       cluster.restoreRegistry(new KafkaRegistry("earlier", 1, expected.brokers()));
 
       waitUntil("the running nodes' registry", () -> cluster.getRegistry().equals(expected));
+    }
+  }
+
+  @Test
+  void rejoinsTheRestoredClusterFromANewAddress() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 1)) {
+      cluster.startControllers();
+      KafkaRegistry backup = createRegistry("127.0.0.1:1");
+      cluster.catalog.updateNode(createNode("writer", Role.WRITER, "127.0.0.1:2"));
+      new CloneDetector(cluster.catalog).recordAddresses(backup);
+
+      cluster.restoreExactRegistry(backup);
+
+      waitUntil("the new address", () -> !cluster.getRegistry().equals(backup));
+      assertThat(cluster.getRegistry().clusterId()).isEqualTo(backup.clusterId());
+    }
+  }
+
+  @Test
+  void detectsACloneWithTheSameNodeIds() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 1)) {
+      CloneDetector detector = new CloneDetector(cluster.createCatalogClient());
+      KafkaRegistry backup = createRegistry("127.0.0.1:1");
+      cluster.catalog.updateNode(createNode("kafka-1", Role.KAFKA, "127.0.0.1:1"));
+      cluster.catalog.updateNode(createNode("writer", Role.WRITER, "127.0.0.1:2"));
+      detector.recordAddresses(backup);
+      cluster.restoreExactRegistry(backup);
+
+      cluster.catalog.updateNode(createNode("kafka-1", Role.KAFKA, "127.0.0.2:1"));
+      assertThat(detector.isClone(backup)).isFalse();
+      cluster.catalog.updateNode(createNode("writer", Role.WRITER, "127.0.0.2:2"));
+      assertThat(detector.isClone(backup)).isTrue();
+    }
+  }
+
+  @Test
+  void registersANewAddressWhileThePeersProbeTheRestoredOne() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 1);
+        NettyRpcServer peers = new NettyRpcServer(RpcOptions.create("secret"))) {
+      var status = new KafkaPeers.Status(false, false, false, Set.of("kafka-1"), Set.of());
+      peers.registerHandler(
+          new RpcMethod("kafka.get_status", false),
+          _ -> CompletableFuture.completedFuture(Json.encode(status)));
+      cluster.startControllers();
+      KafkaRegistry.Broker expected = cluster.getRegistry().getBroker(1);
+      KafkaRegistry backup = createRegistry(peers.getAddress());
+
+      cluster.restoreRegistry(backup);
+
+      waitUntil("the new address", () -> cluster.getRegistry().getBroker(1).equals(expected));
+      assertThat(cluster.getRegistry().clusterId()).isEqualTo(backup.clusterId());
+    }
+  }
+
+  @Test
+  void startsIfTheLastBrokerReturnsEmptyAfterTheRestore() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 1)) {
+      cluster.startControllers();
+      KafkaRegistry backup = createRegistry("127.0.0.1:1");
+      backup
+          .brokers()
+          .forEach(
+              broker ->
+                  waitUntil(
+                      "the disk generation",
+                      () -> {
+                        DiskGeneration.markAsUsed(cluster.catalog, broker.nodeId());
+                        return true;
+                      }));
+      cluster.restoreRegistry(backup);
+      Path identityFile = cluster.getDataDirectory(1).resolve("log/meta.properties");
+      waitUntil(
+          "the restored cluster id",
+          () -> Files.readString(identityFile).contains(backup.clusterId()));
+
+      cluster.startNodes(2, 3);
+
+      cluster.createTopic(List.of(List.of(1, 2, 3)));
+      cluster.produceRecords(0, 10, 100);
+      cluster.waitForRecordCount(0, 10);
+    }
+  }
+
+  @Test
+  void refusesAnotherClustersDiskWhileTheRegisteredNodeRestarts() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 1);
+        NettyRpcServer peer = new NettyRpcServer(RpcOptions.create("secret"))) {
+      cluster.startNodes(4);
+      cluster.stopNodes(4);
+      cluster.catalog = new LocalCatalog();
+      KafkaRegistry expected = createRegistry(peer.getAddress());
+      KafkaRegistry.openProperty(cluster.catalog).compareAndSet(0, expected);
+      cluster.catalog.updateNode(createNode("kafka-1", Role.KAFKA, peer.getAddress()));
+      byte[] identity = Json.encode(new LogDirectory.Identity(expected.clusterId(), 1));
+      AtomicInteger callCount = new AtomicInteger();
+      peer.registerHandler(
+          new RpcMethod("kafka.get_identity", false),
+          _ ->
+              callCount.incrementAndGet() == 1
+                  ? CompletableFuture.completedFuture(identity)
+                  : CompletableFuture.failedFuture(new IOException("The node is restarting")));
+
+      CompletableFuture<Void> start = cluster.launchNode(4, Map.of()).start();
+
+      waitUntil("two failed identity calls", () -> callCount.get() > 3 || start.isDone());
+      assertThat(cluster.getRegistry()).isEqualTo(expected);
+      createTable(cluster);
+      assertThatThrownBy(() -> start.get(1, TimeUnit.MINUTES))
+          .hasMessageContaining("check node.data_dir");
     }
   }
 
@@ -346,6 +465,20 @@ class BrokerRegistrationTest {
       assertThat(topics.getBootstrapServers())
           .isEqualTo(clone.getRegistry().getBroker(1).clientAddress());
     }
+  }
+
+  /** Returns a new cluster with one controller, whose three nodes all have {@code address}. */
+  private static KafkaRegistry createRegistry(String address) {
+    return new KafkaRegistry(
+        Uuid.randomUuid().toString(),
+        1,
+        Stream.of("kafka-1", "kafka-2", "kafka-3")
+            .map(nodeId -> new KafkaRegistry.Broker(nodeId, address, address, address))
+            .toList());
+  }
+
+  private static NodeInfo createNode(String nodeId, Role role, String rpcAddress) {
+    return new NodeInfo(nodeId, Set.of(role), "zone", rpcAddress, 2, NodeInfo.State.UP, Map.of());
   }
 
   private static TableDefinition createTable(KafkaTestCluster cluster) {

@@ -229,7 +229,10 @@ final class KafkaTestCluster implements AutoCloseable {
                         .findAny()
                         .orElse(broker))
             .toList();
-    var restored = new KafkaRegistry(backup.clusterId(), backup.controllerCount(), brokers);
+    restoreExactRegistry(new KafkaRegistry(backup.clusterId(), backup.controllerCount(), brokers));
+  }
+
+  void restoreExactRegistry(KafkaRegistry restored) {
     var property = KafkaRegistry.openProperty(catalog);
     isCatalogRestored = true;
     waitUntil("the restore", () -> property.compareAndSet(property.read().version(), restored));

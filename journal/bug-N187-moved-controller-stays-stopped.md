@@ -1,0 +1,14 @@
+# N187: after a restore, an only controller at a new address never started Kafka again
+
+**Found by.** An independent model tester, reviewing the fixes of N165 and N166.
+
+**How it showed.** The replacement of the only controller had the old `node.id` and a new address. After the restore it logged
+"Kafka stays stopped on this node" until it was restarted.
+
+**Cause.** It waited until its peers could connect before it registered, but they probed the old address in the restored registry.
+
+**Fix.** A node waits for the probes only if the registry holds its current addresses.
+
+**Test.** `BrokerRegistrationTest.registersANewAddressWhileThePeersProbeTheRestoredOne`.
+
+**Cost.** None.
