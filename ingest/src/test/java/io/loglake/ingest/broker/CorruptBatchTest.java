@@ -25,10 +25,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
@@ -213,23 +216,39 @@ class CorruptBatchTest {
       cluster.waitForInSyncReplicas(1, 2, 3);
       cluster.stopNodes(3);
       cluster.waitForInSyncReplicas(1, 2);
+      electPreferredLeaders(cluster);
 
       // The follower has offset 0 of partition 0 at 1, and offset 1 of partition 1 at 0.
       for (int partition = 0; partition < 2; partition++) {
-        try (Admin admin = cluster.createAdmin();
-            BatchFetcher fetcher = createFetcher(cluster)) {
-          var topic =
-              Futures.await(admin.describeTopics(List.of(TOPIC)).allTopicNames()).get(TOPIC);
-          int followerId = 3 - topic.partitions().get(partition).leader().id();
-          flipBit(cluster.getFirstSegment(followerId, partition), partition, BASE_OFFSET_INDEX);
+        try (BatchFetcher fetcher = createFetcher(cluster)) {
+          flipBit(cluster.getFirstSegment(2, partition), partition, BASE_OFFSET_INDEX);
           byte[] expected =
               Arrays.copyOfRange(
                   logs.get(partition), (2 - partition) * BATCH_BYTES, BATCH_COUNT * BATCH_BYTES);
 
           fetcher.startPartition(partition, 1, -1);
 
-          assertThat(fetchBytes(fetcher, BATCH_BYTES)).isEqualTo(expected);
+          assertThat(fetchBytes(fetcher, expected.length)).isEqualTo(expected);
         }
+      }
+    }
+  }
+
+  /** Waits until nodes 1 and 2 both report leader 1 and two in-sync replicas for each partition. */
+  private static void electPreferredLeaders(KafkaTestCluster cluster) {
+    try (Admin admin = cluster.createAdmin()) {
+      for (Object address : (List<?>) cluster.createClientProperties().get("bootstrap.servers")) {
+        Map<String, Object> properties = Map.of("bootstrap.servers", address);
+        waitUntil(
+            "leader 1 in the metadata of " + address,
+            () -> {
+              Futures.await(admin.electLeaders(ElectionType.PREFERRED, null).partitions());
+              // Only a client's first metadata request is certain to go to its bootstrap server.
+              try (var consumer = new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+                return consumer.partitionsFor(TOPIC).stream()
+                    .allMatch(info -> info.leader().id() == 1 && info.inSyncReplicas().length == 2);
+              }
+            });
       }
     }
   }

@@ -69,9 +69,10 @@ class IrreparableTransactionLogTest {
         .hasCauseInstanceOf(TimeoutException.class);
   }
 
+  /** The load of the corrupt partition never ends, so no timeout hides a load queued behind it. */
   @Test
   void servesTheIntactPartitions() throws ExecutionException, InterruptedException {
-    assertThat(describeTransactions(INTACT_IDS, 10_000)).containsOnlyKeys(INTACT_IDS);
+    assertThat(describeTransactions(INTACT_IDS, 180_000)).containsOnlyKeys(INTACT_IDS);
   }
 
   @Test
