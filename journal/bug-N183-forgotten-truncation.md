@@ -23,3 +23,6 @@ report a divergence in an intact log.
 **Limit.** Until its first record is saved, a position has no epoch after `RESUME INGEST`, or after a `DROP TABLE` that covered
 unsaved records. A truncation below it goes unnoticed if the log grows past it before a reader sees the short log, or if the
 reader restarts or the leader changes during the wait for a follower.
+
+**Expected to fail.** `BatchFetcherTest.reportsATruncationIfTheLeaderEpochChangesBeforeTheFollowerConfirms` and
+`SourceTopicsTest.startsWithTheLeaderEpochOfADroppedTablesLastUnsavedRecord`.

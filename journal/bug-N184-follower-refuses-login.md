@@ -17,3 +17,7 @@ as a failed connection: it is retried, and a partition that needs that follower 
 **Cost.** None.
 
 **Limit.** A leader that refuses the login still restarts its reader, and so delays that reader's other partitions.
+
+**Expected to fail.** `BatchFetcherTest.continuesToFetchWhileAnotherPartitionsLeaderRefusesTheLogin`, and
+`SourceTopicsTest.findsATopicAlthoughTheFirstBrokerRefusesTheLogin` for a checkpoint that fails because its topic check went to
+the refusing broker.

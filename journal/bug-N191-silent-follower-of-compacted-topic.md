@@ -15,3 +15,6 @@ for its connection timeout.
 
 **Limit.** If the only follower is silent, each such response still waits for the timeout. Omitting the wait would accept
 unconfirmed headers while a follower is merely slow to connect.
+
+**Expected to fail.** `BatchFetcherTest.fetchesLaterGapsWithoutWaitingForTheOnlyFollowerAgain`. Its follower refuses connections,
+so that the test detects the repeated wait without measuring time.

@@ -8,8 +8,10 @@ import io.loglake.catalog.Catalog;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Settings;
+import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.type.DataType;
+import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -27,6 +29,10 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.CreateTopicsResult;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.DescribeTopicsResult;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.errors.SaslAuthenticationException;
+import org.apache.kafka.common.internals.KafkaFutureImpl;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.junit.jupiter.api.AfterAll;
@@ -141,6 +147,48 @@ class SourceTopicsTest {
                 new TopicLifecycle(cluster.catalog, cluster.topics)
                     .prepareCreate(table, cluster.catalog.createValidationBatch(), _ -> {}))
         .hasMessageContainingAll("dropped table", "kafka_start");
+  }
+
+  /** Without the epoch, no broker reports a truncation after the log has grown back. */
+  @Test
+  @ExpectedFailure("N183")
+  void startsWithTheLeaderEpochOfADroppedTablesLastUnsavedRecord() {
+    cluster.createTable("unsaved", 1);
+    cluster.produceIds("unsaved", 1, 0, 4);
+    SourceTopics.Topic topic = waitForTopic("unsaved");
+    var lifecycle = new TopicLifecycle(cluster.catalog, cluster.topics);
+
+    lifecycle.prepareDrop(cluster.getTable("unsaved"));
+    cluster.catalog.dropTable("unsaved");
+    cluster.createTable("unsaved", 1);
+
+    waitUntil("a position", () -> lifecycle.commitStartOffsets(cluster.getTable("unsaved"), topic));
+    assertThat(cluster.getTable("unsaved").getSourcePositions().values())
+        .containsExactly(new SourcePosition(topic.topicId(), 4, 0));
+  }
+
+  /** Each checkpoint checks the topic id in this way, on an arbitrary broker. */
+  @Test
+  @ExpectedFailure("N184")
+  void findsATopicAlthoughTheFirstBrokerRefusesTheLogin() {
+    cluster.createTable("refused_once", 1);
+    var refusal = new KafkaFutureImpl<TopicDescription>();
+    refusal.completeExceptionally(new SaslAuthenticationException("Authentication failed"));
+    AtomicBoolean isFirstCall = new AtomicBoolean(true);
+    WriterTest.Interceptor refuseFirstCall =
+        (call, _) ->
+            isFirstCall.getAndSet(false)
+                ? new DescribeTopicsResult(null, Map.of("refused_once", refusal)) {}
+                : call.call();
+    try (SourceTopics topics =
+        new SourceTopics(
+            Settings.DEFAULTS,
+            cluster.catalog,
+            properties ->
+                WriterTest.intercept(
+                    Admin.class, Admin.create(properties), "describeTopics", refuseFirstCall))) {
+      assertThat(CheckpointWriter.retryWhileUnavailable("topic check", () -> topics.findTopic("refused_once"))).isPresent();
+    }
   }
 
   @Test

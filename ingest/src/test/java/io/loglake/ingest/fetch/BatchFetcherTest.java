@@ -116,6 +116,40 @@ class BatchFetcherTest {
   }
 
   @Test
+  @ExpectedFailure("N183")
+  void reportsATruncationIfTheLeaderEpochChangesBeforeTheFollowerConfirms() throws IOException {
+    FakeBroker leader = startBroker("0:a");
+    FakeBroker follower = startBroker("0:a");
+    leader.leaderEpoch = 1;
+
+    try (BatchFetcher fetcher = startFetcher(2, -1, false)) {
+      waitForFailure(fetcher, "broker 1");
+      leader.log = follower.log = parseLog("0:a 1:x 2:y");
+      leader.leaderEpoch = follower.leaderEpoch = 2;
+
+      assertThat(waitForResult(fetcher, result -> !(result instanceof FetchResult.Failed)))
+          .isEqualTo(new FetchResult.Diverged(0, 1));
+    }
+  }
+
+  @Test
+  @ExpectedFailure("N184")
+  void continuesToFetchWhileAnotherPartitionsLeaderRefusesTheLogin() throws IOException {
+    FakeBroker leader = startBroker("0:a");
+    FakeBroker otherLeader = startBroker("0:a");
+    leader.partitionCount = 2;
+    otherLeader.refusesLogins = true;
+
+    try (BatchFetcher fetcher = startSaslFetcher(1)) {
+      fetcher.startPartition(1, 0, -1);
+      waitForFailure(fetcher, "Authentication failed");
+      leader.log = parseLog("0:a 1:b");
+
+      assertThat(fetchBaseOffsets(fetcher)).containsExactly(1L);
+    }
+  }
+
+  @Test
   void continuesToFetchWhileAFollowerRefusesTheLogin() throws IOException {
     FakeBroker leader = startBroker("0:a");
     FakeBroker follower = startBroker("0:a");
@@ -297,6 +331,21 @@ class BatchFetcherTest {
   @Test
   void confirmsLaterGapsWithTheFollowerThatAnswered() throws IOException {
     for (int index = 0; index < 3; index++) {
+      startBroker("0:a 2:b 4:c 6:d 8:e 10:f");
+    }
+    brokers.get(1).close();
+
+    try (BatchFetcher fetcher = startFetcher(0, -1, true)) {
+      assertThat(fetchBaseOffsets(fetcher)).containsExactly(0L, 2L, 4L);
+      assertThat(waitForResult(fetcher, _ -> true)).isInstanceOf(FetchResult.Batches.class);
+    }
+  }
+
+  /** Each failed connection costs a connection timeout if the follower's packets are dropped. */
+  @Test
+  @ExpectedFailure("N191")
+  void fetchesLaterGapsWithoutWaitingForTheOnlyFollowerAgain() throws IOException {
+    for (int index = 0; index < 2; index++) {
       startBroker("0:a 2:b 4:c 6:d 8:e 10:f");
     }
     brokers.get(1).close();

@@ -29,7 +29,7 @@ import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.requests.ResponseHeader;
 import org.apache.kafka.common.utils.Utils;
 
-/** Serves one partition over Kafka's protocol, from a log and metadata that the test sets. */
+/** Serves one topic over Kafka's protocol, from a log and metadata that the test sets. */
 final class FakeBroker implements AutoCloseable {
   static final String TOPIC = "events";
   private static final String HOST = "127.0.0.1";
@@ -41,6 +41,9 @@ final class FakeBroker implements AutoCloseable {
   volatile int leaderEpoch;
   volatile boolean refusesLogins;
   final AtomicInteger loginCount = new AtomicInteger();
+
+  /** All partitions share {@link #log}. Their leaders' ids ascend from {@link #leaderId}. */
+  volatile int partitionCount = 1;
 
   private final List<FakeBroker> replicas;
   private final ServerSocket serverSocket = new ServerSocket(0, 0, InetAddress.ofLiteral(HOST));
@@ -120,7 +123,10 @@ final class FakeBroker implements AutoCloseable {
       response.brokers().add(broker.setPort(replicas.get(id).serverSocket.getLocalPort()));
     }
     var topic = new MetadataResponseData.MetadataResponseTopic().setName(TOPIC);
-    response.topics().add(topic.setPartitions(List.of(partition)));
+    for (int index = 0; index < partitionCount; index++) {
+      topic.partitions().add(partition.duplicate().setPartitionIndex(index).setLeaderId(leaderId + index));
+    }
+    response.topics().add(topic);
     return response;
   }
 
@@ -129,6 +135,7 @@ final class FakeBroker implements AutoCloseable {
     long offset = partition.fetchOffset();
     long endOffset = log.getLast().nextOffset();
     var data = new FetchResponseData.PartitionData().setRecords(MemoryRecords.EMPTY);
+    data.setPartitionIndex(partition.partition());
     if (partition.currentLeaderEpoch() < leaderEpoch) {
       data.setErrorCode(Errors.FENCED_LEADER_EPOCH.code());
     } else if (partition.currentLeaderEpoch() > leaderEpoch) {
