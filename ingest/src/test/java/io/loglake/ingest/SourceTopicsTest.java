@@ -27,14 +27,14 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.CreateTopicsResult;
+import org.apache.kafka.clients.admin.DescribeTopicsResult;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.admin.DescribeTopicsResult;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.common.errors.SaslAuthenticationException;
-import org.apache.kafka.common.internals.KafkaFutureImpl;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.internals.KafkaFutureImpl;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -187,7 +187,10 @@ class SourceTopicsTest {
             properties ->
                 WriterTest.intercept(
                     Admin.class, Admin.create(properties), "describeTopics", refuseFirstCall))) {
-      assertThat(CheckpointWriter.retryWhileUnavailable("topic check", () -> topics.findTopic("refused_once"))).isPresent();
+      assertThat(
+              CheckpointWriter.retryWhileUnavailable(
+                  "topic check", () -> topics.findTopic("refused_once")))
+          .isPresent();
     }
   }
 

@@ -244,7 +244,9 @@ class CorruptBatchTest {
             () -> {
               Futures.await(admin.electLeaders(ElectionType.PREFERRED, null).partitions());
               // Only a client's first metadata request is certain to go to its bootstrap server.
-              try (var consumer = new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+              try (var consumer =
+                  new KafkaConsumer<>(
+                      properties, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
                 return consumer.partitionsFor(TOPIC).stream()
                     .allMatch(info -> info.leader().id() == 1 && info.inSyncReplicas().length == 2);
               }

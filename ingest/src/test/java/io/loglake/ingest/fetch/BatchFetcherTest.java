@@ -88,6 +88,16 @@ class BatchFetcherTest {
   }
 
   @Test
+  void reportsAMissingOffsetOfTheOnlyReplica() throws IOException {
+    startBroker("0:a");
+
+    try (BatchFetcher fetcher = startFetcher(2, -1, false)) {
+      assertThat(waitForResult(fetcher, result -> !(result instanceof FetchResult.Failed)))
+          .isEqualTo(new FetchResult.OutOfRange(0));
+    }
+  }
+
+  @Test
   void reportsAnExpiredOffsetOfAConfirmedLeader() throws IOException {
     startBroker("3:d").logStartOffset = 3;
     startBroker("3:d").logStartOffset = 3;

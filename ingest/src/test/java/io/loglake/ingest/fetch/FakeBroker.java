@@ -124,7 +124,9 @@ final class FakeBroker implements AutoCloseable {
     }
     var topic = new MetadataResponseData.MetadataResponseTopic().setName(TOPIC);
     for (int index = 0; index < partitionCount; index++) {
-      topic.partitions().add(partition.duplicate().setPartitionIndex(index).setLeaderId(leaderId + index));
+      topic
+          .partitions()
+          .add(partition.duplicate().setPartitionIndex(index).setLeaderId(leaderId + index));
     }
     response.topics().add(topic);
     return response;
