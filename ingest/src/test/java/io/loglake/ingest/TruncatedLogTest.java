@@ -97,6 +97,22 @@ class TruncatedLogTest {
     }
   }
 
+  @Test
+  @ExpectedFailure("N190")
+  void resumesAfterTheSavedRecordsIfTheIntactDiskReturns(@TempDir Path directory) throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, Map.of())) {
+      rollBackSavedRecords(cluster, directory);
+      cluster.stopKafka();
+      FileUtils.deleteDirectory(directory.resolve("kafka").toFile());
+      Files.move(directory.resolve("intact"), directory.resolve("kafka"));
+      cluster.startKafka();
+
+      cluster.admin.resumePartitions("events", _ -> {});
+
+      assertThat(cluster.getTable("events").getSourcePositions().get(0).nextOffset()).isEqualTo(10);
+    }
+  }
+
   /** Saves ids 0 to 9 in table events, then restarts Kafka on a disk that has only ids 0 to 4. */
   private static void rollBackSavedRecords(TestCluster cluster, Path directory) throws IOException {
     cluster.createTable("events", 1);
@@ -110,7 +126,7 @@ class TruncatedLogTest {
     cluster.assertIds("events", LongStream.range(0, 10));
     cluster.stopWriter("a");
     cluster.stopKafka();
-    FileUtils.deleteDirectory(directory.resolve("kafka").toFile());
+    Files.move(directory.resolve("kafka"), directory.resolve("intact"));
     Files.move(directory.resolve("copy"), directory.resolve("kafka"));
     cluster.startKafka();
   }
