@@ -99,7 +99,8 @@ class TruncatedLogTest {
 
   @Test
   @ExpectedFailure("N190")
-  void resumesAfterTheSavedRecordsIfTheIntactDiskReturns(@TempDir Path directory) throws IOException {
+  void resumesAfterTheSavedRecordsIfTheIntactDiskReturns(@TempDir Path directory)
+      throws IOException {
     try (TestCluster cluster = new TestCluster(directory, Map.of())) {
       rollBackSavedRecords(cluster, directory);
       cluster.stopKafka();

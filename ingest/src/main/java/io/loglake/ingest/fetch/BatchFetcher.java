@@ -166,6 +166,9 @@ public final class BatchFetcher implements AutoCloseable {
       }
       Metadata.LeaderAndEpoch leader = metadata.currentLeader(cursor.partition);
       Node node = leader.leader.map(leaderNode -> prepareFetch(cursor, leaderNode)).orElse(null);
+      if (leader.leader.isEmpty()) {
+        requireAcceptedLogins();
+      }
       if (node == null) {
         metadata.requestUpdate(false);
       } else if (!requestNanosByNode.containsKey(node)) {
@@ -296,6 +299,15 @@ public final class BatchFetcher implements AutoCloseable {
       }
     }
     return null;
+  }
+
+  /** Without a known leader, any broker that refuses the login may be the leader. */
+  private void requireAcceptedLogins() {
+    for (Node node : metadata.fetch().nodes()) {
+      if (client.authenticationException(node) instanceof RuntimeException failure) {
+        throw failure;
+      }
+    }
   }
 
   /** Throws if the leader refuses the login, because only a new client reloads the credentials. */

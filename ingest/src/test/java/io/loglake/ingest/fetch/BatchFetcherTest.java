@@ -181,6 +181,18 @@ class BatchFetcherTest {
   }
 
   @Test
+  void throwsIfALoginIsRefusedWhileNoLeaderIsKnown() throws IOException {
+    FakeBroker broker = startBroker("0:a");
+    broker.leaderId = -1;
+    broker.maxLoginCount = 1;
+
+    try (BatchFetcher fetcher = startSaslFetcher(0)) {
+      assertThatThrownBy(() -> fetchBaseOffsets(fetcher))
+          .isInstanceOf(AuthenticationException.class);
+    }
+  }
+
+  @Test
   void retriesAProbeOfAFollowerThatRefusesTheLogin() throws IOException {
     startBroker("0:a");
     FakeBroker follower = startBroker("0:a");

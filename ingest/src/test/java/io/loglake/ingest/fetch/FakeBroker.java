@@ -40,6 +40,7 @@ final class FakeBroker implements AutoCloseable {
   volatile int leaderId;
   volatile int leaderEpoch;
   volatile boolean refusesLogins;
+  volatile int maxLoginCount = Integer.MAX_VALUE;
   final AtomicInteger loginCount = new AtomicInteger();
 
   /** All partitions share {@link #log}. Their leaders' ids ascend from {@link #leaderId}. */
@@ -92,8 +93,10 @@ final class FakeBroker implements AutoCloseable {
                           ApiMessageType.ListenerType.BROKER, false, false));
           case SASL_HANDSHAKE -> new SaslHandshakeResponseData().setMechanisms(List.of("PLAIN"));
           case SASL_AUTHENTICATE -> {
-            loginCount.incrementAndGet();
-            Errors error = refusesLogins ? Errors.SASL_AUTHENTICATION_FAILED : Errors.NONE;
+            Errors error =
+                loginCount.incrementAndGet() > maxLoginCount || refusesLogins
+                    ? Errors.SASL_AUTHENTICATION_FAILED
+                    : Errors.NONE;
             yield new SaslAuthenticateResponseData()
                 .setErrorCode(error.code())
                 .setErrorMessage(error.message());
