@@ -15,3 +15,6 @@
 
 **Retest** (independent model tester, clients and connectors). Casts to smallint, char and json in groups, joins and catalog queries matched
 PostgreSQL 15 or were refused, except for the spacing of a map's text, which is unchanged.
+
+**Retest** (independent model tester, query execution). About 1,000 statements over smallint columns, with shifts, windows, set operations and
+parameters, returned no value that differed from PostgreSQL 15's, except that pg_typeof(nullif(NULL, column)) says integer.

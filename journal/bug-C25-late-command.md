@@ -10,3 +10,6 @@
 A table id alone would not stop a late `SET (retention)` on the same table, or a late `CREATE USER` after a `DROP USER`. The state check alone would not protect a client that sees its DROP fail and keeps the table.
 
 **Retest.** A new independent model tester (operator tools) found no new bug in a brief trial, which may not have covered every part of C25.
+
+**Retest** (independent model tester, history check). A DROP TABLE was delayed by a pause or a cut while another node dropped and re-created the
+table; it failed as it should, but still moved the new table's start offsets (N126).

@@ -13,3 +13,6 @@
 
 **Retest** (independent model tester, storage). RESUME INGEST after three topic replacements, beside a loop of other DDL, succeeded at once each time
 with exact row counts; dropping its user meanwhile was not tried.
+
+**Retest** (independent model tester, overload). On 67 nodes with relays, ten new users could log in on another node at once and no replaced password
+was accepted.

@@ -12,3 +12,7 @@ file may be unreachable for all. A task avoids the writers on which it failed.
 **Test.** `CompactionTest.passesTheLeaseOnWhileJobsCannotReachTheStore`.
 
 **Cost.** A change of planner restarts the merge delays.
+
+**Retest** (independent model tester, overload). A compaction planner cut from all five blob nodes, from four, or also from the other writers was
+replaced within 135 s with no row lost or repeated, but one cut from three kept its lease for all 420 s with 14 busy tables (N158); the scripts with a
+cut zone (77 nodes) and with cut writers behind relays (73 nodes) kept freshness within 17 s.

@@ -23,3 +23,6 @@ Kafka is down.
 
 **Retest** (independent model tester, Kafka and ingest). In two rounds of the original script with a cut Kafka node, no row of the 24 dropped tables
 returned; after ordinary elections DROP TABLE took 0.2 s.
+
+**Retest** (independent model tester, Kafka and ingest). A query node that reached all brokers ignored a deposed leader; but saved rows returned when
+it reached only that leader (N151), and unsaved ones when the topic was created during an external broker's cut (N163).

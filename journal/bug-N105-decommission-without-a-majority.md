@@ -7,3 +7,6 @@
 - **Rejected:** Skipping that check if the catalog has tables. An application can create a table in an emptied catalog before the operator restores it, which would bring N75 back.
 - **Test:** `BlobOperationsTest.refusesToRemoveTheLastCopyWhileTheCatalogAwaitsItsRestore`.
 - **Cost:** The refusal stays.
+
+**Retest** (independent model tester, clients and connectors). With three of six blob nodes killed in turn, the error said that the files were intact
+and --accept-data-loss lost no row of eight tables; killed together, it named unavailable files instead.

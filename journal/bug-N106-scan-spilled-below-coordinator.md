@@ -15,3 +15,6 @@ Other producers, such as joins, are still held, because an abandoned one would k
 
 **Retest** (independent model tester, query execution). 14 statement shapes under three memory limits on three query nodes gave no wrong answer and
 leaked no memory, but unions of several scans that passed before now fail with 53200 (N113).
+
+**Retest** (independent model tester, query execution). Sixteen statement shapes under small and default memory limits matched PostgreSQL 15 in about
+500 answers while workers were killed, stopped or paused 22 times at random moments, and the only errors were 53200 for unions of 31 scans.

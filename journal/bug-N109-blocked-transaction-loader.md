@@ -21,3 +21,6 @@ schedulers of the transaction coordinator and of the group coordinator, whose lo
 
 **Cost.** Up to eight more threads on a Kafka node, and reflection on Kafka's fields: an incompatible version fails at startup.
 The ids of the corrupt partition still wait, because serving them could lose committed records (N96).
+
+**Retest** (independent model tester, Kafka and ingest). With a corrupt batch in another partition of the transaction log, only two of eight
+transactional ids waited, and the node stopped promptly.

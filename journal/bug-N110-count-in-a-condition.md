@@ -14,3 +14,6 @@
 
 **Limit.** This is the third correction of one rule that reads the SQL text. A count that is renamed beside a running total
 (`n AS users, sum(n) OVER ...`) still needs the **Accumulate** checkbox. Only the planner knows which column is a plain count.
+
+**Retest** (independent model tester, clients and connectors). Counts named in WHERE, CASE and ORDER BY were drawn correctly, but a name first in a
+column list, a name last in a function's arguments and a join that fills empty levels gave wrong steps (N129).

@@ -11,3 +11,6 @@
 **Test.** The `percentile_disc` case with `current_date` in `StatementComparisonTest`.
 
 **Cost.** None.
+
+**Retest** (independent model tester, query execution). Of 27 rollups with constant keys compared with PostgreSQL 15, those with the key in a
+percentile's fraction all failed with 0A000, but an expression over the key in a named WINDOW gave wrong sums (N153).

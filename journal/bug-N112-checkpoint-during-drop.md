@@ -23,3 +23,6 @@ read after the other's commit, so the next table skipped records; it now stores 
 `CatalogRestorerTest.keepsTheFinalPositionsOfADroppedTable`.
 
 **Cost.** The catalog keeps one position for each partition of the last dropped table of each name and topic.
+
+**Retest** (independent model tester, Kafka and ingest). Under load, with slow DDL transactions, a shared topic, catalog crashes, restores and catalog
+members of mixed versions, no record was skipped, and rows returned only when a query node of the previous version ran the drop.

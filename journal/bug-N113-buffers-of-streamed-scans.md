@@ -22,3 +22,9 @@ a task uses at most one core for each 32 MiB.
 **Margin.** The peak reservation of 15 statements, those of `DistributedQueryTest.spillsIntermediateResultsThatExceedTheQueryLimit` among them, was
 recorded in an instrumented build with two nodes. Before this fix and that of N131, they reached 93% of 64 MiB and one failed; with 40 MiB three failed.
 Afterward none passed 63%, close to the 60% at which operators spill: with 64 MiB and 2 cores, and with 48 or 256 MiB, 16 cores and four times the wide rows.
+
+**Retest** (independent model tester, query execution). Grouped unions of 16 scans at 128 MiB and 64 at the default limit pass, while 31 scans can
+still fail at 48 to 96 MiB, and an ungrouped aggregate or a top-N over the passing unions fails with 53200 (N154).
+
+**Retest** (independent model tester, query execution). Unions of up to 25 scans matched PostgreSQL 15 with limits of 16 and 64 MiB, and timeouts and
+killed workers caused no hang, wrong row or leaked reservation.

@@ -12,3 +12,6 @@ temporary directory, and nodes then wait for space at their start (E12).
 **Test.** `NodeProcessTest.leavesNoLibraryInTheTemporaryDirectoryAfterACrash`.
 
 **Cost.** None. A killed command, such as `import`, can still leave a file.
+
+**Retest** (independent model tester, storage). After SIGKILL of a whole local cluster that had read LZ4 batches, a temporary directory with a space
+in its name was empty; another cluster ingested Snappy and LZ4 batches.

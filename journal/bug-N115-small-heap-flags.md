@@ -11,3 +11,6 @@
 **Test.** `SqlCommandTest.launcherCombinesTheUsersFlagsWithTheComputedOnes`.
 
 **Cost.** None.
+
+**Retest** (independent model tester, storage). A local cluster and a server started with -XX:MaxHeapSize in LOGLAKE_JAVA_OPTS and _JAVA_OPTIONS
+respectively, but a small -Xmx in an options file still stopped the JVM (N170).

@@ -6,3 +6,6 @@
 - **Fix:** An `integer` keeps its type, as a `smallint`, a date and a timestamp already did.
 - **Test:** `StatementComparisonTest`.
 - **Cost:** Such a result column is now `int4`.
+
+**Retest** (independent model tester, query execution). About 500 combinations of argument types in nullif, under shifts, arithmetic and to_hex,
+returned no number that differed from PostgreSQL 15's.

@@ -6,3 +6,5 @@
 - **Fix:** One digit is printed if it identifies the value. That differs only below 100 times the least `double precision` or `real`.
 - **Test:** `StatementComparisonTest`.
 - **Cost:** None.
+
+**Retest** (independent model tester, query execution). The least 2,500 positive and negative doubles had PostgreSQL 15's text, also as numeric.

@@ -6,3 +6,6 @@
 - **Fix:** Such a sum is divided by infinity, which keeps its sign. A new function would be shorter, but workers of the previous version would not know it during a rolling upgrade.
 - **Test:** `StatementComparisonTest`.
 - **Cost:** A few operations for each group; not measured.
+
+**Retest** (independent model tester, query execution). Averages of tiny, infinite and NaN doubles in groups, windows and subqueries matched
+PostgreSQL 15, apart from the order of the tied values 0 and -0.

@@ -7,3 +7,6 @@
 - **Test:** `StatementComparisonTest`.
 - **Cost:** The sort carries the row count too.
 - **Open:** The subquery itself is a join below the sort, so another error within it, such as a division by zero, still fails the statement. Joining above the limit needs a second sort and a stored outer relation, and was not tried. Expected failure: `StatementComparisonTest.raisesNoErrorWithinTheSubqueryOfARowPastTheLimit`.
+
+**Retest** (independent model tester, query execution). About 600 statements with scalar subqueries under LIMIT and OFFSET returned no wrong row, but
+LIMIT 0 with an OFFSET now failed (N182).

@@ -12,3 +12,7 @@
 - **Cost:** Two more listings for each deletion of seals. No format or call changes.
 - **Limit:** The restore needs the disks that applied the deletion. If one of them is replaced before the next backup, it copies the stale marker; that belongs to
   the [open part of E11](bug-E11-partial-table-after-restore.md).
+
+**Retest** (independent model tester, storage). After a full store freed expired files while a blob node was down, the restore omitted and reported
+them; if the returning node could not reach its peers until after the restore, the table came back unreadable (N168), and stale backup markers made a
+later restore ambiguous (N169).

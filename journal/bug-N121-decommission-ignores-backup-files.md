@@ -7,3 +7,6 @@
 - **Fix:** The check reads the backup and adds its files and manifests (`RequiredObjects`).
 - **Test:** `CatalogOwnershipTest.boundsHistoryAndKeepsFilesOfBackupOrOpenSnapshot` and `freesFullStoreAndKeepsNewestBackupRestorable`.
 - **Cost:** The command reads one backup. Files that a full store has freed count as missing until the next backup, so the command refuses meanwhile.
+
+**Retest** (independent model tester, storage). Decommission refused to remove a holder of a file that only the newest backup needed after history
+truncation, and removed a stopped node under load just after a restore without losing a row.

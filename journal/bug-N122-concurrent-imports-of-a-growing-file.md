@@ -13,3 +13,6 @@ starts with the same record. One atomic batch was rejected: it waits for a backu
 **Test.** `FileImporterTest.concurrentImportsOfAGrowingFileSaveEachRecordOnce`.
 
 **Cost.** One more catalog write for each new file. If the longer file registers first and is still being sent, the shorter one is refused.
+
+**Retest** (independent model tester, clients and connectors). The original script passed 6 of 6, and seven runs of six concurrent commands on growing
+copies of ten files, with three Kafka nodes, killed and paused commands and a killed Kafka or catalog node, saved every record once.

@@ -14,3 +14,6 @@ changed the conversion in between.
 loaded.
 
 **Cost.** A shorter copy of a CSV file that an earlier version loaded is not recognized, as in 48cf409. Equal and longer files are.
+
+**Retest** (independent model tester, clients and connectors). The original cases saved no row twice, but a shorter copy of a CSV file loaded by
+f1b6ba5 did, as did a file that grew after it was reported as loaded (N175).

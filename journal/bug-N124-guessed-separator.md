@@ -14,3 +14,6 @@ seemed to hold a literal quote.
 **Test.** `CsvHeaderFinderTest`.
 
 **Cost.** Some files that loaded by a right guess now need a header or `--quoting`. A TSV file with literal quotes is parsed once more.
+
+**Retest** (independent model tester, clients and connectors). The original cases are refused or correct, but of 30 files compared with f1b6ba5, those
+with decimal commas were silently split at the comma or had their rows merged (N167).

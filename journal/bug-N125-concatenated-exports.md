@@ -14,3 +14,6 @@ concatenations load as before. A later header with quotes and spaces, which was 
 
 **Cost.** A file with several headers is read once more. The fixed reading of N46 stays: a valid row of text with one column name is a row,
 because nothing distinguishes it from one.
+
+**Retest** (independent model tester, clients and connectors). The original cases are refused, except the declared one, but a two-line title, a title
+of only the later export and a padded empty string are still misread (N177).

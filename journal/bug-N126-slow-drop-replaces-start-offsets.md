@@ -13,3 +13,6 @@ and it continued although the table was gone.
 **Test.** `StartOffsetTest.keepsTheNewerEndOffsetsOfTwoConcurrentDrops` and `readsTheRecordsThatTheLaterOfTwoConcurrentDropsFound`.
 
 **Cost.** None.
+
+**Retest** (independent model tester, Kafka and ingest). In six rounds of six concurrent drops on two query nodes under load, one drop succeeded each
+time, and the next table neither skipped nor repeated a record.

@@ -15,3 +15,6 @@ replica was asked again.
 the skip; `CorruptBatchTest.ignoresAFollowersCorruptBaseOffsetThatResemblesLogCompaction`.
 
 **Cost.** One more fetch where a follower has compacted further than the leader.
+
+**Retest** (independent model tester, Kafka and ingest). Random base offset flips on leaders and followers of 200 compacted partitions skipped no
+batch, and intact compacted topics were read exactly, also with one follower unreachable.

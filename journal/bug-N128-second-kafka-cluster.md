@@ -18,3 +18,9 @@ be probed.
 `joinsTheEarlierClusterAfterFoundingAnUnusedOne`.
 
 **Cost.** The intact nodes are not ready before the restore. If the operator creates a table instead, they are refused.
+
+**Retest** (independent model tester, storage). New Kafka nodes joined an intact node of 48cf409, and brokers that returned after a restore brought
+every record back, but not if a producer was running (N165); another cluster's directory took over a cluster without records (N166).
+
+**Retest** (independent model tester, Kafka and ingest). Intact brokers that returned only after the restore brought back every record, but a RESUME
+INGEST before and after their return duplicated the saved rows (N162).

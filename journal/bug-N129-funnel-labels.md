@@ -14,3 +14,6 @@ of names.
 **Test.** `ConsoleTest.funnelChartCallsOnlyItsOwnSumsReached`, `funnelChartIgnoresWindowsThatDoNotComputeTheCount`.
 
 **Cost.** None. The first two queries still need a click on **Accumulate** (N110).
+
+**Retest** (independent model tester, clients and connectors). In Chromium none of the 20 original queries labelled a wrong count as reached; of seven
+new ones, a column list with a quoted name that has spaces was accumulated twice (N178).

@@ -7,3 +7,6 @@
 - **Fix:** A claim whose write fails is deleted. Nothing relies on it, because its writer stops at that failure. Deleting the old claims instead would leave no durable one.
 - **Test:** `ClaimStoreTest`.
 - **Cost:** One deletion for each failed claim.
+
+**Retest** (independent model tester, storage). With two of three blob disks full for a minute, the number of claims stayed constant, and a restore
+whose claim failed succeeded with every record once there was space.

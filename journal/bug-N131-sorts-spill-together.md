@@ -14,3 +14,6 @@ are released as they are read. Runs are merged in several levels if their extent
 **Test.** `DistributedQueryTest.aggregatesAUnionOfManyScansWithinTheQueryLimit`, `ExternalSortTest`.
 
 **Cost.** Concurrent sorts spill earlier. Each further merge level writes the rows once more, and its disk space is freed only when the sort ends.
+
+**Retest** (independent model tester, query execution). Spilled sorts of evenly wide rows matched PostgreSQL 15 at a 16 MiB limit and eight at once,
+but one whose few wide rows sort together ended query nodes (N179).

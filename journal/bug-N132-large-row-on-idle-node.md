@@ -13,3 +13,6 @@
 
 **Cost.** Unread rows of over 512 KiB can take 80% of the pool instead of 50%. The pool does not know which query is the row's own, so beside
 another client's large query, such a row can get `53200` where a retry would succeed.
+
+**Retest** (independent model tester, query execution). On an idle node with 756 MiB of heap, a string_agg of 40 MB was returned, and those of 80 to
+200 MB failed with 53200, not 53000.

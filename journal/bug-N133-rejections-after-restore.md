@@ -13,3 +13,6 @@ records, and the table kept 80 rows.
 
 **Cost.** An earlier version of `loglake import` cannot resume an import that this one began. After a restore, more than about 1,000
 scattered rejections are reported, but not sent again.
+
+**Retest** (independent model tester, clients and connectors). The original script passed, and 868 scattered rejections and a partly resent file each
+loaded exactly once after a restore with three Kafka nodes; an import by f1b6ba5 still gets wrong counts (N175).

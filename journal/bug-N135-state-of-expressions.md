@@ -11,3 +11,6 @@
 **Test.** `ExpressionStateTest`, `StatementMemoryTest.reservesColumnsOfConstants`. The tester's statements now finish, time out or get `53000`.
 
 **Cost.** Past the budget, text functions run again for each batch. On a busy machine, in two runs each, a list of 10,000 pairs took 35 to 37 s instead of 26 to 29 s, and a `CASE` of 2,000 branches 7.0 s instead of 6.4 s.
+
+**Retest** (independent model tester, query execution). Sixty concurrent scans with a dozen text functions matched PostgreSQL 15 and left no memory
+reserved, but a large constant array in a UNION ALL branch now timed out (N180).

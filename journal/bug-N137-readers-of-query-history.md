@@ -13,3 +13,6 @@
 **Cost.** A peer encodes its history even for a read that is then refused.
 
 **Open.** Over 8 MiB of history from peers is still refused while other queries hold the memory; `system.recent_queries` is not. A fix needs a paged protocol, and was not tried. Expected failure: `ClusterSessionsTest.listsAFullHistoryOfLongStatementsWhileOthersHoldTheMemory`.
+
+**Retest** (independent model tester, query execution). Sixty concurrent readers of system.queries on three query nodes succeeded, and joins and a
+window over a VALUES list of several batches matched PostgreSQL 15.

@@ -19,3 +19,6 @@ cleaner. Expected failure: `ExternalCorruptBatchTest.rejectsACorruptTransactionI
 writer reads ahead to the marker. That fetches a long transaction once more for each stripe, and needs uncommitted reads, because a
 marker can lie beyond the last stable offset. It was not tried, because it changes every transactional fetch from an intact log: the
 writer would have to hold or fetch again all batches up to the marker, without a bound on their size.
+
+**Retest** (independent model tester, Kafka and ingest). With interleaved transactions larger than a fetch, flips in four fields of the index gave
+correct rows on one and three Kafka nodes, but a flip in the version field stalled the only node and kept it from starting (N173).

@@ -17,3 +17,6 @@ would keep stamping `_arrival_time` with the time from before a correction.
 repeated.
 
 The first version missed a step while Kafka was starting, which its tester saw once. The detector now exists before the start.
+
+**Retest** (independent model tester, Kafka and ingest). All five modes of the original script passed, as did a step with one Kafka node down; a step
+while Kafka starts goes undetected, and a later controller failure then refused records for about a minute.

@@ -12,3 +12,6 @@
 - **Test:** `PeerClocksTest.countsTwoNamesOfOneAddressAsOneHost`, `PeerTimeTest`.
 - **Cost:** One property, which earlier versions ignore. A cluster of several hosts that is restored onto one expires nothing for a day.
   After that it is a cluster of one host, which has one clock. Backups of earlier versions lack the property, and two IP addresses of another machine count as two hosts.
+
+**Retest** (independent model tester, storage). A fast machine with two host names kept all rows through two restores and a planner restart while the
+other machine was down, but machines that resolve their own names to 127.0.1.1 counted as one host and lost all rows (N164).

@@ -13,3 +13,6 @@ no longer needs it. A removal in the drop's commit would make `DROP TABLE` fail 
 **Test.** `StartOffsetTest.stopsAtExpiredOffsetsAfterAFailedDropAndCreate`.
 
 **Cost.** The property of a table that was dropped unread stays until the next `CREATE TABLE` of that name.
+
+**Retest** (independent model tester, Kafka and ingest). After eight failed transactions that dropped and created unread tables, each table saved its
+records or stopped with an error.

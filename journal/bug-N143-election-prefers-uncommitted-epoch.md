@@ -15,3 +15,6 @@ record. The first version required it to cover all, and so fell back to the old 
 **Test.** `LeaderElectionTest`, and the tester's script.
 
 **Cost.** Two diverged logs without such a proof need the metadata log to decide (N185).
+
+**Retest** (independent model tester, Kafka and ingest). The original case saved all records, also with the last leader down, but a crash before the
+high watermark was stored left the partition without a leader, even after the third node returned with an empty disk (N185).

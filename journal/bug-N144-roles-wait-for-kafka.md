@@ -13,3 +13,6 @@ script that connects as soon as the SQL port opens could not create a table on a
 **Test.** `DelayedKafkaStartTest`.
 
 **Cost.** None.
+
+**Retest** (independent model tester, storage). Nodes with Kafka, writer and query roles accepted SQL while Kafka waited for a third controller or a
+suspended catalog, stopped on SIGTERM, and then saved every record once.

@@ -13,3 +13,6 @@ id. They keep their leader epochs, so a truncation in between stops the partitio
 **Test.** `ReturningTopicTest.resumesAfterTheSavedRecordsOfATopicThatReturns`.
 
 **Cost.** One property for each change of topic. Positions that an earlier version discarded are not recovered.
+
+**Retest** (independent model tester, Kafka and ingest). A topic that returned once continued without duplicates, also after partitions were added to
+its replacement, but an older copy of it skipped records and a second start on the other disk repeated rows (N171).

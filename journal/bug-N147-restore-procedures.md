@@ -7,3 +7,9 @@
 - **Fix:** The manual has both steps. The tester's runs with those steps restored every record. `cluster start` now has the version check of `cluster restart`.
 - **Test:** `CatalogOwnershipTest.restoresCopyOfRunningStoreWholeOrNotAtAll` shows that an incomplete copy is refused. `ClusterOperationsTest.refusesToStartBesideAnIncompatibleVersion`.
 - **Cost:** None.
+
+**Retest** (independent model tester, storage). A bucket copied in the manual's order during a drop, an expiry and ingest restored whole, and changes
+from one member to three and from three to one kept every record.
+
+**Retest** (independent model tester, clients and connectors). A cluster start beside 48cf409 nodes was refused with one node stopped, and it still
+worked beside a paused node and after a killed catalog, but a larger node count still mixed the versions (N176).

@@ -22,3 +22,7 @@ broker's metadata; it covers the saved records instead.
 is stalled instead. A reader holds a connection to each follower of an idle partition.
 
 **Limit.** A `DROP TABLE` that reaches no broker but the deposed leader still takes its end offset after 60 s.
+
+**Retest** (independent model tester, Kafka and ingest). Twenty tables left a deposed external leader within 90 s with exact rows, and deleted offsets
+still stopped a partition; but a truncation seen while a follower was unreachable was forgotten for a position without an epoch (N183), and a follower
+that refuses the login restarted all readers (N184).

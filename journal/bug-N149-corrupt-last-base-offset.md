@@ -25,3 +25,7 @@ the partition, and so does a gap unless the table has `kafka_allow_compacted`.
   an earlier one has the same offsets, so a fix can only stall the partition. It would fetch below the log end before it reports a
   truncation. That delays every real truncation, and one that it mistakes for corruption could never be resumed.
 - By reasoning, not run: a session that outlives the restart reads its last batch again if that was raised by exactly its record count.
+
+**Retest** (independent model tester, Kafka and ingest). Flips in the last batch of 42 single-replica partitions skipped or repeated nothing before
+RESUME INGEST and showed only the listed limit after it, and an intact transactional partition striped over three writers saved 1.26 million rows
+exactly through a writer and a broker kill.

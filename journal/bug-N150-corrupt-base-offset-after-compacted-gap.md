@@ -24,3 +24,6 @@ replica. With only two readable replicas, such corruption stalls the partition.
 
 **Limit.** The moved batch is still accepted if the intact replica has removed it, or rewritten it to another checksum. By reasoning,
 not run: with two readable replicas, a batch that is lowered into a gap and ends exactly at a new session's position counts as read.
+
+**Retest** (independent model tester, Kafka and ingest). With a new seed, one base offset flip in each of 200 compacted partitions gave no wrong or
+incomplete partition, and intact compacted topics with one to three replicas were read exactly, at twice the fetched bytes of f1b6ba5.

@@ -14,3 +14,6 @@ epoch, so a log that really was truncated stops it instead of losing records.
 **Test.** `StartOffsetTest.inheritsAPositionBeyondTheEndOffsetOfAnUnrecognizedDeposedLeader`.
 
 **Cost.** After a truncation that no writer had noticed before the drop, the next table needs `RESUME INGEST`.
+
+**Retest** (independent model tester, Kafka and ingest). A DROP TABLE that reached only a deposed external leader took 61 s, and the next table had
+none of the 1,200 saved rows.

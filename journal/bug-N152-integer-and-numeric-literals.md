@@ -6,3 +6,6 @@
 - **Fix:** The match also compares whether each number is written as an integer.
 - **Test:** `StatementComparisonTest`, which also covers `DISTINCT` and the forms of `BETWEEN`.
 - **Cost:** None.
+
+**Retest** (independent model tester, query execution). About 500 pairs of nearly equal terms in select lists, GROUP BY, ORDER BY and subqueries
+matched PostgreSQL 15.

@@ -6,3 +6,6 @@
 - **Fix:** It does, so the statement fails with `0A000`, as with an inline window.
 - **Test:** `StatementComparisonTest`.
 - **Cost:** A named window that uses the bare key is refused too, like an inline one.
+
+**Retest** (independent model tester, query execution). Named windows over a constant rollup key were refused, but a differently written select item
+with the key's value still became NULL (N181).

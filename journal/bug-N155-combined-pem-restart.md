@@ -11,3 +11,6 @@
 **Test.** `ClusterStartTest.trustsACertificateFileThatAlsoHoldsItsKey`.
 
 **Cost.** None.
+
+**Retest** (independent model tester, clients and connectors). Three rolling restarts, with the key before the certificate, the key inside a chain
+with an intermediate, and a key and text in the CA file, failed none of 914 queries.

@@ -8,3 +8,6 @@
   The table list, the Iceberg catalog and the S3 endpoint run on platform threads.
 - **Test:** `StatusEndpointTest.holdsNoCopyOfTheTableListForStalledClients`, `HttpListenerTest.runsACpuBoundHandlerOnAPlatformThreadWithTheWriteTimeout`.
 - **Cost:** The list is sent chunked. Each running request to these three endpoints holds a pooled platform thread, as a SQL request does.
+
+**Retest** (independent model tester, query execution). 3,000 GET, HEAD and unauthenticated requests for /v1/tables from 200 clients got complete,
+correct replies; stalled readers were not tried.

@@ -8,3 +8,6 @@
 - **Alternative:** A timeout or an eviction would break clients that expect a prepared statement to stay.
 - **Test:** `PostgresServerTest.leavesMemoryForQueriesBesideThePreparedStatementsOfIdleConnections`.
 - **Cost:** At the limit, preparing another named statement fails with `53000`. Existing and unnamed statements run, and so do the first 16 KiB of named statements of any connection.
+
+**Retest** (independent model tester, query execution). With prepared statements at the node's limit, spilling statements and 40 concurrent scans
+matched PostgreSQL 15, and DEALLOCATE, DISCARD and closing released all memory.

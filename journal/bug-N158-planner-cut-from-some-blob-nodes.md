@@ -7,3 +7,6 @@
   A file may be unreachable for every writer, so this timeout grows fourfold on each writer, up to 2 hours. It is reset once a writer has planned for 15 minutes and has no such file.
 - **Test:** `CompactionTest.passesTheLeaseOnWithBackoffWhileOnlySomeFilesAreUnreachable`.
 - **Cost:** While a merge input is unreachable for every writer, the lease moves, at first about every two minutes. Each move cancels the running jobs and restarts the merge delays.
+
+**Retest** (independent model tester, query execution). With six tables and the planner cut from three of five blob nodes, another writer merged the
+waiting files within two minutes, and the checked table had every record once.

@@ -13,3 +13,6 @@ it is ready.
 **Test.** `ClusterOperationsTest.blobNodeExitsIfItsDirectoryIsEmptiedAndThenRefillsIt`.
 
 **Cost.** The process's other roles restart too. A local cluster needs `cluster start`.
+
+**Retest** (independent model tester, operator tools). A blob node exited with status 1 after its directory was deleted under load and refilled it at
+its next start, while a decommissioned node still exited with 0.

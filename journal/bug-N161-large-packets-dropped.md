@@ -13,3 +13,6 @@ needs Kafka to run. A rule on shrinking in-sync replicas was considered, but it 
 **Test.** `PartialCutTest.stopsANodeWhoseLinksDropLargePacketsUntilTheyRecover`.
 
 **Cost.** 4 kB/s for each peer. A node to which two others' bulk calls take over 30 s also stops Kafka until they recover.
+
+**Retest** (independent model tester, Kafka and ingest). Partitions accepted records again within about 30 s when one node dropped large packets, and
+no node stopped Kafka during three minutes of blob repair on 10 Mbit/s links, with or without 3% packet loss.

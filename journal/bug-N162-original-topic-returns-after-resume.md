@@ -14,3 +14,6 @@ then continues by itself.
 `BrokerRegistrationTest.keepsTheRecordsWhenTheCatalogAndTheOnlyControllerAreEmptied`.
 
 **Cost.** None of its own.
+
+**Retest** (independent model tester, operator tools). RESUME INGEST after a restore failed with 58030 while the intact brokers were down, and every
+acknowledged record appeared once after they returned.

@@ -9,3 +9,8 @@
 - **Rejected:** Not registering loopback addresses. Containers on different machines share other addresses too, and a name and the IP address of one Debian machine would count as two hosts.
 - **Test:** `PeerClocksTest`: `separatesHostsThatResolveTheirOwnNamesToOneAddress`, `countsANameThatResolvesToLoopbackAsTheLocalHost`.
 - **Cost:** A few cached name lookups a second. A host whose name does not resolve is not sampled, so during a DNS outage retention waits and commit times use the local clock.
+
+**Retest** (independent model tester, operator tools). The original case with two processes on the machine that is 30 days ahead kept all 1,000 rows.
+
+**Retest** (independent model tester, Kafka and ingest). With two machines that resolve their own names to 127.0.1.1 and three processes 30 days
+ahead, a retention of 7 days kept all 1,000 rows.

@@ -19,3 +19,6 @@ later, and a new cluster on a used store would never start.
 **Cost.** If a broker of the backup is gone for good, the controller needs `kafka.accept_data_loss`, as it does without a restore.
 
 **Retest.** An independent model tester found N187, N188 and N189.
+
+**Retest** (independent model tester, operator tools). Restores under load with the emptied controller or broker started before or after the restore,
+also in a local cluster, returned every row, but a new controller address (N187, N188) and late brokers with all disks empty (N189) failed.

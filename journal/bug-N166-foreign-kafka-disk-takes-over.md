@@ -13,3 +13,6 @@ a restored catalog.
 **Test.** `BrokerRegistrationTest.refusesAnotherClustersDiskBeforeTheFirstRecord`.
 
 **Cost.** While the catalog has no table, such a node waits for a restore with a warning, instead of exiting.
+
+**Retest** (independent model tester, operator tools). A node with a foreign Kafka directory waited and exited at the first CREATE TABLE, but took
+over if the real Kafka node restarted meanwhile (N192).

@@ -12,3 +12,6 @@ rejected `1.234,56`.
 **Test.** `CsvHeaderFinderTest.takesNoDecimalCommaForTheSeparator`, `refusesQuotesThatMayOrMayNotJoinLines`.
 
 **Cost.** See N124.
+
+**Retest** (independent model tester, query execution). The original amounts load correctly and the files with literal quotes are refused, but a
+multi-line cell still selects the decimal comma as the separator (N193).

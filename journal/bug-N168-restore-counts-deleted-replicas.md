@@ -11,3 +11,6 @@
   `CatalogRestorerTest.refusesBackupWithADeletedFileThatIsStillListed`.
 - **Cost:** A restore asks up to six nodes for the state of each listed file, in batches. No format or call changes.
 - **Limit:** A deletion stays unknown if every node that applied it is unreachable during the restore, and returns without a restart.
+
+**Retest** (independent model tester, operator tools). A restore beside a cut-off blob node that had missed a retention purge omitted the 1,000
+expired rows, and the table was readable and verified.

@@ -12,3 +12,6 @@
 - **Test:** `CatalogRestorerTest.ignoresLeftoverBackupsOfReplacedCatalogUnlessTheyHaveNewTables`.
 - **Cost:** One permanent object of one byte for each such restore. Earlier versions ignore it.
 - **Limit:** There is no tombstone after a restore by an earlier version, or if the command or the store fails just after the restore has committed. Leftovers then need `--backup`.
+
+**Retest** (independent model tester, operator tools). Three successive restores, each after CREATE USER in the emptied catalog, and blob node
+removals between them all succeeded.

@@ -11,3 +11,6 @@
 **Test.** `SqlCommandTest.launcherCombinesTheUsersFlagsWithTheComputedOnes`.
 
 **Cost.** With such a file, the heap grows on demand unless the file sets `-Xms`.
+
+**Retest** (independent model tester, operator tools). A writer started with -Xmx200m in an argument file after another flag, and in a VMOptionsFile;
+the previous version refused both.

@@ -26,3 +26,6 @@ second fetch was rejected: a truncated log can grow past the offset in between.
 **Test.** `ExternalCorruptBatchTest.fetchesNothingFromAnotherTopicWithTheSameName`.
 
 **Limit.** An external Kafka before 3.1 has no fetch by id, so the race remains there.
+
+**Retest** (independent model tester, operator tools). RESUME INGEST after the only Kafka disk returned gave exact rows, also with short trimming
+intervals, but one start on an older copy in between made it repeat rows (N190).

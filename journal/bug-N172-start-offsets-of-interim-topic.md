@@ -28,3 +28,6 @@ them if its log is shorter, as in [N171](bug-N171-truncation-check-ignores-topic
 **Cost.** One permanent catalog property for each replaced topic of a dropped table.
 
 **Limit.** Unsaved records in the absent topic become rows of the new table, as after a `DROP TABLE` while Kafka is down.
+
+**Retest** (independent model tester, operator tools). A re-created table with added partitions, first seen by a writer while the Kafka disk was away,
+got only its own 100 records.

@@ -13,3 +13,6 @@
   Intact disks and added nodes wait no longer than before. The response of `blob.list_share` has a new field, which earlier versions ignore, and up to twice the size.
 - **Limit:** Readiness does not cover a replica that was handed off beyond the sixth node, or a rolled-back disk, which [counts as intact](bug-C1-empty-blob-node-is-ready.md).
   A loss there needs both disks of a file with two replicas, which is beyond the fault bounds.
+
+**Retest** (independent model tester, operator tools). Replaced blob disks became ready with mixed versions, after an id change, after a restore and
+two at once, and one waited for a stopped node until its removal.

@@ -11,3 +11,6 @@
 **Test.** `ClusterOperationsTest.refusesToStartBesideAnIncompatibleVersion`.
 
 **Cost.** None.
+
+**Retest** (independent model tester, query execution). Adding a query, blob or writer node to a running cluster of 48cf409 was refused and created no
+node; adding blob and writer nodes beside f1b6ba5 worked.

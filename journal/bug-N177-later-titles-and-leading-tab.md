@@ -12,3 +12,6 @@
 **Test.** `CsvHeaderFinderTest`.
 
 **Cost.** If the first export has no title, a valid row above a later header stays a row.
+
+**Retest** (independent model tester, query execution). Later titles of two and three lines and the padded empty text are refused, and an index column
+before a tab is ignored; a header with a leading tab that its rows lack is now an error.

@@ -11,3 +11,6 @@
 **Test.** `ConsoleTest.funnelChartIgnoresWindowsThatDoNotComputeTheCount`.
 
 **Cost.** None.
+
+**Retest** (independent model tester, query execution). The original query and five other quoted names draw 35, 15, 5, but a name of only digits is
+still accumulated twice (N195).

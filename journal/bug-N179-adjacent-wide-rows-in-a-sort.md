@@ -6,3 +6,6 @@
 - **Fix:** Each extent is measured, with the dictionary entries that it uses, and halved while it is too large. A run reserves the size of its largest extent.
 - **Test:** `ExternalSortTest.sortsWideRowsThatAreAdjacentInSortOrder`.
 - **Cost:** One more pass over the variable-width columns of spilled rows, and more merge levels for wide rows; not measured.
+
+**Retest** (independent model tester, query execution). The original script ended no node, and of 78 sorts of wide texts, maps, arrays and NULLs at
+limits of 16 to 64 MiB none returned a wrong row; five that built wide arrays failed with 53200 at 16 MiB.

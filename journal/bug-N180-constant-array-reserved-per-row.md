@@ -6,3 +6,6 @@
 - **Fix:** A constant that is stored as an object counts one reference for each row.
 - **Test:** `StatementMemoryTest.reservesNoCopyOfAConstantArrayForEachRow`.
 - **Cost:** None.
+
+**Retest** (independent model tester, query execution). The original statements took 1.2 s and 0.4 s, and constant arrays with casts, filters, groups
+and unions gave the results of PostgreSQL or f1b6ba5.

@@ -11,3 +11,6 @@
 **Test.** `StatementComparisonTest`.
 
 **Cost.** None.
+
+**Retest** (independent model tester, query execution). The original statements fail with 0A000; among about 550 variants, only a plain key with a
+rollup key's value gave other rows than PostgreSQL (N194).

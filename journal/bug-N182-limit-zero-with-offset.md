@@ -11,3 +11,6 @@
 **Test.** `StatementComparisonTest`.
 
 **Cost.** None.
+
+**Retest** (independent model tester, query execution). The original statement returns no row, and about 300 variants of LIMIT and OFFSET matched
+PostgreSQL, except for the known rest of N119.

@@ -20,3 +20,7 @@ one that rejected its first copy.
 
 **Retest** (independent model tester, clients and connectors). Growing, gzipped, empty and shorter files were loaded once or refused, but an appended
 line that equalled another file's was skipped with exit status 0 (N100).
+
+**Retest** (independent model tester, clients and connectors). Truncated, gzipped and UTF-16 copies were loaded once or refused, and killed, paused
+and concurrent imports saved 2 million rows exactly once, but a shorter copy was saved again after ADD COLUMN, another --null or when only non-records
+followed it (N123), and so was one imported at the same time as the longer file (N122).

@@ -38,3 +38,6 @@ at its position, and stored checksums cannot either, because the log cleaner rew
 **Retest** (independent model tester, Kafka and ingest). Under load, with another node down, random header bits were flipped in every data partition
 of one node six times, and leaders repaired them; but a writer skipped an intact batch (N91), a compacted topic stalled (N93), and a flip in the
 transaction log was not repaired and lost a committed record.
+
+**Retest** (independent model tester, Kafka and ingest). Random header flips in 300 partitions of a single external broker only stalled them, but
+after a broker restart a flip in the last batch skipped or repeated records (N149); three external replicas and one bundled node passed that case.

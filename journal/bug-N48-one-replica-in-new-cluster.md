@@ -17,3 +17,7 @@ blob node has never been started. Their configuration files, disks and messages 
 so the second does too. A waiting period would only postpone that, and fail the first `CREATE TABLE` of the first cluster. Not trimming Kafka would fill its disk.
 
 `BlobRecoveryTest.refusesWritesUntilSecondNodeOfNewClusterStarts` is expected to fail. Start two blob nodes before the first `CREATE TABLE`.
+
+**Retest** (independent model tester, storage). With one blob node and three catalog members, ingest continued through a first start, upgrades from
+both earlier versions, a restore with a member down, a change to one member and growth to more blob nodes; the wait for a second replica itself was
+not rerun.

@@ -17,3 +17,7 @@ hour.
 
 **Retest** (independent model tester, Kafka and ingest). After the original restore rehearsal on the same ports, the original cluster had all 18,560
 acknowledged records once.
+
+**Retest** (independent model tester, operator tools). A clone restored from a copy of a running cluster's S3 bucket shared its external Kafka, and
+was restarted, suspended, restored again and had its table dropped; it trimmed nothing, and the original had every acknowledged record once, in two
+runs.

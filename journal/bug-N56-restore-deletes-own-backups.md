@@ -9,3 +9,7 @@
 
 **Retest** (independent model tester, storage). The original case was rerun on MinIO: the suspended catalog refused the other catalog's backup, kept
 its own backups, and a later restore returned every record.
+
+**Retest** (independent model tester, operator tools). A catalog rolled back to before its first table was given another catalog's backup on a shared
+bucket: that was refused while the owner ran and accepted after it stopped, its own backups stayed, and both catalogs were then restored with every
+record, in two runs.

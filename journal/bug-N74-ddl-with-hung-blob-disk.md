@@ -9,3 +9,6 @@
 
 **Retest** (independent model tester, storage). The original case was rerun with one frozen blob disk: 474 user changes in 330 s all succeeded, the
 slowest in 5.4 s.
+
+**Retest** (independent model tester, clients and connectors). With two blob disks frozen in turn for two minutes each, 403 concurrent table and user
+statements and 28 imports all succeeded, the slowest statement in 6.3 s.

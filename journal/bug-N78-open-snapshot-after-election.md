@@ -8,3 +8,6 @@
 - **Cost:** While a node is down, expiry and collection pause for up to 5 minutes after an election.
 
 **Retest** (independent model tester, storage). The original case was rerun, and the transaction survived the 12 s pause and the election.
+
+**Retest** (independent model tester, clients and connectors). A transaction older than the retention, on a table dropped since, kept its rows through
+a 26 s pause and a 26 s network cut of its node, each with two killed catalog leaders.

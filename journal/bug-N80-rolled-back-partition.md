@@ -15,3 +15,6 @@ and now includes each one that the table has read.
 
 **Retest** (independent model tester, Kafka and ingest). After a rollback removed a partition, RESUME INGEST and adding it again saved all 500 rows;
 the missing partition was not shown as stopped meanwhile.
+
+**Retest** (independent model tester, Kafka and ingest). A partition that a rollback removed was listed as stopped, and all 500 rows were saved after
+it was added again.

@@ -15,3 +15,7 @@ requests and 100 idle SQL readers ended no node, new commits were always listed,
 
 **Retest** (independent model tester, query memory). 300 table loads by 100 clients succeeded on a short history, and the row count of each of 59
 Iceberg snapshots of a dropped and recreated table matched SQL at that snapshot.
+
+**Retest** (independent model tester, overload). With 50,104 snapshots on 4 GiB nodes, 300 concurrent table loads, 200 metadata reads, 300 concurrent
+system table queries and 600 stalled readers ended no node, but /health waited 9 to 20 s during the loads, and stalled readers of a large /v1/tables
+did end one (N156).

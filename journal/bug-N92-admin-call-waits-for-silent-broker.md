@@ -24,3 +24,6 @@ not 5 s, for a partition without a leader. A broker repeats a request that its c
 
 **Retest** (independent model tester, Kafka and ingest). With each of three Kafka nodes paused in turn and no writer, DROP TABLE took 7 to 9 s and no
 record returned; one of three CREATE TABLE statements during such a pause still failed after 18 s, and its repetition worked.
+
+**Retest** (independent model tester, Kafka and ingest). Concurrent CREATE, ALTER and DROP TABLE all succeeded within 15 s in four rounds with the
+active controller or another broker paused or cut off, and no record returned.

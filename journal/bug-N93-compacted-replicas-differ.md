@@ -23,3 +23,6 @@ away too, the corrupt one holds its only copy, and the limit of [N35](bug-N35-co
 
 **Retest** (independent model tester, Kafka and ingest). Ten tables, created on a compacted topic with tombstones and aborted transactions while Kafka
 nodes were stopped, killed and emptied, had every latest record and no duplicate or aborted one.
+
+**Retest** (independent model tester, Kafka and ingest). With one base offset bit flipped in each of 400 compacted three-replica partitions, none
+stalled or skipped a record, but seven saved a batch twice (N150).

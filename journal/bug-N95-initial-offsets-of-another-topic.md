@@ -16,3 +16,7 @@ id.
 
 **Retest** (independent model tester, Kafka and ingest). The original script with the failed DROP-and-CREATE transaction passed; no other input was
 tried.
+
+**Retest** (independent model tester, operator tools). Seven kinds of failed DROP-and-CREATE transaction on tables without positions stopped no table
+by mistake and returned no dropped record, but after one that named another topic, a table on a user's topic skipped 50 expired records without an
+error (N142).

@@ -9,3 +9,6 @@
 
 **Retest** (independent model tester, operator tools). The script that first showed the loss kept all 1,000 rows after the planner stopped; no other
 input was tried.
+
+**Retest** (independent model tester, operator tools). With one of two hosts 30 days fast, a planner restart while the other host was down expired
+nothing, but all rows expired when the fast host had two host names, or after a restore while the other host was down (N141).

@@ -18,3 +18,5 @@ Ten restarts of all nodes under load did not show it.
 Listing fenced brokers in every response removed the stall in that case, and was rejected: all clients would keep sending metadata
 and admin requests to nodes that are down or deposed. Apache Kafka omits them too. No test shows this, because `kcat`, the only
 librdkafka client of the tests, cannot be driven through these steps.
+
+**Retest** (independent model tester, Kafka and ingest). None of 32 librdkafka producers stalled in four restarts of the only Kafka node.

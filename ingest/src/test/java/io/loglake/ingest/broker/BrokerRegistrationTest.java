@@ -20,6 +20,7 @@ import io.loglake.ingest.VersionedProperty;
 import io.loglake.rpc.NettyRpcServer;
 import io.loglake.rpc.RpcMethod;
 import io.loglake.rpc.RpcOptions;
+import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -182,6 +183,19 @@ class BrokerRegistrationTest {
 
       waitUntil("the new address", () -> !cluster.getRegistry().equals(backup));
       assertThat(cluster.getRegistry().clusterId()).isEqualTo(backup.clusterId());
+    }
+  }
+
+  @Test
+  @ExpectedFailure("N188")
+  void recognizesAMovedControllerInABackupWithoutAddresses() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 1)) {
+      KafkaRegistry backup = createRegistry("127.0.0.1:1");
+      cluster.restoreExactRegistry(backup);
+
+      cluster.catalog.updateNode(createNode("kafka-1", Role.KAFKA, "127.0.0.2:1"));
+
+      assertThat(new CloneDetector(cluster.createCatalogClient()).isClone(backup)).isFalse();
     }
   }
 
