@@ -29,3 +29,6 @@ second fetch was rejected: a truncated log can grow past the offset in between.
 
 **Retest** (independent model tester, operator tools). RESUME INGEST after the only Kafka disk returned gave exact rows, also with short trimming
 intervals, but one start on an older copy in between made it repeat rows (N190).
+
+**Retest** (independent model tester, Kafka and ingest). The only Kafka node alternated six times between two disks while ten tables were randomly
+resumed, re-created or left stopped; all rows were exact.

@@ -11,3 +11,6 @@
 **Test.** `CorruptBatchTest.fetchesTheCommittedBatchesDespiteACorruptTransactionIndex`.
 
 **Cost.** A start reads every transaction index once more. A follower's index is repaired only when it leads or restarts.
+
+**Retest** (independent model tester, Kafka and ingest). With three Kafka nodes, ten flips in the leaders' transaction indexes, three of them in a
+version, changed no row before or after a restart.

@@ -26,3 +26,6 @@ reader restarts or the leader changes during the wait for a follower.
 
 **Expected to fail.** `BatchFetcherTest.reportsATruncationIfTheLeaderEpochChangesBeforeTheFollowerConfirms` and
 `SourceTopicsTest.startsWithTheLeaderEpochOfADroppedTablesLastUnsavedRecord`.
+
+**Retest** (independent model tester, Kafka and ingest). Six tables were re-created around Kafka restarts, crashes, an emptied disk, trimming and
+transactions; in two runs no partition stopped and all rows were exact.

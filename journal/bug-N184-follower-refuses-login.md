@@ -21,3 +21,6 @@ as a failed connection: it is retried, and a partition that needs that follower 
 **Expected to fail.** `BatchFetcherTest.continuesToFetchWhileAnotherPartitionsLeaderRefusesTheLogin`, and
 `SourceTopicsTest.findsATopicAlthoughTheFirstBrokerRefusesTheLogin` for a checkpoint that fails because its topic check went to
 the refusing broker.
+
+**Retest** (independent model tester, Kafka and ingest). A password change with a rolling broker restart stalled a table with one replica for about
+five minutes (N196); tables with more replicas continued.

@@ -12,3 +12,6 @@
 **Test.** `BrokerRegistrationTest.registersANewAddressWhileThePeersProbeTheRestoredOne`.
 
 **Cost.** None.
+
+**Retest** (independent model tester, Kafka and ingest). With a moved, emptied controller and all Kafka nodes started before the restore, every
+acknowledged record returned.

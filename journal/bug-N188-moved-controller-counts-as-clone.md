@@ -17,3 +17,6 @@ metadata log.
 **Cost.** If a broker of the backup is gone for good, a moved controller now needs `kafka.accept_data_loss`, like one at its old
 address. If every running node has a new address, or the backup is from a version without the property, the cluster cannot be
 distinguished from a clone, and the intact brokers must start before the restore, as the manual says.
+
+**Retest** (independent model tester, Kafka and ingest). With a moved, emptied controller that started before or after the restore, and brokers that
+started last, every acknowledged record returned.

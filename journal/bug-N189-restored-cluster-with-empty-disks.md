@@ -14,3 +14,6 @@ waits until no node answers with another cluster's disk, whose metadata log it w
 **Test.** `BrokerRegistrationTest.startsIfTheLastBrokerReturnsEmptyAfterTheRestore`.
 
 **Cost.** Kafka serves only once the last broker of the backup has started.
+
+**Retest** (independent model tester, Kafka and ingest). Three empty disks with a moved controller recovered, but after an earlier restore one start
+without the disks kept Kafka down when they returned (N197).

@@ -18,3 +18,6 @@ unconfirmed headers while a follower is merely slow to connect.
 
 **Expected to fail.** `BatchFetcherTest.fetchesLaterGapsWithoutWaitingForTheOnlyFollowerAgain`. Its follower refuses connections,
 so that the test detects the repeated wait without measuring time.
+
+**Retest** (independent model tester, Kafka and ingest). With one silent follower a compacted backlog took 11 s with three replicas; with two it was
+incomplete after 70 s, which is the stated limit.

@@ -13,3 +13,6 @@ answered at that moment.
 **Test.** `BrokerRegistrationTest.refusesAnotherClustersDiskWhileTheRegisteredNodeRestarts`.
 
 **Cost.** To choose the waiting node's cluster without a restore, stop the other nodes and restart it, as before N128.
+
+**Retest** (independent model tester, Kafka and ingest). The real Kafka node restarted beside a waiting node with a foreign directory and kept the
+cluster; the foreign node exited at the first table.

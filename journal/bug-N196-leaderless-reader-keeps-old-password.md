@@ -1,8 +1,8 @@
-# N196: a reader without a known leader never reloads its credentials
+# N196: a reader without a known leader does not reload its credentials
 
 **Found by.** An independent model tester, Kafka and ingest, in the fix of N184.
 
-**How it showed.** After a password rotation with a rolling restart, a table with one replica stayed stalled.
+**How it showed.** After a password rotation with a rolling restart, a table with one replica stalled for about five minutes.
 
 **Cause.** Only a known leader's refusal restarted the reader, and the last metadata named none.
 
@@ -10,4 +10,7 @@
 
 **Test.** `BatchFetcherTest.throwsIfALoginIsRefusedWhileNoLeaderIsKnown`.
 
-**Cost.** None.
+**Cost.** While a partition has no leader, one broker's refusal delays the reader's other partitions.
+
+**Retest** (independent model tester, Kafka and ingest). After the same password change and rolling restart, all five tables had their rows within
+seconds.

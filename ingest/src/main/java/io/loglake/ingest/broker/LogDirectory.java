@@ -55,6 +55,7 @@ final class LogDirectory {
   private static final Duration LOG_END_TIMEOUT = Duration.ofSeconds(15);
   private static final String CLEAN_SHUTDOWN_FILE = ".kafka_cleanshutdown";
   private static final String IDENTITY_FILE = "meta.properties";
+  private static final String ARCHIVE_PREFIX = "unused-log-";
   private static final String METADATA_PARTITION = "__cluster_metadata-0";
 
   private final Path path;
@@ -192,8 +193,12 @@ final class LogDirectory {
 
   /** Leaves the disk unformatted. Kafka must not be running. */
   void archiveStorage() throws IOException {
-    Files.move(path, path.resolveSibling("unused-log-" + UUID.randomUUID()));
+    Files.move(path, path.resolveSibling(ARCHIVE_PREFIX + UUID.randomUUID()));
     Utils.flushDir(path.getParent());
+  }
+
+  boolean hasArchivedStorage() throws IOException {
+    return !SegmentFiles.listFiles(path.resolveSibling("."), ARCHIVE_PREFIX + ".*").isEmpty();
   }
 
   /** Returns whether Kafka left partitions here without a clean shutdown. */

@@ -107,10 +107,12 @@ final class ReplicaRecovery {
 
   /**
    * On the only controller after {@link #recoverMetadataLog}, returns whether every node of a
-   * restored cluster has reported an empty disk, so that none can lead a partition.
+   * restored cluster has reported an empty disk, so that none can lead a partition. The archive of
+   * an unused cluster shows that this disk is a replacement, and not a missing mount.
    */
-  boolean isRestoredWithoutMetadata() {
+  boolean isRestoredWithoutMetadata() throws IOException {
     return catalog.isRestored()
+        && logDirectory.hasArchivedStorage()
         && logDirectory.readLogEnd(Topic.CLUSTER_METADATA_TOPIC_PARTITION).nextOffset() <= 0;
   }
 

@@ -265,6 +265,22 @@ class BrokerRegistrationTest {
   }
 
   @Test
+  void startsWithoutMetadataOnlyAfterGivingUpAnUnusedCluster() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 1);
+        NettyRpcServer server = new NettyRpcServer(RpcOptions.create("secret"))) {
+      cluster.restoreExactRegistry(createRegistry("127.0.0.1:1"));
+      var logDirectory =
+          new LogDirectory(
+              Files.createDirectory(directory.resolve("log")), _ -> true, server, null);
+      var recovery = new ReplicaRecovery(null, null, cluster.createCatalogClient(), logDirectory);
+
+      assertThat(recovery.isRestoredWithoutMetadata()).isFalse();
+      logDirectory.archiveStorage();
+      assertThat(recovery.isRestoredWithoutMetadata()).isTrue();
+    }
+  }
+
+  @Test
   void refusesAnotherClustersDiskWhileTheRegisteredNodeRestarts() throws IOException {
     try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 1);
         NettyRpcServer peer = new NettyRpcServer(RpcOptions.create("secret"))) {
