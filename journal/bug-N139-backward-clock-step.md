@@ -20,3 +20,6 @@ The first version missed a step while Kafka was starting, which its tester saw o
 
 **Retest** (independent model tester, Kafka and ingest). All five modes of the original script passed, as did a step with one Kafka node down; a step
 while Kafka starts goes undetected, and a later controller failure then refused records for about a minute.
+
+**Retest** (independent model tester, history check). All clocks stepped back an hour under transactional load and a Kafka node was then killed, in
+two histories; ingest continued and no record was late or lost.

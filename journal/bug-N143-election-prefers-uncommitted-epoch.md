@@ -18,3 +18,6 @@ record. The first version required it to cover all, and so fell back to the old 
 
 **Retest** (independent model tester, Kafka and ingest). The original case saved all records, also with the last leader down, but a crash before the
 high watermark was stored left the partition without a leader, even after the third node returned with an empty disk (N185).
+
+**Retest** (independent model tester, history check). In 26 crashes of all Kafka nodes under load, most after cuts or pauses and many with one emptied
+disk, with random start orders, no acknowledged record was lost.

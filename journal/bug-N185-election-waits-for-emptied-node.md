@@ -13,3 +13,6 @@ member of it. Kafka's own list of eligible replicas cannot serve, because it dro
 **Test.** `LeaderElectionTest.electsTheDivergedReplicaThatWasLastInSync`, and the tester's script.
 
 **Cost.** One read of the metadata log. If Kafka has deleted that part of it, the partition waits for its third replica.
+
+**Retest** (independent model tester, history check). A random history of crashes of all Kafka nodes showed the stall before the fix; with it, 26 such
+crashes all recovered, and 11 directed runs with diverged logs, seven start orders, emptied disks or a second crash saved all 1,100 rows.

@@ -4,24 +4,19 @@ These were seen once or only read. None has a test.
 
 | Area | Lead |
 |---|---|
-| Kafka | An idempotent librdkafka producer stored one record twice under two producer epochs, in two runs with staggered crashes. It may be the client. |
-| Kafka | Transactional librdkafka producers that send offsets stall after all nodes restart. A corrupt `__consumer_offsets` during an import is untested. |
-| Kafka | librdkafka reported a fatal "invalid state" once while it aborted a transaction during a broker kill; 69 other faults gave none. |
-| Restore | Only two backups are kept and each import writes one, so `--backup` soon cannot name an older state. A copy of a running cluster's store is untested. |
-| Restore | A blob node that missed the deletion of a table seal may bring it back and fail a restore. |
-| Blob | After E5 truncates the history, `node decommission` may miss files that only the newest backup needs. |
+| Kafka | After crashes of all nodes, librdkafka sometimes resends a batch under a new epoch, or fails with an out-of-order sequence or "invalid state". Unmodified Kafka was not compared. |
+| Kafka | A partition showed `stalled` in 2 of 11 elections although every row was saved. N185 is untested after Kafka has deleted old metadata segments. |
+| Kafka | With one controller and two of three disks lost, both emptied nodes need `kafka.accept_data_loss`. The manual describes only three controllers. |
+| Kafka | N149's probe may stall a single replica whose previous batch was compacted away. Fetching by topic id is untested with stripes and with Kafka before 3.1. |
+| Import | N133's marker may exceed a lowered `offset.metadata.max.bytes`. Adding a header to a partly imported file makes it a new file. |
+| Blob | Deleting only the visible files of a running node keeps `.disk-state`, so N160's check misses it. |
 | Catalog | With one member down, N87's resignations raised statement latency to 13 s. A 196 MiB catalog spent 15 s in full collections. |
-| Retention | With two hosts, `ClusterClock` takes the later clock, so a fast peer would falsify commit times. |
-| Query | One `bench peak` run of three used half the query cores (cost-of-fixes.md). |
-| Query | A sort with a large `OFFSET` sometimes gets `53200` at a 48 to 64 MiB limit. A lone 100 MB value got `53000` on an idle node. |
-| Query | A worker that dies between the two scans of N106 is untested. `S3ReadHandler` builds manifests without a memory bound. |
-| SQL | `nullif(integer, bigint)` is a `bigint`. A subnormal double prints as `4.9e-324`, and an underflowing `avg` fails with `22003`. |
-| SQL | A scalar subquery raises `21000` for rows that `ORDER BY` with `LIMIT` would drop. |
-
-Not reproduced: a restore that stays at part of its rows (12 restores), and other rows
-than in PostgreSQL for a prepared parameter after `ALTER COLUMN TYPE`.
-
-No new tester has tried the fixes of N104, N105, N110, N111, N113 and the last part of N30, or N84 with over 12,000 snapshots.
+| Catalog | Each dropped table leaves two properties and seven metric series of a writer. |
+| Query | `GROUP BY` on 2.5 GB of wide keys took over 150 s on a busy machine. Wide arrays get `53200` at limits of 16 to 32 MiB. |
+| Query | `/metrics`, unnamed statements, `S3ReadHandler`'s manifests and the number of adaptive index entries have no heap bound. |
+| SQL | `pg_typeof(nullif(NULL, smallint_column))` is `integer`. An outer `LIMIT` over an ordered subquery still raises `21000`. |
+| Clients | `PASSWORD 'md5...'` is a literal password. A user name with `:` cannot log in over HTTP. HTTP parameters turn `-0.0` into 0. |
+| Local cluster | A paused node escapes the version check. After the TLS files move, a partial `cluster start --set` fails on the old paths. |
 
 ## Changed tests
 
@@ -36,3 +31,8 @@ An independent model tester read every test that changed after d84c82f. Cases th
 | `TrustOverrideTest` | The override is not expected at the first start after a reboot | C4 |
 | `TrimOwnershipTest`, `SourceTopicsTest` | No restored catalog trims an external Kafka; a mock stands for the clone | N55 |
 | `WideTextTest` | Its expected failure became a test in `KernelFallbackTest`, with 48 MB instead of a modelled 2 GB | E4 |
+| `DistributedQueryTest` | An oversized `string_agg` gets `53200`, instead of an aggregation that can spill | N113 |
+| `FileImporterTest` | A copy without its last line break is recognized instead of refused | N123 |
+| `BlobRecoveryTest` | A replaced disk is ready only after a silent peer is removed | N174 |
+| `CatalogFormatTest` | It ignores the derived `finalPositions` | N112 |
+| `IrreparableTransactionLogTest` | It waits 180 s instead of 10 s for what the bug blocked forever | N109 |
