@@ -123,6 +123,14 @@ public final class IngestAdmin {
             ReplacedPositions.getResumePositions(catalog, table);
         new ReplacedPositions(snapshot.getSnapshotId(), replaced).storePositions(catalog, tableId);
       }
+      replacements.putAll(topics.addMissingEpochs(topic, replacements));
+      // Another truncation during that fetch may have lowered a resume offset.
+      if (!Maps.difference(stoppedPartitions, StoppedPartition.findAll(catalog, table))
+          .entriesDiffering()
+          .isEmpty()) {
+        throw new LogLakeException(
+            ErrorCode.UNAVAILABLE, "Kafka truncated a log again; retry: table=" + tableName);
+      }
       new ReusedOffsets(reusedRanges).storeRanges(catalog, tableId, snapshot.getSnapshotId());
       if (!expected.isEmpty()
           && catalog.resetSourcePositions(tableId, expected, replacements, precondition)

@@ -10,6 +10,7 @@ import io.loglake.core.config.Settings;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.ingest.fetch.LeaderEpochs;
+import io.loglake.ingest.fetch.PositionEpochs;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -454,6 +455,13 @@ public final class SourceTopics implements AutoCloseable {
       }
       Uninterruptibles.sleepUninterruptibly(DEPOSED_LEADER_RETRY_DELAY);
     }
+  }
+
+  /** See {@link PositionEpochs#addMissingEpochs}. */
+  Map<Integer, SourcePosition> addMissingEpochs(
+      Topic topic, Map<Integer, SourcePosition> positions) {
+    return PositionEpochs.addMissingEpochs(
+        createClientProperties(), topic.name(), topic.topicId(), positions);
   }
 
   private static Map<Integer, ListOffsetsResultInfo> omitOutdatedResponses(

@@ -188,7 +188,10 @@ public final class TopicLifecycle {
                       .keySet());
     }
     if (!startPositions.isEmpty()) {
-      catalog.resetSourcePositions(table.getDefinition().tableId(), Map.of(), startPositions);
+      catalog.resetSourcePositions(
+          table.getDefinition().tableId(),
+          Map.of(),
+          topics.addMissingEpochs(topic, startPositions));
     }
     return !hasUnreachablePartition;
   }

@@ -422,6 +422,8 @@ class StartOffsetTest {
     cluster.createTable(name, 1);
     cluster.produceIds(name, 1, 0, 4);
     SourceTopics.Topic topic = cluster.topics.findTopic(name).orElseThrow();
+    // Without the last record, only the dropped table's position has the epoch.
+    cluster.topics.deleteRecords(topic, Map.of(0, 4L));
     var position = new SourcePosition(topic.topicId(), 4, 0);
     cluster.catalog.resetSourcePositions(getTableId(name), Map.of(), Map.of(0, position));
     if (isStopped) {

@@ -33,13 +33,7 @@ class TruncatedLogTest {
       cluster.stopWriter("a");
       cluster.stopKafka();
       for (Map.Entry<Path, byte[]> segment : oldSegments.entrySet()) {
-        Files.write(segment.getKey(), segment.getValue());
-        try (Stream<Path> files = Files.list(segment.getKey().getParent())) {
-          for (Path file :
-              files.filter(path -> path.toString().matches(".*(index|snapshot)")).toList()) {
-            Files.delete(file);
-          }
-        }
+        restoreSegment(segment.getKey(), segment.getValue());
       }
       cluster.startKafka();
       // Partition 0 grows past its committed offset again, and partition 1 stays short.
@@ -64,6 +58,40 @@ class TruncatedLogTest {
                   cluster.catalog, cluster.getTable("events").getDefinition().tableId()))
           .containsExactlyInAnyOrder(
               new ReusedOffsets.Range(0, 5, 10), new ReusedOffsets.Range(1, 5, 10));
+    }
+  }
+
+  @Test
+  void stopsAtASecondTruncationBeforeTheFirstRecordAfterAResume(@TempDir Path directory)
+      throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, Map.of())) {
+      Path segment = directory.resolve("kafka/log/events-0/00000000000000000000.log");
+      cluster.createTable("events", 1);
+      cluster.produceIds("events", 1, 0, 3);
+      byte[] threeRecords = Files.readAllBytes(segment);
+      cluster.produceIds("events", 1, 3, 6);
+      byte[] sixRecords = Files.readAllBytes(segment);
+      cluster.produceIds("events", 1, 6, 10);
+      cluster.startWriter("a");
+      cluster.assertIds("events", LongStream.range(0, 10));
+      cluster.stopWriter("a");
+      cluster.stopKafka();
+      restoreSegment(segment, sixRecords);
+      cluster.startKafka();
+      cluster.startWriter("a");
+      WriterTest.waitUntilStopped(cluster, "truncated the log to offset 6");
+      cluster.stopWriter("a");
+
+      cluster.admin.resumePartitions("events", _ -> {});
+      cluster.stopKafka();
+      restoreSegment(segment, threeRecords);
+      cluster.startKafka();
+      cluster.produceIds("events", 1, 10, 20);
+      cluster.startWriter("a");
+
+      WriterTest.waitUntilStopped(cluster, "truncated the log to offset 3");
+      cluster.admin.resumePartitions("events", _ -> {});
+      cluster.assertIds("events", LongStream.range(0, 20));
     }
   }
 
@@ -111,6 +139,16 @@ class TruncatedLogTest {
       cluster.admin.resumePartitions("events", _ -> {});
 
       assertThat(cluster.getTable("events").getSourcePositions().get(0).nextOffset()).isEqualTo(10);
+    }
+  }
+
+  private static void restoreSegment(Path segment, byte[] content) throws IOException {
+    Files.write(segment, content);
+    try (Stream<Path> files = Files.list(segment.getParent())) {
+      for (Path file :
+          files.filter(path -> path.toString().matches(".*(index|snapshot)")).toList()) {
+        Files.delete(file);
+      }
     }
   }
 

@@ -76,6 +76,7 @@ public final class BatchFetcher implements AutoCloseable {
 
   private final List<Runnable> responseHandlers = new ArrayList<>();
   private final List<FetchResult> results = new ArrayList<>();
+  private int maxWaitMillis = MAX_WAIT_MILLIS;
 
   /**
    * {@code byteCounter} receives the size of every fetched record set. Without {@code allowsGaps},
@@ -105,6 +106,11 @@ public final class BatchFetcher implements AutoCloseable {
    */
   public void startPartition(int partition, long offset, int lastEpoch) {
     cursors.put(partition, new Cursor(new TopicPartition(topicName, partition), offset, lastEpoch));
+  }
+
+  /** Makes brokers respond at once, instead of waiting for {@link #MIN_RESPONSE_BYTES}. */
+  void disableFetchWait() {
+    maxWaitMillis = 0;
   }
 
   public void stopPartition(int partition) {
@@ -217,7 +223,7 @@ public final class BatchFetcher implements AutoCloseable {
           FetchRequest.Builder request =
               FetchRequest.Builder.forConsumer(
                       topicId.equals(Uuid.ZERO_UUID) ? FETCH_VERSION : TOPIC_ID_FETCH_VERSION,
-                      MAX_WAIT_MILLIS,
+                      maxWaitMillis,
                       MIN_RESPONSE_BYTES,
                       partitions)
                   .isolationLevel(IsolationLevel.READ_COMMITTED)

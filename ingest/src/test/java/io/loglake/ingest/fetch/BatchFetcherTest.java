@@ -3,6 +3,7 @@ package io.loglake.ingest.fetch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.loglake.core.table.SourcePosition;
 import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
@@ -140,6 +141,24 @@ class BatchFetcherTest {
       assertThat(waitForResult(fetcher, result -> !(result instanceof FetchResult.Failed)))
           .isEqualTo(new FetchResult.Diverged(0, 1));
     }
+  }
+
+  /** The record before offset 1 is trimmed, that before 3 compacted, and the log ends at 6. */
+  @ParameterizedTest
+  @CsvSource({"0, -1", "1, -1", "2, 0", "3, -1", "4, 0", "6, 0", "7, -1", "8, -1"})
+  void addsTheLeaderEpochOnlyOfAnExistingRecord(long offset, int expectedEpoch) throws IOException {
+    FakeBroker broker = startBroker("1:b 3:def");
+    broker.logStartOffset = 1;
+    broker.leaderEpoch = 2;
+    String topicId = Uuid.ZERO_UUID.toString();
+
+    assertThat(
+            PositionEpochs.addMissingEpochs(
+                Map.of("bootstrap.servers", broker.getAddress()),
+                FakeBroker.TOPIC,
+                topicId,
+                Map.of(0, new SourcePosition(topicId, offset, -1))))
+        .isEqualTo(Map.of(0, new SourcePosition(topicId, offset, expectedEpoch)));
   }
 
   @Test
