@@ -15,10 +15,13 @@ if necessary (`MarkerScan`). A writer also refuses a batch that a marker in the 
 **Cost.** While the fetched or a later segment has an aborted transaction, each fetch reads the batch headers up to its last marker.
 
 **Limit.** With an external Kafka, a batch whose marker is in a later response still depends on the index; so does Kafka's log
-cleaner. Expected failure: `ExternalCorruptBatchTest.rejectsACorruptTransactionIndexBeforeItFetchesTheMarker`. Left to try: the
-writer reads ahead to the marker. That fetches a long transaction once more for each stripe, and needs uncommitted reads, because a
-marker can lie beyond the last stable offset. It was not tried, because it changes every transactional fetch from an intact log: the
-writer would have to hold or fetch again all batches up to the marker, without a bound on their size.
+cleaner. Expected failure: `ExternalCorruptBatchTest.rejectsACorruptTransactionIndexBeforeItFetchesTheMarker`.
+
+**Withheld attempt.** The reader fetched ahead to each transaction's marker, kept only the markers, and fetched the batches again. All
+of `ExternalCorruptBatchTest` passed, the expected failure included. But for an intact transaction of 100 MB it fetched 210 MB, and 107 MB
+before its first batch. Every new session and stripe repeats that scan, and a partition without a commit for four intervals moves to
+another writer, so a long enough intact transaction would never be saved (by reasoning). A marker beyond the last stable offset stayed
+unchecked, because it needs an uncommitted read.
 
 **Retest** (independent model tester, Kafka and ingest). With interleaved transactions larger than a fetch, flips in four fields of the index gave
 correct rows on one and three Kafka nodes, but a flip in the version field stalled the only node and kept it from starting (N173).

@@ -20,12 +20,30 @@ report a divergence in an intact log.
 
 **Cost.** One more fetch before a partition stops.
 
-**Limit.** Until its first record is saved, a position has no epoch after `RESUME INGEST`, or after a `DROP TABLE` that covered
-unsaved records. A truncation below it goes unnoticed if the log grows past it before a reader sees the short log, or if the
-reader restarts or the leader changes during the wait for a follower.
-
-**Expected to fail.** `BatchFetcherTest.reportsATruncationIfTheLeaderEpochChangesBeforeTheFollowerConfirms` and
-`SourceTopicsTest.startsWithTheLeaderEpochOfADroppedTablesLastUnsavedRecord`.
-
 **Retest** (independent model tester, Kafka and ingest). Six tables were re-created around Kafka restarts, crashes, an emptied disk, trimming and
 transactions; in two runs no partition stopped and all rows were exact.
+
+## Second cause: new positions had no epoch
+
+**How it showed.** After `RESUME INGEST`, or a `DROP TABLE` that covered unsaved records, 40 logs were cut by three records and grew back
+while the writer was down. Each table skipped 120 records without an error.
+
+**Fix.** Such a position takes the epoch of the record before it (`PositionEpochs`), and so equals one that a reader commits. The same
+run now stops all 40 partitions and ends with exact rows. A first version let brokers wait 300 ms at each fetch and reached only 32 of
+them in time. `RESUME INGEST` asks for a retry if another truncation is recorded during that fetch.
+
+**Test.** `TruncatedLogTest.stopsAtASecondTruncationBeforeTheFirstRecordAfterAResume`, `BatchFetcherTest.addsTheLeaderEpochOnlyOfAnExistingRecord`,
+`SourceTopicsTest.startsWithTheLeaderEpochOfADroppedTablesLastUnsavedRecord` and `refusesToResumeAtAnOffsetThatWasLoweredDuringTheEpochFetch`.
+The `StartOffsetTest` above now deletes the last record first, so that its unchanged assertions still test inheritance.
+
+**Cost.** `RESUME INGEST` of 40 partitions took 0.4 s instead of 0.3 s. While a replica is unreachable, it and a re-created table's start
+take up to 5 s longer.
+
+**Limit.** The position still has no epoch if that record is deleted, behind an open transaction, or not fetched within 5 s. A log that
+is truncated and grows back before the fetch, as between `DROP TABLE` and the next table's start, also goes unnoticed; the drop would
+have to store the epoch, which changes a stored format.
+
+**Failed attempt.** A reader that kept a divergence across leader epochs passed
+`BatchFetcherTest.reportsATruncationIfTheLeaderEpochChangesBeforeTheFollowerConfirms`, but stopped an intact partition in
+`switchesFromADeposedLeaderToItsSuccessor` (N148). Without an epoch, both cases show a short log and then a longer one under a newer
+leader. The former test stays an expected failure.
