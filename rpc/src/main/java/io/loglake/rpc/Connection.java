@@ -121,7 +121,11 @@ abstract class Connection extends ByteToMessageDecoder {
    * Queues {@code message}. Messages queued in one iteration of the event loop share a system call.
    */
   final void sendMessage(Message message) {
-    (message.body().length > CHUNK_BYTES ? largeMessages : smallMessages).add(message);
+    // The receiver would ignore a CANCEL that overtook the rest of its request.
+    boolean followsLargeMessage =
+        largeSendOffset > 0 && largeMessages.getFirst().callId() == message.callId();
+    (message.body().length > CHUNK_BYTES || followsLargeMessage ? largeMessages : smallMessages)
+        .add(message);
     queuedBytes += HEADER_BYTES + message.body().length;
     scheduleWrite();
   }

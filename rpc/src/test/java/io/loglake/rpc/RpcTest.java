@@ -126,6 +126,44 @@ class RpcTest {
   }
 
   @Test
+  void cancelsHandlerOfAPartlySentRequest() throws Exception {
+    var options = createOptions(Map.of("rpc.silence_timeout", "60s"));
+    var blocked = new CompletableFuture<byte[]>();
+    var resumed = new CompletableFuture<byte[]>();
+    try (var pausedServer = new NettyRpcServer(options);
+        var caller = new NettyRpcClient(options)) {
+      var handlerCall = new CompletableFuture<byte[]>();
+      pausedServer.registerHandler(HANG, _ -> handlerCall);
+      pausedServer.registerHandler(
+          ECHO,
+          request -> {
+            blocked.complete(request);
+            resumed.join();
+            return CompletableFuture.completedFuture(request);
+          });
+      var _ = caller.call(pausedServer.getAddress(), ECHO, new byte[0], TIMEOUT);
+      try {
+        assertThat(blocked).succeedsWithin(TIMEOUT);
+        // The request exceeds the socket buffers, and the server's only I/O thread does not read.
+        assertFails(
+            caller.call(
+                pausedServer.getAddress(), HANG, new byte[48 << 20], Duration.ofMillis(500)),
+            ErrorCode.UNAVAILABLE,
+            "timed out");
+      } finally {
+        resumed.complete(new byte[0]);
+      }
+
+      assertFails(
+          handlerCall.orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS),
+          ErrorCode.QUERY_CANCELED,
+          "canceled");
+      assertThat(caller.call(pausedServer.getAddress(), ECHO, new byte[1 << 20], TIMEOUT).join())
+          .hasSize(1 << 20);
+    }
+  }
+
+  @Test
   void keepsSlowCallAliveAndFailsWhenServerIsSilent() throws Exception {
     var shortTimeout = createOptions(Map.of("rpc.silence_timeout", "1500ms"));
     var resumed = new CompletableFuture<byte[]>();
