@@ -11,8 +11,8 @@ import io.loglake.engine.plan.Expressions;
 import io.loglake.engine.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,12 +40,15 @@ record FunnelHistogram(
         conjuncts.addFirst(filter.predicate());
       } else if (node instanceof PlanNode.Project project
           && project.expressions().stream().allMatch(Expressions::isDeterministic)) {
-        UnaryOperator<Expression> inline =
-            expression ->
-                Expressions.replaceColumns(
-                    expression, reference -> project.expressions().get(reference.index()));
-        conjuncts.replaceAll(inline);
-        outputs.replaceAll(inline);
+        List<Expression> inlinedConjuncts =
+            Expressions.tryInlineColumns(conjuncts, project.expressions());
+        List<Expression> inlinedOutputs =
+            Expressions.tryInlineColumns(outputs, project.expressions());
+        if (inlinedConjuncts == null || inlinedOutputs == null) {
+          return null;
+        }
+        Collections.copy(conjuncts, inlinedConjuncts);
+        Collections.copy(outputs, inlinedOutputs);
       } else {
         return null;
       }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Projections and filters over a table scan, with every expression in terms of the scan's columns.
  */
 record ScanPipeline(PlanNode.TableScan scan, List<Expression> conjuncts, List<Expression> outputs) {
-  /** Returns null if {@code node} is anything else. */
+  /** Returns null if {@code node} is anything else, or its expressions would grow too large. */
   static @Nullable ScanPipeline tryMatch(PlanNode node) {
     if (node instanceof PlanNode.TableScan scan) {
       return new ScanPipeline(scan, List.of(), Expressions.createReferences(scan.getOutputTypes()));
@@ -28,12 +28,14 @@ record ScanPipeline(PlanNode.TableScan scan, List<Expression> conjuncts, List<Ex
     if (input == null || !input.outputs.stream().allMatch(Expressions::isDeterministic)) {
       return null;
     }
-    return node instanceof PlanNode.Filter filter
-        ? input.addConjunct(input.inline(filter.predicate()))
-        : new ScanPipeline(
-            input.scan,
-            input.conjuncts,
-            ((PlanNode.Project) node).expressions().stream().map(input::inline).toList());
+    if (node instanceof PlanNode.Filter filter) {
+      List<Expression> predicates =
+          Expressions.tryInlineColumns(List.of(filter.predicate()), input.outputs);
+      return predicates == null ? null : input.addConjunct(predicates.getFirst());
+    }
+    List<Expression> outputs =
+        Expressions.tryInlineColumns(((PlanNode.Project) node).expressions(), input.outputs);
+    return outputs == null ? null : new ScanPipeline(input.scan, input.conjuncts, outputs);
   }
 
   ScanPipeline addConjunct(Expression predicate) {
@@ -65,9 +67,5 @@ record ScanPipeline(PlanNode.TableScan scan, List<Expression> conjuncts, List<Ex
   boolean isColumn(Expression expression, int fieldId) {
     Column column = findColumn(expression);
     return column != null && column.fieldId() == fieldId;
-  }
-
-  private Expression inline(Expression expression) {
-    return Expressions.replaceColumns(expression, reference -> outputs.get(reference.index()));
   }
 }

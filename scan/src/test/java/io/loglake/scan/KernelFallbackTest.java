@@ -20,6 +20,7 @@ import io.loglake.engine.QueryContext;
 import io.loglake.engine.SimpleQueryContext;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Literal;
+import io.loglake.engine.plan.Expressions;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.scan.Plans.Measure;
 import io.loglake.testing.ExpectedFailure;
@@ -37,6 +38,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -144,6 +146,28 @@ class KernelFallbackTest {
         .isInstanceOfSatisfying(
             LogLakeException.class,
             failure -> assertThat(failure.getErrorCode()).isEqualTo(ErrorCode.DIVISION_BY_ZERO));
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void evaluatesChainedProjectionsWithoutInliningThem() {
+    addRow(1, 0, "view", 7);
+    PlanNode funnel =
+        plans.funnel(List.of(), List.of(), 10, List.of(plans.compare("kind", "=", "view")));
+    PlanNode levels = createProjectionChain(funnel);
+
+    assertThat(
+            execute(
+                createProjectionChain(
+                    new PlanNode.Project(plans.scan(List.of()), List.of(plans.column("number"))))))
+        .containsExactly(List.of(7L));
+    assertThat(
+            execute(
+                Plans.aggregate(
+                    levels,
+                    Expressions.createReferences(levels.getOutputTypes()),
+                    List.of(Measure.of("count")))))
+        .containsExactly(List.of(1L, 1L));
   }
 
   @Test
@@ -310,5 +334,17 @@ class KernelFallbackTest {
           Vectors.createBatch(SCHEMA.columns().stream().map(Column::type).toList(), rows));
     }
     return table.execute(plan, table.getSnapshot(), SHARDS);
+  }
+
+  /** Returns 40 projections that each read the last column three times and keep its value. */
+  private static PlanNode createProjectionChain(PlanNode input) {
+    PlanNode plan = input;
+    for (int step = 0; step < 40; step++) {
+      Expression value = Expressions.createReferences(plan.getOutputTypes()).getLast();
+      plan =
+          new PlanNode.Project(
+              plan, List.of(Plans.call("-", Plans.call("+", value, value), value)));
+    }
+    return plan;
   }
 }

@@ -9,9 +9,13 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Structural operations on expressions. */
 public final class Expressions {
+  private static final int MAX_ADDED_NODE_COUNT = 1000;
+
   private Expressions() {}
 
   /** Returns the indexes of the input columns that {@code expression} reads. */
@@ -39,6 +43,46 @@ public final class Expressions {
               call.type());
       case Literal _ -> expression;
     };
+  }
+
+  /**
+   * Replaces the columns of {@code expressions} by their {@code definitions}. Returns null if the
+   * repeated definitions add over {@link #MAX_ADDED_NODE_COUNT} nodes, because a chain of such
+   * replacements grows exponentially.
+   */
+  public static @Nullable List<Expression> tryInlineColumns(
+      List<Expression> expressions, List<Expression> definitions) {
+    int remainingNodeCount =
+        MAX_ADDED_NODE_COUNT
+            + Stream.concat(expressions.stream(), definitions.stream())
+                .mapToInt(expression -> countNodes(expression, Integer.MAX_VALUE - 1))
+                .sum();
+    List<Expression> results =
+        expressions.stream()
+            .map(
+                expression -> replaceColumns(expression, column -> definitions.get(column.index())))
+            .toList();
+    for (Expression result : results) {
+      remainingNodeCount -= countNodes(result, remainingNodeCount);
+      if (remainingNodeCount < 0) {
+        return null;
+      }
+    }
+    return results;
+  }
+
+  /**
+   * Returns the node count of {@code expression}, or a number over {@code limit} as soon as it has
+   * more nodes.
+   */
+  public static int countNodes(Expression expression, int limit) {
+    int count = 1;
+    if (expression instanceof Call call) {
+      for (int index = 0; index < call.arguments().size() && count <= limit; index++) {
+        count += countNodes(call.arguments().get(index), limit - count);
+      }
+    }
+    return count;
   }
 
   /** Returns whether {@code expression} has the same value whenever its columns have. */

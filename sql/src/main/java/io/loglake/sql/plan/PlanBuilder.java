@@ -237,8 +237,7 @@ public final class PlanBuilder {
     if (columns.values().stream()
         .noneMatch(
             column ->
-                ScalarExpressions.countNodes(column, MAX_INLINED_NODE_COUNT)
-                        > MAX_INLINED_NODE_COUNT
+                Expressions.countNodes(column, MAX_INLINED_NODE_COUNT) > MAX_INLINED_NODE_COUNT
                     || ScalarExpressions.isVolatile(column))) {
       return new Fragment(input.node(), columns);
     }

@@ -4,6 +4,7 @@ import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.engine.plan.Expression.Literal;
+import io.loglake.engine.plan.Expressions;
 import io.loglake.engine.plan.PlanNode.JoinType;
 import io.loglake.sql.plan.Relation.Aggregate;
 import io.loglake.sql.plan.Relation.Extend;
@@ -151,10 +152,8 @@ final class PredicatePushdown {
       Expression conjunct, Map<ColumnReference, Expression> definitions) {
     Expression inlined = ScalarExpressions.replaceColumns(conjunct, definitions);
     int limit =
-        Math.max(
-            MAX_INLINED_NODE_COUNT, ScalarExpressions.countNodes(conjunct, Integer.MAX_VALUE - 1));
-    return ScalarExpressions.countNodes(inlined, limit) > limit
-            || ScalarExpressions.isVolatile(inlined)
+        Math.max(MAX_INLINED_NODE_COUNT, Expressions.countNodes(conjunct, Integer.MAX_VALUE - 1));
+    return Expressions.countNodes(inlined, limit) > limit || ScalarExpressions.isVolatile(inlined)
         ? null
         : inlined;
   }

@@ -9,6 +9,7 @@ import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.engine.plan.Expression.Literal;
+import io.loglake.engine.plan.Expressions;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -67,23 +68,9 @@ public final class ScalarExpressions {
             || call.arguments().stream().anyMatch(ScalarExpressions::isVolatile));
   }
 
-  /**
-   * Returns the node count of {@code expression}, or a number over {@code limit} as soon as it has
-   * more nodes.
-   */
-  public static int countNodes(Expression expression, int limit) {
-    int count = 1;
-    if (expression instanceof Call call) {
-      for (int index = 0; index < call.arguments().size() && count <= limit; index++) {
-        count += countNodes(call.arguments().get(index), limit - count);
-      }
-    }
-    return count;
-  }
-
   /** Refuses an expression that rewrites, which repeat operands, have grown past the limit. */
   public static Expression checkSize(Expression expression) {
-    if (countNodes(expression, MAX_NODE_COUNT) > MAX_NODE_COUNT) {
+    if (Expressions.countNodes(expression, MAX_NODE_COUNT) > MAX_NODE_COUNT) {
       throw new LogLakeException(
           ErrorCode.PROGRAM_LIMIT_EXCEEDED,
           "expression has more than " + MAX_NODE_COUNT + " nodes after expansion");
