@@ -55,6 +55,10 @@ class IngestCommandsTest {
             cluster.queryRows(
                 "SELECT count(*) FROM system.rejected_records WHERE table_name = 'imported'"))
         .containsExactly("2");
+    assertThat(
+            cluster.queryRows(
+                "SELECT first_value(payload) OVER (PARTITION BY reason) FROM system.rejected_records WHERE table_name = 'imported'"))
+        .contains("\\x7b226964223a33");
   }
 
   @Test

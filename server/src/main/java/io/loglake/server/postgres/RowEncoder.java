@@ -70,12 +70,12 @@ final class RowEncoder {
           for (int index = 0; index < columns.size(); index++) {
             ColumnVector vector = batch.getColumn(index);
             DataType type = columns.get(index).type();
+            boolean isVerbatim = isBinary[index] || type.kind() == TypeKind.VARCHAR;
             if (vector.isNull(position)) {
               output.writeInt(-1);
-            } else if (vector instanceof DictionaryVector encoded) {
+            } else if (vector instanceof DictionaryVector encoded && isVerbatim) {
               copyValue(output, encoded.dictionary(), encoded.codes()[position]);
-            } else if (vector instanceof BytesVector bytes
-                && (isBinary[index] || type.kind() == TypeKind.VARCHAR)) {
+            } else if (vector instanceof BytesVector bytes && isVerbatim) {
               copyValue(output, bytes, position);
             } else if (vector instanceof LongVector longs
                 && !isBinary[index]
