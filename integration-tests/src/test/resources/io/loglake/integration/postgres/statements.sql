@@ -214,3 +214,9 @@ SELECT day, day BETWEEN 1 AND 2 FROM day_sales ORDER BY day NOT BETWEEN 1 AND 2,
 SELECT (day * 1.0)::text FROM day_sales ORDER BY (day * 1.00)::text = '1.00', (day * 1.0)::text = '1.00', day
 SELECT count(*) FILTER (WHERE current_date IS NULL) OVER () FROM day_sales GROUP BY ROLLUP (current_date) -- refused
 SELECT day, n, report_date IS NULL FROM (SELECT current_date AS report_date, day, count(*) FILTER (WHERE date '2000-01-01' + day < current_date - 7000) n FROM day_sales GROUP BY ROLLUP (1, 2)) t ORDER BY 1, 2, 3
+SELECT current_date::text, current_date + 1 FROM (VALUES (1)) v GROUP BY ROLLUP (current_date) -- refused
+SELECT count(*) FROM (SELECT current_date::text, current_date FROM (VALUES (1)) v GROUP BY current_date) t
+SELECT x FROM (VALUES (1)) v (x) GROUP BY ROLLUP (x), +x -- refused
+SELECT x FROM (VALUES (1)) v (x) GROUP BY ROLLUP (x), coalesce(x) -- refused
+SELECT x FROM (VALUES (1)) v (x) GROUP BY ROLLUP (x), v.x
+SELECT note::text, count(*) FROM day_sales GROUP BY GROUPING SETS ((note::text, day), (note::text)) ORDER BY 1, 2

@@ -109,9 +109,7 @@ record ExpressionBinder(
       throw BindErrors.createUnsupportedError(identifier, "* in an expression");
     }
     boolean isKeyword =
-        identifier.isSimple()
-            && FunctionBinder.NILADIC_FUNCTIONS.contains(identifier.getSimple())
-            && !identifier.isComponentQuoted(0)
+        FunctionBinder.isNiladicFunction(identifier)
             && !scope.hasLocalColumn(identifier.getSimple());
     return isKeyword
         ? new FunctionBinder(this).bindScalarFunction(identifier.getSimple(), List.of(), identifier)

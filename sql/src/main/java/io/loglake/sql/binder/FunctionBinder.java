@@ -33,7 +33,7 @@ import org.apache.calcite.sql.SqlUnresolvedFunction;
 /** Binds calls of scalar, aggregate and window functions. */
 final class FunctionBinder {
   /** The functions that are written without parentheses. */
-  static final Set<String> NILADIC_FUNCTIONS =
+  private static final Set<String> NILADIC_FUNCTIONS =
       Set.of(
           "current_timestamp",
           "localtimestamp",
@@ -381,5 +381,11 @@ final class FunctionBinder {
         node,
         kind + " " + name + " does not exist",
         BindErrors.suggestName(name, candidates, "function"));
+  }
+
+  static boolean isNiladicFunction(SqlIdentifier name) {
+    return name.isSimple()
+        && NILADIC_FUNCTIONS.contains(name.getSimple())
+        && !name.isComponentQuoted(0);
   }
 }

@@ -142,7 +142,8 @@ final class GroupKeyMarkers {
               : key instanceof SqlIdentifier name
                   && name.isSimple()
                   && !scope.hasLocalColumn(name.getSimple())
-                  && name.getSimple().equals(ColumnNames.deriveName(item));
+                  && name.getSimple().equals(ColumnNames.deriveName(item))
+                  && (item.getKind() == SqlKind.AS || !FunctionBinder.isNiladicFunction(name));
       if (isReferenced) {
         return item.getKind() == SqlKind.AS ? ((SqlCall) item).operand(0) : item;
       }

@@ -113,10 +113,10 @@ final class SelectBinder {
               scope,
               select,
               key -> {
-                Expression bound = bindGroupKey(key, expressions, scope);
-                keyBySyntax.put(
-                    GroupKeyMarkers.resolveOutputReference(key, select.getSelectList(), scope),
-                    bound);
+                SqlNode syntax =
+                    GroupKeyMarkers.resolveOutputReference(key, select.getSelectList(), scope);
+                Expression bound = bindGroupKey(key, syntax, expressions, scope);
+                keyBySyntax.put(syntax, bound);
                 return bound;
               });
       keyBySyntax.forEach(
@@ -127,7 +127,9 @@ final class SelectBinder {
               checkConstantKey(select, syntax);
               checkEqualConstants(syntax, key, boundTerms);
             }
-            if (key instanceof Literal && grouping.hasSeveralSets()) {
+            if (grouping.hasSeveralSets()
+                && (key instanceof Literal
+                    || (key instanceof ColumnReference && syntax instanceof SqlCall))) {
               checkEqualConstants(syntax, key, keyBySyntax);
             }
           });
@@ -251,12 +253,19 @@ final class SelectBinder {
             orderBy.orderList, term -> bindOutputReference(term, expressions, "ORDER BY"));
   }
 
-  /** In GROUP BY, a bare name is an input column before it is an output name. */
-  private Expression bindGroupKey(SqlNode key, ExpressionBinder expressions, Scope scope) {
-    Expression expression =
+  /**
+   * In GROUP BY, a bare name is an input column before it is an output name. {@code syntax} is the
+   * select item that {@code key} refers to, or else {@code key}.
+   */
+  private Expression bindGroupKey(
+      SqlNode key, SqlNode syntax, ExpressionBinder expressions, Scope scope) {
+    boolean isInputName =
         key instanceof SqlIdentifier name
-                && name.isSimple()
-                && scope.hasLocalColumn(name.getSimple())
+            && name.isSimple()
+            && (scope.hasLocalColumn(name.getSimple())
+                || (FunctionBinder.isNiladicFunction(name) && syntax.equals(key)));
+    Expression expression =
+        isInputName
             ? expressions.bindExpression(key)
             : bindOutputReference(key, expressions.withClause(Clause.GROUP_BY), "GROUP BY");
     if (deferred.containsAggregation(expression)) {
@@ -268,9 +277,7 @@ final class SelectBinder {
     int itemIndex =
         key instanceof SqlNumericLiteral number
             ? number.intValue(true) - 1
-            : key instanceof SqlIdentifier name
-                    && name.isSimple()
-                    && !scope.hasLocalColumn(name.getSimple())
+            : key instanceof SqlIdentifier name && name.isSimple() && !isInputName
                 ? names.indexOf(name.getSimple())
                 : items.indexOf(expression);
     if (itemIndex >= 0) {
@@ -299,7 +306,7 @@ final class SelectBinder {
             term ->
                 term.getValue().equals(value) && !SyntaxTrees.hasEqualSyntax(key, term.getKey()))) {
       throw BindErrors.createUnsupportedError(
-          key, "writing a constant of a grouping set in two different ways");
+          key, "writing a key of a grouping set in two different ways");
     }
   }
 
