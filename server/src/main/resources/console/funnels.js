@@ -42,14 +42,19 @@ function isRangeJoin(names, index, aliases) {
   if (names[index] === "generate_series") {
     return names.slice(index, scanArguments(names, index + 1).end).some((name) => aliases.has(name));
   }
-  const pattern = names.slice(index, index + 7).map((name) => (aliases.has(name) ? "LEVEL" : name));
-  return /^LEVEL ([<>]( =)?|between \S+ and)( \S+ \.)? LEVEL/.test(pattern.join(" "));
+  const pattern = names.slice(index, index + 10).map((name) => (aliases.has(name) ? "LEVEL" : name));
+  return /^LEVEL( , 0 \))? ([<>]( =)?|between \S+ and)( \S+ \.)? LEVEL/.test(pattern.join(" "));
 }
 
 /** Returns the index of the column that the chart draws, or undefined. */
 function findCountIndex(columns, stepIndex) {
   const numericIndexes = [...columns.keys()].filter((index) => isNumeric(columns[index]));
   return numericIndexes.find((index) => index > stepIndex) ?? numericIndexes.findLast((index) => index < stepIndex);
+}
+
+/** Returns whether the name at `index` ends a select item that it does not start. */
+function isItemAlias(names, index) {
+  return [",", "from"].includes(names[index + 1]) && !/^(select|distinct|by|[([,.*/+<=>|-])$/.test(names[index - 1]);
 }
 
 /** Returns whether only calls of the aggregate count define `columnName`, so that no window function does. */
@@ -63,9 +68,7 @@ function isPlainCount(tokens, names, columnName) {
     const list = tokens.slice(names.lastIndexOf("(", index) + 1, names.indexOf(")", index));
     return list.length > 2 && list.every((name, position) => (position % 2 ? name === "," : !/^(\d+$|')/.test(name)));
   };
-  // An alias ends a select item that it does not start, or is in a column list.
-  const isAlias = (index) =>
-    isInColumnList(index) || ([",", "from"].includes(names[index + 1]) && !/^(select|distinct|by|[(,.*/+<=>-])$/.test(names[index - 1]));
+  const isAlias = (index) => isInColumnList(index) || isItemAlias(names, index);
   return (
     (columnName !== "count" || aliasIndexes.length === calls.length) &&
     aliasIndexes.some((index) => (names[index] ?? "count") === columnName) &&
@@ -97,7 +100,7 @@ export function findLevelColumn(columns, sql) {
     const drawsPlainCount = isPlainCount(tokens, names, columns[findCountIndex(columns, levelIndex)]?.name);
     let isHistogram = true;
     for (const index of names.keys()) {
-      const isRedefinition = names[index] === "as" && aliases.has(names[index + 1]) && !aliasIndexes.has(index + 1);
+      const isRedefinition = aliases.has(names[index]) && !aliasIndexes.has(index) && (names[index - 1] === "as" || isItemAlias(names, index));
       if (isRedefinition || isRangeJoin(names, index, aliases)) {
         isHistogram = false;
       } else if (names[index] === "over" && !drawsPlainCount) {

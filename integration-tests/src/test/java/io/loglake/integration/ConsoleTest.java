@@ -258,6 +258,9 @@ class ConsoleTest {
             "levels.level::int AS step, count(*) FROM levels",
             "CAST(levels.level AS bigint) AS level, count(level) AS users FROM levels",
             "s.level, count(*) FROM levels f JOIN generate_series(1, 3) s(level) ON f.level >= s.level",
+            "n level, count(*) users FROM levels f JOIN generate_series(1, 3) n ON f.level >= n",
+            "1 level, count(*) users FROM levels WHERE level >= 1 UNION ALL SELECT 2, count(*) FROM levels WHERE level >= 2",
+            "s.level, count(*) FILTER (WHERE coalesce(f.level, 0) >= s.level) users FROM generate_series(1, 3) s(level), levels f",
             "s.level, count(*) FROM levels f JOIN generate_series(1, 3) s(level) ON s.level BETWEEN 1 AND f.level",
             "s.level, count(*) FROM levels f JOIN generate_series(1, 3) s(level) ON f.level = s.level")) {
       assertFunnelCounts(LEVELS_SQL + "SELECT " + sql + " GROUP BY 1", "3 2 0");

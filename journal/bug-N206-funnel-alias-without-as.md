@@ -1,0 +1,13 @@
+# N206: the funnel chart accumulated cumulative counts if an alias had no `AS`
+
+**Found by.** An independent model tester, clients and connectors.
+
+**How it showed.** `SELECT 1 level, count(*) ... WHERE level >= 1 UNION ALL ...` drew 4,903 users instead of 2,948.
+
+**Cause.** Only `AS level` counted as a new definition of the level, and `coalesce(f.level, 0) >= s.level` not as a range join.
+
+**Fix.** Both do. The chart still reads the statement by its tokens (N110).
+
+**Test.** `ConsoleTest.funnelChartAccumulatesLevelsExactlyOnce`.
+
+**Cost.** None.
