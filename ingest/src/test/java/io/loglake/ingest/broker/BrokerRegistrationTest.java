@@ -200,6 +200,24 @@ class BrokerRegistrationTest {
   }
 
   @Test
+  void recordsTheAddressesOfAllRolesAtRegistration() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 1)) {
+      cluster.catalog.updateNode(createNode("writer", Role.WRITER, "127.0.0.1:2"));
+      cluster.startControllers();
+      cluster.startNodes(2);
+      cluster.stopNodes(2);
+      cluster.stopNodes(1);
+      KafkaRegistry backup = cluster.getRegistry();
+      cluster.restoreExactRegistry(backup);
+
+      cluster.catalog.updateNode(createNode("kafka-1", Role.KAFKA, "127.0.0.2:1"));
+      cluster.catalog.updateNode(createNode("kafka-2", Role.KAFKA, "127.0.0.3:1"));
+
+      assertThat(new CloneDetector(cluster.createCatalogClient()).isClone(backup)).isFalse();
+    }
+  }
+
+  @Test
   void detectsACloneWithTheSameNodeIds() throws IOException {
     try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 1)) {
       CloneDetector detector = new CloneDetector(cluster.createCatalogClient());
