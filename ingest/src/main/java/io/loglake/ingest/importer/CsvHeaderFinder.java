@@ -50,15 +50,19 @@ final class CsvHeaderFinder {
     matcher = new ColumnMatcher<>(columns, column -> column);
   }
 
-  /** The separator is the one that splits the most {@code lines} into one cell per name. */
+  /**
+   * The separator splits {@code lines} into one cell per name. Each one that fits over half as many
+   * lines as the best is a candidate, so that a few irregular lines do not decide.
+   */
   CsvHeader createHeader(ImportOptions options, List<String> lines) {
     List<String> names = options.columnNames();
     ToLongFunction<Character> countMatches =
-        separator -> countMatchingLines(lines, separator, names.size());
+        separator ->
+            countMatchingLines(lines, CsvHeader.matchNames(0, separator, names, matcher), options);
     long maxCount = separators.stream().mapToLong(countMatches).max().orElseThrow();
     List<Character> candidates = new ArrayList<>(separators);
     if (names.size() > 1 && maxCount > 0) {
-      candidates.removeIf(separator -> countMatches.applyAsLong(separator) < maxCount);
+      candidates.removeIf(separator -> 2 * countMatches.applyAsLong(separator) <= maxCount);
       if (candidates.size() > 1
           && options.hasDecimalComma()
           && lines.stream()
@@ -78,13 +82,17 @@ final class CsvHeaderFinder {
     return validateHeader(CsvHeader.matchNames(0, candidates.getFirst(), names, matcher));
   }
 
-  /** Counts the lines of rows with {@code cellCount} cells, whether or not quotes join lines. */
-  private static long countMatchingLines(List<String> lines, char separator, int cellCount) {
+  /** Counts the lines of rows that fit {@code header}, whether or not quotes join lines. */
+  private static long countMatchingLines(
+      List<String> lines, CsvHeader header, ImportOptions options) {
+    char separator = header.separator();
+    boolean allowsLiteralQuotes =
+        separator == '\t' || options.quoting() == ImportOptions.Quoting.NONE;
     long joinedCount = 0;
     try (CSVParser parser = CSVParser.parse(String.join("\n", lines), createFormat(separator))) {
       for (CSVRecord row : parser) {
         joinedCount +=
-            row.size() == cellCount
+            header.acceptsCellCount(row.toList())
                 ? String.join(" ", row).lines().filter(line -> !line.isEmpty()).count()
                 : 0;
       }
@@ -93,7 +101,12 @@ final class CsvHeaderFinder {
     }
     return Math.max(
         joinedCount,
-        lines.stream().filter(line -> parseLine(line, separator).size() == cellCount).count());
+        lines.stream()
+            .filter(
+                line ->
+                    header.acceptsCellCount(parseLine(line, separator))
+                        || (allowsLiteralQuotes && header.acceptsCellCount(header.splitLine(line))))
+            .count());
   }
 
   private static CSVFormat createFormat(char separator) {

@@ -98,6 +98,7 @@ final class CsvReader {
     CsvNumbers numbers = new CsvNumbers(file, options.hasDecimalComma());
     long emptyRowCount = 0;
     long unnamedValueRowCount = 0;
+    int previousCellCount = 0;
     // A parser tells quoted from unquoted text for one null string, so --null needs a second one.
     try (CSVParser parser = format.parse(openRows(header));
         CSVParser nullTextParser =
@@ -125,8 +126,10 @@ final class CsvReader {
             instanceof CsvHeader next) {
           concatenationChecker.addHeader(lineNumber);
           header = next;
+          previousCellCount = 0;
         } else {
-          validateRow(header, cells, lineNumber);
+          validateRow(header, cells, previousCellCount, lineNumber);
+          previousCellCount = cells.size();
           concatenationChecker.addRow(cells, lineNumber);
           unnamedValueRowCount += header.hasUnnamedValue(cells) ? 1 : 0;
           textConsumer.accept(cells);
@@ -210,11 +213,19 @@ final class CsvReader {
     return hasMultilineRow;
   }
 
-  private void validateRow(CsvHeader header, List<String> cells, long lineNumber) {
+  /** {@code previousCellCount} is 0 for the first row below {@code header}. */
+  private void validateRow(
+      CsvHeader header, List<String> cells, int previousCellCount, long lineNumber) {
     if (!header.acceptsCellCount(cells)) {
       throw file.createError(
           "line %d has %d cells, but %s has %d"
               .formatted(lineNumber, cells.size(), header.describeSource(), header.names().size()));
+    }
+    // An unquoted separator before an empty last cell resembles a trailing separator.
+    if (previousCellCount > 0 && cells.size() != previousCellCount) {
+      throw file.createError(
+          "line %d has %d cells, but the preceding row has %d; quote each cell that contains the separator"
+              .formatted(lineNumber, cells.size(), previousCellCount));
     }
     if (options.quoting() == null && hasLineBreak(cells)) {
       checkMultilineRow(header, cells, lineNumber);

@@ -129,6 +129,38 @@ class CsvHeaderFinderTest {
   }
 
   @Test
+  void keepsTheSeparatorDespiteAnIrregularLine() throws IOException {
+    ImportOptions options =
+        new ImportOptions(null, StandardCharsets.UTF_8, "", true, List.of("city", "zip"), null, "");
+
+    assertThat(readCities("4,25;Martin;/3,5;Lee;", options)).containsExactly("4,25 ", "3,5 ");
+    assertThat(readCities("4,25;Martin/".repeat(49) + "3,5;\"a/b, c\"", options))
+        .containsOnly("4,25 ", "3,5 ");
+    assertThatThrownBy(() -> readCities("4,25;Martin/".repeat(20) + "3,5", options))
+        .hasMessageContaining("line 21 has 1 cells");
+    fileName = "input.tsv";
+    assertThat(readCities("3,5\t\"Big\" Lee", options)).containsExactly("3,5 ");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "city,country,zip/Lyon,FR,/Paris, Texas,US,",
+        "city,country,zip/Paris, Texas,US,/Lyon,FR,",
+        "city,country,zip/Lyon,FR,,/Paris, Texas,US,,",
+        "city,country,zip,/Lyon,FR,/Paris, Texas,US,"
+      })
+  void refusesAnExtraEmptyCellInSomeRows(String text) {
+    assertThatThrownBy(() -> readCities(text)).hasMessageContainingAll("line 3 has", "cells");
+  }
+
+  @Test
+  void acceptsASeparatorAfterEveryRowOfAnExport() throws IOException {
+    assertThat(readCities("city,country/Lyon,FR,/Nice,FR,/city,country/Osaka,JP"))
+        .containsExactly("Lyon FR", "Nice FR", "Osaka JP");
+  }
+
+  @Test
   void findsTheTabAfterAnUnnamedFirstColumn() throws IOException {
     assertThat(readCities("\tcity/0\tLyon")).containsExactly("Lyon ");
   }
