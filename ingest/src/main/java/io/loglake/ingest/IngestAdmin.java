@@ -13,6 +13,7 @@ import io.loglake.core.cluster.Role;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
+import io.loglake.ingest.importer.UnconfirmedImports;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -141,6 +142,9 @@ public final class IngestAdmin {
             ErrorCode.UNAVAILABLE, "Kafka truncated a log again; retry: table=" + tableName);
       }
       new ReusedOffsets(reusedRanges).storeRanges(catalog, tableId, snapshot.getSnapshotId());
+      if (!expected.isEmpty()) {
+        UnconfirmedImports.updateStates(catalog, table, replacements.keySet());
+      }
       if (!expected.isEmpty()
           && catalog.resetSourcePositions(tableId, expected, replacements, precondition)
               instanceof CommitResult.Conflict conflict) {

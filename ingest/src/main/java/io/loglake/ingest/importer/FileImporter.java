@@ -91,7 +91,7 @@ public final class FileImporter {
       requireNoStoppedPartition(table);
       Result result =
           loadFiles(files, table, new ImportHistory(catalog, table, options.importId()));
-      if (Checkpoint.computeParsingFingerprint(findTable(table.name()).getDefinition())
+      if (Checkpoint.computeParsingFingerprint(readTable(table).getDefinition())
           != Checkpoint.computeParsingFingerprint(table)) {
         reporter.reportMessage(
             "The table was altered during the import; system.rejected_records has the exact rejections");
@@ -122,14 +122,7 @@ public final class FileImporter {
 
   private Result loadFiles(List<CheckedFile> files, TableDefinition table, ImportHistory history)
       throws InterruptedException {
-    String topicName = SourceTopics.getTopicName(table);
-    SourceTopics.Topic topic =
-        topics
-            .findTopic(topicName)
-            .orElseThrow(
-                () ->
-                    new LogLakeException(
-                        ErrorCode.UNAVAILABLE, "Topic does not exist: " + topicName));
+    SourceTopics.Topic topic = getTopic(table);
     savedCount.set(0);
     List<String> keys = new ArrayList<>();
     Map<String, CheckedFile> filesByKey = new LinkedHashMap<>();
@@ -138,9 +131,8 @@ public final class FileImporter {
       List<ImportState> states = new ArrayList<>();
       for (String key : history.registerFile(file, reporter)) {
         keys.add(key);
-        states.add(history.readEntry(key).state());
+        states.add(revalidateOffsets(file, table, topic, history, key).state());
         hasNewState |= states.getLast().committed().transactionCount() == 0;
-        requireSameTopic(file, states.getLast().committed(), topic);
         if (filesByKey.putIfAbsent(key, file) instanceof CheckedFile original) {
           reporter.reportMessage(
               "%s: repeats the content of %s, which is loaded once"
@@ -162,7 +154,9 @@ public final class FileImporter {
         long rejectedCount = 0;
         for (String key : keys) {
           ImportHistory.Entry entry = Futures.await(Objects.requireNonNull(entriesByKey.get(key)));
-          waitUntilSaved(table, history, entry);
+          if (!entry.state().committed().endOffsets().isEmpty()) {
+            waitUntilSaved(Objects.requireNonNull(filesByKey.get(key)), table, history, key);
+          }
           rejectedCount += entry.state().committed().rejectedCount();
         }
         long recordCount = files.stream().mapToLong(CheckedFile::getRecordCount).sum();
@@ -174,14 +168,13 @@ public final class FileImporter {
     }
   }
 
-  private void waitUntilSaved(
-      TableDefinition table, ImportHistory history, ImportHistory.Entry entry)
-      throws InterruptedException {
-    ImportState.Progress progress = entry.state().committed();
-    if (!progress.endOffsets().isEmpty()) {
-      waitForCommit(table, progress.endOffsets());
-      history.compareAndSet(entry, entry.state().withCommitted(progress.withoutEndOffsets()));
-    }
+  private SourceTopics.Topic getTopic(TableDefinition table) {
+    String topicName = SourceTopics.getTopicName(table);
+    return topics
+        .findTopic(topicName)
+        .orElseThrow(
+            () ->
+                new LogLakeException(ErrorCode.UNAVAILABLE, "Topic does not exist: " + topicName));
   }
 
   private void reportEarlierImports(CheckedFile file, List<ImportState> states) {
@@ -201,13 +194,36 @@ public final class FileImporter {
                 .formatted(name, states.getLast().content().fileName(), ImportHistory.NEW_ID_HINT));
   }
 
-  private static void requireSameTopic(
-      CheckedFile file, ImportState.Progress progress, SourceTopics.Topic topic) {
-    if (!progress.endOffsets().isEmpty() && !progress.topicId().equals(topic.topicId())) {
-      throw file.getInput()
-          .createError(
-              "an interrupted import sent %d records to a topic that was replaced, so not all may be saved; %s"
-                  .formatted(progress.nextIndex(), ImportHistory.NEW_ID_HINT));
+  /**
+   * Returns the entry of {@code key}, with end offsets that are valid in {@code topic}. Offsets
+   * that were invalidated, or have another topic id, are valid only if the topic has every sent
+   * record.
+   */
+  private ImportHistory.Entry revalidateOffsets(
+      CheckedFile file,
+      TableDefinition table,
+      SourceTopics.Topic topic,
+      ImportHistory history,
+      String key) {
+    while (true) {
+      ImportHistory.Entry entry = history.readEntry(key);
+      ImportState state = entry.state();
+      ImportState.Progress progress = state.committed();
+      if (progress.endOffsets().isEmpty() || progress.topicId().equals(topic.topicId())) {
+        return entry;
+      }
+      reporter.reportMessage(
+          "%s: checking that Kafka still has the sent records"
+              .formatted(file.getInput().getName()));
+      if (!SentRecordVerifier.containsAllRecords(topics, topic, file, table, state)) {
+        throw file.getInput()
+            .createError(
+                "%d records were sent to a topic that was replaced or has lost records, so not all may be saved; a query shows which the table has; %s"
+                    .formatted(progress.nextIndex(), ImportHistory.NEW_ID_HINT));
+      }
+      history.compareAndSet(
+          entry,
+          new ImportState(state.content(), progress.withTopicId(topic.topicId()), state.pending()));
     }
   }
 
@@ -276,24 +292,31 @@ public final class FileImporter {
     return entry;
   }
 
-  private void waitForCommit(TableDefinition table, Map<Integer, Long> endOffsets)
+  private void waitUntilSaved(
+      CheckedFile file, TableDefinition table, ImportHistory history, String key)
       throws InterruptedException {
     long previousRemaining = -1;
     long deadlineNanos = 0;
     while (true) {
-      Map<Integer, SourcePosition> positions = findTable(table.name()).getSourcePositions();
+      // RESUME INGEST updates the entry before the positions, so they are read in reverse order.
+      Map<Integer, SourcePosition> positions = readTable(table).getSourcePositions();
+      ImportHistory.Entry entry = history.readEntry(key);
+      if (entry.state().committed().endOffsets().isEmpty()) {
+        return;
+      }
+      String topicId = entry.state().committed().topicId();
+      if (topicId.isEmpty()
+          || positions.values().stream().anyMatch(other -> !other.topicId().equals(topicId))) {
+        entry = revalidateOffsets(file, table, getTopic(table), history, key);
+      }
+      ImportState.Progress progress = entry.state().committed();
       long remaining =
-          endOffsets.entrySet().stream()
-              .mapToLong(
-                  end ->
-                      Math.max(
-                          0,
-                          end.getValue()
-                              - (positions.get(end.getKey()) instanceof SourcePosition position
-                                  ? position.nextOffset()
-                                  : 0)))
-              .sum();
+          progress.countRemainingOffsets(positions).values().stream().reduce(0L, Long::sum);
       if (remaining == 0) {
+        // A pending transaction belongs to a concurrent import, which confirms the entry itself.
+        if (entry.state().pending() == null) {
+          history.compareAndSet(entry, entry.state().withCommitted(progress.withoutEndOffsets()));
+        }
         return;
       }
       if (remaining != previousRemaining) {
@@ -312,13 +335,23 @@ public final class FileImporter {
 
   private void requireNoStoppedPartition(TableDefinition table) {
     for (IngestAdmin.PartitionStatus status :
-        new IngestAdmin(catalog, topics).listPartitions(findTable(table.name()))) {
+        new IngestAdmin(catalog, topics).listPartitions(readTable(table))) {
       if (status.state().equals("stopped")) {
         throw new LogLakeException(
             ErrorCode.UNAVAILABLE,
             "Partition %d of table %s is stopped, so nothing was imported: %s"
                 .formatted(status.partition(), table.name(), status.error()));
       }
+    }
+  }
+
+  /** Looks {@code table} up by id, because a re-created table has the same name. */
+  private TableSnapshot readTable(TableDefinition table) {
+    try (CatalogSnapshot snapshot =
+        CheckpointWriter.retryWhileUnavailable("catalog read", catalog::openLatestSnapshot)) {
+      return snapshot
+          .findTable(table.tableId())
+          .orElseThrow(() -> ImportHistory.createDroppedTableError(table));
     }
   }
 

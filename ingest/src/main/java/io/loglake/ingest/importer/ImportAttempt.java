@@ -148,9 +148,11 @@ final class ImportAttempt {
     endOffsets.putAll(
         producer.prepareCommit(
             new Marker(transactionCount, nextIndex, rejectedCount, rejectedBitmap)));
+    // Offsets that RESUME INGEST has invalidated stay invalid.
+    String offsetTopicId = committed.endOffsets().isEmpty() ? topicId : committed.topicId();
     Progress progress =
         new Progress(
-            transactionCount, nextIndex, rejectedCount, rejectedBitmap, topicId, endOffsets);
+            transactionCount, nextIndex, rejectedCount, rejectedBitmap, offsetTopicId, endOffsets);
     writeState(entry.state().withPending(progress));
     producer.commitTransaction();
     validCountConsumer.accept(uncommittedValidCount);

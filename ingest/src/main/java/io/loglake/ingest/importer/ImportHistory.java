@@ -47,9 +47,9 @@ final class ImportHistory {
     this.catalog = catalog;
     this.table = table;
     keyPrefix =
-        "%simport/%016x/"
+        "%s%016x/"
             .formatted(
-                TableProperties.getKeyPrefix(table.tableId()),
+                getKeyPrefix(table),
                 Hashing.sha256().hashString(importId, StandardCharsets.UTF_8).asLong());
     lastRegistration =
         new VersionedProperty<>(
@@ -57,6 +57,11 @@ final class ImportHistory {
             TableProperties.getKeyPrefix(table.tableId()) + "import_registration",
             Registration.class);
     readNewStates();
+  }
+
+  /** Returns the key prefix of the states of all import ids. */
+  static String getKeyPrefix(TableDefinition table) {
+    return TableProperties.getKeyPrefix(table.tableId()) + "import/";
   }
 
   /**
@@ -241,11 +246,15 @@ final class ImportHistory {
     synchronizeCatalog();
     VersionedProperty.Entry<ImportState> entry = openProperty(key).read();
     if (entry.value() == null) {
-      throw new LogLakeException(
-          ErrorCode.UNDEFINED_TABLE,
-          "Table %s was dropped or restored during the import".formatted(table.name()));
+      throw createDroppedTableError(table);
     }
     return new Entry(key, entry.version(), entry.value());
+  }
+
+  static LogLakeException createDroppedTableError(TableDefinition table) {
+    return new LogLakeException(
+        ErrorCode.UNDEFINED_TABLE,
+        "Table %s was dropped or restored during the import".formatted(table.name()));
   }
 
   boolean compareAndSet(Entry expected, ImportState state) {

@@ -1,8 +1,10 @@
 package io.loglake.ingest.importer;
 
 import com.github.luben.zstd.Zstd;
+import io.loglake.core.table.SourcePosition;
 import java.util.Base64;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,7 @@ record ImportState(Content content, Progress committed, @Nullable Progress pendi
    *
    * @param nextIndex every record before it was sent
    * @param rejectedBitmap the indexes of sent records that were rejected, and so may be sent again
+   * @param topicId empty if RESUME INGEST may have skipped records below {@code endOffsets}
    * @param endOffsets by partition of {@code topicId}, the offset that writers must reach; empty
    *     once they have
    */
@@ -68,6 +71,26 @@ record ImportState(Content content, Progress committed, @Nullable Progress pendi
       byte[] compressed = Base64.getDecoder().decode(rejectedBitmap);
       return BitSet.valueOf(
           Zstd.decompress(compressed, (int) Zstd.getFrameContentSize(compressed)));
+    }
+
+    /** Returns, for each partition below its end offset, the number of offsets left to commit. */
+    Map<Integer, Long> countRemainingOffsets(Map<Integer, SourcePosition> positions) {
+      Map<Integer, Long> counts = new HashMap<>();
+      endOffsets.forEach(
+          (partition, endOffset) -> {
+            SourcePosition position = positions.get(partition);
+            long nextOffset =
+                position != null && position.topicId().equals(topicId) ? position.nextOffset() : 0;
+            if (nextOffset < endOffset) {
+              counts.put(partition, endOffset - nextOffset);
+            }
+          });
+      return counts;
+    }
+
+    Progress withTopicId(String newTopicId) {
+      return new Progress(
+          transactionCount, nextIndex, rejectedCount, rejectedBitmap, newTopicId, endOffsets);
     }
 
     Progress withoutEndOffsets() {
