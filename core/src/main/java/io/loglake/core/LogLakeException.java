@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** A failure with an error code. The code and the message cross RPC calls unchanged. */
 public class LogLakeException extends RuntimeException {
   private static final long serialVersionUID = 1L;
+  private static final int MAX_MESSAGE_CODE_POINTS = 16_384;
 
   private final ErrorCode errorCode;
 
@@ -18,7 +19,7 @@ public class LogLakeException extends RuntimeException {
   }
 
   public LogLakeException(ErrorCode errorCode, String message, @Nullable Throwable cause) {
-    super(message, cause);
+    super(truncateMessage(message), cause);
     this.errorCode = errorCode;
   }
 
@@ -44,5 +45,12 @@ public class LogLakeException extends RuntimeException {
 
   public ErrorCode getErrorCode() {
     return errorCode;
+  }
+
+  /** A message can quote a value of megabytes, and no memory is reserved for sending it. */
+  private static String truncateMessage(String message) {
+    return message.codePointCount(0, message.length()) > MAX_MESSAGE_CODE_POINTS
+        ? message.substring(0, message.offsetByCodePoints(0, MAX_MESSAGE_CODE_POINTS)) + "..."
+        : message;
   }
 }
