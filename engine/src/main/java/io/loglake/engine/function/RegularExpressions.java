@@ -2,6 +2,7 @@ package io.loglake.engine.function;
 
 import io.loglake.core.ErrorCode;
 import io.loglake.engine.regex.RegexMatcher;
+import java.lang.ref.WeakReference;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,15 +11,20 @@ import java.util.Map;
 final class RegularExpressions {
   private static final int MAX_CACHED_STATE_COUNT = 10_000;
 
-  private final Map<List<String>, RegexMatcher> matchers = new HashMap<>();
+  /** Weak, because a statement can have many kernels and nothing reserves their matchers. */
+  private WeakReference<Map<List<String>, RegexMatcher>> cache =
+      new WeakReference<>(new HashMap<>());
+
   private int cachedStateCount;
 
   RegexMatcher getMatcher(String text, String pattern, String flags) {
     List<String> key = List.of(pattern, flags);
-    RegexMatcher matcher = matchers.get(key);
+    Map<List<String>, RegexMatcher> matchers = cache.get();
+    RegexMatcher matcher = matchers == null ? null : matchers.get(key);
     if (matcher == null) {
-      if (cachedStateCount > MAX_CACHED_STATE_COUNT) {
-        matchers.clear();
+      if (matchers == null || cachedStateCount > MAX_CACHED_STATE_COUNT) {
+        matchers = new HashMap<>();
+        cache = new WeakReference<>(matchers);
         cachedStateCount = 0;
       }
       matcher = new RegexMatcher(pattern, flags);
