@@ -142,6 +142,31 @@ class AggregateSplitterTest {
   }
 
   @Test
+  void estimatesTheDistinctCountOfSimilarTexts() {
+    List<DataType> types = List.of(DataType.VARCHAR);
+    int rowCount = 26 * 26 * 26;
+    List<List<String>> rows =
+        LongStream.range(0, rowCount)
+            .mapToObj(
+                index ->
+                    List.of(
+                        "segment%c/p/%c/q/%c"
+                            .formatted(
+                                (char) ('a' + index % 26),
+                                (char) ('a' + index / 26 % 26),
+                                (char) ('a' + index / 676))))
+            .toList();
+    PlanNode.Aggregate aggregate =
+        new PlanNode.Aggregate(
+            plans.addInput(types, rows, new Random(1)),
+            List.of(),
+            List.of(Plans.createCall("approx_count_distinct", types, 0)));
+
+    assertThat((Long) executeSplit(aggregate, false).getFirst().getFirst())
+        .isBetween(rowCount * 95L / 100, rowCount * 105L / 100);
+  }
+
+  @Test
   void keepsDistinctCountOfDisjointColumnPlain() {
     PlanNode.Aggregate aggregate =
         new PlanNode.Aggregate(

@@ -44,8 +44,7 @@ public final class Hashes {
       return mix(hash ^ word);
     }
     for (int offset = start; offset < end - Long.BYTES; offset += Long.BYTES) {
-      hash = (hash ^ (long) LONG_VIEW.get(bytes, offset)) * FIRST_MULTIPLIER;
-      hash ^= hash >>> 32;
+      hash = mix(hash ^ (long) LONG_VIEW.get(bytes, offset));
     }
     return mix(hash ^ (long) LONG_VIEW.get(bytes, end - Long.BYTES));
   }
