@@ -119,14 +119,16 @@ public final class WindowFunctions {
     boolean[] nulls = rows.memory.grow(new boolean[0], tiles.length);
     rows.visitPartitions(
         (start, end) -> {
-          for (int index = start; index < end; index++) {
-            int position = rows.getPositions()[start];
-            nulls[index] = tileCounts.isNull(position);
+          int firstIndex = start;
+          while (firstIndex < end && tileCounts.isNull(rows.getPositions()[firstIndex])) {
+            nulls[firstIndex++] = true;
+          }
+          for (int index = firstIndex; index < end; index++) {
             long tileCount =
-                nulls[index] ? 1 : checkPositive("ntile", tileCounts.values()[position]);
+                checkPositive("ntile", tileCounts.values()[rows.getPositions()[firstIndex]]);
             long smallSize = (end - start) / tileCount;
             long largeCount = (end - start) % tileCount;
-            long offset = index - start;
+            long offset = index - firstIndex;
             tiles[index] =
                 1
                     + (offset < largeCount * (smallSize + 1)

@@ -65,6 +65,13 @@ RETURNING row_to_json(day_sales)""")
         .filter(line -> !line.isEmpty() && !line.startsWith("--"));
   }
 
+  @Test
+  @ExpectedFailure("N209")
+  void sortsByTheInputColumnOfACollatedName() {
+    comparison.assertSameResults(
+        "SELECT upper(s) AS s FROM (VALUES ('a'), ('B')) v (s) ORDER BY s COLLATE \"C\" LIMIT 1");
+  }
+
   @ParameterizedTest
   @MethodSource("listStatements")
   void returnsTheResultOfPostgresOrRefuses(String sql) {

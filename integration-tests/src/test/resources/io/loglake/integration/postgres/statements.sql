@@ -220,3 +220,8 @@ SELECT x FROM (VALUES (1)) v (x) GROUP BY ROLLUP (x), +x -- refused
 SELECT x FROM (VALUES (1)) v (x) GROUP BY ROLLUP (x), coalesce(x) -- refused
 SELECT x FROM (VALUES (1)) v (x) GROUP BY ROLLUP (x), v.x
 SELECT note::text, count(*) FROM day_sales GROUP BY GROUPING SETS ((note::text, day), (note::text)) ORDER BY 1, 2
+SELECT ntile(n) OVER (ORDER BY i) FROM (VALUES (1, NULL), (2, 2), (3, 2), (4, NULL), (5, 9)) v (i, n) ORDER BY i
+SELECT ntile(n) OVER (PARTITION BY i / 3 ORDER BY i) FROM (VALUES (1, NULL), (2, NULL), (3, NULL), (4, 7), (5, 0)) v (i, n) ORDER BY i
+SELECT d IN ('2024-11-03 10:00', '2024-01-01', t) FROM (VALUES (date '2024-11-03', timestamp '2020-01-01')) v (d, t)
+SELECT b IN (9007199254740992, f), b NOT IN (f, NULL) FROM (VALUES (9007199254740993, 0::float8)) v (b, f)
+SELECT day IN (amount, 2, 3), count(*) FROM day_sales GROUP BY day IN (amount, 2, 3) ORDER BY 1

@@ -7,14 +7,17 @@ import io.loglake.core.type.TypeKind;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.Literal;
+import io.loglake.engine.plan.Expressions;
 import io.loglake.sql.plan.DeclaredTypes;
 import io.loglake.sql.plan.Predicates;
 import io.loglake.sql.plan.ScalarExpressions;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
@@ -90,6 +93,23 @@ final class PredicateBinder {
           Stream.concat(Stream.of(value), candidates.stream()).toList(),
           DeclaredTypes.Type.REAL,
           "an IN list of mixed types");
+    }
+    Map<Boolean, List<Expression>> byConstancy =
+        candidates.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    candidate -> Expressions.findColumns(candidate).isEmpty()));
+    List<Expression> variables = Objects.requireNonNull(byConstancy.get(false));
+    // As in PostgreSQL, only the candidates without columns are converted to a common type.
+    if (candidates.size() > 1
+        && variables.stream().anyMatch(variable -> !variable.type().equals(value.type()))) {
+      requireStable(value);
+      return ScalarExpressions.checkSize(
+          Predicates.createOr(
+              Stream.concat(
+                      Stream.of(createIn(value, Objects.requireNonNull(byConstancy.get(true)))),
+                      variables.stream().map(variable -> createIn(value, List.of(variable))))
+                  .toList()));
     }
     return createIn(
         candidates.size() == 1 || candidates.stream().allMatch(Literal.class::isInstance)
