@@ -36,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -126,6 +127,34 @@ class BrokerRegistrationTest {
             "the topic in the restored cluster", () -> topics.findTopic(table.name()).isPresent());
       }
       assertThat(cluster.getRegistry().clusterId()).isEqualTo(backup.clusterId());
+      cluster.waitForRecordCount(0, 10);
+    }
+  }
+
+  @Test
+  @ExpectedFailure("N204")
+  void keepsATopicWhenTheCatalogIsEmptiedAndTheOnlyControllerIsRolledBack() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 1)) {
+      Path copy = directory.resolve("copy");
+      cluster.startControllers();
+      cluster.startNodes(2, 3);
+      cluster.stopNodes(1);
+      FileUtils.copyDirectory(cluster.getDataDirectory(1).toFile(), copy.toFile());
+      cluster.startNodes(1);
+      cluster.createTopic(List.of(List.of(1, 2, 3)));
+      cluster.produceRecords(0, 10, 100);
+      // Without the controller, all three stay in the in-sync replicas.
+      cluster.refuseConnections(1);
+      cluster.stopNodes(1, 2, 3);
+      cluster.catalog = new LocalCatalog();
+      cluster.emptyDisk(1);
+      FileUtils.copyDirectory(copy.toFile(), cluster.getDataDirectory(1).toFile());
+
+      cluster.startNodes(2, 3, 1);
+
+      try (Admin admin = cluster.createAdmin()) {
+        assertThat(Futures.await(admin.listTopics().names())).contains(KafkaTestCluster.TOPIC);
+      }
       cluster.waitForRecordCount(0, 10);
     }
   }
