@@ -307,7 +307,7 @@ public final class BatchFetcher implements AutoCloseable {
     return null;
   }
 
-  /** Without a known leader, any broker that refuses the login may be the leader. */
+  /** Without a reachable leader, any broker that refuses the login may be the leader. */
   private void requireAcceptedLogins() {
     for (Node node : metadata.fetch().nodes()) {
       if (client.authenticationException(node) instanceof RuntimeException failure) {
@@ -323,6 +323,9 @@ public final class BatchFetcher implements AutoCloseable {
       throw failure;
     }
     if (client.connectionFailed(node)) {
+      if (isCurrentLeader(cursor, node)) {
+        requireAcceptedLogins();
+      }
       metadata.requestUpdate(false);
     }
     return client.ready(node, nowMillis);

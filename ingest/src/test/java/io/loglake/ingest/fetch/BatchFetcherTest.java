@@ -17,6 +17,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.MutableRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.security.plain.PlainLoginModule;
@@ -208,6 +209,52 @@ class BatchFetcherTest {
     try (BatchFetcher fetcher = startSaslFetcher(0)) {
       assertThatThrownBy(() -> fetchBaseOffsets(fetcher))
           .isInstanceOf(AuthenticationException.class);
+    }
+  }
+
+  @Test
+  void throwsIfALoginIsRefusedWhileTheKnownLeaderIsDown() throws IOException {
+    FakeBroker follower = startBroker("0:a");
+    follower.leaderId = 1;
+    follower.maxLoginCount = 1;
+    startBroker("0:a").close();
+
+    try (BatchFetcher fetcher = startSaslFetcher(0)) {
+      assertThatThrownBy(() -> fetchBaseOffsets(fetcher))
+          .isInstanceOf(AuthenticationException.class);
+    }
+  }
+
+  @Test
+  @ExpectedFailure("N217")
+  void reportsATruncationWithoutFetchVersion12() throws IOException {
+    FakeBroker broker = startBroker("0:a");
+    broker.maxFetchVersion = 11;
+    broker.leaderEpoch = 1;
+    broker.log = parseLogWithEpochs("0:a 1:x 2:y", 0, 1, 1);
+
+    try (BatchFetcher fetcher = startFetcher(2, 0, false)) {
+      assertThat(waitForResult(fetcher, result -> !(result instanceof FetchResult.Failed)))
+          .isEqualTo(new FetchResult.Diverged(0, 1));
+    }
+  }
+
+  /** Epoch 0 ends at offset 1 in the log that was read, and at 2 in that of the next leader. */
+  @Test
+  @ExpectedFailure("N218")
+  void reportsTheFirstDivergentOffsetAfterTwoUncleanElections() throws IOException {
+    FakeBroker broker = startBroker("0:a");
+    broker.leaderEpoch = 1;
+    broker.log = parseLogWithEpochs("0:a 1:x 2:y", 0, 1, 1);
+
+    try (BatchFetcher fetcher = startFetcher(0, -1, false)) {
+      assertThat(fetchBaseOffsets(fetcher)).containsExactly(0L, 1L, 2L);
+      broker.divergentOffset = 2;
+      broker.log = parseLogWithEpochs("0:a 1:b 2:c", 0, 0, 2);
+      broker.leaderEpoch = 2;
+
+      assertThat(waitForResult(fetcher, FetchResult.Diverged.class::isInstance))
+          .isEqualTo(new FetchResult.Diverged(0, 1));
     }
   }
 
@@ -467,6 +514,14 @@ class BatchFetcherTest {
 
   private static List<RecordBatch> parseLog(String log) {
     return Stream.of(log.split(" ")).map(batch -> createBatch(batch.split(":"))).toList();
+  }
+
+  private static List<RecordBatch> parseLogWithEpochs(String log, int... leaderEpochs) {
+    List<RecordBatch> batches = parseLog(log);
+    for (int index = 0; index < leaderEpochs.length; index++) {
+      ((MutableRecordBatch) batches.get(index)).setPartitionLeaderEpoch(leaderEpochs[index]);
+    }
+    return batches;
   }
 
   private static RecordBatch createBatch(String[] fields) {

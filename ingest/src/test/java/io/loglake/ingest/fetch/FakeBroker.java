@@ -18,6 +18,7 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.message.SaslHandshakeResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
@@ -39,6 +40,11 @@ final class FakeBroker implements AutoCloseable {
   volatile long logStartOffset;
   volatile int leaderId;
   volatile int leaderEpoch;
+  volatile short maxFetchVersion = ApiKeys.FETCH.latestVersion();
+
+  /** Unless negative, the divergence for every fetch that has a last epoch. */
+  volatile long divergentOffset = -1;
+
   volatile boolean refusesLogins;
   volatile int maxLoginCount = Integer.MAX_VALUE;
   final AtomicInteger loginCount = new AtomicInteger();
@@ -86,11 +92,12 @@ final class FakeBroker implements AutoCloseable {
     RequestHeader header = RequestHeader.parse(request);
     ApiMessage response =
         switch (header.apiKey()) {
-          case API_VERSIONS ->
-              new ApiVersionsResponseData()
-                  .setApiKeys(
-                      ApiVersionsResponse.filterApis(
-                          ApiMessageType.ListenerType.BROKER, false, false));
+          case API_VERSIONS -> {
+            var versions =
+                ApiVersionsResponse.filterApis(ApiMessageType.ListenerType.BROKER, false, false);
+            versions.find(ApiKeys.FETCH.id).setMaxVersion(maxFetchVersion);
+            yield new ApiVersionsResponseData().setApiKeys(versions);
+          }
           case SASL_HANDSHAKE -> new SaslHandshakeResponseData().setMechanisms(List.of("PLAIN"));
           case SASL_AUTHENTICATE -> {
             Errors error =
@@ -145,6 +152,8 @@ final class FakeBroker implements AutoCloseable {
       data.setErrorCode(Errors.FENCED_LEADER_EPOCH.code());
     } else if (partition.currentLeaderEpoch() > leaderEpoch) {
       data.setErrorCode(Errors.UNKNOWN_LEADER_EPOCH.code());
+    } else if (divergentOffset >= 0 && partition.lastFetchedEpoch() >= 0) {
+      data.divergingEpoch().setEpoch(0).setEndOffset(divergentOffset);
     } else if (offset > endOffset && partition.lastFetchedEpoch() == leaderEpoch) {
       data.divergingEpoch().setEpoch(leaderEpoch).setEndOffset(endOffset);
     } else if (offset < logStartOffset || offset > endOffset) {
