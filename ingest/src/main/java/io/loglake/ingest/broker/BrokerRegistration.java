@@ -157,6 +157,19 @@ final class BrokerRegistration {
     return registry;
   }
 
+  /**
+   * Returns whether a restore has removed this node's addresses from the registry of its own
+   * cluster.
+   */
+  boolean isMissingAfterRestore() {
+    return catalog.isRestored()
+        && diskIdentity instanceof LogDirectory.Identity identity
+        && property.read().value() instanceof KafkaRegistry current
+        && hasClusterId(current, identity.clusterId())
+        && isComplete(current)
+        && !current.brokers().contains(self);
+  }
+
   KafkaRegistry.Broker getLocalBroker() {
     return self;
   }

@@ -365,6 +365,10 @@ public final class KafkaService implements AutoCloseable {
   private void updateCatalog() throws IOException {
     Run current = run;
     if (current == null || !current.kafka().isBrokerRunning()) {
+      // A starting broker waits for its controller, which may be waiting for this node.
+      if (current != null && registration.isMissingAfterRestore()) {
+        registration.registerNode();
+      }
       return;
     }
     if (generation.hasDiskChanged()) {

@@ -398,26 +398,31 @@ class BrokerRegistrationTest {
   @Test
   void followsAControllerThatMovesWhileTheBrokerStarts() throws IOException {
     try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 1)) {
-      cluster.startControllers();
-      cluster.startNodes(2);
-      cluster.stopNodes(2);
-      cluster.stopNodes(1);
-      cluster.refuseConnections(1);
-      HostAndPort address =
-          HostAndPort.fromString(cluster.getRegistry().getBroker(1).controllerAddress());
-      try (ServerSocket listener = new ServerSocket()) {
-        listener.bind(new InetSocketAddress(address.getHost(), address.getPort()));
-        listener.setSoTimeout(180_000);
-        cluster.launchNodes(2);
-        // Node 2 connects to the controller's previous address.
-        listener.accept().close();
-      }
+      launchBrokerWithoutController(cluster);
 
       cluster.launchNode(
           1,
           Map.of("node.advertised_host", cluster.getBindHost(1), "kafka.controller_port", "1094"));
 
       cluster.waitUntilReady();
+    }
+  }
+
+  @Test
+  void registersAgainAfterARestoreWhileTheBrokerStarts() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 1)) {
+      launchBrokerWithoutController(cluster);
+      KafkaRegistry expected = cluster.getRegistry();
+      String address = "127.0.0.1:1";
+
+      for (KafkaRegistry backup :
+          List.of(
+              expected.withBroker(new KafkaRegistry.Broker("kafka-2", address, address, address)),
+              new KafkaRegistry(expected.clusterId(), 1, List.of(expected.getBroker(1))))) {
+        cluster.restoreExactRegistry(backup);
+
+        waitUntil("the registration of node 2", () -> cluster.getRegistry().equals(expected));
+      }
     }
   }
 
@@ -541,6 +546,24 @@ class BrokerRegistrationTest {
       assertThat(clone.getRegistry().clusterId()).isNotEqualTo(original.getRegistry().clusterId());
       assertThat(topics.getBootstrapServers())
           .isEqualTo(clone.getRegistry().getBroker(1).clientAddress());
+    }
+  }
+
+  /** Returns once node 2 is starting its broker, while the controller is stopped. */
+  private static void launchBrokerWithoutController(KafkaTestCluster cluster) throws IOException {
+    cluster.startControllers();
+    cluster.startNodes(2);
+    cluster.stopNodes(2);
+    cluster.stopNodes(1);
+    cluster.refuseConnections(1);
+    HostAndPort address =
+        HostAndPort.fromString(cluster.getRegistry().getBroker(1).controllerAddress());
+    try (ServerSocket listener = new ServerSocket()) {
+      listener.bind(new InetSocketAddress(address.getHost(), address.getPort()));
+      listener.setSoTimeout(180_000);
+      cluster.launchNodes(2);
+      // Node 2 connects to the controller's previous address.
+      listener.accept().close();
     }
   }
 
