@@ -5,6 +5,7 @@ import io.loglake.cache.SegmentReader;
 import io.loglake.core.table.Column;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.LongVector;
+import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.engine.plan.AggregateCall;
 import java.util.Arrays;
 import java.util.stream.Stream;
@@ -26,10 +27,20 @@ interface Accumulator {
   /** Returns an estimate of the heap in use. */
   long getSizeBytes();
 
+  /** Reserves any growth of {@code values} in {@code memory} before it allocates. */
+  static long[] ensureCapacity(long[] values, int size, MemoryAccount memory) {
+    if (values.length < size) {
+      memory.reserve((long) Long.BYTES * (computeCapacity(values, size) - values.length));
+    }
+    return ensureCapacity(values, size);
+  }
+
   static long[] ensureCapacity(long[] values, int size) {
-    return values.length >= size
-        ? values
-        : Arrays.copyOf(values, Math.max(size, values.length + values.length / 2));
+    return values.length >= size ? values : Arrays.copyOf(values, computeCapacity(values, size));
+  }
+
+  private static int computeCapacity(long[] values, int size) {
+    return Math.max(size, values.length + values.length / 2);
   }
 
   static ColumnVector gatherCounts(long[] counts, int[] groups) {
@@ -40,12 +51,17 @@ interface Accumulator {
 
   /** {@code count(*)}. */
   final class RowCount implements Accumulator {
+    private final MemoryAccount memory;
     private long[] counts = new long[0];
+
+    RowCount(MemoryAccount memory) {
+      this.memory = memory;
+    }
 
     @Override
     public void addBatch(
         KeyOrdinals ordinals, SegmentReader reader, RangeGroups batch, int groupLimit) {
-      counts = ensureCapacity(counts, groupLimit);
+      counts = ensureCapacity(counts, groupLimit, memory);
       long[] target = counts;
       int[] groups = batch.groups;
       if (batch.hasEntryPerRow) {

@@ -31,22 +31,26 @@ final class AggregateKernel {
   private static final int MAX_BATCH_RUNS = 256;
 
   private final ScanTask task;
+  private final MemoryAccount memory;
   private final PlanNode.Aggregate aggregate;
   private final Grouping grouping;
-  private final Accumulator.RowCount rowCounts = new Accumulator.RowCount();
+  private final Accumulator.RowCount rowCounts;
 
   /** One pass over the rows per distinct FILTER clause, keyed by its column or -1. */
   private final Map<Integer, Pass> passes = new LinkedHashMap<>();
 
   private final List<Accumulator> accumulatorByCall = new ArrayList<>();
   private final RangeGroups batch = new RangeGroups();
+  private long reservedGroupingBytes;
 
   private record Pass(List<Condition> conditions, Map<Object, Accumulator> accumulators) {}
 
   /** Throws {@link KernelDeclinedException} if {@code aggregate} has another shape. */
   AggregateKernel(ScanTask task, PlanNode.Aggregate aggregate) {
     this.task = task;
+    memory = MemoryAccount.createForKernel(task.context);
     this.aggregate = aggregate;
+    rowCounts = new Accumulator.RowCount(memory);
     List<Expression> outputs = task.pipeline.outputs();
     grouping = new Grouping(task, aggregate.groupColumns().stream().map(outputs::get).toList());
     passes.put(
@@ -62,7 +66,7 @@ final class AggregateKernel {
     }
   }
 
-  Batch computeRows() {
+  Batch computeRows(ResultMemory resultMemory) {
     List<Column> columns =
         Stream.of(
                 grouping.getColumns(),
@@ -77,7 +81,7 @@ final class AggregateKernel {
     task.table.recordUse(columns, task.context);
     List<Accumulator> accumulators =
         passes.values().stream().flatMap(pass -> pass.accumulators.values().stream()).toList();
-    try (MemoryAccount memory = MemoryAccount.createForKernel(task.context)) {
+    try (memory) {
       for (Shard shard : task.shards) {
         ScanFilter filter = task.createFilter(shard);
         try (ShardReader reader = task.openShard(shard, columns)) {
@@ -94,11 +98,20 @@ final class AggregateKernel {
         }
         accumulators.forEach(Accumulator::finishShard);
       }
+      return buildBatch(resultMemory);
     }
+  }
+
+  private Batch buildBatch(ResultMemory resultMemory) {
     int[] groups = grouping.isEmpty() ? new int[1] : rowCounts.findGroups();
+    resultMemory.reserveBytes(groups.length * grouping.estimateRowBytes());
     List<ColumnVector> result = grouping.decodeGroups(groups);
     for (int index = 0; index < accumulatorByCall.size(); index++) {
-      result.add(accumulatorByCall.get(index).buildResult(aggregate.calls().get(index), groups));
+      Accumulator accumulator = accumulatorByCall.get(index);
+      AggregateCall call = aggregate.calls().get(index);
+      result.add(
+          resultMemory.buildColumn(
+              call, groups.length, () -> accumulator.buildResult(call, groups)));
     }
     return new Batch(result, groups.length);
   }
@@ -109,6 +122,7 @@ final class AggregateKernel {
       return;
     }
     grouping.bind(ordinals, segment, selection);
+    reserveGrouping();
     for (Pass pass : passes.values()) {
       Selection rows = ScanFilter.restrict(selection, pass.conditions, segment, task.context);
       int[] runs = Bitmaps.listBits(rows.getAnyRuns(), Bitmaps.countBits(rows.getAnyRuns()));
@@ -120,11 +134,18 @@ final class AggregateKernel {
       for (int from = 0; from < runs.length; from += batchRuns) {
         batch.collectRows(rows, runs, from, Math.min(runs.length, from + batchRuns));
         grouping.computeGroups(batch);
+        reserveGrouping();
         for (Accumulator accumulator : pass.accumulators.values()) {
           accumulator.addBatch(ordinals, segment, batch, grouping.getGroupLimit());
         }
       }
     }
+  }
+
+  private void reserveGrouping() {
+    long sizeBytes = grouping.getSizeBytes();
+    memory.reserve(sizeBytes - reservedGroupingBytes);
+    reservedGroupingBytes = sizeBytes;
   }
 
   private Accumulator findAccumulator(AggregateCall call, Map<Object, Accumulator> accumulators) {
@@ -133,12 +154,13 @@ final class AggregateKernel {
     if (column == null) {
       return kernelCall.kind() == KernelCall.Kind.ROW_COUNT
           ? accumulators.computeIfAbsent(
-              Accumulator.RowCount.class, _ -> new Accumulator.RowCount())
+              Accumulator.RowCount.class, _ -> new Accumulator.RowCount(memory))
           : accumulators.computeIfAbsent(
-              DistinctKeyCount.class, _ -> new DistinctKeyCount(task.resources));
+              DistinctKeyCount.class, _ -> new DistinctKeyCount(task.resources, memory));
     }
     ColumnStatistics statistics =
-        (ColumnStatistics) accumulators.computeIfAbsent(column, _ -> new ColumnStatistics(column));
+        (ColumnStatistics)
+            accumulators.computeIfAbsent(column, _ -> new ColumnStatistics(column, memory));
     statistics.addFunction(call.function());
     return statistics;
   }

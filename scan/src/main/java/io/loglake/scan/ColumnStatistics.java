@@ -10,6 +10,7 @@ import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.ObjectVector;
+import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.engine.plan.AggregateCall;
 import java.math.BigDecimal;
 import java.util.stream.Stream;
@@ -23,13 +24,15 @@ final class ColumnStatistics implements Accumulator {
   private static final int MAX = 3;
 
   private final Column column;
+  private final MemoryAccount memory;
   private long[] state = new long[0];
   private int stride = SUM + 1;
   private boolean needsSum;
   private boolean needsExtremes;
 
-  ColumnStatistics(Column column) {
+  ColumnStatistics(Column column, MemoryAccount memory) {
     this.column = column;
+    this.memory = memory;
   }
 
   void addFunction(String function) {
@@ -39,7 +42,7 @@ final class ColumnStatistics implements Accumulator {
   }
 
   void reserveGroups(int groupLimit) {
-    state = Accumulator.ensureCapacity(state, Math.multiplyExact(stride, groupLimit));
+    state = Accumulator.ensureCapacity(state, Math.multiplyExact(stride, groupLimit), memory);
   }
 
   /** Adds {@code values[0..count)}, whose {@code groups} must have been reserved. */

@@ -11,6 +11,7 @@ import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.engine.QueryContext;
 import io.loglake.engine.memory.MemoryAccount;
+import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.scan.ScanTask.ShardReader;
 import io.loglake.scan.covering.ColumnGroups;
@@ -43,6 +44,7 @@ final class CoveringKernel {
   private static final int[] ALL_CODES = {0, 1 << Character.SIZE};
 
   private final ScanTask task;
+  private final MemoryAccount memory;
   private final PlanNode.Aggregate aggregate;
   private final @Nullable Condition condition;
   private final Column indexedColumn;
@@ -62,6 +64,7 @@ final class CoveringKernel {
       List<GroupDimension> dimensions,
       Column indexedColumn) {
     this.task = task;
+    memory = MemoryAccount.createForKernel(task.context);
     this.aggregate = aggregate;
     this.dimensions = dimensions;
     this.indexedColumn = indexedColumn;
@@ -69,7 +72,10 @@ final class CoveringKernel {
     calls = aggregate.calls().stream().map(call -> KernelCall.match(task, call)).toList();
     valueColumns =
         calls.stream().flatMap(call -> Stream.ofNullable(call.column())).distinct().toList();
-    statistics = valueColumns.stream().map(ColumnStatistics::new).toArray(ColumnStatistics[]::new);
+    statistics =
+        valueColumns.stream()
+            .map(column -> new ColumnStatistics(column, memory))
+            .toArray(ColumnStatistics[]::new);
     for (int index = 0; index < calls.size(); index++) {
       if (calls.get(index).column() != null) {
         getStatistics(calls.get(index)).addFunction(aggregate.calls().get(index).function());
@@ -80,7 +86,8 @@ final class CoveringKernel {
   }
 
   /** Returns null if {@code aggregate} has another shape, or one that is not worth an index. */
-  static @Nullable Batch tryComputeRows(ScanTask task, PlanNode.Aggregate aggregate) {
+  static @Nullable Batch tryComputeRows(
+      ScanTask task, PlanNode.Aggregate aggregate, ResultMemory resultMemory) {
     if (task.isLookup()
         || task.getConditions().size() > 1
         || !task.getConditions().stream().allMatch(Condition::isOnCodes)
@@ -107,8 +114,8 @@ final class CoveringKernel {
         || !task.recordUse(shape)) {
       return null;
     }
-    try {
-      return kernel.computeRows();
+    try (kernel.memory) {
+      return kernel.computeRows(resultMemory);
     } catch (KernelDeclinedException _) {
       task.resources.usage.suspendIndexing(shape);
       return null;
@@ -123,7 +130,7 @@ final class CoveringKernel {
         valueColumns.stream().map(Column::fieldId).toList());
   }
 
-  private @Nullable Batch computeRows() {
+  private @Nullable Batch computeRows(ResultMemory resultMemory) {
     List<Column> columns =
         Stream.of(
                 Stream.of(indexedColumn),
@@ -142,11 +149,9 @@ final class CoveringKernel {
     }
     CoveringScan.Query query = new CoveringScan.Query(task.getTimes(), groups, valueColumns);
     CoveringScan scan = task.resources.takeCoveringScan();
-    try (MemoryAccount memory = MemoryAccount.createForKernel(task.context)) {
-      for (ShardReader shard : shards) {
-        try (shard) {
-          addShard(scan, query, shard, memory);
-        }
+    for (ShardReader shard : shards) {
+      try (shard) {
+        addShard(scan, query, shard);
       }
     }
     if (!isByKey) {
@@ -155,7 +160,7 @@ final class CoveringKernel {
     task.resources.returnCoveringScan(scan);
     shards.forEach(task::recordFiles);
     task.context.addCount(QueryContext.Counter.ROWS_SCANNED, rowCount);
-    return buildBatch(groups);
+    return buildBatch(groups, resultMemory);
   }
 
   private @Nullable EntryGroups createGroups(List<ShardReader> shards) {
@@ -185,8 +190,7 @@ final class CoveringKernel {
     return new EntryGroups.OwnCodes(null);
   }
 
-  private void addShard(
-      CoveringScan scan, CoveringScan.Query query, ShardReader shard, MemoryAccount memory) {
+  private void addShard(CoveringScan scan, CoveringScan.Query query, ShardReader shard) {
     KeyOrdinals ordinals = shard.view().getKeyOrdinals();
     for (SegmentReader segment : shard.segments()) {
       task.context.checkCanceled();
@@ -212,17 +216,23 @@ final class CoveringKernel {
           scan.countRows(query, ordinals, false);
         }
       }
-      memory.updateUsage(
-          scan.getSizeBytes()
-              + Grouping.BYTES_PER_GROUP * (long) result.getCount()
-              + Arrays.stream(statistics).mapToLong(ColumnStatistics::getSizeBytes).sum());
+      updateMemoryUsage(scan);
     }
     if (isByKey) {
-      keyParts.add(ordinals.decodeKeys(getKeyType(), scan.drainKeyGroups(query, ordinals, result)));
+      int[] rowOrdinals = scan.drainKeyGroups(query, ordinals, result);
+      updateMemoryUsage(scan);
+      keyParts.add(ordinals.decodeKeys(getKeyType(), rowOrdinals));
       addValues(scan, result.getCount());
     } else if (countsKeys) {
       scan.countRows(query, ordinals, true);
     }
+  }
+
+  private void updateMemoryUsage(CoveringScan scan) {
+    memory.updateUsage(
+        scan.getSizeBytes()
+            + Grouping.BYTES_PER_GROUP * (long) result.getCount()
+            + Arrays.stream(statistics).mapToLong(ColumnStatistics::getSizeBytes).sum());
   }
 
   private void addValues(CoveringScan scan, int groupLimit) {
@@ -232,10 +242,14 @@ final class CoveringKernel {
     }
   }
 
-  private Batch buildBatch(EntryGroups groups) {
+  private Batch buildBatch(EntryGroups groups, ResultMemory resultMemory) {
     if (dimensions.isEmpty() && result.getCount() == 0) {
       result.addEmptyGroup();
     }
+    long groupRowBytes =
+        ResultMemory.estimateValueBytes(keyParts)
+            + dimensions.stream().mapToLong(GroupDimension::estimateValueBytes).sum();
+    resultMemory.reserveBytes(result.getCount() * groupRowBytes);
     int[] valueGroups =
         isByKey ? IntStream.range(0, result.getCount()).toArray() : result.copyGroups();
     List<ColumnVector> columns = new ArrayList<>();
@@ -249,13 +263,17 @@ final class CoveringKernel {
     }
     for (int index = 0; index < calls.size(); index++) {
       KernelCall call = calls.get(index);
+      AggregateCall aggregateCall = aggregate.calls().get(index);
       columns.add(
-          switch (call.kind()) {
-            case ROW_COUNT -> result.buildRowCounts();
-            case KEY_COUNT -> result.buildKeyCounts();
-            case STATISTIC ->
-                getStatistics(call).buildResult(aggregate.calls().get(index), valueGroups);
-          });
+          resultMemory.buildColumn(
+              aggregateCall,
+              result.getCount(),
+              () ->
+                  switch (call.kind()) {
+                    case ROW_COUNT -> result.buildRowCounts();
+                    case KEY_COUNT -> result.buildKeyCounts();
+                    case STATISTIC -> getStatistics(call).buildResult(aggregateCall, valueGroups);
+                  }));
     }
     return new Batch(columns, result.getCount());
   }

@@ -4,6 +4,7 @@ import io.loglake.cache.KeyOrdinals;
 import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.NativeMemory;
 import io.loglake.core.vector.ColumnVector;
+import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.engine.plan.AggregateCall;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DistinctKeyCount implements Accumulator {
   private final ScanResources resources;
+  private final MemoryAccount account;
   private long[] counts = new long[0];
   private int[] lastVisitByGroup = new int[0];
 
@@ -44,14 +46,15 @@ final class DistinctKeyCount implements Accumulator {
     }
   }
 
-  DistinctKeyCount(ScanResources resources) {
+  DistinctKeyCount(ScanResources resources, MemoryAccount account) {
     this.resources = resources;
+    this.account = account;
   }
 
   @Override
   public void addBatch(
       KeyOrdinals ordinals, SegmentReader reader, RangeGroups batch, int groupLimit) {
-    counts = Accumulator.ensureCapacity(counts, groupLimit);
+    counts = Accumulator.ensureCapacity(counts, groupLimit, account);
     lastVisitByGroup = grow(lastVisitByGroup, groupLimit);
     if (buffers == null) {
       buffers = resources.takeDistinctBuffers();

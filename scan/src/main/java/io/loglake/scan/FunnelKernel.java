@@ -55,6 +55,7 @@ final class FunnelKernel {
   private static final long OUTPUT_BYTES_PER_KEY = 48;
 
   private final ScanTask task;
+  private final MemoryAccount memory;
   private final PlanNode.Aggregate aggregate;
 
   /** The group columns other than the key. */
@@ -77,9 +78,13 @@ final class FunnelKernel {
   /** Numbers the keys if the output has them. */
   private GroupDimension.@Nullable Key keys;
 
+  /** The part of {@link #memory} for the lists that collect the output. */
+  private long outputBytes;
+
   /** Throws {@link KernelDeclinedException} if {@code aggregate} has another shape. */
   FunnelKernel(ScanTask task, PlanNode.Aggregate aggregate) {
     this.task = task;
+    memory = MemoryAccount.createForKernel(task.context);
     this.aggregate = aggregate;
     List<Expression> outputs = task.pipeline.outputs();
     AggregateCall funnel = aggregate.calls().getFirst();
@@ -154,7 +159,13 @@ final class FunnelKernel {
   }
 
   /** Returns the aggregate's output. */
-  Batch computeRows() {
+  Batch computeRows(ResultMemory resultMemory) {
+    try (memory) {
+      return collectRows(resultMemory);
+    }
+  }
+
+  private Batch collectRows(ResultMemory resultMemory) {
     GroupDimension.Key keyCodes = new GroupDimension.Key(keyType);
     keys = keyCodes;
     IntArrayList codes = new IntArrayList();
@@ -163,6 +174,7 @@ final class FunnelKernel {
     LongArrayList steps = new LongArrayList();
     computeShards(
         state -> {
+          reserveOutput(OUTPUT_BYTES_PER_KEY * ((long) codes.size() + state.entityCount));
           for (int index = 0; index < state.entityCount; index++) {
             int entity = state.entities[index];
             long key = grouping.isEmpty() ? entity : state.keys[entity];
@@ -174,6 +186,9 @@ final class FunnelKernel {
             }
           }
         });
+    resultMemory.reserveBytes(
+        groups.size() * (grouping.estimateRowBytes() + keyCodes.estimateValueBytes())
+            + ResultMemory.BYTES_PER_VALUE * aggregate.calls().size() * levels.elements().length);
     List<ColumnVector> columns = grouping.decodeGroups(groups.toIntArray());
     columns.add(keyPosition, keyCodes.decodeCodes(codes.toIntArray()));
     aggregate
@@ -190,18 +205,28 @@ final class FunnelKernel {
   }
 
   /** Returns the distinct rows of the aggregate's output with a NULL key, and then their counts. */
-  Batch computeHistogram() {
+  Batch computeHistogram(ResultMemory resultMemory) {
+    try (memory) {
+      return collectHistogram(resultMemory);
+    }
+  }
+
+  private Batch collectHistogram(ResultMemory resultMemory) {
     int rankCount = query.stepCount() + 2;
     LongArrayList counts = new LongArrayList();
     computeShards(
         state -> {
-          counts.size(Math.multiplyExact(Math.max(1, grouping.getGroupLimit()), rankCount));
+          int cellCount = Math.multiplyExact(Math.max(1, grouping.getGroupLimit()), rankCount);
+          reserveOutput((long) Long.BYTES * cellCount);
+          counts.size(cellCount);
           state.countRanks(!grouping.isEmpty(), rankCount, counts.elements());
         });
     int[] cells =
         IntStream.range(0, counts.size())
             .filter(cell -> counts.getLong(cell) != 0 && cell % rankCount != 0)
             .toArray();
+    resultMemory.reserveBytes(
+        cells.length * (grouping.estimateRowBytes() + 3 * ResultMemory.BYTES_PER_VALUE));
     List<ColumnVector> columns =
         grouping.decodeGroups(Arrays.stream(cells).map(cell -> cell / rankCount).toArray());
     columns.add(
@@ -215,6 +240,13 @@ final class FunnelKernel {
         new LongVector(
             Arrays.stream(cells).mapToLong(counts::getLong).toArray(), null, cells.length));
     return new Batch(columns, cells.length);
+  }
+
+  private void reserveOutput(long totalBytes) {
+    if (totalBytes > outputBytes) {
+      memory.reserve(totalBytes - outputBytes);
+      outputBytes = totalBytes;
+    }
   }
 
   private static boolean implies(Condition premise, Condition conclusion) {
@@ -236,39 +268,35 @@ final class FunnelKernel {
             .toList();
     task.table.recordUse(columns, task.context);
     FunnelScan scan = task.resources.takeFunnelScan();
-    try (MemoryAccount memory = MemoryAccount.createForKernel(task.context)) {
-      Runnable progressListener =
-          () -> {
-            task.context.checkCanceled();
-            memory.updateUsage(
-                scan.getSizeBytes()
-                    + grouping.getSizeBytes()
-                    + (keys == null ? 0 : OUTPUT_BYTES_PER_KEY * keys.getCodeLimit()));
-          };
-      for (Shard shard : task.shards) {
-        try (ShardReader reader = task.openShard(shard, columns)) {
-          KeyOrdinals ordinals = reader.view().getKeyOrdinals();
-          ScanFilter filter = task.createFilter(shard);
-          List<RunBounds> segments = new ArrayList<>();
-          for (SegmentReader segment : reader.segments()) {
-            task.context.checkCanceled();
-            RunBounds bounds = computeBounds(segment, filter, ordinals, scan.chunks);
-            if (bounds != null) {
-              segments.add(bounds);
-            }
+    Runnable progressListener =
+        () -> {
+          task.context.checkCanceled();
+          reserveOutput(keys == null ? 0 : OUTPUT_BYTES_PER_KEY * keys.getCodeLimit());
+          memory.updateUsage(scan.getSizeBytes() + grouping.getSizeBytes() + outputBytes);
+        };
+    for (Shard shard : task.shards) {
+      try (ShardReader reader = task.openShard(shard, columns)) {
+        KeyOrdinals ordinals = reader.view().getKeyOrdinals();
+        ScanFilter filter = task.createFilter(shard);
+        List<RunBounds> segments = new ArrayList<>();
+        for (SegmentReader segment : reader.segments()) {
+          task.context.checkCanceled();
+          RunBounds bounds = computeBounds(segment, filter, ordinals, scan.chunks);
+          if (bounds != null) {
+            segments.add(bounds);
           }
-          scan.computeShard(
-              query,
-              grouping,
-              new FunnelScan.ShardSegments(
-                  shard.buckets(),
-                  ordinals,
-                  segments,
-                  Math.clamp(task.table.getSegmentRows() / 32, 1, PART_RUNS)),
-              consumer,
-              progressListener);
-          task.recordFiles(reader);
         }
+        scan.computeShard(
+            query,
+            grouping,
+            new FunnelScan.ShardSegments(
+                shard.buckets(),
+                ordinals,
+                segments,
+                Math.clamp(task.table.getSegmentRows() / 32, 1, PART_RUNS)),
+            consumer,
+            progressListener);
+        task.recordFiles(reader);
       }
     }
     task.resources.returnFunnelScan(scan);

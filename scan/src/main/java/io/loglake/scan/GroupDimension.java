@@ -49,6 +49,11 @@ sealed interface GroupDimension {
 
   void readCodes(int run, int offset, long rows, int[] target, int position);
 
+  /** Returns the mean size of a decoded value. */
+  default long estimateValueBytes() {
+    return ResultMemory.BYTES_PER_VALUE;
+  }
+
   /** May overwrite {@code codes}. */
   ColumnVector decodeCodes(int[] codes);
 
@@ -314,6 +319,11 @@ sealed interface GroupDimension {
     @Override
     public void readCodes(int run, int offset, long rows, int[] target, int position) {
       Arrays.fill(target, position, position + Long.bitCount(rows), getRunCode(run));
+    }
+
+    @Override
+    public long estimateValueBytes() {
+      return ResultMemory.estimateValueBytes(keyParts);
     }
 
     @Override

@@ -249,6 +249,11 @@ final class Grouping {
     }
   }
 
+  /** Returns the mean size of a row of {@link #decodeGroups}. */
+  long estimateRowBytes() {
+    return Arrays.stream(dimensions).mapToLong(GroupDimension::estimateValueBytes).sum();
+  }
+
   /** Returns the group columns of {@code groups}. */
   List<ColumnVector> decodeGroups(int[] groups) {
     List<ColumnVector> columns = new ArrayList<>();

@@ -25,6 +25,7 @@ import io.loglake.scan.filter.Condition;
 import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -190,18 +191,16 @@ final class ShardSource implements PlanSource {
     ScanPipeline pipeline = tryMatchPipeline(aggregate.input());
     if (pipeline != null) {
       ScanTask task = createTask(pipeline);
-      Batch result =
+      BatchStream result =
           task.isLookupOnWideColumns()
               ? null
-              : runKernel(
+              : tryOpenKernel(
                   task,
-                  () ->
+                  memory ->
                       FunnelKernel.isFunnel(aggregate)
-                          ? new FunnelKernel(task, aggregate).computeRows()
-                          : computeAggregate(task, aggregate));
-      return result == null
-          ? tryOpenDistinctRows(aggregate, pipeline)
-          : BatchStream.of(result.rowCount() == 0 ? List.of() : List.of(result));
+                          ? new FunnelKernel(task, aggregate).computeRows(memory)
+                          : computeAggregate(task, aggregate, memory));
+      return result == null ? tryOpenDistinctRows(aggregate, pipeline) : result;
     }
     FunnelHistogram histogram = FunnelHistogram.tryMatch(aggregate);
     pipeline = histogram == null ? null : tryMatchPipeline(histogram.funnel().input());
@@ -211,16 +210,31 @@ final class ShardSource implements PlanSource {
       return null;
     }
     ScanTask task = createTask(pipeline);
-    Batch counts =
-        runKernel(task, () -> new FunnelKernel(task, histogram.funnel()).computeHistogram());
-    return counts == null
-        ? null
-        : executeOver(histogram.createWeightedPlan(), BatchStream.of(List.of(counts)));
+    BatchStream counts =
+        tryOpenKernel(
+            task, memory -> new FunnelKernel(task, histogram.funnel()).computeHistogram(memory));
+    return counts == null ? null : executeOver(histogram.createWeightedPlan(), counts);
   }
 
-  private static Batch computeAggregate(ScanTask task, PlanNode.Aggregate aggregate) {
-    Batch result = CoveringKernel.tryComputeRows(task, aggregate);
-    return result != null ? result : new AggregateKernel(task, aggregate).computeRows();
+  /** Returns the reserved result of {@code kernel}, or null as {@link #runKernel} does. */
+  private @Nullable BatchStream tryOpenKernel(ScanTask task, Function<ResultMemory, Batch> kernel) {
+    ResultMemory memory = new ResultMemory(context);
+    BatchStream rows = null;
+    try {
+      Batch result = runKernel(task, () -> kernel.apply(memory));
+      rows = result == null ? null : memory.openStream(result);
+      return rows;
+    } finally {
+      if (rows == null) {
+        memory.close();
+      }
+    }
+  }
+
+  private static Batch computeAggregate(
+      ScanTask task, PlanNode.Aggregate aggregate, ResultMemory memory) {
+    Batch result = CoveringKernel.tryComputeRows(task, aggregate, memory);
+    return result != null ? result : new AggregateKernel(task, aggregate).computeRows(memory);
   }
 
   /**

@@ -237,7 +237,8 @@ class CoveringKernelTest {
                   shards,
                   ScanPipeline.tryMatch(plan.input()),
                   new SimpleQueryContext()),
-              plan);
+              plan,
+              new ResultMemory(new SimpleQueryContext()));
     }
     return result == null
         ? null
