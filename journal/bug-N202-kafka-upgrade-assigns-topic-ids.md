@@ -1,19 +1,16 @@
-# N202: `RESUME INGEST` repeated every row after an upgrade of the user's Kafka
+# N202: `RESUME INGEST` repeats every row after an upgrade of the user's Kafka
 
 **Found by.** An independent model tester, Kafka and ingest.
 
 **How it showed.** After an upgrade from Kafka 2.6.3 to 2.8.2, or of `inter.broker.protocol.version` from 2.7, every table stopped as
 re-created. `RESUME INGEST` gave 2,100 rows for 1,100 records.
 
-**Cause.** The upgrade gives existing topics an id. The committed zero id means unknown, but was compared like another topic's.
+**Cause.** The upgrade gives existing topics an id. The committed zero id means unknown, but is compared like another topic's.
 
-**Fix.** If exactly one of the two ids is zero and every log reaches its position, `RESUME INGEST` replaces only the id, and LogLake keeps
-owning a topic that it created. Continuing without the statement was rejected: brokers can disagree about the id during a rolling upgrade.
+**Fix.** Open. Commit 27cb092f kept the positions if every log reached them. It passed the finder's script, but silently skipped records
+after a move to a new cluster (N227), and was reverted. The stored positions are the same in both cases; telling them apart needs Kafka's
+cluster id, stored before the upgrade. By reading, deleting the records below each position before `RESUME INGEST` avoids the duplicates.
 
-**Test.** `ReturningTopicTest.keepsThePositionsInATopicThatAKafkaUpgradeGaveAnId`. The finder's script passes for both upgrades.
+**Test.** `ReturningTopicTest.keepsThePositionsInATopicThatAKafkaUpgradeGaveAnId`, which is expected to fail.
 
-**Cost.** Each table still needs one `RESUME INGEST`. A topic that is re-created before that statement, and grows past every position,
-passes for the old one, as it does on Kafka before 2.8.
-
-**Limit** (by reasoning). A table that is dropped before that statement leaves a topic that counts as the user's, so its successor reads
-the records that remain.
+**Cost.** None.

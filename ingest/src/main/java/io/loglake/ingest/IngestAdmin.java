@@ -81,8 +81,6 @@ public final class IngestAdmin {
       SourceTopics.Topic topic = topics.getOrCreateTopic(table.getDefinition());
       Map<Integer, Long> startOffsets =
           topics.listOffsets(topic, OffsetSpec.earliest(), OFFSET_TIMEOUT);
-      Optional<String> formerId = findFormerTopicId(table, topic);
-      formerId.ifPresent(topicId -> topics.transferOwnership(topicId, topic));
       Map<Integer, StoppedPartition> stoppedPartitions = StoppedPartition.findAll(catalog, table);
       Map<Integer, SourcePosition> expected = new HashMap<>();
       Map<Integer, SourcePosition> replacements = new HashMap<>();
@@ -92,15 +90,8 @@ public final class IngestAdmin {
           .forEach(
               (partition, position) -> {
                 StoppedPartition stopped = stoppedPartitions.get(partition);
-                boolean isSameTopic =
-                    formerId.isPresent() || position.topicId().equals(topic.topicId());
-                if (formerId.isPresent() && stopped == null) {
-                  expected.put(partition, position);
-                  replacements.put(
-                      partition,
-                      new SourcePosition(
-                          topic.topicId(), position.nextOffset(), position.leaderEpoch()));
-                } else if (!isSameTopic || stopped != null) {
+                boolean isSameTopic = position.topicId().equals(topic.topicId());
+                if (!isSameTopic || stopped != null) {
                   long resumeOffset = isSameTopic && stopped != null ? stopped.resumeOffset() : 0;
                   expected.put(partition, position);
                   if (resumeOffset < position.nextOffset()) {
@@ -116,7 +107,7 @@ public final class IngestAdmin {
                 }
               });
       long tableId = table.getDefinition().tableId();
-      if (formerId.isEmpty() && findTopicError(table, Optional.of(topic)).isPresent()) {
+      if (findTopicError(table, Optional.of(topic)).isPresent()) {
         // The new topic can have more partitions.
         startOffsets.forEach(
             (partition, offset) ->
@@ -157,57 +148,20 @@ public final class IngestAdmin {
     }
   }
 
-  /**
-   * Returns the other id under which {@code table} has read {@code topic}. An upgrade to Kafka 2.8
-   * gives existing topics an id, so the zero id matches any topic whose logs reach the positions.
-   */
-  private Optional<String> findFormerTopicId(TableSnapshot table, SourceTopics.Topic topic) {
-    return findCommittedTopicId(table)
-        .filter(topicId -> isExactlyOneIdUnique(topicId, topic))
-        .filter(
-            _ -> containsPositions(topic, ReplacedPositions.getResumePositions(catalog, table)));
-  }
-
-  private boolean containsPositions(
-      SourceTopics.Topic topic, Map<Integer, SourcePosition> positions) {
-    Map<Integer, Long> endOffsets =
-        topics.listUncommittedOffsets(topic, OffsetSpec.latest(), OFFSET_TIMEOUT);
-    if (endOffsets.size() < topic.partitionCount()) {
-      throw new LogLakeException(
-          ErrorCode.UNAVAILABLE,
-          "A partition has no reachable leader; retry: topic=" + topic.name());
-    }
-    return positions.entrySet().stream()
-        .allMatch(
-            entry -> entry.getValue().nextOffset() <= endOffsets.getOrDefault(entry.getKey(), 0L));
-  }
-
-  private static boolean isExactlyOneIdUnique(String topicId, SourceTopics.Topic topic) {
-    return TopicOwnership.isUniqueId(topicId) != TopicOwnership.isUniqueId(topic.topicId());
-  }
-
-  private static Optional<String> findCommittedTopicId(TableSnapshot table) {
-    return table.getSourcePositions().values().stream().findAny().map(SourcePosition::topicId);
-  }
-
   /** Returns why no partition of {@code table} can be read from {@code topic}, if that is so. */
   public static Optional<String> findTopicError(
       TableSnapshot table, Optional<SourceTopics.Topic> topic) {
     String topicName = SourceTopics.getTopicName(table.getDefinition());
-    return findCommittedTopicId(table)
+    return table.getSourcePositions().values().stream()
+        .findAny()
+        .map(SourcePosition::topicId)
         .filter(topicId -> topic.isEmpty() || !topic.get().topicId().equals(topicId))
         .map(
             topicId ->
                 topic.isEmpty()
                     ? "Topic %s was deleted: committedTopicId=%s".formatted(topicName, topicId)
-                    : "Topic %s was re-created or replaced%s: topicId=%s, committedTopicId=%s"
-                        .formatted(
-                            topicName,
-                            isExactlyOneIdUnique(topicId, topic.get())
-                                ? ", or Kafka was upgraded or downgraded across version 2.8"
-                                : "",
-                            topic.get().topicId(),
-                            topicId));
+                    : "Topic %s was re-created or replaced: topicId=%s, committedTopicId=%s"
+                        .formatted(topicName, topic.get().topicId(), topicId));
   }
 
   public List<PartitionStatus> listPartitions(TableSnapshot table) {

@@ -331,13 +331,6 @@ public final class SourceTopics implements AutoCloseable {
         && (TopicOwnership.isUniqueId(topic.topicId()) || hasOwnOptions(topic.name()));
   }
 
-  /** Records that LogLake owns {@code topic} if it did so under {@code formerTopicId}. */
-  void transferOwnership(String formerTopicId, Topic topic) {
-    if (isOwnedTopic(new Topic(topic.name(), formerTopicId, topic.partitionCount()))) {
-      ownership.recordOwnedTopic(topic.name(), topic.topicId());
-    }
-  }
-
   private boolean hasOwnOptions(String topicName) {
     return readTopicOptions(topicName).entrySet().containsAll(TOPIC_OPTIONS.entrySet());
   }
