@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -51,8 +52,9 @@ final class CsvHeaderFinder {
   }
 
   /**
-   * The separator splits {@code lines} into one cell per name. Each one that fits over half as many
-   * lines as the best is a candidate, so that a few irregular lines do not decide.
+   * The separator splits the most {@code lines} into one cell per name. Where the name or an option
+   * suggests commas within cells, fitting over half as many lines makes a candidate, so that a few
+   * irregular lines do not select the comma.
    */
   CsvHeader createHeader(ImportOptions options, List<String> lines) {
     List<String> names = options.columnNames();
@@ -62,7 +64,9 @@ final class CsvHeaderFinder {
     long maxCount = separators.stream().mapToLong(countMatches).max().orElseThrow();
     List<Character> candidates = new ArrayList<>(separators);
     if (names.size() > 1 && maxCount > 0) {
-      candidates.removeIf(separator -> 2 * countMatches.applyAsLong(separator) <= maxCount);
+      long minCount =
+          options.hasDecimalComma() || file.hasExtension("tsv") ? maxCount / 2 + 1 : maxCount;
+      candidates.removeIf(separator -> countMatches.applyAsLong(separator) < minCount);
       if (candidates.size() > 1
           && options.hasDecimalComma()
           && lines.stream()
@@ -88,11 +92,13 @@ final class CsvHeaderFinder {
     char separator = header.separator();
     boolean allowsLiteralQuotes =
         separator == '\t' || options.quoting() == ImportOptions.Quoting.NONE;
+    Predicate<List<String>> isRow =
+        cells -> cells.size() >= header.names().size() && header.acceptsCellCount(cells);
     long joinedCount = 0;
     try (CSVParser parser = CSVParser.parse(String.join("\n", lines), createFormat(separator))) {
       for (CSVRecord row : parser) {
         joinedCount +=
-            header.acceptsCellCount(row.toList())
+            isRow.test(row.toList())
                 ? String.join(" ", row).lines().filter(line -> !line.isEmpty()).count()
                 : 0;
       }
@@ -104,8 +110,8 @@ final class CsvHeaderFinder {
         lines.stream()
             .filter(
                 line ->
-                    header.acceptsCellCount(parseLine(line, separator))
-                        || (allowsLiteralQuotes && header.acceptsCellCount(header.splitLine(line))))
+                    isRow.test(parseLine(line, separator))
+                        || (allowsLiteralQuotes && isRow.test(header.splitLine(line))))
             .count());
   }
 

@@ -161,6 +161,16 @@ class CsvHeaderFinderTest {
   }
 
   @Test
+  void selectsTheOnlySeparatorThatFitsEveryLine() throws IOException {
+    assertThat(
+            readCities(
+                "Lyon,FR|EU/Osaka,JP/Nice,FR|EU", createHeaderlessOptions("city", "country")))
+        .containsExactly("Lyon FR|EU", "Osaka JP", "Nice FR|EU");
+    assertThat(readCities("Lyon,FR", createHeaderlessOptions("city", " ")))
+        .containsExactly("Lyon ");
+  }
+
+  @Test
   void findsTheTabAfterAnUnnamedFirstColumn() throws IOException {
     assertThat(readCities("\tcity/0\tLyon")).containsExactly("Lyon ");
   }
