@@ -218,7 +218,7 @@ public final class FileImporter {
       if (!SentRecordVerifier.containsAllRecords(topics, topic, file, table, state)) {
         throw file.getInput()
             .createError(
-                "%d records were sent to a topic that was replaced or has lost records, so not all may be saved; a query shows which the table has; %s"
+                "%d records were sent to a topic that was replaced or has lost records, or with other flags or columns, so not all may be saved; a query shows which the table has; %s"
                     .formatted(progress.nextIndex(), ImportHistory.NEW_ID_HINT));
       }
       history.compareAndSet(
