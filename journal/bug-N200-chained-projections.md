@@ -7,7 +7,7 @@ With 25, all scan threads spun past the timeout.
 
 **Cause.** Workers inlined all projections above a scan or a funnel into one expression of 3^N nodes. The planner's bounds never saw it.
 
-**Fix.** `Expressions.tryInlineColumns` declines a step that adds over 1,000 nodes, and the engine runs the remaining projections.
+**Fix.** `Expressions.tryInlineColumns` declines a step that passes a size limit (N225), and the engine runs the remaining projections.
 
 **Test.** `KernelFallbackTest.evaluatesChainedProjectionsWithoutInliningThem`.
 

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Structural operations on expressions. */
 public final class Expressions {
   private static final int MAX_ADDED_NODE_COUNT = 1000;
+  private static final int MIN_NODE_LIMIT = 20_000;
 
   private Expressions() {}
 
@@ -47,16 +48,16 @@ public final class Expressions {
 
   /**
    * Replaces the columns of {@code expressions} by their {@code definitions}. Returns null if the
-   * repeated definitions add over {@link #MAX_ADDED_NODE_COUNT} nodes, because a chain of such
-   * replacements grows exponentially.
+   * repeated definitions add over {@link #MAX_ADDED_NODE_COUNT} nodes and the results have over
+   * {@link #MIN_NODE_LIMIT}, because a chain of such replacements grows exponentially.
    */
   public static @Nullable List<Expression> tryInlineColumns(
       List<Expression> expressions, List<Expression> definitions) {
-    int remainingNodeCount =
-        MAX_ADDED_NODE_COUNT
-            + Stream.concat(expressions.stream(), definitions.stream())
-                .mapToInt(expression -> countNodes(expression, Integer.MAX_VALUE - 1))
-                .sum();
+    int sourceNodeCount =
+        Stream.concat(expressions.stream(), definitions.stream())
+            .mapToInt(expression -> countNodes(expression, Integer.MAX_VALUE - 1))
+            .sum();
+    int remainingNodeCount = Math.max(MIN_NODE_LIMIT, sourceNodeCount + MAX_ADDED_NODE_COUNT);
     List<Expression> results =
         expressions.stream()
             .map(

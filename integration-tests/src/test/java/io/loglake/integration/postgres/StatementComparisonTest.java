@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -128,6 +130,24 @@ RETURNING row_to_json(day_sales)""")
   void raisesNoErrorWithinTheSubqueryOfARowPastTheLimit() {
     comparison.assertSameResults(
         "SELECT n, (SELECT max(1 / (day - 1)) FROM day_sales WHERE day = n) FROM generate_series(1, 3) n ORDER BY -n LIMIT 2");
+  }
+
+  @Test
+  void keepsTheGuardsOfAPivotOverALargeCaseColumn() {
+    String branches =
+        IntStream.range(0, 60)
+            .mapToObj(day -> "WHEN day = %d THEN 'c%d'".formatted(day, day))
+            .collect(Collectors.joining(" "));
+    String sums =
+        IntStream.range(0, 12)
+            .mapToObj(
+                day ->
+                    "sum(CASE WHEN channel = 'c%d' AND day > 1 THEN quotient END)".formatted(day))
+            .collect(Collectors.joining(", "));
+
+    returnsTheResultOfPostgresOrRefuses(
+        "SELECT %s FROM (SELECT day, CASE %s END AS channel, 100 / (day - 1) AS quotient FROM day_sales) s"
+            .formatted(sums, branches));
   }
 
   @Test

@@ -1,0 +1,15 @@
+# N225: a pivot over a large `CASE` column raised errors of excluded rows
+
+**Found by.** An independent model tester, retest of the query fixes, in the fix of N200.
+
+**How it showed.** Six sums over a subquery with a `CASE` of 60 branches failed with `22012` for rows that their guards exclude. Three other
+statements took 14 to 18 times as long.
+
+**Cause.** The planner projects all of a subquery's columns once one has over 200 nodes. Only the worker's inlining made them lazy again,
+and N200's bound stopped it.
+
+**Fix.** Results of up to 20,000 nodes are always inlined.
+
+**Test.** `StatementComparisonTest.keepsTheGuardsOfAPivotOverALargeCaseColumn`.
+
+**Cost.** Above that size, the error of an excluded row can still fail the statement.
