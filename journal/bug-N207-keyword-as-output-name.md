@@ -11,4 +11,6 @@
 
 **Test.** `StatementComparisonTest`.
 
-**Cost.** None.
+**Cost.** A key beside its own redundant cast, as in `ROLLUP (d::date), d`, now fails with `0A000` too.
+
+**Limit.** `ORDER BY current_date` still sorts by an output column that has this explicit alias.

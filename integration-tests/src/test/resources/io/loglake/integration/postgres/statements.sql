@@ -225,3 +225,6 @@ SELECT ntile(n) OVER (PARTITION BY i / 3 ORDER BY i) FROM (VALUES (1, NULL), (2,
 SELECT d IN ('2024-11-03 10:00', '2024-01-01', t) FROM (VALUES (date '2024-11-03', timestamp '2020-01-01')) v (d, t)
 SELECT b IN (9007199254740992, f), b NOT IN (f, NULL) FROM (VALUES (9007199254740993, 0::float8)) v (b, f)
 SELECT day IN (amount, 2, 3), count(*) FROM day_sales GROUP BY day IN (amount, 2, 3) ORDER BY 1
+SELECT (SELECT d IN ('2024-11-03 10:00', t) FROM (VALUES (date '2024-11-03')) v (d)) FROM (VALUES (timestamp '2020-01-01')) o (t)
+SELECT count(*) FROM day_sales WHERE day IN ('2.5', (SELECT max(amount) FROM day_sales))
+SELECT 2 IN ('2.5', count(*) * 1.5) FROM day_sales

@@ -7,7 +7,6 @@ import io.loglake.core.type.TypeKind;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.Literal;
-import io.loglake.engine.plan.Expressions;
 import io.loglake.sql.plan.DeclaredTypes;
 import io.loglake.sql.plan.Predicates;
 import io.loglake.sql.plan.ScalarExpressions;
@@ -98,7 +97,14 @@ final class PredicateBinder {
         candidates.stream()
             .collect(
                 Collectors.partitioningBy(
-                    candidate -> Expressions.findColumns(candidate).isEmpty()));
+                    candidate ->
+                        candidate instanceof Literal
+                            || !expressions
+                                .scope()
+                                .hasAnyLocalColumn(
+                                    expressions
+                                        .deferred()
+                                        .findColumnsTransitively(List.of(candidate)))));
     List<Expression> variables = Objects.requireNonNull(byConstancy.get(false));
     // As in PostgreSQL, only the candidates without columns are converted to a common type.
     if (candidates.size() > 1

@@ -89,8 +89,11 @@ record Scope(
 
   /** Returns whether {@code ids} has columns of enclosing queries and none of this query. */
   boolean hasOnlyOuterColumns(BitSet ids) {
-    return ids.stream().anyMatch(id -> findParameter(id).isPresent())
-        && fields.stream().noneMatch(field -> ScalarExpressions.readsAny(field.value(), ids));
+    return ids.stream().anyMatch(id -> findParameter(id).isPresent()) && !hasAnyLocalColumn(ids);
+  }
+
+  boolean hasAnyLocalColumn(BitSet ids) {
+    return fields.stream().anyMatch(field -> ScalarExpressions.readsAny(field.value(), ids));
   }
 
   boolean hasLocalColumn(String name) {
