@@ -11,6 +11,7 @@ import io.loglake.core.vector.ColumnVector;
 import io.loglake.query.worker.Protocol;
 import io.loglake.sql.SqlSession;
 import java.lang.ref.WeakReference;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -137,6 +138,31 @@ class QueryLifecycleTest {
               + " GROUP BY user_id");
 
       assertThat(cutAddress).doesNotHaveNullValue();
+    }
+  }
+
+  @Test
+  void boundsInlineRepliesBehindCombinersByTheMemoryLimit() throws InterruptedException {
+    Map<String, String> settings = Map.of("query.max_fan_out", "4", "query.max_memory", "48MiB");
+    try (TestCluster cluster = createCluster(directory, 7, settings)) {
+      Set<Integer> inlineByteLimits = ConcurrentHashMap.newKeySet();
+      cluster.requestObserver =
+          (method, request) -> {
+            if (method.equals(Protocol.RUN_GROUP_TASK)) {
+              inlineByteLimits.add(
+                  Protocol.readJson(ByteBuffer.wrap(request), Protocol.GroupTaskRequest.class)
+                      .task()
+                      .maxInlineBytes());
+            } else if (method.equals(Protocol.RUN_TASK)) {
+              inlineByteLimits.add(
+                  Protocol.readJson(ByteBuffer.wrap(request), Protocol.TaskRequest.class)
+                      .maxInlineBytes());
+            }
+          };
+
+      assertMatchesReference(cluster, "SELECT count(*) FROM events");
+
+      assertThat(inlineByteLimits).isNotEmpty().allMatch(bytes -> bytes <= 2 << 20);
     }
   }
 

@@ -68,6 +68,9 @@ final class TestCluster implements AutoCloseable {
   /** Runs before each call between nodes, with the address and the method. */
   volatile BiConsumer<String, RpcMethod> callObserver = (_, _) -> {};
 
+  /** Runs before each call between nodes, with the method and the request. */
+  volatile BiConsumer<RpcMethod, byte[]> requestObserver = (_, _) -> {};
+
   volatile BiPredicate<String, RpcMethod> isCallDropped = (_, _) -> false;
 
   /** Runs before a node opens a snapshot, with the id of the node. */
@@ -85,6 +88,7 @@ final class TestCluster implements AutoCloseable {
     RpcClient observedRpc =
         (address, method, request, timeout) -> {
           callObserver.accept(address, method);
+          requestObserver.accept(method, request);
           return isCallDropped.test(address, method)
               ? CompletableFuture.failedFuture(
                   new LogLakeException(ErrorCode.UNAVAILABLE, "unreachable"))

@@ -51,6 +51,7 @@ final class TaskSender {
   private static final int INLINE_BYTES_PER_STAGE = 2 << 20;
   private static final int MIN_INLINE_BYTES = 48 << 10;
   private static final double INLINE_LIMIT_SHARE = 0.3;
+  private static final int LIMIT_BYTES_PER_INLINE_BYTE = 32;
 
   private final Coordinator.Services services;
   private final QueryAccount account;
@@ -115,7 +116,10 @@ final class TaskSender {
           public CompletableFuture<TaskResult> runTask(
               NodeInfo node, List<CombinerRouter.Group> units, int taskCount) {
             return sendGroupTask(
-                node, template, units.getFirst(), INLINE_BYTES_PER_TREE / groups.size());
+                node,
+                template,
+                units.getFirst(),
+                capInlineBudget(INLINE_BYTES_PER_TREE) / groups.size());
           }
         });
   }
@@ -145,7 +149,7 @@ final class TaskSender {
                 node,
                 template,
                 units.stream().map(ShardLayout.Entry::shard).toList(),
-                inlineBytes / taskCount);
+                capInlineBudget(inlineBytes) / taskCount);
           }
         });
   }
@@ -247,6 +251,12 @@ final class TaskSender {
                         Protocol.RUN_GROUP_TASK,
                         Protocol.joinFrames(header, template.frames),
                         Duration.ofMillis(request.timeoutMillis()))));
+  }
+
+  /** Lowers {@code budgetBytes} under a small memory limit, because rows grow when decoded. */
+  private int capInlineBudget(int budgetBytes) {
+    long maxBytes = account.getMemoryOwner().getLimitBytes() / LIMIT_BYTES_PER_INLINE_BYTE;
+    return (int) Math.min(budgetBytes, Math.max(INLINE_BYTES_PER_STAGE, maxBytes));
   }
 
   /** Rows in replies stay in memory until the query ends, whereas held outputs can spill. */
