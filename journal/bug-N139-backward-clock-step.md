@@ -23,3 +23,7 @@ while Kafka starts goes undetected, and a later controller failure then refused 
 
 **Retest** (independent model tester, history check). All clocks stepped back an hour under transactional load and a Kafka node was then killed, in
 two histories; ingest continued and no record was late or lost.
+
+**Retest** (independent model tester, clients and connectors). With TLS, SASL and three Kafka nodes, steps of -1 h, +2 h, -8 s and twice -1
+h with a Kafka kill kept records queryable within 28 s, and all 73,493 were saved once. A running import hung in both runs with a step and a
+kill (N216); repeating it saved each row once.

@@ -11,3 +11,8 @@
 
 **Retest** (independent model tester, query execution). 3,000 GET, HEAD and unauthenticated requests for /v1/tables from 200 clients got complete,
 correct replies; stalled readers were not tried.
+
+**Retest** (independent model tester, overload and memory). On a 4 GiB node with 200 tables of 500 columns, 1,000 clients stopped reading
+/v1/tables (7.2 MB), then 4,000 each /v1/status, /metrics and an Iceberg table load: no exit, at most 452 MB of live heap and 1,662 MiB
+resident, /health within 2.3 s, and SQL and a complete /v1/tables stayed correct. A history of 50,000 snapshots and the 5-minute disconnect
+were not tried.

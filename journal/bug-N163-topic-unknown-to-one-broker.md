@@ -12,3 +12,6 @@
 **Test.** `StartOffsetTest.dropsUnsavedRecordsAlthoughOneBrokerLacksTheTopic`.
 
 **Cost.** None.
+
+**Retest** (independent model tester, Kafka and ingest). 43 DROP and CREATE TABLE pairs right after producing, during broker restarts (28 on
+Kafka 3.9.1 with ZooKeeper, 15 on bundled with SIGKILL), put no earlier record in a new table. The original network cut was not rerun.

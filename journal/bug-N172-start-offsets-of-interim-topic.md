@@ -31,3 +31,7 @@ them if its log is shorter, as in [N171](bug-N171-truncation-check-ignores-topic
 
 **Retest** (independent model tester, operator tools). A re-created table with added partitions, first seen by a writer while the Kafka disk was away,
 got only its own 100 records.
+
+**Retest** (independent model tester, operator tools). A table was dropped and re-created five times across three swaps between the only
+Kafka node's original and interim disks, with added partitions, a catalog restore and RESUME INGEST in between. Each table had exactly its
+own records (6 checks).

@@ -47,3 +47,7 @@ have to store the epoch, which changes a stored format.
 `BatchFetcherTest.reportsATruncationIfTheLeaderEpochChangesBeforeTheFollowerConfirms`, but stopped an intact partition in
 `switchesFromADeposedLeaderToItsSuccessor` (N148). Without an epoch, both cases show a short log and then a longer one under a newer
 leader. The former test stays an expected failure.
+
+**Retest** (independent model tester, import and ingest). A tester's script passes. 371 DROP and CREATE cycles under transactional load with
+7 broker kills, stops and pauses (283 checks), and 100 idle new positions across elections and a crash of all brokers, gave exact rows and
+no stopped partition.

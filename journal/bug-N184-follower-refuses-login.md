@@ -24,3 +24,6 @@ the refusing broker.
 
 **Retest** (independent model tester, Kafka and ingest). A password change with a rolling broker restart stalled a table with one replica for about
 five minutes (N196); tables with more replicas continued.
+
+**Retest** (independent model tester, Kafka and ingest). Ignoring the followers' refusals leaves a reader with stale metadata when its
+leader dies after a password rotation (N215). The original case of one broker with another password was not rerun.

@@ -16,3 +16,7 @@ member of it. Kafka's own list of eligible replicas cannot serve, because it dro
 
 **Retest** (independent model tester, history check). A random history of crashes of all Kafka nodes showed the stall before the fix; with it, 26 such
 crashes all recovered, and 11 directed runs with diverged logs, seven start orders, emptied disks or a second crash saved all 1,100 rows.
+
+**Retest** (independent model tester, Kafka and ingest). Three rounds on 12 partitions: a leader was killed after acks=1 writes while its
+followers were paused, the other two acknowledged 1,000 records and were killed at once, and one of them returned empty. LogLake logged 36
+elections and saved all 3,000 records once; the logged ends include diverged logs with a high watermark below the split.

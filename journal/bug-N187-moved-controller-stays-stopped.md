@@ -15,3 +15,7 @@
 
 **Retest** (independent model tester, Kafka and ingest). With a moved, emptied controller and all Kafka nodes started before the restore, every
 acknowledged record returned.
+
+**Retest** (independent model tester, operator tools). The only controller returned emptied at a new address right after a growth to three
+Kafka nodes, with the brokers running: every acknowledged record returned after the restore. Brokers that moved or were added since the
+backup and are still starting hang with it (N210).

@@ -17,3 +17,6 @@ waits until no node answers with another cluster's disk, whose metadata log it w
 
 **Retest** (independent model tester, Kafka and ingest). Three empty disks with a moved controller recovered, but after an earlier restore one start
 without the disks kept Kafka down when they returned (N197).
+
+**Retest** (independent model tester, operator tools). With the catalog and all three Kafka disks empty, the controller killed after the
+restore and the brokers started 8 s apart, Kafka started and ingest continued after RESUME INGEST with every saved row.

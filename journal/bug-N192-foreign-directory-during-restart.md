@@ -16,3 +16,6 @@ answered at that moment.
 
 **Retest** (independent model tester, Kafka and ingest). The real Kafka node restarted beside a waiting node with a foreign directory and kept the
 cluster; the foreign node exited at the first table.
+
+**Retest** (independent model tester, operator tools). The catalog and the real Kafka node were killed beside a waiting node with a foreign
+directory, and the real node returned 12 s after the catalog: it kept the cluster, and the foreign node exited at the first table.

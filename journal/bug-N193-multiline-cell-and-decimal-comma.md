@@ -12,3 +12,7 @@ tie if numbers were quoted.
 **Test.** `CsvHeaderFinderTest.takesNoDecimalCommaForTheSeparator`.
 
 **Cost.** None.
+
+**Retest** (independent model tester, clients and connectors). The original case and one with commas and blank lines in the multiline cell
+load correctly. The fix is incomplete: a multiline cell across line 50, a literal quote in a TSV, trailing separators or one short row still
+select the comma (N199).

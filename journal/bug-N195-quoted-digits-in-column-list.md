@@ -11,3 +11,6 @@
 **Test.** `ConsoleTest.funnelChartIgnoresWindowsThatDoNotComputeTheCount`.
 
 **Cost.** None.
+
+**Retest** (independent model tester, clients and connectors). In Chromium, column lists with "2027" (also as the count's name) and "'a" are
+drawn correctly. Among 21 funnel queries, three whose step alias has no AS were accumulated twice (N206, not caused by this fix).

@@ -14,3 +14,7 @@
 
 **Retest** (independent model tester, Kafka and ingest). After the same password change and rolling restart, all five tables had their rows within
 seconds.
+
+**Retest** (independent model tester, Kafka and ingest). The fix misses a leader that is known but dead. After a SCRAM rotation on Kafka
+4.1.0, SIGKILL of one broker of three stalled tables with three replicas for about 300 s with one writer, and 46 to 75 s with two (N215).
+The original one-replica case was not rerun.

@@ -12,3 +12,7 @@ counted as rolled back.
 **Test.** `BrokerRegistrationTest.startsWithoutMetadataOnlyAfterGivingUpAnUnusedCluster`.
 
 **Cost.** Otherwise a cluster whose disks are all empty waits for `kafka.accept_data_loss`, as before N189.
+
+**Retest** (independent model tester, operator tools). After each of two restores, all three Kafka nodes started once without their disks
+under load; Kafka served within 17 s of the disks' return with every acknowledged record. With only two mounts missing, no row was lost but
+the third broker's process halted once (see N204).

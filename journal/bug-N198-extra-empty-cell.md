@@ -12,3 +12,6 @@ an export.
 **Test.** `CsvHeaderFinderTest.refusesAnExtraEmptyCellInSomeRows` and `acceptsASeparatorAfterEveryRowOfAnExport`.
 
 **Cost.** A file in which only some rows end with a separator is refused, as the manual already said.
+
+**Retest** (independent model tester, import and ingest). The finder's file is refused; exports with a separator after every row, also
+concatenated ones, load as before. A file with a value in an unnamed last column of only some rows is now refused.

@@ -13,3 +13,6 @@ quotes.
 **Test.** `CsvHeaderFinderTest.keepsTheSeparatorDespiteAnIrregularLine`.
 
 **Cost.** More files without a header are refused as ambiguous.
+
+**Retest** (independent model tester, import and ingest). The finder's cases load correctly or are refused. In a comparison of 24 files with
+the previous release none saved wrong rows, but valid ones are now refused: N224.

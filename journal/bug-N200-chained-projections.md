@@ -12,3 +12,6 @@ With 25, all scan threads spun past the timeout.
 **Test.** `KernelFallbackTest.evaluatesChainedProjectionsWithoutInliningThem`.
 
 **Cost.** An aggregate above such a step runs in the general engine.
+
+**Retest** (independent model tester, query execution). The finder's script passes (depth 25, 0.3 s), and 32 other chains of depth 25 and 90
+answer within 1 s. The bound causes N225.

@@ -12,3 +12,6 @@ the call.
 **Test.** `RpcTest.cancelsHandlerOfAPartlySentRequest`.
 
 **Cost.** None.
+
+**Retest** (independent model tester, query execution). The finder's script passes. After 273 timeouts of large broadcast joins with worker
+pauses, all three nodes had 0 bytes reserved; 76 concurrent answers were right.

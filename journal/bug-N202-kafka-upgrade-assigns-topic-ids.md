@@ -14,3 +14,6 @@ cluster id, stored before the upgrade. By reading, deleting the records below ea
 **Test.** `ReturningTopicTest.keepsThePositionsInATopicThatAKafkaUpgradeGaveAnId`, which is expected to fail.
 
 **Cost.** None.
+
+**Retest** (independent model tester, import and ingest). The finder's script passes for 2.6.3 to 2.8.2 (--protocol not run). A move from
+2.6.3 to a new cluster now skips records that the previous release saved: N227.

@@ -12,3 +12,6 @@ other bytes.
 **Test.** `IngestCommandsTest.importsFilesAndReportsRejectedLines`.
 
 **Cost.** None.
+
+**Retest** (independent model tester, query execution). The finder's script gives equal bytes in the text and binary formats for all four
+statements.

@@ -24,3 +24,7 @@ Read, not run: progress that an import recovers from Kafka after a catalog resto
 
 **Cost.** One more catalog read for each poll, and one read of the import's partitions after such a `RESUME INGEST`. If saved records
 of that import have left Kafka before it is repeated, it fails with "not all may be saved", although all may be rows.
+
+**Retest** (independent model tester, import and ingest). The finder's script now fails both lost imports. In two runs of RESUME INGEST
+during sending, waiting, killed and concurrent imports, every confirmed import had exact rows and every one with lost records failed. ADD
+COLUMN or a changed flag gives a false error: N228.

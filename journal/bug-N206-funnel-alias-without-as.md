@@ -11,3 +11,6 @@
 **Test.** `ConsoleTest.funnelChartAccumulatesLevelsExactlyOnce`.
 
 **Cost.** None.
+
+**Retest** (independent model tester, query execution). The finder's three statements draw the right counts in Chromium (on another table).
+A bare alias as in 'least(level, 3) level' now needs a click on Accumulate, as the form with AS already did.

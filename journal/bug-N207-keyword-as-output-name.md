@@ -14,3 +14,6 @@
 **Cost.** A key beside its own redundant cast, as in `ROLLUP (d::date), d`, now fails with `0A000` too.
 
 **Limit.** `ORDER BY current_date` still sorts by an output column that has this explicit alias.
+
+**Retest** (independent model tester, query execution). The finder's five statements equal PostgreSQL or get 0A000. No-op casts of a key are
+now refused too (N226). a tester's script, on another table, still differs in 15 of 5,000 statements.

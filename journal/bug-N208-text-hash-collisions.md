@@ -13,3 +13,7 @@ hashes exchange no rows or sketches.
 **Test.** `AggregateSplitterTest.estimatesTheDistinctCountOfSimilarTexts`.
 
 **Cost.** One more multiplication for each 8 bytes of a text key. Query nodes restart together for the upgrade, as they already had to.
+
+**Retest** (independent model tester, query execution). The finder's script gives 986,561 and 1,007,321 for a million; 120 key patterns have
+1.3% standard deviation and no bias. With query nodes of 978b5145 and this version mixed, all 30 answers equaled those of an unmixed cluster
+of the coordinator's version.

@@ -14,3 +14,6 @@ names. It needs an operator in the grammar, which was not tried.
 **Test.** `StatementComparisonTest`; `sortsByTheInputColumnOfACollatedName` is expected to fail.
 
 **Cost.** None.
+
+**Retest** (independent model tester, query execution). The finder's ntile and IN cases and generated ntile statements equal PostgreSQL;
+COLLATE stays open. Of 2,565 IN statements, 110 are repaired and 15 now fail (N226).

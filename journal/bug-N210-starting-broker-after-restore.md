@@ -14,3 +14,6 @@ Kafka node became ready until the brokers were restarted.
 **Cost.** None.
 
 **Limit** (by reasoning). A node that is still recovering its disk when the restore runs may need a restart.
+
+**Retest** (independent model tester, Kafka and ingest). The finder's script with --moved passes (14,123 acknowledged records, none
+missing). The fix causes the regression N229.

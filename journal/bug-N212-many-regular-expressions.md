@@ -11,3 +11,6 @@
 **Test.** `RegularExpressionsTest`.
 
 **Cost.** A pattern is compiled again after a garbage collection.
+
+**Retest** (independent model tester, query execution). The finder's script passes, as do 400 large patterns in four other forms; six such
+statements at once time out and end no node. Five regular expression scans take as long as on 978b5145.

@@ -11,3 +11,6 @@
 **Test.** `LogLakeExceptionTest`.
 
 **Cost.** A longer message loses its end.
+
+**Retest** (independent model tester, query execution). The finder's script passes with 300 clients; long values, names and emoji are cut at
+16,384 code points. By reading only, I found no operator message whose advice would be cut.

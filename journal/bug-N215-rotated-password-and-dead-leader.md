@@ -11,3 +11,6 @@
 **Test.** `BatchFetcherTest.throwsIfALoginIsRefusedWhileTheKnownLeaderIsDown`.
 
 **Cost.** While a leader is unreachable, another broker's refusal delays the reader's other partitions.
+
+**Retest** (independent model tester, Kafka and ingest). The finder's script with --kill passes (one run): all six tables at most 16 s stale
+after the leader's SIGKILL.

@@ -21,3 +21,7 @@ so the second does too. A waiting period would only postpone that, and fail the 
 **Retest** (independent model tester, storage). With one blob node and three catalog members, ingest continued through a first start, upgrades from
 both earlier versions, a restore with a member down, a change to one member and growth to more blob nodes; the wait for a second replica itself was
 not rerun.
+
+**Retest** (independent model tester, operator tools). In a new local cluster whose second blob node was paused at launch, CREATE TABLE
+reported 58030 and 3,000 acknowledged records stayed unsaved (stalled, requiredCount=2). After the first blob disk was emptied and all nodes
+restarted, every record was saved once.

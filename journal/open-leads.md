@@ -16,6 +16,11 @@ These were seen once or only read. None has a test.
 | Query | `/metrics`, unnamed statements, `S3ReadHandler`'s manifests and the number of adaptive index entries have no heap bound. |
 | SQL | `pg_typeof(nullif(NULL, smallint_column))` is `integer`. An outer `LIMIT` over an ordered subquery still raises `21000`. |
 | Clients | `PASSWORD 'md5...'` is a literal password. A user name with `:` cannot log in over HTTP. HTTP parameters turn `-0.0` into 0. |
+| Clients | HTTP parameters are untyped, so `$1 > $2` with `[10, 9]` compares texts. A malformed SCRAM verifier gives `XX000` at login. `--set` echoes a password with an unbalanced quote. |
+| SQL | `to_char(x, 'FM')` is NULL instead of empty. `'12:00 am-03:30'` and `substring(s FROM $1 FOR $1)` differ from PostgreSQL. Joins and spills under faults are barely tested. |
+| Import | Progress that is rebuilt after a catalog restore is confirmed unchecked, as may be records that retention deletes during the first transaction. |
+| Kafka | A topic in message format 0.10 had duplicates in two of three runs, probably resends of a producer without idempotence. A clone with copied Kafka disks may contact the original's controllers. One hang like N210 is unexplained. |
+| Blob | If all blob nodes start without their mounts, they accept files, which are missing once the mounts return. |
 | Local cluster | A paused node escapes the version check. After the TLS files move, a partial `cluster start --set` fails on the old paths. |
 
 ## Changed tests

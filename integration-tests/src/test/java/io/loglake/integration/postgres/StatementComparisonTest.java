@@ -68,6 +68,13 @@ RETURNING row_to_json(day_sales)""")
   }
 
   @Test
+  @ExpectedFailure("N207")
+  void sortsByAKeywordThatIsAlsoAnAlias() {
+    comparison.assertSameResults(
+        "SELECT -x AS \"current_date\" FROM (VALUES (1), (2)) v (x) ORDER BY current_date, x LIMIT 1");
+  }
+
+  @Test
   @ExpectedFailure("N209")
   void sortsByTheInputColumnOfACollatedName() {
     comparison.assertSameResults(
@@ -134,12 +141,22 @@ RETURNING row_to_json(day_sales)""")
 
   @Test
   void keepsTheGuardsOfAPivotOverALargeCaseColumn() {
+    comparePivot(12);
+  }
+
+  @Test
+  @ExpectedFailure("N225")
+  void keepsTheGuardsOfAPivotThatIsTooLargeToInline() {
+    comparePivot(200);
+  }
+
+  private void comparePivot(int sumCount) {
     String branches =
         IntStream.range(0, 60)
             .mapToObj(day -> "WHEN day = %d THEN 'c%d'".formatted(day, day))
             .collect(Collectors.joining(" "));
     String sums =
-        IntStream.range(0, 12)
+        IntStream.range(0, sumCount)
             .mapToObj(
                 day ->
                     "sum(CASE WHEN channel = 'c%d' AND day > 1 THEN quotient END)".formatted(day))
