@@ -6,11 +6,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,7 +35,7 @@ final class CheckpointPipeline implements AutoCloseable {
   private final TableDefinition table;
   private final long lingerNanos;
   private final ExecutorService commitExecutor;
-  private final AtomicInteger pendingCount = new AtomicInteger();
+  private final Queue<PendingCheckpoint> pendingCheckpoints = new LinkedBlockingQueue<>();
   private List<Segment> segments = new ArrayList<>();
   private long bufferedBytes;
   private boolean hasRecords;
@@ -63,7 +64,7 @@ final class CheckpointPipeline implements AutoCloseable {
   /** Returns whether readers must wait before they read more. */
   boolean isFull() {
     return context.memory().isExhausted()
-        || pendingCount.get() >= context.node().coreCount() + EXTRA_PENDING_COUNT;
+        || pendingCheckpoints.size() >= context.node().coreCount() + EXTRA_PENDING_COUNT;
   }
 
   /** Returns why checkpoints do not commit, if they do not. */
@@ -75,7 +76,7 @@ final class CheckpointPipeline implements AutoCloseable {
   }
 
   boolean hasPendingCheckpoints() {
-    return pendingCount.get() > 0;
+    return !pendingCheckpoints.isEmpty();
   }
 
   synchronized void appendSegment(Segment segment) {
@@ -104,8 +105,7 @@ final class CheckpointPipeline implements AutoCloseable {
     boolean hasBurstEnded =
         nowNanos - lastAppendNanos >= lingerNanos
             && earlySealNanos - nowNanos <= (MAX_EARLY_SEAL_COUNT - 1) * intervalNanos;
-    int pending = pendingCount.get();
-    if ((isTimeUp || hasBurstEnded) && pending < MAX_TIMED_PENDING_COUNT) {
+    if ((isTimeUp || hasBurstEnded) && pendingCheckpoints.size() < MAX_TIMED_PENDING_COUNT) {
       if (hasRecords) {
         earlySealNanos =
             nowNanos
@@ -114,7 +114,9 @@ final class CheckpointPipeline implements AutoCloseable {
                 + intervalNanos;
       }
       sealCheckpoint();
-    } else if (pending == 0 && context.memory().isExhausted()) {
+    } else if (context.memory().isExhausted()
+        && pendingCheckpoints.stream().noneMatch(PendingCheckpoint::holdsMemory)) {
+      // The pending checkpoints may wait for a stripe whose reader needs this buffer's memory.
       sealCheckpoint();
     }
   }
@@ -130,7 +132,7 @@ final class CheckpointPipeline implements AutoCloseable {
     segments = new ArrayList<>();
     bufferedBytes = 0;
     hasRecords = false;
-    pendingCount.incrementAndGet();
+    pendingCheckpoints.add(checkpoint);
     Future<PendingCheckpoint.WrittenFiles> files =
         context.encodingExecutor().submit(checkpoint::writeFiles);
     commitExecutor.execute(() -> commitCheckpoint(checkpoint, files));
@@ -171,7 +173,7 @@ final class CheckpointPipeline implements AutoCloseable {
     } finally {
       files.cancel(true);
       checkpoint.releaseMemory();
-      pendingCount.decrementAndGet();
+      pendingCheckpoints.remove(checkpoint);
     }
   }
 }

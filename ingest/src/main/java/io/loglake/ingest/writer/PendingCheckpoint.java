@@ -108,6 +108,10 @@ final class PendingCheckpoint {
     allRanges.forEach(range -> range.session().invalidate());
   }
 
+  boolean holdsMemory() {
+    return heldBytes.get() > 0;
+  }
+
   void releaseMemory() {
     context.memory().addBytes(-heldBytes.getAndSet(0));
   }
