@@ -71,6 +71,10 @@ final class SourceReader {
   private volatile Set<PartitionTask> assignedTasks = Set.of();
   private volatile double slowdownFactor = 1;
   private volatile boolean isStopping;
+
+  /** Once set, no record is converted and no position advances, until the thread ends. */
+  private boolean isConversionCancelled;
+
   private ReadBufferPool.@Nullable Buffers buffers;
   private boolean hasProducerTimestamps;
   private long inputBytes;
@@ -195,6 +199,9 @@ final class SourceReader {
       }
       long startNanos = System.nanoTime();
       for (FetchResult result : results) {
+        if (isConversionCancelled) {
+          break;
+        }
         PartitionTask task = Objects.requireNonNull(tasksByPartition.get(result.partition()));
         task.failure = result instanceof FetchResult.Failed failed ? failed.cause() : null;
         switch (result) {
@@ -256,7 +263,7 @@ final class SourceReader {
         restartTask(task, "Cannot decode a Kafka batch: " + exception.getMessage());
         return;
       }
-      if (task.position.nextOffset() == stripeEnd) {
+      if (task.position.nextOffset() == stripeEnd || isConversionCancelled) {
         break;
       }
     }
@@ -312,7 +319,7 @@ final class SourceReader {
           header,
           batch.bytes(),
           (offset, timestampMillis, bytes, start, length) -> {
-            if (offset >= startOffset && offset < stripeEnd) {
+            if (offset >= startOffset && offset < stripeEnd && !isConversionCancelled) {
               inputBytes += length;
               long arrivalMillis =
                   timestampMillis < MIN_TIMESTAMP_MILLIS || timestampMillis > MAX_TIMESTAMP_MILLIS
@@ -329,9 +336,14 @@ final class SourceReader {
                 advanceTask(task, offset + 1, epoch);
                 appendSegment();
                 waitForPipeline();
+                // A stopping reader does not wait, so more rows would exceed the memory budget.
+                isConversionCancelled = isStopping;
               }
             }
           });
+    }
+    if (isConversionCancelled) {
+      return;
     }
     advanceTask(
         task,
