@@ -15,6 +15,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,8 +34,12 @@ final class BackendWriter {
   private int nextBufferBytes = INITIAL_BUFFER_BYTES;
 
   private final RequestMemory memory;
+  private final Semaphore streamPermits;
+  private boolean hasStreamPermit;
 
-  BackendWriter(Channel channel, MemoryPool.Owner memoryOwner) {
+  /** A result holds one of {@code streamPermits} once its rows have filled the buffer. */
+  BackendWriter(Channel channel, MemoryPool.Owner memoryOwner, Semaphore streamPermits) {
+    this.streamPermits = streamPermits;
     memory = new RequestMemory(memoryOwner);
     channel.closeFuture().addListener(_ -> memory.close());
     this.channel = channel;
@@ -59,6 +64,28 @@ final class BackendWriter {
       throw exception;
     }
     output.setInt(start + 1, output.writerIndex() - start - 1);
+  }
+
+  /** Ends the body of a row. Throws {@code OVERLOADED} if no permit is available. */
+  void acquireStreamPermitIfFull() {
+    if (!hasStreamPermit && isFull()) {
+      if (!streamPermits.tryAcquire()) {
+        throw new LogLakeException(
+            ErrorCode.OVERLOADED, "Too many clients of this node have unread results; retry later");
+      }
+      hasStreamPermit = true;
+    }
+  }
+
+  void releaseStreamPermit() {
+    if (hasStreamPermit) {
+      hasStreamPermit = false;
+      streamPermits.release();
+    }
+  }
+
+  private boolean isFull() {
+    return buffer != null && buffer.readableBytes() >= FLUSH_BYTES;
   }
 
   /** Writes a zero-terminated string. */
@@ -122,7 +149,7 @@ final class BackendWriter {
   }
 
   void flushIfFull() {
-    if (buffer != null && buffer.readableBytes() >= FLUSH_BYTES) {
+    if (isFull()) {
       flushWithBackpressure();
       // More rows are likely to follow, and growing a buffer copies it.
       nextBufferBytes = 2 * FLUSH_BYTES;

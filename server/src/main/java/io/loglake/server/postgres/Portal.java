@@ -50,6 +50,14 @@ final class Portal implements AutoCloseable {
 
   /** Sends up to {@code maxRowCount} rows (0: all), then CommandComplete or PortalSuspended. */
   void sendRows(BackendWriter writer, int maxRowCount) {
+    try {
+      writeRows(writer, maxRowCount);
+    } finally {
+      writer.releaseStreamPermit();
+    }
+  }
+
+  private void writeRows(BackendWriter writer, int maxRowCount) {
     SqlSession.Statement statement = query.statement();
     if (statement == null) {
       writer.writeMessage('I');

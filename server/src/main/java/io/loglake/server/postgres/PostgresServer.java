@@ -33,6 +33,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,13 @@ public final class PostgresServer implements AutoCloseable {
   /** At shutdown, the time in which a client that has just connected may still send a request. */
   private static final Duration IDLE_GRACE_PERIOD = Duration.ofSeconds(2);
 
+  /**
+   * A result that its client does not read holds about 340 KiB outside the heap: queued writes and
+   * a thread. Their number is limited in proportion to the node's query memory.
+   */
+  private static final long POOL_BYTES_PER_STREAM = 768 << 10;
+
+  private final Semaphore streamPermits;
   private final SessionFactory sessionFactory;
   private final Authenticator authenticator;
   private final MemoryPool memory;
@@ -70,6 +78,9 @@ public final class PostgresServer implements AutoCloseable {
       SessionFactory sessionFactory,
       MemoryPool memory) {
     this.memory = memory;
+    this.streamPermits =
+        new Semaphore(
+            Math.clamp(memory.getCapacityBytes() / POOL_BYTES_PER_STREAM, 1, Integer.MAX_VALUE));
     Settings settings = context.settings();
     this.sessionFactory = sessionFactory;
     this.authenticator = authenticator;
@@ -141,7 +152,7 @@ public final class PostgresServer implements AutoCloseable {
                 authenticator,
                 sslContext,
                 decoder,
-                new BackendWriter(channel, memory.createResponseOwner()),
+                new BackendWriter(channel, memory.createResponseOwner(), streamPermits),
                 loginTimeout));
   }
 

@@ -86,6 +86,8 @@ final class RowEncoder {
               writeValue(output, Vectors.getValue(vector, type, position), type, isBinary[index]);
             }
           }
+          // A refusal here discards the row, which may be large.
+          writer.acquireStreamPermitIfFull();
         });
   }
 

@@ -298,6 +298,35 @@ class PostgresServerTest {
     await().until(() -> probe.openResultCount().get() == 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"simple", "extended"})
+  void refusesOnlyLargeResultsWhileTooManyAreUnread(String queryMode)
+      throws SQLException, IOException {
+    server.close();
+    // This pool has one stream permit.
+    server = startServer(Map.of(), new MemoryPool(1 << 20, 1 << 20));
+    try (Connection connection = connect("preferQueryMode=" + queryMode);
+        Connection stalled = connect("")) {
+      sendMessage(stalled, 'Q', "series 1000000000\0");
+      await().atMost(Duration.ofMinutes(1)).until(() -> probe.producedRowCount().get() >= 6000);
+
+      assertSqlState("53000", () -> countRows(connection, "series 100000"));
+      assertSqlState("53000", () -> countRows(connection, "text 100000"));
+      assertThat(countRows(connection, "series 1000")).isEqualTo(1000);
+
+      stalled.abort(Runnable::run);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .ignoreExceptionsInstanceOf(SQLException.class)
+          .until(() -> countRows(connection, "series 100000") == 100_000);
+      assertSqlState("58030", () -> countRows(connection, "fail 100000"));
+      try (Connection other = connect("")) {
+        assertThat(countRows(other, "series 100000")).isEqualTo(100_000);
+      }
+      assertThat(probe.openResultCount()).hasValue(0);
+    }
+  }
+
   @Test
   void finishesRequestOfClientThatPausesAfterParse() throws SQLException, IOException {
     try (Connection connection = connect("")) {
