@@ -6,12 +6,14 @@ import static org.awaitility.Awaitility.await;
 import io.loglake.bench.faults.AgentTransformer;
 import io.loglake.bench.faults.ClockAgent;
 import io.loglake.server.local.LaunchCustomizer;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
@@ -46,10 +48,7 @@ class ClockStepTest {
         abandoned.close(Duration.ZERO);
       }
 
-      Files.move(
-          Files.writeString(directory.resolve("next-offset"), "-3600000"),
-          offsetFile,
-          StandardCopyOption.ATOMIC_MOVE);
+      stepClockBack(offsetFile);
       Path kafkaLog = cluster.getDirectory().resolve("logs/kafka-1.log");
       await()
           .atMost(TestCluster.TIMEOUT)
@@ -60,5 +59,52 @@ class ClockStepTest {
       assertThat(cluster.queryRows("SELECT id FROM clicks ORDER BY id")).containsExactly("1", "3");
       cluster.execute("DROP TABLE clicks");
     }
+  }
+
+  @Test
+  void finishesAnImportAfterABrokerFailure(@TempDir Path directory) throws Exception {
+    Path agentJar = directory.resolve("agent.jar");
+    AgentTransformer.writeJar(agentJar, ClockAgent.class);
+    Path offsetFile = Files.writeString(directory.resolve("offset"), "0");
+    Path log = directory.resolve("import.log");
+    Path file =
+        Files.write(
+            directory.resolve("ids.jsonl"),
+            IntStream.range(0, 1_000_000).mapToObj(id -> "{\"id\":" + id + "}").toList());
+    try (TestCluster cluster = TestCluster.start(TestCluster.SMALL)) {
+      cluster.execute("CREATE TABLE clicks (id BIGINT) WITH (kafka_partitions = '1')");
+      List<String> command =
+          Programs.createLogLakeCommand(
+              "import", "--dir=" + cluster.getDirectory(), "--table=clicks", file.toString());
+      command.add(1, "-javaagent:%s=%s".formatted(agentJar, offsetFile));
+      Process process =
+          new ProcessBuilder(command)
+              .redirectErrorStream(true)
+              .redirectOutput(log.toFile())
+              .start();
+      try {
+        String sql = "SELECT 1 FROM system.ingest_partitions WHERE end_offset > 0";
+        await().atMost(TestCluster.TIMEOUT).until(() -> !cluster.queryRows(sql).isEmpty());
+
+        cluster.getLocalCluster().killNodes(List.of("kafka-1"));
+        stepClockBack(offsetFile);
+        cluster.getLocalCluster().startNodes(List.of("kafka-1"));
+
+        // An attempt that Kafka's delivery timeout of 2 minutes ends is followed by another.
+        assertThat(process.waitFor(Duration.ofMinutes(3))).as(Files.readString(log)).isTrue();
+        assertThat(process.exitValue()).as(Files.readString(log)).isZero();
+      } finally {
+        process.destroyForcibly().waitFor();
+      }
+      assertThat(cluster.queryRows("SELECT count(*), count(DISTINCT id) FROM clicks"))
+          .containsExactly("1000000|1000000");
+    }
+  }
+
+  private static void stepClockBack(Path offsetFile) throws IOException {
+    Files.move(
+        Files.writeString(offsetFile.resolveSibling("next-offset"), "-3600000"),
+        offsetFile,
+        StandardCopyOption.ATOMIC_MOVE);
   }
 }

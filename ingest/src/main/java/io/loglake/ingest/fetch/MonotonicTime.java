@@ -3,7 +3,7 @@ package io.loglake.ingest.fetch;
 import org.apache.kafka.common.utils.Time;
 
 /** A time source for Kafka's client timers that ignores steps of the wall clock. */
-enum MonotonicTime implements Time {
+public enum MonotonicTime implements Time {
   INSTANCE;
 
   /** Kafka takes a timestamp of 0 to be long ago. */

@@ -1,21 +1,31 @@
 package io.loglake.ingest.importer;
 
+import com.google.common.base.Throwables;
 import com.google.common.hash.Hashing;
 import io.loglake.ingest.SourceTopics;
+import io.loglake.ingest.fetch.MonotonicTime;
+import java.lang.reflect.InvocationTargetException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.KafkaClient;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.internals.ProducerInterceptors;
+import org.apache.kafka.clients.producer.internals.ProducerMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.serialization.Serializer;
+import org.apache.kafka.common.utils.Time;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,11 +65,40 @@ final class ImportProducer implements AutoCloseable {
     properties.put("partitioner.ignore.keys", true);
     properties.put("transactional.id", transactionalId);
     properties.put("transaction.timeout.ms", TRANSACTION_TIMEOUT_MILLIS);
-    producer =
-        new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
+    properties.put("key.serializer", ByteArraySerializer.class);
+    properties.put("value.serializer", ByteArraySerializer.class);
+    producer = createMonotonicProducer(new ProducerConfig(properties));
     // Closing aborts the open transaction, so Ctrl-C does not leave it to time out.
     shutdownHook = new Thread(() -> producer.close(CLOSE_TIMEOUT));
     Runtime.getRuntime().addShutdownHook(shutdownHook);
+  }
+
+  /**
+   * The public constructors time backoffs and timeouts by the wall clock, so a backward step would
+   * extend them by its length.
+   */
+  @SuppressWarnings("unchecked") // The configuration names the serializers.
+  private static KafkaProducer<byte[], byte[]> createMonotonicProducer(ProducerConfig config) {
+    try {
+      var constructor =
+          KafkaProducer.class.getDeclaredConstructor(
+              ProducerConfig.class,
+              Serializer.class,
+              Serializer.class,
+              ProducerMetadata.class,
+              KafkaClient.class,
+              ProducerInterceptors.class,
+              ApiVersions.class,
+              Time.class);
+      constructor.setAccessible(true);
+      return constructor.newInstance(
+          config, null, null, null, null, null, new ApiVersions(), MonotonicTime.INSTANCE);
+    } catch (InvocationTargetException exception) {
+      Throwables.throwIfUnchecked(exception.getTargetException());
+      throw new KafkaException(exception);
+    } catch (ReflectiveOperationException exception) {
+      throw new LinkageError("Unsupported Kafka version", exception);
+    }
   }
 
   static String getCompressionType(SourceTopics topics) {
@@ -97,7 +136,7 @@ final class ImportProducer implements AutoCloseable {
     // A failed send also fails the commit.
     var _ =
         producer.send(
-            new ProducerRecord<>(topicName, key, value),
+            new ProducerRecord<>(topicName, null, System.currentTimeMillis(), key, value),
             (metadata, exception) -> {
               if (exception == null) {
                 endOffsets.merge(metadata.partition(), metadata.offset() + 1, Math::max);
