@@ -21,6 +21,9 @@ These were seen once or only read. None has a test.
 | Import | Progress that is rebuilt after a catalog restore is confirmed unchecked, as may be records that retention deletes during the first transaction. |
 | Kafka | A topic in message format 0.10 had duplicates in two of three runs, probably resends of a producer without idempotence. A clone with copied Kafka disks may contact the original's controllers. One hang like N210 is unexplained. |
 | Blob | If all blob nodes start without their mounts, they accept files, which are missing once the mounts return. |
+| Kafka | A rolled-back controller of three halted once during a restore, probably through N204's gap. No record was lost. `CREATE TABLE` gets `58030` for seconds after a clone's restore. |
+| Memory | SQL clients that pipeline small statements without reading each hold up to 256 KiB outside N214's limit. A canceled checkpoint releases its budget while its encoder may still run. |
+| Import | An admin call that spans both a backward clock step and a broker failure may still hang (N216). |
 | Local cluster | A paused node escapes the version check. After the TLS files move, a partial `cluster start --set` fails on the old paths. |
 
 ## Changed tests
