@@ -25,6 +25,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import kafka.server.KafkaConfig;
 import org.apache.kafka.common.TopicPartition;
@@ -71,7 +72,11 @@ public final class KafkaService implements AutoCloseable {
   private volatile boolean isReplicated;
   private volatile boolean isClosed;
 
-  private record Run(KafkaInstance kafka, KafkaRegistry registry, CountDownLatch stopRequest) {}
+  private record Run(
+      KafkaInstance kafka,
+      KafkaRegistry registry,
+      CountDownLatch stopRequest,
+      AtomicBoolean isStartCanceled) {}
 
   private interface Task {
     void run() throws IOException;
@@ -289,7 +294,8 @@ public final class KafkaService implements AutoCloseable {
       firstStart.complete(null);
       waitForFault(current, stepDetector);
     } catch (RuntimeException failure) {
-      if (isClosed || !isStartOutdated(registry)) {
+      // The registry may have changed back between the cancellation and the end of the shutdown.
+      if (isClosed || !(current.isStartCanceled().get() || isStartOutdated(registry))) {
         throw failure;
       }
       LOG.warn(
@@ -316,7 +322,8 @@ public final class KafkaService implements AutoCloseable {
                 configuration,
                 partition -> repair.repairAllSegments(partition, listPeers()) || acceptsDataLoss),
             registry,
-            new CountDownLatch(1));
+            new CountDownLatch(1),
+            new AtomicBoolean());
     return run;
   }
 
@@ -349,6 +356,7 @@ public final class KafkaService implements AutoCloseable {
    */
   private void cancelOutdatedStart() throws IOException {
     if (run instanceof Run current && isStartOutdated(current.registry())) {
+      current.isStartCanceled().set(true);
       current.kafka().cancelBrokerStart();
     }
   }

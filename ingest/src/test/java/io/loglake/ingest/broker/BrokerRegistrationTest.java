@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
@@ -405,6 +406,33 @@ class BrokerRegistrationTest {
           Map.of("node.advertised_host", cluster.getBindHost(1), "kafka.controller_port", "1094"));
 
       cluster.waitUntilReady();
+    }
+  }
+
+  @Test
+  void retriesACanceledStartAfterTheControllerAddressIsReverted() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 1)) {
+      launchBrokerWithoutController(cluster);
+      KafkaRegistry original = cluster.getRegistry();
+      AtomicBoolean isReverted = new AtomicBoolean();
+      // The supervisor blocks in the broker's start, so its next call follows the cancellation.
+      cluster.catalogCallHook =
+          () -> {
+            if (Thread.currentThread().getName().equals("kafka-supervisor")
+                && !isReverted.get()
+                && cluster.getRegistry().hasMovedController(original)) {
+              cluster.restoreExactRegistry(original);
+              isReverted.set(true);
+            }
+          };
+      String address = "127.0.0.1:1";
+
+      cluster.restoreExactRegistry(
+          original.withBroker(new KafkaRegistry.Broker("kafka-1", address, address, address)));
+      waitUntil("the reverted registry", isReverted::get);
+      cluster.launchNodes(1);
+
+      assertThat(cluster.getNode(2).start()).succeedsWithin(Duration.ofMinutes(3));
     }
   }
 

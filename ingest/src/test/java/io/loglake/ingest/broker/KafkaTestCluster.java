@@ -62,6 +62,9 @@ final class KafkaTestCluster implements AutoCloseable {
   /** The node whose controller port does not answer, or 0. */
   volatile int silentControllerNumber;
 
+  /** Runs on the calling thread before each call of a node to the catalog. */
+  volatile Runnable catalogCallHook = () -> {};
+
   private final Path directory;
   private final int controllerCount;
   private final String hostPrefix =
@@ -201,6 +204,7 @@ final class KafkaTestCluster implements AutoCloseable {
     return Reflection.newProxy(
         Catalog.class,
         (_, method, arguments) -> {
+          catalogCallHook.run();
           try {
             return method.getName().equals("isRestored")
                 ? isCatalogRestored
