@@ -13,3 +13,8 @@ until the first stripe committed, and their unsealed buffers held the memory tha
 **Test.** `WriterMemoryTest.readsTheFirstStripeAfterALaterStripeExhaustsTheMemory`.
 
 **Cost.** At the memory limit, a pipeline with one partition or stripe can write smaller files. The limit on pending checkpoints still applies.
+
+**Retest** (independent model tester, writers and memory). Three 768 MiB writers, 78.3 million rows in transactional batches of up to 8 MB
+(4 codecs; 1, 2 and 24 partitions; up to 5 stripes) under 9 SIGTERM, 2 SIGKILL and 4 ADD COLUMN rounds: every id once, 77,690 rejections
+once, no aborted row, no stall or OutOfMemoryError. A 1 GiB writer with 200 lagging tables at its memory limit survived SIGTERM and a
+joining writer, also in a blob outage. r-writer: a second run with 512 MiB writers and 64.0 million rows was also exact.

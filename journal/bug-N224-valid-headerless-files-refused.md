@@ -12,3 +12,7 @@ every line is read with commas.
 **Test.** `CsvHeaderFinderTest.selectsTheOnlySeparatorThatFitsEveryLine`.
 
 **Cost.** With `--decimal-comma`, a comma-separated file with a semicolon in most lines is refused.
+
+**Retest** (independent model tester, scans and memory). 14 files of a tester's script on 5e9c6bc7: triggers 1 and 2 load as on 978b5145;
+trigger 3 is still refused (the stated cost). Also unlike 978b5145: '4,a=1;b=2;' lines are refused as ambiguous, and with --decimal-comma
+all are rejected (exit 3).

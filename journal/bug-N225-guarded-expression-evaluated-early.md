@@ -13,3 +13,6 @@ and N200's bound stopped it.
 **Test.** `StatementComparisonTest.keepsTheGuardsOfAPivotOverALargeCaseColumn`.
 
 **Cost.** Above that size, the error of an excluded row can still fail the statement.
+
+**Retest** (independent model tester, scans and memory). On 5e9c6bc7 the finder's statement and 69 of its 72 generated ones equal
+PostgreSQL. The other 3 (sum FILTER over a large CASE divided by n) fail with 22012, as on 978b5145. a tester's script was not rerun.

@@ -12,3 +12,7 @@ PostgreSQL.
 **Test.** `StatementComparisonTest`.
 
 **Cost.** None.
+
+**Retest** (independent model tester, scans and memory). On 5e9c6bc7 the finder's statements 1 to 3 equal PostgreSQL, and 2,565 generated IN
+lists have no regression against 978b5145 (110 repaired). Statement 4 is still 0A000. 78 new scope cases found N230 (aggregates and windows
+as candidates).

@@ -75,6 +75,13 @@ RETURNING row_to_json(day_sales)""")
   }
 
   @Test
+  @ExpectedFailure("N230")
+  void comparesAnAggregateInAnInListSeparately() {
+    comparison.assertSameResults(
+        "SELECT date '2024-11-03' IN ('2024-11-03 10:00', max(t)) FROM (VALUES (timestamp '2020-01-01'), (timestamp '2021-01-01')) v (t)");
+  }
+
+  @Test
   @ExpectedFailure("N209")
   void sortsByTheInputColumnOfACollatedName() {
     comparison.assertSameResults(
