@@ -1,5 +1,7 @@
 package io.loglake.sql;
 
+import java.time.Duration;
+import com.google.common.collect.Comparators;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
@@ -30,7 +32,8 @@ import org.jspecify.annotations.Nullable;
 final class ClientSession implements SqlSession {
   private static final List<ResultColumn> EXPLAIN_COLUMNS =
       List.of(new ResultColumn("QUERY PLAN", DataType.VARCHAR));
-  private static final String SHOW_TABLES =
+  private static final long MAX_IDLE_WRITE_BYTES = 1 << 20;
+private static final String SHOW_TABLES =
       "SELECT table_name FROM system.relations WHERE schema_name = 'public' ORDER BY 1";
   private static final String DESCRIBE_TABLE =
       """
@@ -58,7 +61,7 @@ final class ClientSession implements SqlSession {
     this.user = user;
     this.parameters = parameters;
     backend = service.getQueries().addBackend(user, this::cancelStatement);
-    commands = new CommandExecutor(service, user, parameters, openQueries);
+    commands = new CommandExecutor(service, backend.getProcessId(), user, parameters, openQueries);
     transaction = commands.getTransaction();
   }
 
@@ -114,6 +117,11 @@ final class ClientSession implements SqlSession {
             case Command.Query query -> new QueryStatement(sql, query, command, parameterTypes);
             case Command.Explain explain ->
                 new QueryStatement(sql, explain.query(), explain, parameterTypes);
+            case Command.PortalQuery portal ->
+                new QueryStatement(sql, portal.query(), portal, parameterTypes);
+            case Command.CursorOperation operation -> new CursorStatement(operation.command(), () -> executeCommand(sql, command));
+            case Command.Modification modification ->
+                new ModificationStatement(commands, this::beginStatement, sql, modification, parameterTypes);
             case Command.ShowTables _ -> prepareStatement(SHOW_TABLES, parameterTypes);
             case Command.Describe describe -> prepareDescribe(describe.name(), parameterTypes);
             case Command.ShowParameter show when show.name().equals("all") ->
@@ -131,7 +139,7 @@ final class ClientSession implements SqlSession {
                     declaredTypes,
                     List.of(),
                     !(command instanceof Command.Definition),
-                    () -> executeCommand(command));
+                    () -> executeCommand(sql, command));
           };
         });
   }
@@ -152,7 +160,7 @@ final class ClientSession implements SqlSession {
     if (transaction.isInBlock()) {
       idleTimeouts.add(
           new Timeout(
-              parameters.getIdleInTransactionTimeout(),
+              getIdleInTransactionTimeout(),
               () ->
                   backend.terminateSession(
                       new LogLakeException(
@@ -175,6 +183,8 @@ final class ClientSession implements SqlSession {
   public void setTerminationHandler(Consumer<LogLakeException> handler) {
     backend.setTerminationHandler(handler);
   }
+
+  
 
   @Override
   public void cancelStatement() {
@@ -228,9 +238,9 @@ final class ClientSession implements SqlSession {
     return new Result("SHOW", createTextRows(List.of(commands.showParameter(name))));
   }
 
-  private Result executeCommand(Command command) {
+  private Result executeCommand(String sql, Command command) {
     beginStatement();
-    return new Result(commands.executeCommand(command), BatchStream.of(List.of()));
+    return new Result(commands.executeCommand(sql, command), BatchStream.of(List.of()));
   }
 
   private void beginStatement() {
@@ -245,7 +255,13 @@ final class ClientSession implements SqlSession {
     pendingDescription = null;
   }
 
-  private void cancelIdleTimeouts() {
+  /** Uncommitted rows cannot be released, so a session that holds many must end. */
+private Duration getIdleInTransactionTimeout() {
+  Duration timeout = parameters.getIdleInTransactionTimeout();
+  return transaction.getChanges().getWriteSize().heapBytes() > MAX_IDLE_WRITE_BYTES ? Comparators.min(timeout, service.getIdleResourceTimeout()) : timeout;
+}
+
+private void cancelIdleTimeouts() {
     idleTimeouts.forEach(Timeout::cancel);
     idleTimeouts.clear();
   }
@@ -256,12 +272,7 @@ final class ClientSession implements SqlSession {
         new LogLakeException(
             ErrorCode.QUERY_CANCELED,
             "canceling statement because the client stopped fetching its rows");
-    openQueries.listQueries().forEach(query -> query.abortQuery(cause));
-  }
-
-  private StatementEnvironment createEnvironment() {
-    return new StatementEnvironment(service, getProcessId(), parameters, user, transaction);
-  }
+    openQueries.listQueries().forEach(query -> query.abortQuery(cause)); }
 
   private static BatchStream createTextRows(List<String> lines) {
     return BatchStream.of(
@@ -272,7 +283,7 @@ final class ClientSession implements SqlSession {
    * Runs {@code action} and converts an error's position from characters of {@code sql} to code
    * points.
    */
-  private static <T> T runPositioned(String sql, Supplier<T> action) {
+  static <T> T runPositioned(String sql, Supplier<T> action) {
     try {
       return action.get();
     } catch (SqlException exception) {
@@ -322,6 +333,7 @@ final class ClientSession implements SqlSession {
 
     private final boolean isExplain;
     private final boolean runsPlan;
+    private final @Nullable PortalCommand portalCommand;
     private final List<DataType> parameterTypes;
     private final List<ResultColumn> columns;
 
@@ -331,7 +343,8 @@ final class ClientSession implements SqlSession {
       parsedQuery = new WeakReference<>(query);
       isExplain = command instanceof Command.Explain;
       runsPlan = !(command instanceof Command.Explain explain) || explain.analyze();
-      StatementEnvironment environment = createEnvironment();
+      portalCommand = command instanceof Command.PortalQuery portal ? portal.command() : null;
+      StatementEnvironment environment = commands.createEnvironment();
       try {
         if (parameters.isInTransaction()) {
           environment.joinTransaction();
@@ -367,6 +380,11 @@ final class ClientSession implements SqlSession {
     }
 
     @Override
+    public @Nullable PortalCommand getPortalCommand() {
+      return portalCommand;
+    }
+
+    @Override
     public Result execute(List<@Nullable Object> parameterValues) {
       openQueries.deactivateQuery();
       Description description =
@@ -378,9 +396,9 @@ final class ClientSession implements SqlSession {
       }
       pendingDescription = null;
       StatementEnvironment environment =
-          description == null ? createEnvironment() : description.environment();
+          description == null ? commands.createEnvironment() : description.environment();
       BoundQuery described = description == null ? null : description.executableQuery();
-      RunningQuery execution = new RunningQuery(service, environment, sql, openQueries);
+RunningQuery execution = commands.createQuery(environment, sql);
       execution.startQuery(
           runner ->
               runPositioned(sql, () -> openRows(runner, environment, described, parameterValues)));
@@ -439,7 +457,11 @@ final class ClientSession implements SqlSession {
       if (query == null) {
         Command command = StatementParser.parseStatement(sql);
         query =
-            command instanceof Command.Explain explain ? explain.query() : (Command.Query) command;
+            switch (command) {
+              case Command.Explain explain -> explain.query();
+              case Command.PortalQuery portal -> portal.query();
+              default -> (Command.Query) command;
+            };
         parsedQuery = new WeakReference<>(query);
       }
       return query;

@@ -1,5 +1,8 @@
 package io.loglake.sql;
 
+import org.jspecify.annotations.Nullable;
+import com.google.common.primitives.Longs;
+import java.util.List;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
@@ -11,7 +14,8 @@ import java.util.Optional;
 /** Executes the statements of one session that need no plan. */
 final class CommandExecutor {
   private final SqlService service;
-  private final UserIdentity user;
+  private final int processId;
+private final UserIdentity user;
   private final SessionParameters parameters;
   private final OpenQueries openQueries;
   private final Transaction transaction;
@@ -19,16 +23,22 @@ final class CommandExecutor {
   private long deadlineNanos;
 
   CommandExecutor(
-      SqlService service,
-      UserIdentity user,
+      SqlService service, int processId, UserIdentity user,
       SessionParameters parameters,
       OpenQueries openQueries) {
     this.service = service;
-    this.user = user;
+    this.processId = processId;
+this.user = user;
     this.parameters = parameters;
     this.openQueries = openQueries;
-    transaction = new Transaction(service, user, parameters, this::checkCanceled);
-  }
+    transaction = new Transaction(service, user, parameters, this::checkCanceled, () -> createQuery(createEnvironment(), "COMMIT")); }
+
+StatementEnvironment createEnvironment() { return new StatementEnvironment(service, processId, parameters, user, this); }
+
+/** Returns a query that the session's cancel requests reach while it runs. */
+RunningQuery createQuery(StatementEnvironment environment, String sql) { return new RunningQuery(service, environment, sql, openQueries); }
+
+List<String> listCursorNames() { return protocolObjects.map(SqlSession.ProtocolObjects::listCursors).orElse(List.of()); }
 
   Transaction getTransaction() {
     return transaction;
@@ -49,12 +59,10 @@ final class CommandExecutor {
   }
 
   /** Executes a statement that returns no rows, and returns its tag. */
-  String executeCommand(Command command) {
+  String executeCommand(String sql, Command command) {
     if (command instanceof Command.EndTransaction end) {
       // Needs no quorum unless it commits changes, which the commit authorizes.
-      protocolObjects.ifPresent(objects -> objects.closeCursors(null));
-      startCommitTimeout();
-      return transaction.endBlock(end.tag().equals("ROLLBACK"), end.chains());
+      return endBlock(end);
     }
     UserAccount account = beginCommand();
     return switch (command) {
@@ -66,9 +74,12 @@ final class CommandExecutor {
               0,
               "Add: USING %s AT TIME ZONE 'UTC'."
                   .formatted(StatementParser.quoteIdentifier(alter.columnName())));
-      case Command.Definition definition -> transaction.executeDefinition(definition, account);
+      case Command.CreateView create -> executeDefinition(sql, create.withZone(parameters.getTimeZone()), account);
+case Command.DefineUser define -> executeDefinition(StatementParser.maskPassword(sql), define, account);
+case Command.Definition definition -> executeDefinition(sql, definition, account);
       case Command.SetParameter set -> {
-        setParameter(set);
+        checkSnapshotValue(set.name(), set.value(), account);
+transaction.setParameter(set.name(), set.value(), set.isLocal());
         yield set.tag();
       }
       case Command.Begin begin -> {
@@ -122,12 +133,48 @@ final class CommandExecutor {
     };
   }
 
-  private void setParameter(Command.SetParameter set) {
-    Long snapshotId =
-        set.name().equals("snapshot_id") && set.value() != null
-            ? com.google.common.primitives.Longs.tryParse(set.value())
-            : null;
-    if (snapshotId != null) {
+  /** Executes {@code set_config}, and returns the new value. A null {@code value} resets. */
+String executeSetConfig(String name, @Nullable String value, boolean isLocal, UserAccount account) {
+  String newValue = parameters.normalizeValue(name, value);
+  checkSnapshotValue(name, value, account);
+  if (name.equals("snapshot_id") || SessionParameters.TRANSACTION_MODES.contains(name)) {
+    transaction.setParameter(name, value, isLocal);
+  } else {
+    // As in PostgreSQL, a local value outside a transaction ends with the statement.
+    parameters.setValue(name, value, isLocal);
+  }
+  return newValue;
+}
+
+/** An earlier snapshot has rows that were deleted before the user's grants. */
+static void checkSnapshotPrivilege(UserAccount account) {
+  if (account.isRestricted()) {
+    throw new LogLakeException(ErrorCode.INSUFFICIENT_PRIVILEGE,
+       "permission denied: user \"%s\" has the role restricted, which cannot use snapshot_id".formatted(account.name()));
+  }
+}
+
+private String endBlock(Command.EndTransaction end) {
+  startCommitTimeout();
+  String tag = "ROLLBACK";
+  try {
+    tag = transaction.endBlock(end.tag().equals("ROLLBACK"), end.chains());
+    return tag;
+  } finally {
+    boolean isCommitted = tag.equals("COMMIT");
+    protocolObjects.ifPresent(objects -> objects.endTransaction(isCommitted));
+  }
+}
+
+private String executeDefinition(String loggedText, Command.Definition definition, UserAccount account) {
+  return DefinitionLog.recordExecution(service, processId, user, loggedText,
+     () -> ClientSession.runPositioned(loggedText, () -> transaction.executeDefinition(definition, account)));
+}
+
+private void checkSnapshotValue(String name, @Nullable String value, UserAccount account) {
+  Long snapshotId = name.equals("snapshot_id") && value != null ? Longs.tryParse(value) : null;
+  if (snapshotId != null) {
+    checkSnapshotPrivilege(account);
       try (CatalogSnapshot latest = service.getCatalog().openLatestSnapshot()) {
         if (snapshotId > latest.getSnapshotId()) {
           throw new LogLakeException(
@@ -136,9 +183,7 @@ final class CommandExecutor {
                   .formatted(snapshotId, latest.getSnapshotId()));
         }
       }
-      service.getCatalog().openSnapshot(snapshotId).close();
-    }
-    transaction.setParameter(set.name(), set.value(), set.isLocal());
+      service.getCatalog().openSnapshot(snapshotId).close(); }
   }
 
   /** Authorizes a statement and starts its timeout. */

@@ -1,5 +1,10 @@
 package io.loglake.sql;
 
+import java.util.OptionalLong;
+import com.google.common.collect.Streams;
+import io.loglake.sql.binder.ViewDefinition;
+import com.google.common.collect.Iterables;
+import io.loglake.catalog.TableDefinitions;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.DefinitionBatch;
@@ -17,35 +22,36 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** Executes the statements that change tables and users. */
+/** Executes the statements that change tables, views, users and grants. */
 final class DefinitionExecutor {
-  private final Catalog catalog;
+  private final SqlService service;
+private final Catalog catalog;
 
   /** Empty in a service without Kafka, whose tables have no topics. */
   private final Supplier<Optional<IngestControl>> optionalIngest;
 
   private final Supplier<IngestControl> ingest;
   private final UserDirectory users;
+  private final ViewDirectory views;
+  private final Supplier<ViewSchema> schemaLoader;
 
   /**
    * A validated statement of an open transaction.
    *
-   * @param targetId identifies the committed table or user that had the statement's name, if any
+   * @param targetIds identify the committed tables, views and users that had the statement's names
+   * @param reservedTableId the id of the table that the statement creates
    */
-  record PendingDefinition(Command.Definition command, Optional<String> targetId) {}
+  record PendingDefinition(Command.Definition command, Set<String> targetIds, OptionalLong reservedTableId) implements PendingChanges.Entry {}
 
   /** The session that commits. {@code cancellationCheck} throws to prevent the commit. */
   record Caller(UserIdentity user, Consumer<String> noticeConsumer, Runnable cancellationCheck) {}
 
-  DefinitionExecutor(
-      Catalog catalog,
-      Supplier<Optional<IngestControl>> optionalIngest,
-      Supplier<IngestControl> ingest,
-      UserDirectory users) {
-    this.catalog = catalog;
+  DefinitionExecutor(SqlService service, Supplier<Optional<IngestControl>> optionalIngest, Supplier<IngestControl> ingest) { this.service = service; catalog = service.getCatalog();
     this.optionalIngest = optionalIngest;
     this.ingest = ingest;
-    this.users = users;
+    users = service.getUsers();
+    this.views = views;
+    this.schemaLoader = schemaLoader;
   }
 
   static void checkPrivilege(Command.Definition command, UserAccount user) {
@@ -53,17 +59,24 @@ final class DefinitionExecutor {
         command instanceof Command.DefineUser change
             && !change.isNew()
             && change.name().equals(user.name())
-            && change.isAdmin() == null
+            && change.isAdmin() == null && change.isRestricted() == null
             && change.maxConcurrentQueries() == null
             && change.timeLimitMillis() == null
             && change.memoryLimitBytes() == null;
-    if (!user.isAdmin() && !changesOwnPassword) {
+    if (!changesOwnPassword) {
+      checkAdministrator(user);
+    }
+  }
+
+  static void checkAdministrator(UserAccount user) {
+    if (!user.isAdmin()) {
       throw new LogLakeException(
           ErrorCode.INSUFFICIENT_PRIVILEGE,
           "permission denied: user \"" + user.name() + "\" has the role read_only");
     }
   }
 
+<<<<<<< HEAD
   /** Returns nothing if IF EXISTS or IF NOT EXISTS skips {@code command}. */
   Optional<PendingDefinition> validateDefinition(
       List<PendingDefinition> earlier, Command.Definition command) {
@@ -72,6 +85,84 @@ final class DefinitionExecutor {
     earlier.forEach(definition -> addToBatch(batch, definition.command(), _ -> {}, _ -> {}));
     if (!addToBatch(batch, command, _ -> {}, _ -> {})) {
       return Optional.empty();
+||||||| parent of 21f71a61 (slice)
+  void executeDefinition(
+      Command.Definition command, UserAccount user, Consumer<String> noticeConsumer) {
+    checkPrivilege(command, user);
+    switch (command) {
+      case Command.CreateTable create ->
+          runIgnoring(
+              create.ifNotExists(),
+              ErrorCode.DUPLICATE_TABLE,
+              () -> createTable(create, noticeConsumer));
+      case Command.AddColumn add ->
+          runIgnoring(
+              add.ifNotExists(),
+              ErrorCode.DUPLICATE_COLUMN,
+              () -> catalog.addColumn(add.tableName(), add.column()));
+      }
+      case Command.AlterColumnType alter ->
+          catalog.alterColumnType(alter.tableName(), alter.columnName(), alter.type());
+      case Command.SetTableOptions set -> setTableOptions(set);
+      case Command.ResumeIngest resume -> ingest.get().resumePartitions(resume.tableName());
+      case Command.DropTable drop ->
+          runIgnoring(
+              drop.ifExists(), ErrorCode.UNDEFINED_TABLE, () -> catalog.dropTable(drop.name()));
+      case Command.CreateView create -> views.defineView(create);
+case Command.DropViews drop -> views.dropViews(drop);
+case Command.ChangeGrants change -> UserDirectory.changeGrants(batch, change, views, noticeConsumer);
+case Command.DefineUser define -> users.defineUser(define);
+      case Command.DropUser drop -> users.dropUser(drop);
+=======
+  void executeDefinition(
+      Command.Definition command, UserAccount user, Consumer<String> noticeConsumer) {
+    checkPrivilege(command, user);
+    switch (command) {
+      case Command.CreateTable create ->
+          runIgnoring(
+              create.ifNotExists(),
+              ErrorCode.DUPLICATE_TABLE,
+              () -> createTable(create, noticeConsumer));
+      case Command.AddColumn add ->
+          runIgnoring(
+              add.ifNotExists(),
+              ErrorCode.DUPLICATE_COLUMN,
+              () -> catalog.addColumn(add.tableName(), add.column()));
+      case Command.AlterColumnType alter ->
+          catalog.alterColumnType(alter.tableName(), alter.columnName(), alter.type());
+      case Command.SetTableOptions set -> setTableOptions(set);
+      case Command.RenameTable rename -> catalog.renameTable(rename.tableName(), rename.newName());
+      case Command.RenameColumn rename ->
+          catalog.renameColumn(rename.tableName(), rename.columnName(), rename.newName());
+      case Command.DropColumn drop ->
+          runIgnoring(
+              drop.ifExists(),
+              ErrorCode.UNDEFINED_COLUMN,
+              () -> catalog.dropColumn(drop.tableName(), drop.columnName()));
+      case Command.RestoreTable restore -> {
+        long snapshotId = catalog.restoreTable(restore.tableName(), restore.snapshotId());
+        noticeConsumer.accept(
+            "Rows saved after snapshot %d were removed, and ingest does not read them again. To undo this, restore snapshot %d"
+                .formatted(restore.snapshotId(), snapshotId - 1));
+      }
+      case Command.ResumeIngest resume -> ingest.get().resumePartitions(resume.tableName());
+      case Command.DropTable drop ->
+          runIgnoring(
+              drop.ifExists(),
+              ErrorCode.UNDEFINED_TABLE,
+              () -> {
+                views.deleteViews(schemaLoader.get().dropDependentViews(drop));
+                dropTable(drop.name());
+              });
+      case Command.CreateView create -> views.createView(create, schemaLoader);
+      case Command.DropViews drop -> views.deleteViews(schemaLoader.get().dropViews(drop));
+      case Command.ChangeGrants change ->
+          change
+              .userNames()
+              .forEach(name -> users.changeGrants(name, change, schemaLoader, noticeConsumer));
+      case Command.DefineUser define -> users.defineUser(define);
+      case Command.DropUser drop -> users.dropUser(drop);
+>>>>>>> 21f71a61 (slice)
     }
     return Optional.of(
         new PendingDefinition(
@@ -98,27 +189,39 @@ final class DefinitionExecutor {
       case Command.CreateTable _ -> "CREATE TABLE";
       case Command.AlterTable _ -> "ALTER TABLE";
       case Command.DropTable _ -> "DROP TABLE";
+      case Command.CreateView _ -> "CREATE VIEW";
+      case Command.DropViews _ -> "DROP VIEW";
+      case Command.ChangeGrants change -> change.isGrant() ? "GRANT" : "REVOKE";
+      case Command.CreateView _ -> "CREATE VIEW";
+      case Command.DropViews _ -> "DROP VIEW";
+      case Command.ChangeGrants change -> change.isGrant() ? "GRANT" : "REVOKE";
       case Command.DefineUser define -> define.isNew() ? "CREATE ROLE" : "ALTER ROLE";
       case Command.DropUser _ -> "DROP ROLE";
     };
   }
 
   /** Topics change after validation and before the commit, so a failure leaves no table. */
-  private void commitDefinitions(
-      List<Command.Definition> commands, Consumer<DefinitionBatch> precondition, Caller caller) {
+  private void commitEntries(List<PendingChanges.Entry> entries, Consumer<DefinitionBatch> precondition, Caller caller, Consumer<Consumer<DefinitionBatch>> committer) {
+ List<Command.Definition> commands = Streams.stream(Iterables.filter(entries, PendingDefinition.class)).map(PendingDefinition::command).toList();
     List<String> notices = new ArrayList<>();
+<<<<<<< HEAD
     Consumer<DefinitionBatch> authorization =
         batch -> {
           UserAccount user = UserDirectory.getAccount(batch, caller.user());
           commands.forEach(command -> checkPrivilege(command, user));
         };
-    catalog.changeDefinitions(
-        batch -> {
+    committer.accept(batch -> {
           notices.clear();
           authorization.accept(batch);
           precondition.accept(batch);
           List<Consumer<IngestControl>> topicActions = new ArrayList<>();
-          commands.forEach(command -> addToBatch(batch, command, topicActions::add, notices::add));
+          UserAccount user = UserDirectory.getAccount(batch, caller.user());
+for (PendingChanges.Entry entry : entries) {
+  switch (entry) {
+    case PendingDefinition definition -> addToBatch(batch, definition, topicActions::add, notices::add);
+    case PendingChanges.PendingWrite write -> write.checkPreconditions(batch, user);
+  }
+}
           topicActions.forEach(optionalIngest.get()::ifPresent);
           caller.cancellationCheck().run();
         });
@@ -129,37 +232,115 @@ final class DefinitionExecutor {
         resumedNames.add(resume.tableName());
       } else if (command instanceof Command.DropTable drop) {
         resumedNames.remove(drop.name());
+||||||| parent of 21f71a61 (slice)
+    notices.forEach(noticeConsumer);
+  }
+
+  private void setTableOptions(Command.SetTableOptions set) {
+    TableOptions.validateNewOptions(set.options());
+    if (set.options().containsKey(TableOptions.KAFKA_PARTITIONS)) {
+      try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
+        TableDefinition table =
+            TableDefinitions.setOptions(
+                snapshot.getTable(set.tableName()).getDefinition(), set.options());
+        optionalIngest.get().ifPresent(control -> control.resizeTopic(table));
+=======
+    catalog.createTable(
+        create.name(),
+        create.columns(),
+        optionalIngest
+            .get()
+            .map(control -> control.prepareCreate(table, notices::add))
+            .orElse(create.options()));
+    notices.forEach(noticeConsumer);
+  }
+
+  private void setTableOptions(Command.SetTableOptions set) {
+    TableOptions.validateNewOptions(set.options());
+    if (set.options().containsKey(TableOptions.KAFKA_PARTITIONS)) {
+      try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
+        TableDefinition table =
+            TableDefinitions.setOptions(
+                snapshot.getTable(set.tableName()).getDefinition(), set.options());
+        optionalIngest.get().ifPresent(control -> control.resizeTopic(table));
+>>>>>>> 21f71a61 (slice)
       }
     }
     resumedNames.forEach(name -> ingest.get().resumePartitions(name, authorization));
   }
 
+<<<<<<< HEAD
   /** Returns false if IF EXISTS or IF NOT EXISTS skips {@code command}. */
   private boolean addToBatch(
-      DefinitionBatch batch,
-      Command.Definition command,
-      Consumer<Consumer<IngestControl>> topicActionConsumer,
-      Consumer<String> noticeConsumer) {
-    switch (command) {
-      case Command.CreateTable create -> {
-        if (create.ifNotExists() && batch.findTable(create.name()).isPresent()) {
-          return false;
-        }
-        batch.createTable(create.name(), create.columns(), create.options());
+      DefinitionBatch batch, PendingDefinition definition, Consumer<Consumer<IngestControl>> topicActionConsumer, Consumer<String> noticeConsumer) {
+ViewSchema views = new ViewSchema(service, batch);
+switch (definition.command()) {
+  case Command.AlterTable alter when views.findView(alter.tableName()).orElse(null) instanceof ViewDefinition view -> {
+    if (!(alter instanceof Command.RenameTable rename)) {
+      throw new LogLakeException(ErrorCode.WRONG_OBJECT_TYPE, "\"%s\" is a view: rename it, or use CREATE OR REPLACE VIEW".formatted(view.name()));
+    }
+    views.renameView(view, rename.newName());
+  }
+  case Command.CreateTable create -> {
+    if (create.ifNotExists() && views.hasRelation(create.name())) { return false; }
+    views.checkNoView(create.name());
+    definition.reservedTableId().ifPresentOrElse(
+       tableId -> batch.createTable(tableId, create.name(), create.columns(), create.options()),
+       () -> batch.createTable(create.name(), create.columns(), create.options()));
         TableOptions.validateNewOptions(create.options());
         TableDefinition table = batch.getTable(create.name());
         topicActionConsumer.accept(control -> control.prepareCreate(table, batch, noticeConsumer));
+||||||| parent of 21f71a61 (slice)
+  private void dropTable(String name) {
+    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
+      optionalIngest.get().ifPresent(control -> control.prepareDrop(snapshot.getTable(name)));
+    }
+    catalog.dropTable(name);
+  }
+
+  private static void runIgnoring(boolean ignoresError, ErrorCode ignoredCode, Runnable action) {
+    try {
+      action.run();
+    } catch (LogLakeException exception) {
+      if (!ignoresError || exception.getErrorCode() != ignoredCode) {
+        throw exception;
+=======
+  private void dropTable(String name) {
+    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
+      optionalIngest.get().ifPresent(control -> control.prepareDrop(snapshot.getTable(name)));
+    }
+    catalog.dropTable(name);
+  }
+
+  static void runIgnoring(boolean ignoresError, ErrorCode ignoredCode, Runnable action) {
+    try {
+      action.run();
+    } catch (LogLakeException exception) {
+      if (!ignoresError || exception.getErrorCode() != ignoredCode) {
+        throw exception;
+>>>>>>> 21f71a61 (slice)
       }
       case Command.AddColumn add -> {
         if (add.ifNotExists()
-            && batch.getTable(add.tableName()).schema().columns().stream()
-                .anyMatch(column -> column.name().equals(add.column().name()))) {
+            && hasColumn(batch.getTable(add.tableName()), add.column().name())) {
           return false;
         }
         batch.addColumn(add.tableName(), add.column());
       }
       case Command.AlterColumnType alter ->
-          batch.alterColumnType(alter.tableName(), alter.columnName(), alter.type());
+          { batch.alterColumnType(alter.tableName(), alter.columnName(), alter.type()); views.checkDependentViews(batch.getTable(alter.tableName())); }
+case Command.RenameTable rename -> {
+  TableDefinition table = batch.getTable(rename.tableName());
+  views.checkNoView(rename.newName());
+  batch.renameTable(rename.tableName(), rename.newName());
+  topicActionConsumer.accept(control -> control.prepareRename(table, rename.newName(), batch));
+}
+case Command.RenameColumn rename -> batch.renameColumn(rename.tableName(), rename.columnName(), rename.newName());
+case Command.DropColumn drop -> {
+  if (drop.ifExists() && !hasColumn(batch.getTable(drop.tableName()), drop.columnName())) { return false; }
+  batch.dropColumn(drop.tableName(), drop.columnName());
+  views.checkDependentViews(batch.getTable(drop.tableName()));
+}
       case Command.SetTableOptions set -> {
         TableOptions.validateNewOptions(set.options());
         batch.setTableOptions(set.tableName(), set.options());
@@ -170,11 +351,15 @@ final class DefinitionExecutor {
       }
       case Command.ResumeIngest resume -> batch.getTable(resume.tableName());
       case Command.DropTable drop -> {
-        if (drop.ifExists() && batch.findTable(drop.name()).isEmpty()) {
+        if (views.findView(drop.name()).isPresent()) {
+ throw new LogLakeException(ErrorCode.WRONG_OBJECT_TYPE, "\"%s\" is a view: use DROP VIEW".formatted(drop.name()));
+}
+if (drop.ifExists() && batch.findTable(drop.name()).isEmpty()) {
           return false;
         }
         TableDefinition table = batch.getTable(drop.name());
-        batch.dropTable(drop.name());
+        views.dropDependentViews(table, drop.cascades());
+batch.dropTable(drop.name());
         topicActionConsumer.accept(control -> prepareDrop(control, table));
       }
       case Command.DefineUser define -> users.defineUser(batch, define);
@@ -187,41 +372,17 @@ final class DefinitionExecutor {
     return true;
   }
 
-  /** A table that the same transaction creates has no snapshot, and has read no record. */
+  private static boolean hasColumn(TableDefinition table, String name) {
+ return table.schema().columns().stream().anyMatch(column -> column.name().equals(name));
+}
+
+/** A table that the same transaction creates has no snapshot, and has read no record. */
   private void prepareDrop(IngestControl control, TableDefinition definition) {
     try (CatalogSnapshot snapshot = catalog.openLocalSnapshot()) {
       snapshot
-          .findTable(definition.name())
-          .filter(table -> table.getDefinition().tableId() == definition.tableId())
-          .ifPresent(control::prepareDrop);
+          .findTable(definition.tableId()).ifPresent(control::prepareDrop);
     }
   }
 
-  /** The verifier's random salt distinguishes users whose {@code userId} is 0. */
-  private static Optional<String> findTargetId(DefinitionBatch batch, Command.Definition command) {
-    Function<String, Optional<String>> findTableId =
-        name -> batch.findTable(name).map(table -> Long.toString(table.tableId()));
-    Function<String, Optional<String>> findUserId =
-        name ->
-            UserDirectory.findStoredAccount(batch, name)
-                .map(user -> user.userId() + user.scramVerifier());
-    return switch (command) {
-      case Command.CreateTable _ -> Optional.empty();
-      case Command.AlterTable alter -> findTableId.apply(alter.tableName());
-      case Command.DropTable drop -> findTableId.apply(drop.name());
-      case Command.DefineUser define ->
-          define.isNew() ? Optional.empty() : findUserId.apply(define.name());
-      case Command.DropUser drop -> findUserId.apply(drop.name());
-    };
-  }
-
-  private static void checkSameTarget(DefinitionBatch batch, PendingDefinition definition) {
-    Optional<String> targetId = findTargetId(batch, definition.command());
-    if (targetId.isPresent() && !targetId.equals(definition.targetId())) {
-      throw new LogLakeException(
-          ErrorCode.UNDEFINED_OBJECT,
-          "the transaction was rolled back, because another session replaced the table, user or password that its %s had seen"
-              .formatted(getCommandTag(definition.command())));
-    }
-  }
+  
 }

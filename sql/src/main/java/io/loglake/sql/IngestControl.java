@@ -4,6 +4,7 @@ import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ public interface IngestControl {
 
   /** The progress of one source partition. Offsets are null while they are unknown. */
   record PartitionState(
+      long tableId,
       String tableName,
       int partition,
       List<String> writerIds,

@@ -9,12 +9,12 @@ import io.loglake.core.vector.BatchStream;
 import io.loglake.core.vector.Vectors;
 import io.loglake.engine.Engine;
 import io.loglake.engine.PlanExecutor;
-import io.loglake.engine.QueryContext;
 import io.loglake.engine.QueryContext.Counter;
 import io.loglake.engine.memory.BatchMemory;
 import io.loglake.engine.memory.MemoryPool;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.engine.plan.PlanNode;
+import io.loglake.sql.binder.SubplanRunner;
 import io.loglake.sql.plan.QueryPlan;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * that system tables answer under overload; any other goes to the {@link PlanExecutor}. Only {@link
  * #cancel} and the counters are thread-safe.
  */
-final class PlanRunner implements QueryContext, AutoCloseable {
+final class PlanRunner implements SubplanRunner, AutoCloseable {
   private final SqlService service;
   private final StatementEnvironment environment;
   private final String queryId;
@@ -69,7 +69,8 @@ final class PlanRunner implements QueryContext, AutoCloseable {
         ErrorCode.QUERY_CANCELED, "canceling statement due to statement timeout");
   }
 
-  BatchStream openPlan(QueryPlan plan) {
+  @Override
+  public BatchStream openPlan(QueryPlan plan) {
     return openNode(plan.root(), plan, new HashMap<>());
   }
 
@@ -156,6 +157,7 @@ final class PlanRunner implements QueryContext, AutoCloseable {
   private PlanExecutor.Request createRequest(PlanNode root, List<List<Batch>> inputs) {
     return new PlanExecutor.Request(
         executions.isEmpty() ? queryId : queryId + "." + executions.size(),
+        environment.getProcessId(),
         root,
         inputs,
         environment.getSnapshot().getSnapshotId(),

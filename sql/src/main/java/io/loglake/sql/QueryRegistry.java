@@ -103,6 +103,10 @@ final class QueryRegistry {
     finishedQueries.add(entry);
   }
 
+  synchronized void addFinishedStatement(QuerySummary summary) {
+    finishedQueries.add(new AtomicReference<>(() -> summary));
+  }
+
   /** Returns the newest {@code maxFinishedCount} finished queries, and the running ones. */
   List<QuerySummary> listQueries(int maxFinishedCount) {
     List<QuerySummary> summaries = new ArrayList<>();

@@ -1,5 +1,6 @@
 package io.loglake.sql;
 
+import java.util.function.Consumer;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.vector.Batch;
@@ -7,6 +8,7 @@ import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.Cancellation;
 import io.loglake.engine.QueryContext.Counter;
 import io.loglake.engine.function.BackendSignals;
+import io.loglake.engine.function.ParameterFunctions;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -61,6 +63,16 @@ final class RunningQuery implements BatchStream {
           rows = opener.apply(runner);
           return null;
         });
+  }
+
+  /** Runs {@code action} as a query without a result. */
+  void runToCompletion(Consumer<PlanRunner> action) {
+    startQuery(
+        _ -> {
+          action.accept(runner);
+          return rows;
+        });
+    close();
   }
 
   /** Does not block. */
@@ -142,6 +154,7 @@ final class RunningQuery implements BatchStream {
               (processId, terminates) ->
                   service.getSessions().signalBackend(processId, terminates, environment.getUser()))
           .where(Cancellation.CONTEXT, runner)
+          .where(ParameterFunctions.SETTER, environment::setParameter)
           .call(() -> Optional.ofNullable(step.get()))
           .orElse(null);
     } catch (RuntimeException | StackOverflowError exception) {
@@ -151,7 +164,7 @@ final class RunningQuery implements BatchStream {
     }
   }
 
-  private static String truncateText(String text) {
+  static String truncateText(String text) {
     return text.length() <= MAX_RECORDED_TEXT_LENGTH
         ? text
         : text.substring(0, text.offsetByCodePoints(MAX_RECORDED_TEXT_LENGTH, -1)) + "...";

@@ -10,9 +10,11 @@ import io.loglake.engine.PlanExecutor;
 import io.loglake.engine.memory.MemoryPool;
 import io.loglake.rpc.RpcClient;
 import io.loglake.rpc.RpcServer;
+import io.loglake.sql.binder.ViewDefinition;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,7 @@ public final class SqlService {
   private final Duration idleResourceTimeout;
   private final QueryRegistry queries;
   private final UserDirectory users;
+  
   private final SystemTables systemTables;
   private final DefinitionExecutor definitions;
 
@@ -50,6 +53,7 @@ public final class SqlService {
       new MemoryPool(Runtime.getRuntime().maxMemory() / 8, Long.MAX_VALUE);
 
   private volatile @Nullable IngestControl ingest;
+  private volatile @Nullable WriteCommitter writeCommitter;
 
   public SqlService(
       Catalog catalog, PlanExecutor executor, ObjectStore objectStore, Settings settings) {
@@ -71,7 +75,7 @@ public final class SqlService {
     users = new UserDirectory(catalog);
     systemTables = new SystemTables(catalog, objectStore, sessions, users, this::getIngest);
     definitions =
-        new DefinitionExecutor(catalog, () -> Optional.ofNullable(ingest), this::getIngest, users);
+new DefinitionExecutor(this, () -> Optional.ofNullable(ingest), this::getIngest);
   }
 
   /**
@@ -80,6 +84,11 @@ public final class SqlService {
    */
   public void attachIngest(IngestControl control) {
     ingest = control;
+  }
+
+  /** Enables the statements that add or remove rows. */
+  public void attachWriteCommitter(WriteCommitter committer) {
+    writeCommitter = committer;
   }
 
   /** Shares the memory of a node, and makes the sessions of the other nodes visible. */
@@ -113,6 +122,16 @@ public final class SqlService {
             startupParameters));
   }
 
+  /** Returns a user as the catalog's local replica has it, or throws INVALID_AUTHORIZATION. */
+  public UserAccount getLocalAccount(UserIdentity user) { return users.getLocalAccount(user); }
+
+  /** Returns the views of the catalog's local replica. */
+  public List<ViewDefinition> listViews() {
+    return ViewDirectory.listViews(catalog::getProperties);
+  }
+
+  
+
   Catalog getCatalog() {
     return catalog;
   }
@@ -139,6 +158,10 @@ public final class SqlService {
 
   DefinitionExecutor getDefinitions() {
     return definitions;
+  }
+
+  WriteCommitter getWriteCommitter() {
+    return Objects.requireNonNull(writeCommitter, "writeCommitter");
   }
 
   void setMemory(MemoryPool memory) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One client connection's SQL state. Only {@link #cancelStatement} may be called concurrently. */
@@ -55,6 +56,8 @@ public interface SqlSession extends AutoCloseable {
 
   void setProtocolObjects(ProtocolObjects objects);
 
+  
+
   /** Returns whether the client is between BEGIN and COMMIT or ROLLBACK. */
   boolean isInTransaction();
 
@@ -74,6 +77,12 @@ public interface SqlSession extends AutoCloseable {
     void deallocateStatements(@Nullable String name);
 
     void closeCursors(@Nullable String name);
+
+/** Returns the names in {@code pg_cursors}. */
+List<String> listCursors();
+
+/** Closes the cursors that do not outlive COMMIT or ROLLBACK. */
+void endTransaction(boolean isCommitted);
   }
 
   /** A prepared statement, which may be executed many times. */
@@ -90,6 +99,14 @@ public interface SqlSession extends AutoCloseable {
 
     /** Executes with parameters boxed as {@code Vectors} defines. Blocks. */
     Result execute(List<@Nullable Object> parameters);
+
+    /**
+     * Returns what the wire protocol must do for this statement, or null if it only sends the
+     * result. For COPY and DECLARE, the other methods refer to the enclosed query.
+     */
+    default @Nullable PortalCommand getPortalCommand() {
+      return null;
+    }
   }
 
   /** A column of a result. */

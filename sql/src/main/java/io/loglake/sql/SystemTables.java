@@ -1,6 +1,7 @@
 package io.loglake.sql;
 
 import io.loglake.catalog.Catalog;
+import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Column;
@@ -15,6 +16,7 @@ import io.loglake.engine.Cancellation;
 import io.loglake.engine.QueryContext.Counter;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.sql.binder.BoundQuery;
+import io.loglake.sql.binder.ViewDefinition;
 import io.loglake.sql.parser.StatementParser;
 import io.loglake.sql.parser.TypeNames;
 import io.loglake.sql.plan.ColumnAllocator;
@@ -31,6 +33,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,6 +43,9 @@ import org.jspecify.annotations.Nullable;
 final class SystemTables {
   /** PostgreSQL gives user objects identifiers from here on. */
   private static final long FIRST_TABLE_OID = 16384;
+
+  /** View identifiers descend from here, so they do not meet those of tables. */
+  private static final long LAST_VIEW_OID = Integer.MAX_VALUE;
 
   private static final long FIRST_SYSTEM_TABLE_OID = 12001;
   private static final int RECENT_QUERY_COUNT = 10;
@@ -63,6 +69,18 @@ final class SystemTables {
     defineCatalogTables();
     defineClusterTables(objectStore, sessions, users, ingest);
     defineQueryTable("recent_queries", sessions, RECENT_QUERY_COUNT);
+    defineTable(
+        "write_grants",
+        "user_name text, table_name text, privilege text",
+        environment -> streamWriteGrants(environment, users));
+    defineTable(
+        "grants",
+        "user_name text, table_name text, table_oid oid",
+        environment -> streamGrants(environment, users));
+    defineTable(
+        "cursors",
+        "name text",
+        environment -> environment.listCursorNames().stream().map(name -> createRow(name)));
   }
 
   private void defineCatalogTables() {
@@ -73,8 +91,7 @@ final class SystemTables {
     defineTable(
         "source_offsets",
         "table_name text, source_partition int4, next_offset int8, topic_id text",
-        environment ->
-            streamTables(environment)
+        environment -> environment.readTableContents().stream()
                 .flatMap(
                     table ->
                         new TreeMap<>(table.getSourcePositions())
@@ -89,8 +106,7 @@ final class SystemTables {
     defineTable(
         "files",
         "table_name text, path text, compaction_level int4, row_count int8, size_bytes int8, bucket_start int4, bucket_end int4, min_time timestamp, max_time timestamp",
-        environment ->
-            streamTables(environment)
+        environment -> environment.readTableContents().stream()
                 .flatMap(
                     table ->
                         listFiles(table).stream()
@@ -108,15 +124,15 @@ final class SystemTables {
                                         toTimestamp(file.times().maxMillis())))));
     defineTable(
         "tables",
-        "table_name text, table_oid int8, row_count int8, file_count int8, size_bytes int8, rejected_count int8, last_commit_at timestamptz, max_time timestamp, options map",
+        "table_name text, table_oid oid, row_count int8, file_count int8, size_bytes int8, rejected_count int8, last_commit_at timestamptz, max_time timestamp, options map",
         this::streamTableSummaries);
     defineTable(
         "relations",
-        "schema_name text, table_name text, table_oid int8, column_count int4, row_count int8, options text[]",
+        "schema_name text, table_name text, table_oid oid, column_count int4, row_count int8, options text[], is_view bool, definition text",
         this::streamRelations);
     defineTable(
         "columns",
-        "schema_name text, table_name text, table_oid int8, column_name text, ordinal_position int4, data_type text, is_nullable bool, is_hidden bool, column_role text, type_oid int8, type_modifier int4",
+        "schema_name text, table_name text, table_oid oid, column_name text, ordinal_position int4, data_type text, is_nullable bool, is_hidden bool, column_role text, type_oid oid, type_modifier int4",
         this::streamColumns);
     defineTable(
         "keywords",
@@ -157,7 +173,7 @@ final class SystemTables {
                     user ->
                         createRow(
                             user.name(),
-                            user.isAdmin() ? "admin" : "read_only",
+                            user.getRoleName(),
                             user.maxConcurrentQueries() == 0 ? null : user.maxConcurrentQueries(),
                             user.timeLimitMillis() == 0 ? null : user.timeLimitMillis(),
                             user.memoryLimitBytes() == 0 ? null : user.memoryLimitBytes())));
@@ -174,8 +190,9 @@ final class SystemTables {
     defineTable(
         "ingest_partitions",
         "table_name text, source_partition int4, writer_ids text, next_offset int8, end_offset int8, lag_records int8, state text, error text",
-        _ ->
-            ingest.get().listPartitions().stream()
+        environment ->
+            filterByTable(
+                    environment, ingest.get().listPartitions(), partition -> partition.tableId())
                 .map(
                     partition ->
                         createRow(
@@ -197,10 +214,7 @@ final class SystemTables {
                 false,
                 indexes ->
                     new RejectedRecordStream(
-                        objectStore,
-                        environment.getSnapshot().getTables(),
-                        indexes,
-                        Cancellation.CONTEXT.get())));
+objectStore, environment.readTableContents(), indexes, Cancellation.CONTEXT.get())));
   }
 
   private void defineQueryTable(String name, ClusterSessions sessions, int maxFinishedCount) {
@@ -259,7 +273,7 @@ final class SystemTables {
         environment.getParameters().getSnapshotId().isPresent()
             ? Long.MAX_VALUE
             : environment.getSnapshot().getSnapshotId();
-    return catalog.listSnapshots().stream()
+    return filterByTable(environment, catalog.listSnapshots(), Catalog.SnapshotSummary::tableId)
         .filter(commit -> commit.snapshotId() <= lastSnapshotId)
         .map(
             commit ->
@@ -274,7 +288,7 @@ final class SystemTables {
   }
 
   private Stream<List<@Nullable Object>> streamTableSummaries(StatementEnvironment environment) {
-    List<TableSnapshot> snapshots = streamTables(environment).toList();
+    List<TableSnapshot> snapshots = environment.readTableContents();
     Set<Long> versions =
         snapshots.stream().map(TableSnapshot::getVersion).collect(Collectors.toSet());
     Map<Long, Long> commitTimeBySnapshotId =
@@ -323,18 +337,104 @@ final class SystemTables {
                           : definition.options().entrySet().stream()
                               .map(option -> option.getKey() + "=" + option.getValue())
                               .sorted()
-                              .toList());
+                              .toList(),
+                      false,
+                      null);
                 }),
+        streamViews(environment)
+            .map(
+                view ->
+                    createRow(
+                        view.schema(),
+                        view.name(),
+                        view.oid(),
+                        view.names().size(),
+                        null,
+                        null,
+                        true,
+                        view.definition())));
+  }
+
+  /** A user's view or a system table, which clients see as a view. */
+  private record View(
+      String schema,
+      String name,
+      long oid,
+      List<String> names,
+      List<DataType> types,
+      @Nullable String definition) {}
+
+  private Stream<View> streamViews(StatementEnvironment environment) {
+    return Stream.concat(
+        environment.listReadableViews().stream()
+            .map(
+                view ->
+                    new View(
+                        "public",
+                        view.name(),
+                        LAST_VIEW_OID - view.viewId(),
+                        view.columns().stream().map(ViewDefinition.ViewColumn::name).toList(),
+                        view.columns().stream().map(ViewDefinition.ViewColumn::type).toList(),
+                        view.queryText())),
         tables.entrySet().stream()
             .map(
                 entry ->
-                    createRow(
+                    new View(
                         "system",
                         entry.getKey(),
                         entry.getValue().oid(),
-                        entry.getValue().names().size(),
-                        null,
+                        entry.getValue().names(),
+                        entry.getValue().types(),
                         null)));
+  }
+
+  /** A restricted user sees only its own grants. */
+  private static Stream<List<@Nullable Object>> streamWriteGrants(
+      StatementEnvironment environment, UserDirectory users) {
+    UserAccount viewer = environment.getUser();
+    CatalogSnapshot snapshot = environment.getSnapshot();
+    return users.listAccounts().stream()
+        .filter(user -> viewer.isAdmin() || viewer.name().equals(user.name()))
+        .flatMap(
+            user ->
+                user.writeGrants().stream()
+                    .flatMap(
+                        grant ->
+                            snapshot.findTable(grant.tableId()).stream()
+                                .map(
+                                    table ->
+                                        createRow(
+                                            user.name(),
+                                            table.getDefinition().name(),
+                                            grant.privilege().name()))));
+  }
+
+  private static Stream<List<@Nullable Object>> streamGrants(
+      StatementEnvironment environment, UserDirectory users) {
+    List<TableDefinition> readableTables =
+        streamTables(environment).map(TableSnapshot::getDefinition).toList();
+    List<ViewDefinition> views = environment.listReadableViews();
+    UserAccount viewer = environment.getUser();
+    return users.listAccounts().stream()
+        .filter(
+            user ->
+                user.isRestricted()
+                    && (!viewer.isRestricted() || viewer.name().equals(user.name())))
+        .flatMap(
+            user ->
+                Stream.concat(
+                    readableTables.stream()
+                        .filter(table -> user.canReadTable(table.tableId()))
+                        .map(
+                            table ->
+                                createRow(
+                                    user.name(), table.name(), computeOid(table.tableId()))),
+                    views.stream()
+                        .filter(view -> user.canReadView(view.viewId()))
+                        .map(
+                            view ->
+                                createRow(
+                                    user.name(), view.name(), LAST_VIEW_OID - view.viewId()))));
   }
 
   private Stream<List<@Nullable Object>> streamColumns(StatementEnvironment environment) {
@@ -344,27 +444,29 @@ final class SystemTables {
             .flatMap(
                 table ->
                     IntStream.range(0, table.schema().columns().size())
+                        .filter(index -> !table.schema().columns().get(index).isDropped())
                         .mapToObj(index -> describeColumn(table, index))),
-        tables.entrySet().stream()
+        streamViews(environment)
             .flatMap(
-                entry ->
-                    IntStream.range(0, entry.getValue().names().size())
-                        .mapToObj(
-                            index -> {
-                              DataType type = entry.getValue().types().get(index);
-                              return createRow(
-                                  "system",
-                                  entry.getKey(),
-                                  entry.getValue().oid(),
-                                  entry.getValue().names().get(index),
-                                  index + 1,
-                                  type.toString(),
-                                  true,
-                                  false,
-                                  null,
-                                  PostgresType.getOid(type),
-                                  PostgresType.getModifier(type));
-                            })));
+                view ->
+                    IntStream.range(0, view.names().size())
+                        .mapToObj(index -> describeColumn(view, index))));
+  }
+
+  private static List<@Nullable Object> describeColumn(View view, int index) {
+    DataType type = view.types().get(index);
+    return createRow(
+        view.schema(),
+        view.name(),
+        view.oid(),
+        view.names().get(index),
+        index + 1,
+        type.toString(),
+        true,
+        false,
+        null,
+        PostgresType.getOid(type),
+        PostgresType.getModifier(type));
   }
 
   private static List<@Nullable Object> describeColumn(TableDefinition table, int index) {
@@ -379,6 +481,9 @@ final class SystemTables {
     }
     if (column.fieldId() == schema.bucketFieldId()) {
       roles.add("bucket_by");
+    }
+    if (column.path() != null) {
+      roles.add("path " + column.path());
     }
     return createRow(
         "public",
@@ -419,7 +524,14 @@ final class SystemTables {
   }
 
   private static Stream<TableSnapshot> streamTables(StatementEnvironment environment) {
-    return environment.getSnapshot().getTables().stream();
+    return environment.listReadableTables().stream();
+  }
+
+  /** Keeps the rows about tables that the user may read. Names are reused, and ids are not. */
+  private static <T> Stream<T> filterByTable(
+      StatementEnvironment environment, List<T> rows, ToLongFunction<T> tableId) {
+    UserAccount reader = environment.getUser();
+    return rows.stream().filter(row -> reader.canReadTable(tableId.applyAsLong(row)));
   }
 
   private static List<DataFile> listFiles(TableSnapshot table) {

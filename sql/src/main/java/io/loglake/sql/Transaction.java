@@ -1,19 +1,42 @@
 package io.loglake.sql;
 
+import java.util.function.Supplier;
+import java.util.Set;
+import java.util.HashSet;
+<<<<<<< HEAD
 import com.google.common.collect.Maps;
 import io.loglake.catalog.CatalogSnapshot;
+||||||| parent of 21f71a61 (slice)
+=======
+import com.google.common.collect.Iterables;
+>>>>>>> 21f71a61 (slice)
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+<<<<<<< HEAD
 import io.loglake.core.vector.ObjectVector;
 import io.loglake.sql.DefinitionExecutor.PendingDefinition;
+||||||| parent of 21f71a61 (slice)
+=======
+import io.loglake.core.table.TableDefinition;
+import io.loglake.core.table.TableWrite;
+import io.loglake.engine.memory.MemoryPool;
+>>>>>>> 21f71a61 (slice)
 import io.loglake.sql.parser.Command;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+<<<<<<< HEAD
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
+||||||| parent of 21f71a61 (slice)
+=======
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Function;
+>>>>>>> 21f71a61 (slice)
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,17 +49,35 @@ final class Transaction {
   private final SqlService service;
   private final DefinitionExecutor.Caller caller;
   private final SessionParameters parameters;
+<<<<<<< HEAD
   private final RequestMemory memory;
-  private final List<PendingDefinition> pendingDefinitions = new ArrayList<>();
+  private final TransactionChanges changes;
+private final Supplier<RunningQuery> commitQueryFactory;
+||||||| parent of 21f71a61 (slice)
+=======
+  private final Function<String, RunningQuery> queryFactory;
+  private final PendingChanges pending = new PendingChanges();
+>>>>>>> 21f71a61 (slice)
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final List<String> notices = new ArrayList<>();
+<<<<<<< HEAD
 
   /** Keeps {@link #snapshotId} from expiring. */
   private final AtomicReference<@Nullable CatalogSnapshot> heldSnapshot = new AtomicReference<>();
 
-  private OptionalLong snapshotId = OptionalLong.empty();
+  /** The tables that must not change between {@link #snapshotId} and the commit of a change. */
+private final Set<Long> requiredTableIds = new HashSet<>();
+
+/** The latest snapshot at the first write. A catalog restore after it prevents the commit. */
+private OptionalLong writeSnapshotId = OptionalLong.empty();
+
+private OptionalLong snapshotId = OptionalLong.empty();
   private boolean hasRunQuery;
   private boolean hasUnusedLocalValue;
+||||||| parent of 21f71a61 (slice)
+=======
+  private final String memoryOwnerId = UUID.randomUUID().toString();
+>>>>>>> 21f71a61 (slice)
   private boolean isInBatch;
   private boolean isInBlock;
   private boolean hasFailed;
@@ -44,6 +85,7 @@ final class Transaction {
   /** The size of the savepoints and the pending definitions. */
   private long entryBytes;
 
+<<<<<<< HEAD
   /** {@code repeatCount} consecutive equal savepoints; pgjdbc's autosave creates one per query. */
   private record Savepoint(
       String name, int entryCount, SessionParameters.SavedValues values, long repeatCount) {
@@ -62,14 +104,28 @@ final class Transaction {
       SqlService service,
       UserIdentity user,
       SessionParameters parameters,
-      Runnable cancellationCheck) {
+      Runnable cancellationCheck, Supplier<RunningQuery> commitQueryFactory) {
+this.commitQueryFactory = commitQueryFactory;
+changes = new TransactionChanges(service, this::addEntryBytes);
+||||||| parent of 21f71a61 (slice)
+=======
+  /** {@code queryFactory} takes the text of work that the session can cancel. */
+  Transaction(
+      SqlService service,
+      String userName,
+      SessionParameters parameters,
+      Function<String, RunningQuery> queryFactory) {
+    this.queryFactory = queryFactory;
+>>>>>>> 21f71a61 (slice)
     this.service = service;
     caller = new DefinitionExecutor.Caller(user, notices::add, cancellationCheck);
     this.parameters = parameters;
     memory = new RequestMemory(service.getMemory().createRequestOwner());
   }
 
-  boolean isInBlock() {
+  TransactionChanges getChanges() { return changes; }
+
+boolean isInBlock() {
     return isInBlock;
   }
 
@@ -96,7 +152,7 @@ final class Transaction {
     }
   }
 
-  /** Rolls back a batch, or leaves a block unable to commit DDL. */
+  /** Rolls back a batch, or leaves a block unable to commit changes. */
   void recordFailure() {
     isInBatch = false;
     if (isInBlock) {
@@ -125,7 +181,23 @@ final class Transaction {
     }
   }
 
-  OptionalLong getSnapshotId() {
+  /** Under SERIALIZABLE, a change commits only if the tables that were read are unchanged. */
+void recordTableRead(long tableId) {
+  if (parameters.getValue("transaction_isolation").equals("serializable")) {
+    requireUnchangedTable(tableId);
+  }
+}
+
+private void requireUnchangedTable(long tableId) {
+  if (snapshotId.isPresent() && parameters.getSnapshotId().isEmpty()) {
+    requiredTableIds.add(tableId);
+  }
+}
+
+/** Above READ COMMITTED, two transactions must not both delete a row. */
+void recordDeletion(long tableId) { requireUnchangedTable(tableId); }
+
+OptionalLong getSnapshotId() {
     return snapshotId;
   }
 
@@ -185,11 +257,10 @@ final class Transaction {
 
   /** Returns the command tag. A commit takes effect or fails, because drivers ignore the tag. */
   private String endTransaction(boolean requestsRollback) {
-    boolean discardsDefinitions = hasFailed && !pendingDefinitions.isEmpty();
+    boolean discardsChanges = hasFailed && changes.getEntryCount() > 0;
 
-    releaseSnapshot();
-    snapshotId = OptionalLong.empty();
-    hasRunQuery = false;
+releaseSnapshot();
+hasRunQuery = false;
     hasUnusedLocalValue = false;
     savepoints.clear();
     isInBlock = false;
@@ -197,17 +268,35 @@ final class Transaction {
     boolean isCommitted = false;
     try {
       if (!requestsRollback) {
-        if (discardsDefinitions) {
+        if (discardsChanges) {
           throw new LogLakeException(
               ErrorCode.FAILED_TRANSACTION,
               "the transaction's changes were rolled back because one of its statements failed");
         }
         applyChanges();
         isCommitted = true;
+<<<<<<< HEAD
+||||||| parent of 21f71a61 (slice)
+        throw new LogLakeException(
+            ErrorCode.FAILED_TRANSACTION,
+            "the transaction's changes were rolled back because one of its statements failed");
+=======
+      } else if (!requestsRollback && !pending.getEntries().isEmpty()) {
+        throw new LogLakeException(
+            ErrorCode.FAILED_TRANSACTION,
+            "the transaction's changes were rolled back because one of its statements failed");
+>>>>>>> 21f71a61 (slice)
       }
     } finally {
-      pendingDefinitions.clear();
+<<<<<<< HEAD
+      discardChanges();
+snapshotId = OptionalLong.empty();
+requiredTableIds.clear();
       addEntryBytes(-entryBytes);
+||||||| parent of 21f71a61 (slice)
+=======
+      discardChanges();
+>>>>>>> 21f71a61 (slice)
       parameters.endTransaction(!isCommitted);
     }
     return isCommitted ? "COMMIT" : "ROLLBACK";
@@ -216,62 +305,82 @@ final class Transaction {
   /** Returns the command tag. */
   String executeDefinition(Command.Definition definition, UserAccount account) {
     String tag = DefinitionExecutor.getCommandTag(definition);
-    if (parameters.isReadOnly()) {
-      throw new LogLakeException(
-          ErrorCode.READ_ONLY_TRANSACTION, "cannot execute " + tag + " in a read-only transaction");
-    }
-    checkNotFailed();
+    checkWritable(tag);
     if (parameters.isInTransaction()) {
-      checkEntryCount(pendingDefinitions, "DDL statements");
-      DefinitionExecutor.checkPrivilege(definition, account);
-      service
-          .getDefinitions()
-          .validateDefinition(pendingDefinitions, definition)
-          .ifPresent(
-              pending -> {
-                addEntryBytes(estimateBytes(pending));
-                pendingDefinitions.add(pending);
-              });
-    } else {
-      applyDefinition(definition);
+      checkEntryCount(pending.getDefinitions(), "DDL statements");
+      DefinitionExecutor.checkPrivilege(definition, service.getUsers().getAccount(userName));
+      if (definition instanceof Command.CreateTable create
+          && create.ifNotExists()
+          && findTable(create.name()).isPresent()) {
+        return tag;
+      }
+      validateDefinition(definition);
     }
+    pending.addDefinition(definition);
+    commitIfAutomatic();
     return tag;
   }
 
-  /** Refuses a read of {@code tableName} that would miss this transaction's own DDL. */
-  void checkTableRead(String tableName) {
-    if (pendingDefinitions.stream()
-        .anyMatch(pending -> affectsTable(pending.command(), tableName))) {
-      checkCatalogRead();
-    }
-  }
+  /** Throws unless the statement called {@code tag} may change anything now. */
+  void checkWritable(String tag) {
+    checkWritable(tag);
+if (parameters.isInTransaction()) {
+  DefinitionExecutor.checkPrivilege(definition, account);
+  changes.addDefinition(definition);
+} else {
+  service.getDefinitions().executeDefinition(definition, caller);
+}
+return tag;
+}
 
-  private static boolean affectsTable(Command.Definition definition, String tableName) {
-    return switch (definition) {
-      case Command.CreateTable create -> create.name().equals(tableName);
-      case Command.DropTable drop -> drop.name().equals(tableName);
-      case Command.AlterTable alter -> alter.tableName().equals(tableName);
-      case Command.DefineUser _, Command.DropUser _ -> false;
-    };
+/** Throws unless the statement called {@code tag} may change anything now. */
+void checkWritable(String tag) {
+  if (parameters.isReadOnly()) {
+    throw new LogLakeException(ErrorCode.READ_ONLY_TRANSACTION, "cannot execute " + tag + " in a read-only transaction");
   }
+  checkNotFailed();
+}
 
-  /** Refuses a read that would miss this transaction's own DDL. */
-  void checkCatalogRead() {
-    if (!pendingDefinitions.isEmpty()) {
-      checkNotFailed();
-      throw new SqlException(
-          ErrorCode.FEATURE_NOT_SUPPORTED,
-          "reading a table after DDL in the same transaction is not supported",
-          0,
-          "Run COMMIT after the DDL.");
-    }
+void recordWriteSnapshot(long latestSnapshotId) {
+  writeSnapshotId = OptionalLong.of(writeSnapshotId.orElse(latestSnapshotId));
+}
+
+/** Adds the writes that {@code statement} returns, and commits them outside a transaction. */
+void executeModification(UserAccount user, Supplier<List<TableWrite>> statement) {
+  boolean commits = !isInBatch && !parameters.isInTransaction();
+  try {
+    changes.addWrites(user, statement);
+    if (commits) { applyChanges(); }
+  } finally {
+    if (commits) { discardChanges(); }
   }
+}
 
-  void createSavepoint(String name) {
+/** See {@link TransactionChanges#findPendingWrite}. */
+Optional<TableWrite> findPendingWrite(String tableName, boolean allowsEmptyTable) {
+  if (hasFailed && changes.affectsRelation(tableName)) { checkNotFailed(); }
+  return changes.findPendingWrite(tableName, allowsEmptyTable);
+}
+
+/** Refuses a read of {@code viewName} that would miss this transaction's own DDL. */
+void checkViewRead(String viewName) {
+  if (changes.redefinesRelation(viewName)) { checkCatalogRead(); }
+}
+
+/** Refuses a read that would miss this transaction's own DDL. */
+void checkCatalogRead() {
+  if (changes.hasDefinitions()) {
+    checkNotFailed();
+    throw TransactionChanges.createReadAfterDdlError();
+  }
+}
+
+void createSavepoint(String name) {
     checkInBlock();
     checkNotFailed();
+<<<<<<< HEAD
     Savepoint savepoint =
-        new Savepoint(name, pendingDefinitions.size(), parameters.saveValues(), 1);
+        new Savepoint(name, changes.getEntryCount(), parameters.saveValues(), 1);
     if (!savepoints.isEmpty() && savepoints.getLast().withRepeatCount(1).equals(savepoint)) {
       savepoint = savepoint.withRepeatCount(savepoints.removeLast().repeatCount() + 1);
     } else {
@@ -279,11 +388,17 @@ final class Transaction {
       addEntryBytes(savepoint.estimateBytes());
     }
     savepoints.add(savepoint);
+||||||| parent of 21f71a61 (slice)
+    checkEntryCount(savepoints, "savepoints");
+=======
+    checkEntryCount(savepoints, "savepoints");
+    savepoints.add(new Savepoint(name, pending.getEntries().size(), parameters.saveValues()));
+>>>>>>> 21f71a61 (slice)
   }
 
   void releaseSavepoint(String name) {
     checkNotFailed();
-    removeEntries(savepoints, findSavepointIndex(name) + 1, Savepoint::estimateBytes);
+    removeSavepointsAfter(name);
     Savepoint released = savepoints.removeLast();
     if (released.repeatCount() > 1) {
       savepoints.add(released.withRepeatCount(released.repeatCount() - 1));
@@ -293,10 +408,18 @@ final class Transaction {
   }
 
   void rollBackToSavepoint(String name) {
-    removeEntries(savepoints, findSavepointIndex(name) + 1, Savepoint::estimateBytes);
-    removeEntries(
-        pendingDefinitions, savepoints.getLast().entryCount(), Transaction::estimateBytes);
+<<<<<<< HEAD
+    removeSavepointsAfter(name);
+    changes.truncateEntries(savepoints.getLast().entryCount());
     parameters.restoreSavedValues(savepoints.getLast().values());
+||||||| parent of 21f71a61 (slice)
+    savepoints.subList(findSavepointIndex(name) + 1, savepoints.size()).clear();
+    savepoints.getLast().parameterRestorer().run();
+=======
+    savepoints.subList(findSavepointIndex(name) + 1, savepoints.size()).clear();
+    pending.truncateEntries(savepoints.getLast().entryCount());
+    savepoints.getLast().parameterRestorer().run();
+>>>>>>> 21f71a61 (slice)
     hasFailed = false;
   }
 
@@ -304,13 +427,12 @@ final class Transaction {
   void releaseResources() {
     releaseSnapshot();
     memory.close();
+changes.releaseWriteMemory();
   }
 
-  private <T> void removeEntries(List<T> entries, int startIndex, ToLongFunction<T> getBytes) {
-    while (entries.size() > startIndex) {
-      addEntryBytes(-getBytes.applyAsLong(entries.removeLast()));
-    }
-  }
+  private void removeSavepointsAfter(String name) {
+int keptCount = findSavepointIndex(name) + 1;
+while (savepoints.size() > keptCount) { addEntryBytes(-savepoints.removeLast().estimateBytes()); } }
 
   private void addEntryBytes(long bytes) {
     // Half of the memory for requests, so that the session's next statement still has room.
@@ -325,9 +447,7 @@ final class Transaction {
     entryBytes += bytes;
   }
 
-  private static long estimateBytes(PendingDefinition pending) {
-    return ObjectVector.estimateBytes(pending.toString());
-  }
+  
 
   private int findSavepointIndex(String name) {
     checkInBlock();
@@ -339,17 +459,21 @@ final class Transaction {
     return index;
   }
 
+<<<<<<< HEAD
   private void applyChanges() {
-    if (!pendingDefinitions.isEmpty()) {
-      service.getDefinitions().executeTransaction(pendingDefinitions, caller);
-    }
-  }
+changes.commitChanges(caller, batch -> {
+  snapshotId.ifPresent(batch::requireSnapshot);
+  writeSnapshotId.ifPresent(batch::requireSnapshot);
+  requiredTableIds.forEach(tableId -> batch.requireUnchanged(tableId, snapshotId.orElseThrow()));
+}, commitQueryFactory);
+}
 
-  private void applyDefinition(Command.Definition definition) {
-    service.getDefinitions().executeDefinition(definition, caller);
-  }
+private void discardChanges() {
+  changes.truncateEntries(0);
+  writeSnapshotId = OptionalLong.empty();
+}
 
-  private void checkInBlock() {
+private void checkInBlock() {
     if (!isInBlock) {
       throw new LogLakeException(
           ErrorCode.NO_ACTIVE_TRANSACTION, "savepoints can only be used in transaction blocks");
@@ -364,7 +488,7 @@ final class Transaction {
     }
   }
 
-  private static void checkEntryCount(List<?> entries, String kind) {
+  static void checkEntryCount(List<?> entries, String kind) {
     if (entries.size() == MAX_ENTRY_COUNT) {
       throw new LogLakeException(
           ErrorCode.PROGRAM_LIMIT_EXCEEDED,

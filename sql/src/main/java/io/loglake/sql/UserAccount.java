@@ -1,12 +1,16 @@
 package io.loglake.sql;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.loglake.catalog.Catalog;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A user, stored as JSON in the catalog property {@code user/<name>}.
@@ -16,6 +20,7 @@ import java.util.Optional;
  * @param timeLimitMillis the ceiling of {@code statement_timeout}, or 0 for none
  * @param memoryLimitBytes the heap of one query on one node, or 0 for {@code query.max_memory}
  * @param userId random and fixed at CREATE USER, or 0 if the stored record has none
+ * @param grants what a restricted user may read, or null for a user who reads everything
  */
 public record UserAccount(
     int formatVersion,
@@ -25,10 +30,20 @@ public record UserAccount(
     int maxConcurrentQueries,
     long timeLimitMillis,
     long memoryLimitBytes,
-    long userId) {
-  public static final int FORMAT_VERSION = 1;
+long userId,
+    @Nullable Grants grants,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<WriteGrant> writeGrants) {
+  /**
+   * Version 1 had no grants. A node of that version must refuse a user whose grants it would
+   * ignore.
+   */
+  public static final int FORMAT_VERSION = 2;
 
   public static final String KEY_PREFIX = "user/";
+
+  public UserAccount {
+    writeGrants = Objects.requireNonNullElse(writeGrants, Set.of());
+  }
 
   /** Returns the user from the catalog's local replica. */
   static Optional<UserAccount> findUser(Catalog catalog, String name) {
@@ -45,7 +60,7 @@ public record UserAccount(
   /** Parses a property value and rejects an unknown format version. */
   public static UserAccount decode(String json) {
     UserAccount account = Json.decode(json.getBytes(StandardCharsets.UTF_8), UserAccount.class);
-    if (account.formatVersion != FORMAT_VERSION) {
+    if (account.formatVersion < 1 || account.formatVersion > FORMAT_VERSION) {
       throw new LogLakeException(
           ErrorCode.DATA_CORRUPTED,
           "Unsupported user record: formatVersion=" + account.formatVersion);
@@ -53,8 +68,46 @@ public record UserAccount(
     return account;
   }
 
-  public UserIdentity getIdentity() {
-    return new UserIdentity(name, userId);
+  public UserIdentity getIdentity() { return new UserIdentity(name, userId); }
+
+public boolean isRestricted() {
+    return !isAdmin && grants != null;
+  }
+
+  public boolean canReadTable(long tableId) {
+    return isAdmin || grants == null || grants.tableIds().contains(tableId);
+  }
+
+  public boolean canReadView(long viewId) {
+    return isAdmin || grants == null || grants.viewIds().contains(viewId);
+  }
+
+  String getRoleName() {
+    return isAdmin ? "admin" : isRestricted() ? "restricted" : "read_only";
+  }
+
+  UserAccount withGrants(Grants newGrants) {
+    return new UserAccount(
+        FORMAT_VERSION,
+        name,
+        scramVerifier,
+        isAdmin,
+        maxConcurrentQueries,
+        timeLimitMillis,
+        memoryLimitBytes, userId, newGrants,
+        writeGrants);
+  }
+
+  UserAccount withWriteGrants(Set<WriteGrant> newGrants) {
+    return new UserAccount(
+        FORMAT_VERSION,
+        name,
+        scramVerifier,
+        isAdmin,
+        maxConcurrentQueries,
+        timeLimitMillis,
+        memoryLimitBytes, userId, grants,
+        newGrants);
   }
 
   Duration limitTimeout(Duration timeout) {

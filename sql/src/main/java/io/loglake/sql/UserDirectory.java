@@ -1,5 +1,10 @@
 package io.loglake.sql;
 
+import java.util.regex.Pattern;
+import java.util.Map;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.ErrorCode;
@@ -10,7 +15,11 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,28 +27,65 @@ import org.jspecify.annotations.Nullable;
 final class UserDirectory {
   static final String ADMIN_NAME = "admin";
   private static final UserAccount ADMIN =
-      new UserAccount(UserAccount.FORMAT_VERSION, ADMIN_NAME, "", true, 0, 0, 0, 0);
+<<<<<<< HEAD
+      new UserAccount(UserAccount.FORMAT_VERSION, ADMIN_NAME, "", true, 0, 0, 0, 0, null, Set.of());
+||||||| parent of 21f71a61 (slice)
+      new UserAccount(UserAccount.FORMAT_VERSION, ADMIN_NAME, "", true, 0);
+=======
+      new UserAccount(UserAccount.FORMAT_VERSION, ADMIN_NAME, "", true, 0, 0, 0, null, Set.of());
+>>>>>>> 21f71a61 (slice)
   private static final int MAX_NAME_LENGTH = 63;
   private static final int MAX_PASSWORD_LENGTH = 1024;
 
-  private final Catalog catalog;
+  private static final Pattern MD5_HASH = Pattern.compile("md5[0-9a-f]{32}");
+
+private final Catalog catalog;
+
+/** Keyed by identity: an entry lasts until the catalog replaces its property. */
+  private final LoadingCache<Catalog.Property, UserAccount> decodedAccounts =
+      CacheBuilder.newBuilder()
+          .weakKeys()
+          .build(CacheLoader.from(property -> UserAccount.decode(property.value())));
+
+  /** Keyed by identity: an entry lasts until the catalog replaces its property. */
+  private final LoadingCache<Catalog.Property, UserAccount> decodedAccounts =
+      CacheBuilder.newBuilder()
+          .weakKeys()
+          .build(CacheLoader.from(property -> UserAccount.decode(property.value())));
 
   UserDirectory(Catalog catalog) {
     this.catalog = catalog;
   }
 
+<<<<<<< HEAD
   UserIdentity getLatestIdentity(String name) {
     return name.equals(ADMIN_NAME)
         ? UserIdentity.ADMIN
         : UserAccount.findLatestUser(catalog, name)
             .orElseThrow(() -> createUndefinedUserError(name))
             .getIdentity();
+||||||| parent of 21f71a61 (slice)
+  Optional<UserAccount> findAccount(String name) {
+    return name.equals(ADMIN_NAME) ? Optional.of(ADMIN) : UserAccount.findUser(catalog, name);
+=======
+  Optional<UserAccount> findAccount(String name) {
+    String key = UserAccount.KEY_PREFIX + name;
+    return name.equals(ADMIN_NAME)
+        ? Optional.of(ADMIN)
+        : Optional.ofNullable(catalog.getProperties(key).get(key))
+            .map(decodedAccounts::getUnchecked);
+>>>>>>> 21f71a61 (slice)
   }
 
   /** Reads the local replica, which the caller must have synchronized. */
   UserAccount getLocalAccount(UserIdentity user) {
-    return resolveAccount(user, name -> UserAccount.findUser(catalog, name));
-  }
+    return readAccount(catalog::getProperties, user); }
+
+/** {@code propertyReader} returns the properties that have a key prefix. */
+UserAccount readAccount(Function<String, Map<String, Catalog.Property>> propertyReader, UserIdentity user) {
+  String key = UserAccount.KEY_PREFIX + user.name();
+  return resolveAccount(user, _ -> Optional.ofNullable(propertyReader.apply(key).get(key)).map(decodedAccounts::getUnchecked));
+}
 
   UserAccount getLatestAccount(UserIdentity user) {
     return resolveAccount(user, name -> UserAccount.findLatestUser(catalog, name));
@@ -90,7 +136,10 @@ final class UserDirectory {
           ErrorCode.INVALID_PARAMETER_VALUE,
           "a password has 1 to " + MAX_PASSWORD_LENGTH + " characters");
     }
-    if (command.isNew() && userExists) {
+    if (password != null && MD5_HASH.matcher(password).matches()) {
+ throw new SqlException(ErrorCode.FEATURE_NOT_SUPPORTED, "MD5 password hashes are not supported", 0, "Specify the password itself, or its SCRAM-SHA-256 verifier.");
+}
+if (command.isNew() && userExists) {
       throw new LogLakeException(
           ErrorCode.DUPLICATE_OBJECT, "user \"" + command.name() + "\" already exists");
     }
@@ -106,7 +155,12 @@ final class UserDirectory {
     }
   }
 
+<<<<<<< HEAD
   void defineUser(DefinitionBatch batch, Command.DefineUser command) {
+||||||| parent of 21f71a61 (slice)
+=======
+  void defineUser(Command.DefineUser command) {
+>>>>>>> 21f71a61 (slice)
     updateAccount(
         batch,
         command.name(),
@@ -123,7 +177,13 @@ final class UserDirectory {
                       0,
                       0,
                       0,
-                      new SecureRandom().nextLong(1, Long.MAX_VALUE))
+<<<<<<< HEAD
+                      new SecureRandom().nextLong(1, Long.MAX_VALUE), null, Set.of())
+||||||| parent of 21f71a61 (slice)
+=======
+                      null,
+                      Set.of())
+>>>>>>> 21f71a61 (slice)
                   : current;
           return new UserAccount(
               UserAccount.FORMAT_VERSION,
@@ -134,11 +194,94 @@ final class UserDirectory {
                   command.maxConcurrentQueries(), base.maxConcurrentQueries()),
               Objects.requireNonNullElse(command.timeLimitMillis(), base.timeLimitMillis()),
               Objects.requireNonNullElse(command.memoryLimitBytes(), base.memoryLimitBytes()),
-              base.userId());
+<<<<<<< HEAD
+              base.userId(), Objects.requireNonNullElse(command.isRestricted(), base.grants() != null)
+                  ? Objects.requireNonNullElse(base.grants(), Grants.NONE) : null, base.writeGrants());
+||||||| parent of 21f71a61 (slice)
+=======
+              Objects.requireNonNullElse(command.isRestricted(), base.grants() != null)
+                  ? Objects.requireNonNullElse(base.grants(), Grants.NONE)
+                  : null,
+              base.writeGrants());
+>>>>>>> 21f71a61 (slice)
         });
   }
 
-  void dropUser(DefinitionBatch batch, Command.DropUser command) {
+<<<<<<< HEAD
+  static void changeGrants(DefinitionBatch batch, Command.ChangeGrants command, ViewSchema schema, Consumer<String> noticeConsumer) {
+  for (String name : command.userNames()) {
+    if (name.equals(ADMIN_NAME)) {
+      // The built-in user is not stored; this only yields the notice or the error.
+      Grants.applyCommand(ADMIN, command, schema, noticeConsumer);
+    } else {
+      UserAccount account = findStoredAccount(batch, name).orElseThrow(() -> createUndefinedUserError(name));
+      updateAccount(batch, name, _ -> Grants.applyCommand(account, command, schema, noticeConsumer));
+    }
+  }
+}
+
+void dropUser(DefinitionBatch batch, Command.DropUser command) {
+||||||| parent of 21f71a61 (slice)
+  void dropUser(Command.DropUser command) {
+=======
+  /**
+   * The first REVOKE restricts a read_only user to the other tables that exist. It leaves no view,
+   * because a view would keep a table readable after a later REVOKE.
+   */
+  void changeGrants(
+      String name,
+      Command.ChangeGrants command,
+      Supplier<ViewSchema> schemaLoader,
+      Consumer<String> noticeConsumer) {
+    AtomicReference<@Nullable String> notice = new AtomicReference<>();
+    updateAccount(
+        name,
+        stored -> {
+          UserAccount account = name.equals(ADMIN_NAME) ? ADMIN : stored;
+          if (account == null) {
+            throw createUndefinedUserError(name);
+          }
+          notice.set(null);
+          ViewSchema schema = schemaLoader.get();
+          if (stored != null) {
+            account =
+                stored.withWriteGrants(
+                    WriteGrant.applyCommand(stored.writeGrants(), command, schema));
+          }
+          UserAccount updated = stored == null ? null : account;
+          if (!command.includesSelect() && (command.isGrant() || !account.isAdmin())) {
+            return updated;
+          }
+          Grants named = schema.resolveGrants(command.relationNames());
+          if (account.isRestricted()) {
+            Grants current =
+                Objects.requireNonNull(account.grants()).retainAll(schema.resolveGrants(null));
+            return account.withGrants(
+                command.isGrant() ? current.addAll(named) : current.removeAll(named));
+          }
+          if (command.isGrant()) {
+            notice.set(
+                "user \"%s\" has the role %s and reads every table; grants apply to ROLE restricted"
+                    .formatted(name, account.getRoleName()));
+            return updated;
+          }
+          if (account.isAdmin()) {
+            throw new LogLakeException(
+                ErrorCode.INVALID_PARAMETER_VALUE,
+                "user \"%s\" is an administrator and has every privilege: change its role first"
+                    .formatted(name));
+          }
+          notice.set(
+              "user \"%s\" now has the role restricted: all views and new tables need GRANT SELECT"
+                  .formatted(name));
+          return account.withGrants(
+              new Grants(schema.resolveGrants(null).tableIds(), Set.of()).removeAll(named));
+        });
+    Optional.ofNullable(notice.get()).ifPresent(noticeConsumer);
+  }
+
+  void dropUser(Command.DropUser command) {
+>>>>>>> 21f71a61 (slice)
     updateAccount(
         batch,
         command.name(),
@@ -155,7 +298,7 @@ final class UserDirectory {
         command.name(),
         command.isNew(),
         verifier,
-        command.isAdmin(),
+        command.isAdmin(), command.isRestricted(),
         command.maxConcurrentQueries(),
         command.timeLimitMillis(),
         command.memoryLimitBytes());
@@ -175,6 +318,7 @@ final class UserDirectory {
     }
   }
 
+<<<<<<< HEAD
   static Optional<UserAccount> findStoredAccount(DefinitionBatch batch, String name) {
     return batch.findProperty(UserAccount.KEY_PREFIX + name).map(UserAccount::decode);
   }
@@ -187,10 +331,41 @@ final class UserDirectory {
     UserAccount updated = update.apply(current);
     if (current != null || updated != null) {
       batch.setProperty(UserAccount.KEY_PREFIX + name, updated == null ? null : updated.encode());
+||||||| parent of 21f71a61 (slice)
+    String key = UserAccount.KEY_PREFIX + name;
+    while (true) {
+      // Opening the latest snapshot brings the local replica, and so its properties, up to date.
+      catalog.openLatestSnapshot().close();
+      Catalog.Property property = catalog.getProperties(key).get(key);
+      UserAccount updated =
+          update.apply(property == null ? null : UserAccount.decode(property.value()));
+      if (catalog.compareAndSetProperty(
+          key,
+          property == null ? 0 : property.version(),
+          updated == null ? null : updated.encode())) {
+        return;
+      }
+=======
+  private void updateAccount(
+      String name, Function<@Nullable UserAccount, @Nullable UserAccount> update) {
+    String key = UserAccount.KEY_PREFIX + name;
+    while (true) {
+      // Opening the latest snapshot brings the local replica, and so its properties, up to date.
+      catalog.openLatestSnapshot().close();
+      Catalog.Property property = catalog.getProperties(key).get(key);
+      UserAccount updated =
+          update.apply(property == null ? null : UserAccount.decode(property.value()));
+      if (catalog.compareAndSetProperty(
+          key,
+          property == null ? 0 : property.version(),
+          updated == null ? null : updated.encode())) {
+        return;
+      }
+>>>>>>> 21f71a61 (slice)
     }
   }
 
-  private static LogLakeException createUndefinedUserError(String name) {
+  static LogLakeException createUndefinedUserError(String name) {
     return new LogLakeException(ErrorCode.UNDEFINED_OBJECT, "user \"" + name + "\" does not exist");
   }
 }

@@ -19,6 +19,7 @@ import io.loglake.core.vector.Vectors;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -231,7 +232,7 @@ final class SessionTest {
     String json =
         "{\"formatVersion\":1,\"name\":\"ann\",\"scramVerifier\":\"v\",\"isAdmin\":true,\"maxConcurrentQueries\":3}";
     assertThat(UserAccount.decode(json))
-        .isEqualTo(new UserAccount(1, "ann", "v", true, 3, 0, 0, 0));
+        .isEqualTo(new UserAccount(1, "ann", "v", true, 3, 0, 0, 0, null, Set.of()));
     assertThatThrownBy(() -> UserAccount.decode(json.replace(":1,", ":3,")))
         .hasMessageContaining("formatVersion=3");
   }
@@ -299,7 +300,7 @@ final class SessionTest {
         "SELECT * FROM events FOR UPDATE",
         "SELECT (WITH RECURSIVE t (n) AS (SELECT user_id UNION SELECT n FROM t) SELECT count(*) FROM t) FROM events",
         "SELECT set_config('jit', 'on', false), current_setting('jit')",
-        "SELECT properties -> 'plan' FROM events",
+        "SELECT '[1]'::jsonb || '[2]'",
         "SELECT DISTINCT properties -> 'plan' FROM events",
         "SELECT 1 FROM events ORDER BY properties -> 'plan'",
         "COPY events TO 'events.csv'",

@@ -1,0 +1,29 @@
+package io.loglake.sql;
+
+import java.util.function.Supplier;
+import io.loglake.core.type.DataType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** FETCH or MOVE. The wire protocol reads the rows, after {@code authorization} has run. */
+record CursorStatement(PortalCommand command, Supplier<SqlSession.Result> authorization) implements SqlSession.Statement {
+  @Override
+  public List<DataType> getParameterTypes() {
+    return List.of();
+  }
+
+  @Override
+  public List<SqlSession.ResultColumn> getColumns() {
+    return List.of();
+  }
+
+  @Override
+  public PortalCommand getPortalCommand() {
+    return command;
+  }
+
+  @Override
+  public SqlSession.Result execute(List<@Nullable Object> parameters) {
+    return authorization.get();
+  }
+}

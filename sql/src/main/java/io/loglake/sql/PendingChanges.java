@@ -1,0 +1,130 @@
+package io.loglake.sql;
+
+import io.loglake.catalog.DefinitionBatch;
+import java.util.ArrayList;
+import io.loglake.core.table.Column;
+import com.google.common.collect.Lists;
+import io.loglake.sql.parser.Command;
+import io.loglake.core.vector.Vectors;
+import java.util.stream.Collectors;
+import java.util.List;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.table.TableDefinition;
+import io.loglake.core.table.TableWrite;
+import io.loglake.core.ErrorCode;
+import java.util.Collections;
+import io.loglake.sql.DefinitionExecutor.PendingDefinition;
+import io.loglake.core.vector.Batch;
+/** The validated DDL and the row changes of a transaction, in the order of their statements. */
+final class PendingChanges {
+  private final List<Entry> entries = new ArrayList<>();
+  private final List<PendingDefinition> definitions = new ArrayList<>();
+  private final List<PendingWrite> writes = new ArrayList<>();
+
+  /** One change. CREATE TABLE AS is a definition followed by a write. */
+  sealed interface Entry permits PendingDefinition, PendingWrite {}
+
+  /** {@code totalSize} includes the earlier writes. */
+  record PendingWrite(TableWrite write, WriteSize totalSize) implements Entry {
+    /** {@code batch} has the DDL that preceded the write. */
+    void checkPreconditions(DefinitionBatch batch, UserAccount user) {
+      TableDefinition table = write.table();
+      if (batch.findTable(table.name()).filter(current -> current.tableId() == table.tableId() && current.schema().equals(table.schema())).isEmpty()) {
+        throw createConcurrentDdlError(table);
+      }
+      WriteGrant.checkPrivileges(user, write);
+    }
+  }
+
+  static LogLakeException createConcurrentDdlError(TableDefinition table) {
+    return new LogLakeException(ErrorCode.SERIALIZATION_FAILURE,
+        "another session changed the definition of table \"%s\"; retry the transaction".formatted(table.name()));
+  }
+
+  List<Entry> getEntries() { return entries; }
+
+  List<PendingDefinition> getDefinitions() { return definitions; }
+
+  boolean hasWrites() { return !writes.isEmpty(); }
+
+  WriteSize getWriteSize() { return writes.isEmpty() ? WriteSize.ZERO : writes.getLast().totalSize(); }
+
+  void addDefinition(PendingDefinition definition) {
+    definitions.add(definition);
+    entries.add(definition);
+  }
+
+  void addWrite(TableWrite write) {
+    writes.add(new PendingWrite(write, getWriteSize().addRows(write.insertedRows(), write.deletedRowIds())));
+    entries.add(writes.getLast());
+  }
+
+  Entry removeLastEntry() {
+    return entries.removeLast() instanceof PendingWrite ? writes.removeLast() : definitions.removeLast();
+  }
+
+  /** Returns one write for each written table that {@code batch}, which has all the DDL, still has. */
+  List<TableWrite> mergeWrites(DefinitionBatch batch) {
+    return writes.stream().map(PendingWrite::write).collect(Collectors.groupingBy(write -> write.table().tableId()))
+        .entrySet().stream()
+        .flatMap(group -> batch.findTable(group.getKey()).map(table -> mergeTableWrites(table, group.getValue())).stream())
+        .toList();
+  }
+
+  /** Combines {@code writes} to {@code table}, whose columns may have changed between them. */
+  static TableWrite mergeTableWrites(TableDefinition table, List<TableWrite> writes) {
+    List<Batch> insertedRows = new ArrayList<>();
+    List<Batch> deletedRowIds = new ArrayList<>();
+    for (TableWrite write : writes) {
+      if (write.table().tableId() != table.tableId()) {
+        throw createConcurrentDdlError(table);
+      }
+      if (write.truncates()) {
+        insertedRows.clear();
+        deletedRowIds.clear();
+      }
+      List<Integer> fieldIds = write.table().schema().columns().stream().map(Column::fieldId).toList();
+      write.insertedRows().forEach(rows -> insertedRows.add(addMissingColumns(rows, fieldIds, table)));
+      deletedRowIds.addAll(write.deletedRowIds());
+    }
+    return new TableWrite(table, writes.stream().anyMatch(TableWrite::truncates), insertedRows, deletedRowIds);
+  }
+
+  private static Batch addMissingColumns(Batch rows, List<Integer> fieldIds, TableDefinition table) {
+    List<Column> columns = table.schema().columns();
+    if (Lists.transform(columns, Column::fieldId).equals(fieldIds)) {
+      return rows;
+    }
+    return new Batch(columns.stream().map(column -> fieldIds.contains(column.fieldId())
+        ? rows.getColumn(fieldIds.indexOf(column.fieldId()))
+        : Vectors.createVector(column.type(), Collections.nCopies(rows.rowCount(), null))).toList(), rows.rowCount());
+  }
+
+  /** Returns the entries that affect the table or view called {@code name}, from its last CREATE TABLE on. */
+  List<Entry> listEntries(String name) {
+    List<Entry> found = new ArrayList<>();
+    for (Entry entry : entries.reversed()) {
+      if (entry instanceof PendingWrite pending && pending.write().table().name().equals(name)) {
+        found.add(entry);
+      } else if (entry instanceof PendingDefinition pending && affectsRelation(pending.command(), name)) {
+        found.add(entry);
+        if (pending.command() instanceof Command.CreateTable) {
+          break;
+        }
+      }
+    }
+    return found.reversed();
+  }
+
+  static boolean affectsRelation(Command.Definition definition, String name) {
+    return switch (definition) {
+      case Command.CreateTable create -> create.name().equals(name);
+      case Command.DropTable drop -> drop.name().equals(name);
+      case Command.RenameTable rename when rename.newName().equals(name) -> true;
+      case Command.AlterTable alter -> alter.tableName().equals(name);
+      case Command.CreateView create -> create.name().equals(name);
+      case Command.DropViews drop -> drop.names().contains(name);
+      case Command.ChangeGrants _, Command.DefineUser _, Command.DropUser _ -> false;
+    };
+  }
+}

@@ -1,0 +1,85 @@
+package io.loglake.sql;
+
+import io.loglake.core.type.TypeKind;
+import io.loglake.core.table.Column;
+import io.loglake.sql.binder.Binder;
+import io.loglake.catalog.Catalog.ColumnDefinition;
+import io.loglake.catalog.TableOptions;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.type.DataType;
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.Vectors;
+import io.loglake.engine.ExpressionCompiler;
+import io.loglake.engine.plan.Expression.ColumnReference;
+import io.loglake.sql.binder.BoundQuery;
+import io.loglake.sql.binder.InsertBinder;
+import io.loglake.sql.parser.Command;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/** Derives the table of CREATE TABLE AS from its query, some of whose types cannot be stored. */
+final class ResultTables {
+  
+
+  private ResultTables() {}
+
+  /** {@code rows} determine the scales of exact NUMERIC outputs. */
+  static Command.CreateTable defineTable(
+      Command.CreateTableAs create, Binder binder, BoundQuery query, List<Batch> rows) {
+    if (create.columnNames().size() > query.names().size()) {
+      throw new LogLakeException(ErrorCode.SYNTAX_ERROR, "too many column names were specified");
+    }
+    Map<String, String> options = new HashMap<>(create.options());
+    options.putIfAbsent(TableOptions.SOURCE, "none");
+    if (TableOptions.parse(create.name(), options).hasTopic()) {
+      throw new SqlException(
+          ErrorCode.FEATURE_NOT_SUPPORTED,
+          "CREATE TABLE AS with a topic is not supported",
+          0,
+          "Use CREATE TABLE and INSERT.");
+    }
+    List<ColumnDefinition> columns = new ArrayList<>();
+    for (int index = 0; index < query.names().size(); index++) {
+      String name =
+          (index < create.columnNames().size() ? create.columnNames() : query.names()).get(index);
+      DataType type = query.columns().get(index).type();
+if (DecimalColumns.isApproximate(query, index)) {
+  type = DataType.DOUBLE;
+} else if (type.kind() == TypeKind.NUMERIC || type.kind() == TypeKind.DECIMAL) {
+  options.putIfAbsent(TableOptions.ROUND_DECIMALS, "false");
+}
+      columns.add(
+          new ColumnDefinition(
+              name,
+              switch (type.kind()) {
+                case TIMESTAMP -> DataType.getTimestamp(type.withTimeZone(), false);
+                case NUMERIC -> DecimalColumns.findDecimalType(name, rows, index);
+                default -> type.removeDomain();
+              },
+              true));
+    }
+    return new Command.CreateTable(create.name(), columns, options, false);
+  }
+
+  /** Returns a function that casts the outputs of {@code query} to the first {@code targets}, and throws instead of rounding a NUMERIC to a DECIMAL. */
+static UnaryOperator<Batch> createConverter(BoundQuery query, List<Column> targets) {
+  List<DataType> types = query.columns().stream().map(column -> column.type()).toList();
+  var casts = IntStream.range(0, types.size()).mapToObj(index -> ExpressionCompiler.compile(
+      InsertBinder.castToColumn(new ColumnReference(index, types.get(index)), targets.get(index).type()))).toList();
+  return batch -> {
+    for (int index = 0; index < types.size(); index++) {
+      if (types.get(index).kind() == TypeKind.NUMERIC && targets.get(index).type().kind() == TypeKind.DECIMAL) {
+        DecimalColumns.checkScale(targets.get(index), batch, index);
+      }
+    }
+    return new Batch(casts.stream().map(cast -> cast.evaluate(batch)).toList(), batch.rowCount());
+  };
+}
+
+}

@@ -1,0 +1,39 @@
+package io.loglake.sql;
+
+import java.util.UUID;
+import io.loglake.core.LogLakeException;
+import io.loglake.engine.memory.MemoryPool;
+import io.loglake.core.ErrorCode;
+/** The heap of one transaction's row changes, which all count toward the limit of one query. */
+final class WriteMemory implements AutoCloseable {
+  /** Half of what large queries may use of the pool. */
+  private static final double DOMINANT_POOL_SHARE = 0.4;
+
+  private final MemoryPool pool;
+  private final RequestMemory reservation;
+  private long reservedBytes;
+
+  WriteMemory(MemoryPool pool, UserAccount user) {
+    this.pool = pool;
+    reservation = new RequestMemory(pool.createQueryOwner(UUID.randomUUID().toString(), MemoryPool.Priority.SCAN, user.getMaxMemoryBytes()));
+  }
+
+  void resizeReservation(long bytes) {
+    reservation.resizeReservation(bytes);
+    reservedBytes = bytes;
+  }
+
+  /**
+   * The pool takes the rows and the query that produces them for two statements. If the rows hold most of the memory, no retry helps.
+   */
+  LogLakeException convertOverload(LogLakeException failure) {
+    return failure.getErrorCode() == ErrorCode.OVERLOADED && reservedBytes > DOMINANT_POOL_SHARE * pool.getCapacityBytes()
+        ? new LogLakeException(ErrorCode.OUT_OF_MEMORY,
+            "The row changes of the transaction do not fit in the coordinator's query memory; use several transactions: reservedBytes=" + reservedBytes, failure)
+        : failure;
+  }
+
+  /** Thread-safe. */
+  @Override
+  public void close() { reservation.close(); }
+}
