@@ -1,28 +1,15 @@
 package io.loglake.sql;
 
-<<<<<<< HEAD
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import java.util.function.Consumer;
-||||||| parent of 21f71a61 (slice)
-=======
-import java.util.List;
-import java.util.function.Supplier;
->>>>>>> 21f71a61 (slice)
 
 /** A session as {@code pg_cancel_backend} and {@code pg_terminate_backend} see it. Thread-safe. */
 final class Backend {
   private final int processId;
   private final UserIdentity user;
   private final Runnable cancelHandler;
-<<<<<<< HEAD
   private volatile Consumer<LogLakeException> terminationHandler;
-||||||| parent of 21f71a61 (slice)
-  private volatile Runnable terminationHandler;
-=======
-  private volatile Runnable terminationHandler;
-  private volatile Supplier<List<String>> cursorLister = List::of;
->>>>>>> 21f71a61 (slice)
 
   Backend(int processId, UserIdentity user, Runnable cancelHandler) {
     this.processId = processId;
@@ -41,15 +28,6 @@ final class Backend {
 
   void setTerminationHandler(Consumer<LogLakeException> handler) {
     terminationHandler = handler;
-  }
-
-  void setCursorLister(Supplier<List<String>> lister) {
-    cursorLister = lister;
-  }
-
-  /** Only the session's own thread may call this. */
-  List<String> listCursorNames() {
-    return cursorLister.get();
   }
 
   void deliverSignal(boolean terminates) {

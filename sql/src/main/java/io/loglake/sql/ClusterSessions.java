@@ -23,15 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Lists the queries and signals the sessions of all query nodes. Thread-safe. */
 final class ClusterSessions {
-<<<<<<< HEAD
   private static final RpcMethod LIST_QUERIES = new RpcMethod("sql.list_queries", true);
   private static final RpcMethod SIGNAL_BACKEND = new RpcMethod("sql.signal_backend", false);
-||||||| parent of 21f71a61 (slice)
-=======
-  private static final RpcMethod LIST_QUERIES = new RpcMethod("sql.list_queries", true).withRelay();
-  private static final RpcMethod SIGNAL_BACKEND =
-      new RpcMethod("sql.signal_backend", false).withRelay();
->>>>>>> 21f71a61 (slice)
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
 
   /** A reply as JSON and decoded. */

@@ -1,8 +1,8 @@
 package io.loglake.sql;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import com.google.common.primitives.Longs;
-import java.util.List;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;

@@ -1,24 +1,24 @@
 package io.loglake.sql;
 
-import io.loglake.core.type.TypeKind;
-import io.loglake.sql.binder.BoundQuery;
-import io.loglake.core.table.Column;
-import io.loglake.core.vector.Batch;
-import io.loglake.core.vector.Vectors;
-import java.util.function.BiConsumer;
-import com.google.common.collect.Streams;
-import java.util.regex.Pattern;
-import java.math.BigDecimal;
-import io.loglake.sql.plan.AggregateFunction;
-import io.loglake.core.table.TableDefinition;
-import java.util.Set;
-import io.loglake.core.ErrorCode;
 import io.loglake.catalog.TableOptions;
-import io.loglake.core.type.DataType;
-import io.loglake.engine.plan.Expression;
-import java.util.HashSet;
-import io.loglake.sql.plan.Relation;
 import java.util.List;
+import io.loglake.core.vector.Batch;
+import com.google.common.collect.Streams;
+import io.loglake.core.vector.Vectors;
+import io.loglake.core.table.Column;
+import io.loglake.sql.binder.BoundQuery;
+import io.loglake.core.table.TableDefinition;
+import io.loglake.sql.plan.Relation;
+import io.loglake.engine.plan.Expression;
+import io.loglake.core.type.TypeKind;
+import io.loglake.core.type.DataType;
+import java.util.HashSet;
+import java.math.BigDecimal;
+import java.util.Set;
+import java.util.regex.Pattern;
+import io.loglake.sql.plan.AggregateFunction;
+import io.loglake.core.ErrorCode;
+import java.util.function.BiConsumer;
 /** Stores NUMERIC values, which have no fixed scale, without silently changing an exact one. */
 final class DecimalColumns {
   /** The scale of a NUMERIC output without a value. */

@@ -1,10 +1,9 @@
 package io.loglake.sql;
 
-import java.util.OptionalLong;
 import com.google.common.collect.Streams;
-import io.loglake.sql.binder.ViewDefinition;
 import com.google.common.collect.Iterables;
-import io.loglake.catalog.TableDefinitions;
+import java.util.OptionalLong;
+import io.loglake.sql.binder.ViewDefinition;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.DefinitionBatch;
@@ -32,8 +31,6 @@ private final Catalog catalog;
 
   private final Supplier<IngestControl> ingest;
   private final UserDirectory users;
-  private final ViewDirectory views;
-  private final Supplier<ViewSchema> schemaLoader;
 
   /**
    * A validated statement of an open transaction.
@@ -50,8 +47,6 @@ private final Catalog catalog;
     this.optionalIngest = optionalIngest;
     this.ingest = ingest;
     users = service.getUsers();
-    this.views = views;
-    this.schemaLoader = schemaLoader;
   }
 
   static void checkPrivilege(Command.Definition command, UserAccount user) {
@@ -63,135 +58,52 @@ private final Catalog catalog;
             && change.maxConcurrentQueries() == null
             && change.timeLimitMillis() == null
             && change.memoryLimitBytes() == null;
-    if (!changesOwnPassword) {
-      checkAdministrator(user);
-    }
-  }
+    if (!changesOwnPassword) { checkAdministrator(user, getCommandTag(command)); }
+}
 
-  static void checkAdministrator(UserAccount user) {
-    if (!user.isAdmin()) {
-      throw new LogLakeException(
-          ErrorCode.INSUFFICIENT_PRIVILEGE,
-          "permission denied: user \"" + user.name() + "\" has the role read_only");
-    }
+static void checkAdministrator(UserAccount user, String statementName) {
+  if (!user.isAdmin()) {
+    throw new LogLakeException(ErrorCode.INSUFFICIENT_PRIVILEGE,
+      "permission denied: user \"%s\" has the role %s, and %s requires the role admin".formatted(user.name(), user.getRoleName(), statementName));
   }
+}
 
-<<<<<<< HEAD
-  /** Returns nothing if IF EXISTS or IF NOT EXISTS skips {@code command}. */
-  Optional<PendingDefinition> validateDefinition(
-      List<PendingDefinition> earlier, Command.Definition command) {
-    DefinitionBatch batch = catalog.createValidationBatch();
-    Optional<String> targetId = findTargetId(batch, command);
-    earlier.forEach(definition -> addToBatch(batch, definition.command(), _ -> {}, _ -> {}));
-    if (!addToBatch(batch, command, _ -> {}, _ -> {})) {
-      return Optional.empty();
-||||||| parent of 21f71a61 (slice)
-  void executeDefinition(
-      Command.Definition command, UserAccount user, Consumer<String> noticeConsumer) {
-    checkPrivilege(command, user);
-    switch (command) {
-      case Command.CreateTable create ->
-          runIgnoring(
-              create.ifNotExists(),
-              ErrorCode.DUPLICATE_TABLE,
-              () -> createTable(create, noticeConsumer));
-      case Command.AddColumn add ->
-          runIgnoring(
-              add.ifNotExists(),
-              ErrorCode.DUPLICATE_COLUMN,
-              () -> catalog.addColumn(add.tableName(), add.column()));
-      }
-      case Command.AlterColumnType alter ->
-          catalog.alterColumnType(alter.tableName(), alter.columnName(), alter.type());
-      case Command.SetTableOptions set -> setTableOptions(set);
-      case Command.ResumeIngest resume -> ingest.get().resumePartitions(resume.tableName());
-      case Command.DropTable drop ->
-          runIgnoring(
-              drop.ifExists(), ErrorCode.UNDEFINED_TABLE, () -> catalog.dropTable(drop.name()));
-      case Command.CreateView create -> views.defineView(create);
-case Command.DropViews drop -> views.dropViews(drop);
-case Command.ChangeGrants change -> UserDirectory.changeGrants(batch, change, views, noticeConsumer);
-case Command.DefineUser define -> users.defineUser(define);
-      case Command.DropUser drop -> users.dropUser(drop);
-=======
-  void executeDefinition(
-      Command.Definition command, UserAccount user, Consumer<String> noticeConsumer) {
-    checkPrivilege(command, user);
-    switch (command) {
-      case Command.CreateTable create ->
-          runIgnoring(
-              create.ifNotExists(),
-              ErrorCode.DUPLICATE_TABLE,
-              () -> createTable(create, noticeConsumer));
-      case Command.AddColumn add ->
-          runIgnoring(
-              add.ifNotExists(),
-              ErrorCode.DUPLICATE_COLUMN,
-              () -> catalog.addColumn(add.tableName(), add.column()));
-      case Command.AlterColumnType alter ->
-          catalog.alterColumnType(alter.tableName(), alter.columnName(), alter.type());
-      case Command.SetTableOptions set -> setTableOptions(set);
-      case Command.RenameTable rename -> catalog.renameTable(rename.tableName(), rename.newName());
-      case Command.RenameColumn rename ->
-          catalog.renameColumn(rename.tableName(), rename.columnName(), rename.newName());
-      case Command.DropColumn drop ->
-          runIgnoring(
-              drop.ifExists(),
-              ErrorCode.UNDEFINED_COLUMN,
-              () -> catalog.dropColumn(drop.tableName(), drop.columnName()));
-      case Command.RestoreTable restore -> {
-        long snapshotId = catalog.restoreTable(restore.tableName(), restore.snapshotId());
-        noticeConsumer.accept(
-            "Rows saved after snapshot %d were removed, and ingest does not read them again. To undo this, restore snapshot %d"
-                .formatted(restore.snapshotId(), snapshotId - 1));
-      }
-      case Command.ResumeIngest resume -> ingest.get().resumePartitions(resume.tableName());
-      case Command.DropTable drop ->
-          runIgnoring(
-              drop.ifExists(),
-              ErrorCode.UNDEFINED_TABLE,
-              () -> {
-                views.deleteViews(schemaLoader.get().dropDependentViews(drop));
-                dropTable(drop.name());
-              });
-      case Command.CreateView create -> views.createView(create, schemaLoader);
-      case Command.DropViews drop -> views.deleteViews(schemaLoader.get().dropViews(drop));
-      case Command.ChangeGrants change ->
-          change
-              .userNames()
-              .forEach(name -> users.changeGrants(name, change, schemaLoader, noticeConsumer));
-      case Command.DefineUser define -> users.defineUser(define);
-      case Command.DropUser drop -> users.dropUser(drop);
->>>>>>> 21f71a61 (slice)
-    }
-    return Optional.of(
-        new PendingDefinition(
-            command instanceof Command.DefineUser define
-                ? UserDirectory.replacePasswordWithVerifier(define)
-                : command,
-            targetId));
+/** Returns the latest definitions after {@code definitions}, in a batch that is never committed. */
+DefinitionBatch previewDefinitions(List<PendingDefinition> definitions) {
+  DefinitionBatch batch = catalog.createValidationBatch();
+  definitions.forEach(definition -> addToBatch(batch, definition, _ -> {}, _ -> {}));
+  return batch;
+}
+
+/** Returns nothing if IF EXISTS or IF NOT EXISTS skips {@code command}. */
+Optional<PendingDefinition> validateDefinition(List<PendingDefinition> earlier, Command.Definition command) {
+  DefinitionBatch batch = catalog.createValidationBatch();
+  Set<String> targetIds = DefinitionTargets.findTargetIds(batch, command);
+  earlier.forEach(definition -> addToBatch(batch, definition, _ -> {}, _ -> {}));
+  if (!addToBatch(batch, new PendingDefinition(command, targetIds, OptionalLong.empty()), _ -> {}, _ -> {})) {
+    return Optional.empty();
   }
+  return Optional.of(new PendingDefinition(
+      command instanceof Command.DefineUser define ? UserDirectory.replacePasswordWithVerifier(define) : command,
+      targetIds,
+      command instanceof Command.CreateTable ? OptionalLong.of(catalog.reserveTableId()) : OptionalLong.empty()));
+}
 
-  void executeDefinition(Command.Definition command, Caller caller) {
-    commitDefinitions(List.of(command), _ -> {}, caller);
-  }
+void executeDefinition(Command.Definition command, Caller caller) {
+  commitEntries(List.of(new PendingDefinition(command, Set.of(), OptionalLong.empty())), _ -> {}, caller, catalog::changeDefinitions);
+}
 
-  /** Applies all {@code definitions} or none. */
-  void executeTransaction(List<PendingDefinition> definitions, Caller caller) {
-    commitDefinitions(
-        definitions.stream().map(PendingDefinition::command).toList(),
-        batch -> definitions.forEach(definition -> checkSameTarget(batch, definition)),
-        caller);
-  }
+/** Applies all {@code changes} or none. {@code committer} commits the batch of a builder, with the rows of {@code changes}. */
+void executeTransaction(PendingChanges changes, Caller caller, Consumer<Consumer<DefinitionBatch>> committer) {
+  commitEntries(changes.getEntries(),
+      batch -> changes.getDefinitions().forEach(definition -> DefinitionTargets.checkSameTargets(batch, definition)), caller, committer);
+}
 
-  static String getCommandTag(Command.Definition command) {
+static String getCommandTag(Command.Definition command) {
     return switch (command) {
       case Command.CreateTable _ -> "CREATE TABLE";
       case Command.AlterTable _ -> "ALTER TABLE";
       case Command.DropTable _ -> "DROP TABLE";
-      case Command.CreateView _ -> "CREATE VIEW";
-      case Command.DropViews _ -> "DROP VIEW";
-      case Command.ChangeGrants change -> change.isGrant() ? "GRANT" : "REVOKE";
       case Command.CreateView _ -> "CREATE VIEW";
       case Command.DropViews _ -> "DROP VIEW";
       case Command.ChangeGrants change -> change.isGrant() ? "GRANT" : "REVOKE";
@@ -204,7 +116,6 @@ case Command.DefineUser define -> users.defineUser(define);
   private void commitEntries(List<PendingChanges.Entry> entries, Consumer<DefinitionBatch> precondition, Caller caller, Consumer<Consumer<DefinitionBatch>> committer) {
  List<Command.Definition> commands = Streams.stream(Iterables.filter(entries, PendingDefinition.class)).map(PendingDefinition::command).toList();
     List<String> notices = new ArrayList<>();
-<<<<<<< HEAD
     Consumer<DefinitionBatch> authorization =
         batch -> {
           UserAccount user = UserDirectory.getAccount(batch, caller.user());
@@ -232,44 +143,12 @@ for (PendingChanges.Entry entry : entries) {
         resumedNames.add(resume.tableName());
       } else if (command instanceof Command.DropTable drop) {
         resumedNames.remove(drop.name());
-||||||| parent of 21f71a61 (slice)
-    notices.forEach(noticeConsumer);
-  }
-
-  private void setTableOptions(Command.SetTableOptions set) {
-    TableOptions.validateNewOptions(set.options());
-    if (set.options().containsKey(TableOptions.KAFKA_PARTITIONS)) {
-      try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
-        TableDefinition table =
-            TableDefinitions.setOptions(
-                snapshot.getTable(set.tableName()).getDefinition(), set.options());
-        optionalIngest.get().ifPresent(control -> control.resizeTopic(table));
-=======
-    catalog.createTable(
-        create.name(),
-        create.columns(),
-        optionalIngest
-            .get()
-            .map(control -> control.prepareCreate(table, notices::add))
-            .orElse(create.options()));
-    notices.forEach(noticeConsumer);
-  }
-
-  private void setTableOptions(Command.SetTableOptions set) {
-    TableOptions.validateNewOptions(set.options());
-    if (set.options().containsKey(TableOptions.KAFKA_PARTITIONS)) {
-      try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
-        TableDefinition table =
-            TableDefinitions.setOptions(
-                snapshot.getTable(set.tableName()).getDefinition(), set.options());
-        optionalIngest.get().ifPresent(control -> control.resizeTopic(table));
->>>>>>> 21f71a61 (slice)
-      }
+      } else if (command instanceof Command.RenameTable rename && resumedNames.remove(rename.tableName())) {
+ resumedNames.add(rename.newName()); }
     }
     resumedNames.forEach(name -> ingest.get().resumePartitions(name, authorization));
   }
 
-<<<<<<< HEAD
   /** Returns false if IF EXISTS or IF NOT EXISTS skips {@code command}. */
   private boolean addToBatch(
       DefinitionBatch batch, PendingDefinition definition, Consumer<Consumer<IngestControl>> topicActionConsumer, Consumer<String> noticeConsumer) {
@@ -290,35 +169,6 @@ switch (definition.command()) {
         TableOptions.validateNewOptions(create.options());
         TableDefinition table = batch.getTable(create.name());
         topicActionConsumer.accept(control -> control.prepareCreate(table, batch, noticeConsumer));
-||||||| parent of 21f71a61 (slice)
-  private void dropTable(String name) {
-    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
-      optionalIngest.get().ifPresent(control -> control.prepareDrop(snapshot.getTable(name)));
-    }
-    catalog.dropTable(name);
-  }
-
-  private static void runIgnoring(boolean ignoresError, ErrorCode ignoredCode, Runnable action) {
-    try {
-      action.run();
-    } catch (LogLakeException exception) {
-      if (!ignoresError || exception.getErrorCode() != ignoredCode) {
-        throw exception;
-=======
-  private void dropTable(String name) {
-    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
-      optionalIngest.get().ifPresent(control -> control.prepareDrop(snapshot.getTable(name)));
-    }
-    catalog.dropTable(name);
-  }
-
-  static void runIgnoring(boolean ignoresError, ErrorCode ignoredCode, Runnable action) {
-    try {
-      action.run();
-    } catch (LogLakeException exception) {
-      if (!ignoresError || exception.getErrorCode() != ignoredCode) {
-        throw exception;
->>>>>>> 21f71a61 (slice)
       }
       case Command.AddColumn add -> {
         if (add.ifNotExists()
@@ -362,7 +212,10 @@ if (drop.ifExists() && batch.findTable(drop.name()).isEmpty()) {
 batch.dropTable(drop.name());
         topicActionConsumer.accept(control -> prepareDrop(control, table));
       }
-      case Command.DefineUser define -> users.defineUser(batch, define);
+      case Command.CreateView create -> views.defineView(create);
+case Command.DropViews drop -> views.dropViews(drop);
+case Command.ChangeGrants change -> UserDirectory.changeGrants(batch, change, views, noticeConsumer);
+case Command.DefineUser define -> users.defineUser(batch, define);
       case Command.DropUser drop -> {
         boolean userExists = UserDirectory.findStoredAccount(batch, drop.name()).isPresent();
         users.dropUser(batch, drop);

@@ -1,15 +1,15 @@
 package io.loglake.sql;
 
 import io.loglake.catalog.DefinitionBatch;
-import java.util.stream.Collectors;
-import io.loglake.core.LogLakeException;
-import java.util.Objects;
-import io.loglake.sql.parser.Command;
 import io.loglake.sql.DefinitionExecutor.PendingDefinition;
 import java.util.stream.Stream;
-import java.util.Set;
-import java.util.List;
 import io.loglake.core.ErrorCode;
+import java.util.Objects;
+import java.util.List;
+import io.loglake.core.LogLakeException;
+import io.loglake.sql.parser.Command;
+import java.util.Set;
+import java.util.stream.Collectors;
 /** Detects that a name in a transaction's DDL refers to another object at COMMIT. */
 final class DefinitionTargets {
   private DefinitionTargets() {}

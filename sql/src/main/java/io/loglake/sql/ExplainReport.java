@@ -34,33 +34,9 @@ final class ExplainReport {
             .formatted(
                 runner.getCount(Counter.ROWS_SCANNED), runner.getCount(Counter.FILES_SCANNED)));
     lines.add(
-<<<<<<< HEAD
         "Pruned: buckets=%d files=%d"
-||||||| parent of 21f71a61 (slice)
-        "Pruned: partitions=%d buckets=%d files=%d bytes=%d"
-=======
-        "Pruned: buckets=%d files=%d pages=%d bytes=%d"
->>>>>>> 21f71a61 (slice)
             .formatted(
-<<<<<<< HEAD
                 runner.getCount(Counter.BUCKETS_PRUNED), runner.getCount(Counter.FILES_PRUNED)));
-||||||| parent of 21f71a61 (slice)
-                runner.getCount(Counter.PARTITIONS_PRUNED),
-                runner.getCount(Counter.BUCKETS_PRUNED),
-                runner.getCount(Counter.FILES_PRUNED),
-                runner.getCount(Counter.BYTES_PRUNED)));
-=======
-                runner.getCount(Counter.BUCKETS_PRUNED),
-                runner.getCount(Counter.FILES_PRUNED),
-                runner.getCount(Counter.PAGES_PRUNED),
-                runner.getCount(Counter.BYTES_PRUNED)));
-    for (Counter counter : Counter.values()) {
-      if (counter.getPathDescription() != null && runner.getCount(counter) > 0) {
-        lines.add(
-            "Path: %s: scans=%d".formatted(counter.getPathDescription(), runner.getCount(counter)));
-      }
-    }
->>>>>>> 21f71a61 (slice)
     lines.add(
         "Cache: hits=%d misses=%d remote_bytes=%d"
             .formatted(

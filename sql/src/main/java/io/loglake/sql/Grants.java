@@ -1,10 +1,10 @@
 package io.loglake.sql;
 
-import io.loglake.core.LogLakeException;
 import java.util.Objects;
-import io.loglake.sql.parser.Command;
-import java.util.function.Consumer;
 import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import java.util.function.Consumer;
+import io.loglake.sql.parser.Command;
 import com.google.common.collect.Sets;
 import java.util.Set;
 import java.util.TreeSet;

@@ -1,20 +1,20 @@
 package io.loglake.sql;
 
-import io.loglake.catalog.DefinitionBatch;
-import java.util.ArrayList;
-import io.loglake.core.table.Column;
-import com.google.common.collect.Lists;
-import io.loglake.sql.parser.Command;
-import io.loglake.core.vector.Vectors;
-import java.util.stream.Collectors;
-import java.util.List;
-import io.loglake.core.LogLakeException;
-import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableWrite;
+import java.util.List;
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.Vectors;
+import io.loglake.sql.parser.Command;
+import io.loglake.catalog.DefinitionBatch;
+import io.loglake.core.table.Column;
+import java.util.ArrayList;
+import io.loglake.core.table.TableDefinition;
+import com.google.common.collect.Lists;
+import io.loglake.core.LogLakeException;
+import java.util.stream.Collectors;
+import io.loglake.sql.DefinitionExecutor.PendingDefinition;
 import io.loglake.core.ErrorCode;
 import java.util.Collections;
-import io.loglake.sql.DefinitionExecutor.PendingDefinition;
-import io.loglake.core.vector.Batch;
 /** The validated DDL and the row changes of a transaction, in the order of their statements. */
 final class PendingChanges {
   private final List<Entry> entries = new ArrayList<>();

@@ -1,7 +1,7 @@
 package io.loglake.sql;
 
-import io.loglake.core.type.TypeKind;
 import io.loglake.core.table.Column;
+import io.loglake.core.type.TypeKind;
 import io.loglake.sql.binder.Binder;
 import io.loglake.catalog.Catalog.ColumnDefinition;
 import io.loglake.catalog.TableOptions;

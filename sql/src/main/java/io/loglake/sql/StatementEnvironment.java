@@ -1,35 +1,23 @@
 package io.loglake.sql;
 
-import java.util.function.Function;
+import java.util.Map;
+import io.loglake.core.table.TableWrite;
+import java.time.Duration;
+import io.loglake.sql.binder.ViewDefinition;
+import io.loglake.core.table.TableSnapshot;
+import io.loglake.sql.binder.SubplanRunner;
 import io.loglake.catalog.CatalogSnapshot;
-<<<<<<< HEAD
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
-||||||| parent of 21f71a61 (slice)
-=======
-import io.loglake.core.ErrorCode;
-import io.loglake.core.LogLakeException;
-import io.loglake.core.table.TableSnapshot;
-import io.loglake.core.table.TableWrite;
->>>>>>> 21f71a61 (slice)
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.sql.binder.BindEnvironment;
 import io.loglake.sql.binder.BoundQuery;
-import io.loglake.sql.binder.SubplanRunner;
-import io.loglake.sql.binder.ViewDefinition;
 import io.loglake.sql.plan.ColumnAllocator;
 import io.loglake.sql.plan.QueryPlan;
-import java.time.Duration;
 import java.time.ZoneId;
-<<<<<<< HEAD
 import java.util.ArrayList;
-||||||| parent of 21f71a61 (slice)
-=======
-import java.util.HashMap;
->>>>>>> 21f71a61 (slice)
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -46,30 +34,16 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   private final SessionParameters parameters;
   private final UserAccount user;
   private final int processId;
-  private @Nullable SubplanRunner runner;
   private final Transaction transaction;
 private final CommandExecutor commands;
 
-  /** All references to a view in one statement get the same definition. */
-  private final Map<String, Optional<ViewDefinition>> viewsByName = new HashMap<>();
-
   private final long startTimeMillis = System.currentTimeMillis();
   private volatile @Nullable CatalogSnapshot snapshot;
-<<<<<<< HEAD
   private volatile @Nullable CatalogSnapshot latestSnapshot;
   private @Nullable PlanRunner runner;
   private boolean runsSubplans;
 private @Nullable ZoneId fixedZone;
 private boolean allowsUncommittedTables;
-||||||| parent of 21f71a61 (slice)
-  private @Nullable Function<QueryPlan, Literal> scalarEvaluator;
-=======
-  private boolean arePropertiesCurrent;
-  private @Nullable UserAccount reader;
-  private @Nullable ZoneId fixedZone;
-  private boolean allowsUncommittedTables;
-  private @Nullable Function<QueryPlan, Literal> scalarEvaluator;
->>>>>>> 21f71a61 (slice)
 
   StatementEnvironment(
       SqlService service,
@@ -89,81 +63,6 @@ private boolean allowsUncommittedTables;
       close();
       throw failure;
     }
-  }
-
-  /** Returns an administrator's environment outside any session, for validating a view. */
-  static StatementEnvironment createDetached(SqlService service, ZoneId zone) {
-    String name = UserDirectory.ADMIN_NAME;
-    SessionParameters parameters = new SessionParameters(name, true, Duration.ZERO, Map.of());
-    StatementEnvironment environment =
-        new StatementEnvironment(
-            service,
-            0,
-            parameters,
-            service.getAccount(name),
-            new Transaction(
-                service,
-                name,
-                parameters,
-                _ -> {
-                  throw new IllegalStateException("A detached environment commits nothing");
-                }));
-    environment.fixedZone = zone;
-    return environment;
-  }
-
-  /** Returns the user as of every GRANT and REVOKE that was acknowledged before the statement. */
-  UserAccount getReader() {
-    if (reader == null) {
-      if (!user.name().equals(UserDirectory.ADMIN_NAME)) {
-        refreshProperties();
-      }
-      reader = service.getAccount(user.name());
-    }
-    return reader;
-  }
-
-  /** Costs nothing if the statement has opened the latest snapshot, which has the same effect. */
-  private void refreshProperties() {
-    if (!arePropertiesCurrent) {
-      service.getCatalog().openLatestSnapshot().close();
-      arePropertiesCurrent = true;
-    }
-  }
-
-  List<TableSnapshot> listReadableTables() {
-    return getSnapshot().getTables().stream()
-        .filter(table -> canReadTable(table.getDefinition().tableId()))
-        .toList();
-  }
-
-  List<ViewDefinition> listReadableViews() {
-    refreshProperties();
-    return service.listViews().stream().filter(view -> canReadView(view.viewId())).toList();
-  }
-
-  @Override
-  public List<String> listRelationNames() {
-    return Stream.concat(
-            listReadableTables().stream().map(table -> table.getDefinition().name()),
-            listReadableViews().stream().map(ViewDefinition::name))
-        .toList();
-  }
-
-  @Override
-  public Optional<ViewDefinition> findView(String name) {
-    refreshProperties();
-    return viewsByName.computeIfAbsent(name, service.getViews()::findView);
-  }
-
-  @Override
-  public boolean canReadTable(long tableId) {
-    return getReader().canReadTable(tableId);
-  }
-
-  @Override
-  public boolean canReadView(long viewId) {
-    return getReader().canReadView(viewId);
   }
 
   /** Returns an administrator's environment outside any session, for validating a view. */
@@ -228,53 +127,12 @@ public SubplanRunner getSubplanRunner() { return Objects.requireNonNull(runner);
     return processId;
   }
 
-<<<<<<< HEAD
   void setRunner(PlanRunner newRunner) {
     runner = newRunner;
-||||||| parent of 21f71a61 (slice)
-=======
-  /** Sets a session parameter, or resets it if {@code value} is null. Returns the new value. */
-  String setParameter(String name, @Nullable String value, boolean isLocal) {
-    transaction.prepareChange();
-    Long snapshotId =
-        name.equals("snapshot_id") && value != null
-            ? com.google.common.primitives.Longs.tryParse(value)
-            : null;
-    if (snapshotId != null) {
-      try (CatalogSnapshot latest = service.getCatalog().openLatestSnapshot()) {
-        if (snapshotId > latest.getSnapshotId()) {
-          throw new LogLakeException(
-              ErrorCode.INVALID_PARAMETER_VALUE,
-              "snapshot %d does not exist yet; the latest is %d"
-                  .formatted(snapshotId, latest.getSnapshotId()));
-        }
-      }
-      service.getCatalog().openSnapshot(snapshotId).close();
-    }
-    parameters.setValue(name, value, isLocal);
-    return name.equals("all") || (isLocal && value != null)
-        ? String.valueOf(value)
-        : parameters.getValue(name);
-  }
-
-  List<String> listCursorNames() {
-    Backend backend = service.getQueries().findBackend(processId);
-    return backend == null ? List.of() : backend.listCursorNames();
-  }
-
-  void setRunner(SubplanRunner newRunner) {
-    runner = newRunner;
-  }
-
-  @Override
-  public SubplanRunner getSubplanRunner() {
-    return Objects.requireNonNull(runner);
->>>>>>> 21f71a61 (slice)
   }
 
   /** Reserves heap until the running statement ends. */
   void reserveMemory(long bytes) {
-<<<<<<< HEAD
     Objects.requireNonNull(runner).reserveMemory(bytes);
   }
 
@@ -282,10 +140,6 @@ public SubplanRunner getSubplanRunner() { return Objects.requireNonNull(runner);
   void joinTransaction() {
     transaction.beginStatement(startTimeMillis);
     transaction.recordQuery(() -> getLatestSnapshot().getSnapshotId());
-||||||| parent of 21f71a61 (slice)
-=======
-    getSubplanRunner().reserveMemory(bytes);
->>>>>>> 21f71a61 (slice)
   }
 
   UserAccount getUser() {
@@ -305,16 +159,6 @@ public SubplanRunner getSubplanRunner() { return Objects.requireNonNull(runner);
   @Nullable Long findSnapshotId() {
     CatalogSnapshot current = snapshot;
     return current == null ? null : current.getSnapshotId();
-  }
-
-  /** Lets the statement read a table whose creation is not committed as an empty one. */
-  void allowUncommittedTables() {
-    allowsUncommittedTables = true;
-  }
-
-  @Override
-  public Optional<TableWrite> findPendingWrite(String tableName) {
-    return transaction.findPendingWrite(tableName, allowsUncommittedTables);
   }
 
   /** Lets the statement read a table whose creation is not committed as an empty one. */
@@ -341,13 +185,6 @@ OptionalLong pinnedId =
               ? service.getCatalog().openSnapshot(pinnedId.getAsLong())
               : getLatestSnapshot();
       snapshot = current;
-<<<<<<< HEAD
-||||||| parent of 21f71a61 (slice)
-      parameters.recordSnapshotRead(current.getSnapshotId());
-=======
-      arePropertiesCurrent |= pinnedId.isEmpty();
-      parameters.recordSnapshotRead(current.getSnapshotId());
->>>>>>> 21f71a61 (slice)
     }
     return current;
   }
@@ -375,12 +212,7 @@ OptionalLong pinnedId =
 
   @Override
   public ZoneId getTimeZone() {
-<<<<<<< HEAD
     return parameters.getTimeZone();
-||||||| parent of 21f71a61 (slice)
-=======
-    return fixedZone != null ? fixedZone : parameters.getTimeZone();
->>>>>>> 21f71a61 (slice)
   }
 
   @Override

@@ -1,42 +1,24 @@
 package io.loglake.sql;
 
+import io.loglake.core.table.TableWrite;
 import java.util.function.Supplier;
-import java.util.Set;
+import java.util.Optional;
 import java.util.HashSet;
-<<<<<<< HEAD
+import java.util.Set;
 import com.google.common.collect.Maps;
 import io.loglake.catalog.CatalogSnapshot;
-||||||| parent of 21f71a61 (slice)
-=======
-import com.google.common.collect.Iterables;
->>>>>>> 21f71a61 (slice)
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
-<<<<<<< HEAD
 import io.loglake.core.vector.ObjectVector;
 import io.loglake.sql.DefinitionExecutor.PendingDefinition;
-||||||| parent of 21f71a61 (slice)
-=======
-import io.loglake.core.table.TableDefinition;
-import io.loglake.core.table.TableWrite;
-import io.loglake.engine.memory.MemoryPool;
->>>>>>> 21f71a61 (slice)
 import io.loglake.sql.parser.Command;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-<<<<<<< HEAD
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
-||||||| parent of 21f71a61 (slice)
-=======
-import java.util.Objects;
-import java.util.Optional;
-import java.util.UUID;
-import java.util.function.Function;
->>>>>>> 21f71a61 (slice)
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,18 +31,11 @@ final class Transaction {
   private final SqlService service;
   private final DefinitionExecutor.Caller caller;
   private final SessionParameters parameters;
-<<<<<<< HEAD
   private final RequestMemory memory;
   private final TransactionChanges changes;
 private final Supplier<RunningQuery> commitQueryFactory;
-||||||| parent of 21f71a61 (slice)
-=======
-  private final Function<String, RunningQuery> queryFactory;
-  private final PendingChanges pending = new PendingChanges();
->>>>>>> 21f71a61 (slice)
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final List<String> notices = new ArrayList<>();
-<<<<<<< HEAD
 
   /** Keeps {@link #snapshotId} from expiring. */
   private final AtomicReference<@Nullable CatalogSnapshot> heldSnapshot = new AtomicReference<>();
@@ -74,10 +49,6 @@ private OptionalLong writeSnapshotId = OptionalLong.empty();
 private OptionalLong snapshotId = OptionalLong.empty();
   private boolean hasRunQuery;
   private boolean hasUnusedLocalValue;
-||||||| parent of 21f71a61 (slice)
-=======
-  private final String memoryOwnerId = UUID.randomUUID().toString();
->>>>>>> 21f71a61 (slice)
   private boolean isInBatch;
   private boolean isInBlock;
   private boolean hasFailed;
@@ -85,7 +56,6 @@ private OptionalLong snapshotId = OptionalLong.empty();
   /** The size of the savepoints and the pending definitions. */
   private long entryBytes;
 
-<<<<<<< HEAD
   /** {@code repeatCount} consecutive equal savepoints; pgjdbc's autosave creates one per query. */
   private record Savepoint(
       String name, int entryCount, SessionParameters.SavedValues values, long repeatCount) {
@@ -107,16 +77,6 @@ private OptionalLong snapshotId = OptionalLong.empty();
       Runnable cancellationCheck, Supplier<RunningQuery> commitQueryFactory) {
 this.commitQueryFactory = commitQueryFactory;
 changes = new TransactionChanges(service, this::addEntryBytes);
-||||||| parent of 21f71a61 (slice)
-=======
-  /** {@code queryFactory} takes the text of work that the session can cancel. */
-  Transaction(
-      SqlService service,
-      String userName,
-      SessionParameters parameters,
-      Function<String, RunningQuery> queryFactory) {
-    this.queryFactory = queryFactory;
->>>>>>> 21f71a61 (slice)
     this.service = service;
     caller = new DefinitionExecutor.Caller(user, notices::add, cancellationCheck);
     this.parameters = parameters;
@@ -275,28 +235,12 @@ hasRunQuery = false;
         }
         applyChanges();
         isCommitted = true;
-<<<<<<< HEAD
-||||||| parent of 21f71a61 (slice)
-        throw new LogLakeException(
-            ErrorCode.FAILED_TRANSACTION,
-            "the transaction's changes were rolled back because one of its statements failed");
-=======
-      } else if (!requestsRollback && !pending.getEntries().isEmpty()) {
-        throw new LogLakeException(
-            ErrorCode.FAILED_TRANSACTION,
-            "the transaction's changes were rolled back because one of its statements failed");
->>>>>>> 21f71a61 (slice)
       }
     } finally {
-<<<<<<< HEAD
       discardChanges();
 snapshotId = OptionalLong.empty();
 requiredTableIds.clear();
       addEntryBytes(-entryBytes);
-||||||| parent of 21f71a61 (slice)
-=======
-      discardChanges();
->>>>>>> 21f71a61 (slice)
       parameters.endTransaction(!isCommitted);
     }
     return isCommitted ? "COMMIT" : "ROLLBACK";
@@ -305,24 +249,6 @@ requiredTableIds.clear();
   /** Returns the command tag. */
   String executeDefinition(Command.Definition definition, UserAccount account) {
     String tag = DefinitionExecutor.getCommandTag(definition);
-    checkWritable(tag);
-    if (parameters.isInTransaction()) {
-      checkEntryCount(pending.getDefinitions(), "DDL statements");
-      DefinitionExecutor.checkPrivilege(definition, service.getUsers().getAccount(userName));
-      if (definition instanceof Command.CreateTable create
-          && create.ifNotExists()
-          && findTable(create.name()).isPresent()) {
-        return tag;
-      }
-      validateDefinition(definition);
-    }
-    pending.addDefinition(definition);
-    commitIfAutomatic();
-    return tag;
-  }
-
-  /** Throws unless the statement called {@code tag} may change anything now. */
-  void checkWritable(String tag) {
     checkWritable(tag);
 if (parameters.isInTransaction()) {
   DefinitionExecutor.checkPrivilege(definition, account);
@@ -378,7 +304,6 @@ void checkCatalogRead() {
 void createSavepoint(String name) {
     checkInBlock();
     checkNotFailed();
-<<<<<<< HEAD
     Savepoint savepoint =
         new Savepoint(name, changes.getEntryCount(), parameters.saveValues(), 1);
     if (!savepoints.isEmpty() && savepoints.getLast().withRepeatCount(1).equals(savepoint)) {
@@ -388,12 +313,6 @@ void createSavepoint(String name) {
       addEntryBytes(savepoint.estimateBytes());
     }
     savepoints.add(savepoint);
-||||||| parent of 21f71a61 (slice)
-    checkEntryCount(savepoints, "savepoints");
-=======
-    checkEntryCount(savepoints, "savepoints");
-    savepoints.add(new Savepoint(name, pending.getEntries().size(), parameters.saveValues()));
->>>>>>> 21f71a61 (slice)
   }
 
   void releaseSavepoint(String name) {
@@ -408,18 +327,9 @@ void createSavepoint(String name) {
   }
 
   void rollBackToSavepoint(String name) {
-<<<<<<< HEAD
     removeSavepointsAfter(name);
     changes.truncateEntries(savepoints.getLast().entryCount());
     parameters.restoreSavedValues(savepoints.getLast().values());
-||||||| parent of 21f71a61 (slice)
-    savepoints.subList(findSavepointIndex(name) + 1, savepoints.size()).clear();
-    savepoints.getLast().parameterRestorer().run();
-=======
-    savepoints.subList(findSavepointIndex(name) + 1, savepoints.size()).clear();
-    pending.truncateEntries(savepoints.getLast().entryCount());
-    savepoints.getLast().parameterRestorer().run();
->>>>>>> 21f71a61 (slice)
     hasFailed = false;
   }
 
@@ -459,7 +369,6 @@ while (savepoints.size() > keptCount) { addEntryBytes(-savepoints.removeLast().e
     return index;
   }
 
-<<<<<<< HEAD
   private void applyChanges() {
 changes.commitChanges(caller, batch -> {
   snapshotId.ifPresent(batch::requireSnapshot);

@@ -1,20 +1,20 @@
 package io.loglake.sql;
 
+import io.loglake.core.table.TableWrite;
+import java.util.List;
+import io.loglake.sql.parser.Command;
 import io.loglake.catalog.DefinitionBatch;
 import java.util.ArrayList;
-import io.loglake.sql.parser.Command;
 import java.util.function.Supplier;
-import io.loglake.core.vector.ObjectVector;
 import org.jspecify.annotations.Nullable;
-import io.loglake.core.LogLakeException;
-import java.util.function.LongConsumer;
-import io.loglake.core.table.TableWrite;
-import io.loglake.core.ErrorCode;
-import java.util.Optional;
 import java.util.Objects;
-import io.loglake.sql.DefinitionExecutor.PendingDefinition;
+import java.util.Optional;
+import io.loglake.core.vector.ObjectVector;
+import io.loglake.core.LogLakeException;
 import java.util.function.Consumer;
-import java.util.List;
+import io.loglake.sql.DefinitionExecutor.PendingDefinition;
+import java.util.function.LongConsumer;
+import io.loglake.core.ErrorCode;
 /** Validates, accounts for and commits the {@link PendingChanges} of a session's transactions. */
 final class TransactionChanges {
   private final SqlService service;

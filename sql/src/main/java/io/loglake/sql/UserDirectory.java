@@ -1,10 +1,12 @@
 package io.loglake.sql;
 
-import java.util.regex.Pattern;
 import java.util.Map;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.cache.CacheBuilder;
+import java.util.function.Consumer;
+import java.util.Set;
 import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
+import java.util.regex.Pattern;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.ErrorCode;
@@ -15,11 +17,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,13 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class UserDirectory {
   static final String ADMIN_NAME = "admin";
   private static final UserAccount ADMIN =
-<<<<<<< HEAD
       new UserAccount(UserAccount.FORMAT_VERSION, ADMIN_NAME, "", true, 0, 0, 0, 0, null, Set.of());
-||||||| parent of 21f71a61 (slice)
-      new UserAccount(UserAccount.FORMAT_VERSION, ADMIN_NAME, "", true, 0);
-=======
-      new UserAccount(UserAccount.FORMAT_VERSION, ADMIN_NAME, "", true, 0, 0, 0, null, Set.of());
->>>>>>> 21f71a61 (slice)
   private static final int MAX_NAME_LENGTH = 63;
   private static final int MAX_PASSWORD_LENGTH = 1024;
 
@@ -47,34 +39,16 @@ private final Catalog catalog;
           .weakKeys()
           .build(CacheLoader.from(property -> UserAccount.decode(property.value())));
 
-  /** Keyed by identity: an entry lasts until the catalog replaces its property. */
-  private final LoadingCache<Catalog.Property, UserAccount> decodedAccounts =
-      CacheBuilder.newBuilder()
-          .weakKeys()
-          .build(CacheLoader.from(property -> UserAccount.decode(property.value())));
-
   UserDirectory(Catalog catalog) {
     this.catalog = catalog;
   }
 
-<<<<<<< HEAD
   UserIdentity getLatestIdentity(String name) {
     return name.equals(ADMIN_NAME)
         ? UserIdentity.ADMIN
         : UserAccount.findLatestUser(catalog, name)
             .orElseThrow(() -> createUndefinedUserError(name))
             .getIdentity();
-||||||| parent of 21f71a61 (slice)
-  Optional<UserAccount> findAccount(String name) {
-    return name.equals(ADMIN_NAME) ? Optional.of(ADMIN) : UserAccount.findUser(catalog, name);
-=======
-  Optional<UserAccount> findAccount(String name) {
-    String key = UserAccount.KEY_PREFIX + name;
-    return name.equals(ADMIN_NAME)
-        ? Optional.of(ADMIN)
-        : Optional.ofNullable(catalog.getProperties(key).get(key))
-            .map(decodedAccounts::getUnchecked);
->>>>>>> 21f71a61 (slice)
   }
 
   /** Reads the local replica, which the caller must have synchronized. */
@@ -155,12 +129,7 @@ if (command.isNew() && userExists) {
     }
   }
 
-<<<<<<< HEAD
   void defineUser(DefinitionBatch batch, Command.DefineUser command) {
-||||||| parent of 21f71a61 (slice)
-=======
-  void defineUser(Command.DefineUser command) {
->>>>>>> 21f71a61 (slice)
     updateAccount(
         batch,
         command.name(),
@@ -177,13 +146,7 @@ if (command.isNew() && userExists) {
                       0,
                       0,
                       0,
-<<<<<<< HEAD
                       new SecureRandom().nextLong(1, Long.MAX_VALUE), null, Set.of())
-||||||| parent of 21f71a61 (slice)
-=======
-                      null,
-                      Set.of())
->>>>>>> 21f71a61 (slice)
                   : current;
           return new UserAccount(
               UserAccount.FORMAT_VERSION,
@@ -194,20 +157,11 @@ if (command.isNew() && userExists) {
                   command.maxConcurrentQueries(), base.maxConcurrentQueries()),
               Objects.requireNonNullElse(command.timeLimitMillis(), base.timeLimitMillis()),
               Objects.requireNonNullElse(command.memoryLimitBytes(), base.memoryLimitBytes()),
-<<<<<<< HEAD
               base.userId(), Objects.requireNonNullElse(command.isRestricted(), base.grants() != null)
                   ? Objects.requireNonNullElse(base.grants(), Grants.NONE) : null, base.writeGrants());
-||||||| parent of 21f71a61 (slice)
-=======
-              Objects.requireNonNullElse(command.isRestricted(), base.grants() != null)
-                  ? Objects.requireNonNullElse(base.grants(), Grants.NONE)
-                  : null,
-              base.writeGrants());
->>>>>>> 21f71a61 (slice)
         });
   }
 
-<<<<<<< HEAD
   static void changeGrants(DefinitionBatch batch, Command.ChangeGrants command, ViewSchema schema, Consumer<String> noticeConsumer) {
   for (String name : command.userNames()) {
     if (name.equals(ADMIN_NAME)) {
@@ -221,67 +175,6 @@ if (command.isNew() && userExists) {
 }
 
 void dropUser(DefinitionBatch batch, Command.DropUser command) {
-||||||| parent of 21f71a61 (slice)
-  void dropUser(Command.DropUser command) {
-=======
-  /**
-   * The first REVOKE restricts a read_only user to the other tables that exist. It leaves no view,
-   * because a view would keep a table readable after a later REVOKE.
-   */
-  void changeGrants(
-      String name,
-      Command.ChangeGrants command,
-      Supplier<ViewSchema> schemaLoader,
-      Consumer<String> noticeConsumer) {
-    AtomicReference<@Nullable String> notice = new AtomicReference<>();
-    updateAccount(
-        name,
-        stored -> {
-          UserAccount account = name.equals(ADMIN_NAME) ? ADMIN : stored;
-          if (account == null) {
-            throw createUndefinedUserError(name);
-          }
-          notice.set(null);
-          ViewSchema schema = schemaLoader.get();
-          if (stored != null) {
-            account =
-                stored.withWriteGrants(
-                    WriteGrant.applyCommand(stored.writeGrants(), command, schema));
-          }
-          UserAccount updated = stored == null ? null : account;
-          if (!command.includesSelect() && (command.isGrant() || !account.isAdmin())) {
-            return updated;
-          }
-          Grants named = schema.resolveGrants(command.relationNames());
-          if (account.isRestricted()) {
-            Grants current =
-                Objects.requireNonNull(account.grants()).retainAll(schema.resolveGrants(null));
-            return account.withGrants(
-                command.isGrant() ? current.addAll(named) : current.removeAll(named));
-          }
-          if (command.isGrant()) {
-            notice.set(
-                "user \"%s\" has the role %s and reads every table; grants apply to ROLE restricted"
-                    .formatted(name, account.getRoleName()));
-            return updated;
-          }
-          if (account.isAdmin()) {
-            throw new LogLakeException(
-                ErrorCode.INVALID_PARAMETER_VALUE,
-                "user \"%s\" is an administrator and has every privilege: change its role first"
-                    .formatted(name));
-          }
-          notice.set(
-              "user \"%s\" now has the role restricted: all views and new tables need GRANT SELECT"
-                  .formatted(name));
-          return account.withGrants(
-              new Grants(schema.resolveGrants(null).tableIds(), Set.of()).removeAll(named));
-        });
-    Optional.ofNullable(notice.get()).ifPresent(noticeConsumer);
-  }
-
-  void dropUser(Command.DropUser command) {
->>>>>>> 21f71a61 (slice)
     updateAccount(
         batch,
         command.name(),
@@ -318,7 +211,6 @@ void dropUser(DefinitionBatch batch, Command.DropUser command) {
     }
   }
 
-<<<<<<< HEAD
   static Optional<UserAccount> findStoredAccount(DefinitionBatch batch, String name) {
     return batch.findProperty(UserAccount.KEY_PREFIX + name).map(UserAccount::decode);
   }
@@ -331,41 +223,10 @@ void dropUser(DefinitionBatch batch, Command.DropUser command) {
     UserAccount updated = update.apply(current);
     if (current != null || updated != null) {
       batch.setProperty(UserAccount.KEY_PREFIX + name, updated == null ? null : updated.encode());
-||||||| parent of 21f71a61 (slice)
-    String key = UserAccount.KEY_PREFIX + name;
-    while (true) {
-      // Opening the latest snapshot brings the local replica, and so its properties, up to date.
-      catalog.openLatestSnapshot().close();
-      Catalog.Property property = catalog.getProperties(key).get(key);
-      UserAccount updated =
-          update.apply(property == null ? null : UserAccount.decode(property.value()));
-      if (catalog.compareAndSetProperty(
-          key,
-          property == null ? 0 : property.version(),
-          updated == null ? null : updated.encode())) {
-        return;
-      }
-=======
-  private void updateAccount(
-      String name, Function<@Nullable UserAccount, @Nullable UserAccount> update) {
-    String key = UserAccount.KEY_PREFIX + name;
-    while (true) {
-      // Opening the latest snapshot brings the local replica, and so its properties, up to date.
-      catalog.openLatestSnapshot().close();
-      Catalog.Property property = catalog.getProperties(key).get(key);
-      UserAccount updated =
-          update.apply(property == null ? null : UserAccount.decode(property.value()));
-      if (catalog.compareAndSetProperty(
-          key,
-          property == null ? 0 : property.version(),
-          updated == null ? null : updated.encode())) {
-        return;
-      }
->>>>>>> 21f71a61 (slice)
     }
   }
 
-  static LogLakeException createUndefinedUserError(String name) {
+  private static LogLakeException createUndefinedUserError(String name) {
     return new LogLakeException(ErrorCode.UNDEFINED_OBJECT, "user \"" + name + "\" does not exist");
   }
 }

@@ -1,18 +1,18 @@
 package io.loglake.sql;
 
+import java.util.Map;
+import java.util.List;
+import java.nio.charset.StandardCharsets;
 import io.loglake.catalog.DefinitionBatch;
 import io.loglake.catalog.CatalogSnapshot;
-import io.loglake.core.Json;
-import java.util.function.Function;
-import java.util.Map;
-import io.loglake.sql.binder.ViewDefinition;
-import java.nio.charset.StandardCharsets;
-import com.google.common.collect.MapMaker;
-import io.loglake.core.LogLakeException;
-import io.loglake.core.ErrorCode;
-import java.util.Optional;
 import io.loglake.catalog.Catalog;
-import java.util.List;
+import java.util.Optional;
+import io.loglake.sql.binder.ViewDefinition;
+import io.loglake.core.Json;
+import io.loglake.core.LogLakeException;
+import com.google.common.collect.MapMaker;
+import io.loglake.core.ErrorCode;
+import java.util.function.Function;
 /** The views, each stored as JSON in the catalog property {@code view/<name>}. Thread-safe. */
 final class ViewDirectory {
   private static final String KEY_PREFIX = "view/";

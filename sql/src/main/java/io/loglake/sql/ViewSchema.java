@@ -1,9 +1,9 @@
 package io.loglake.sql;
 
-import io.loglake.catalog.DefinitionBatch;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Maps;
+import io.loglake.catalog.DefinitionBatch;
 import java.util.Optional;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.ErrorCode;

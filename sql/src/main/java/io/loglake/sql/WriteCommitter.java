@@ -1,9 +1,9 @@
 package io.loglake.sql;
 
 import io.loglake.catalog.DefinitionBatch;
-import java.util.function.Consumer;
-import java.util.List;
 import io.loglake.core.table.TableWrite;
+import java.util.List;
+import java.util.function.Consumer;
 /** Turns row changes into files and commits them. */
 public interface WriteCommitter {
   /**

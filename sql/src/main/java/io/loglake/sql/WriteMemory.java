@@ -1,9 +1,9 @@
 package io.loglake.sql;
 
-import java.util.UUID;
-import io.loglake.core.LogLakeException;
 import io.loglake.engine.memory.MemoryPool;
 import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import java.util.UUID;
 /** The heap of one transaction's row changes, which all count toward the limit of one query. */
 final class WriteMemory implements AutoCloseable {
   /** Half of what large queries may use of the pool. */

@@ -1,10 +1,10 @@
 package io.loglake.sql;
 
-import io.loglake.core.vector.Batch;
-import java.util.stream.IntStream;
 import io.loglake.core.table.TableWrite;
-import java.util.List;
+import java.util.stream.IntStream;
 import io.loglake.core.ErrorCode;
+import java.util.List;
+import io.loglake.core.vector.Batch;
 /**
  * The amounts that the limits of a transaction's row changes apply to.
  *
