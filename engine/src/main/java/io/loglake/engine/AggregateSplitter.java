@@ -16,6 +16,7 @@ import io.loglake.engine.plan.PlanNode.Aggregate;
 import io.loglake.engine.plan.PlanNode.Filter;
 import io.loglake.engine.plan.PlanNode.Project;
 import io.loglake.engine.plan.PlanNode.UnionAll;
+import io.loglake.engine.plan.SemiJoins;
 import io.loglake.engine.plan.SortKey;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -85,7 +86,7 @@ public final class AggregateSplitter {
             .createSplit(
                 call ->
                     call.distinct()
-                        && !ignoresDuplicates(call)
+                        && !AggregateRegistry.ignoresDuplicates(call)
                         && Collections.disjoint(call.arguments(), disjointColumns)
                         && Collections.disjoint(aggregate.groupColumns(), disjointColumns)));
   }
@@ -97,12 +98,6 @@ public final class AggregateSplitter {
         && (function.equals("avg")
             || AggregateRegistry.findCombiningFunction(function) != null
             || AggregateRegistry.findStateFunction(function) != null);
-  }
-
-  private static boolean ignoresDuplicates(AggregateCall call) {
-    return Set.of(
-            "min", "max", "any_value", "bool_and", "bool_or", "every", "approx_count_distinct")
-        .contains(call.function());
   }
 
   private AggregateSplit createSplit(Predicate<AggregateCall> repeatsAcrossShards) {
@@ -202,7 +197,7 @@ public final class AggregateSplitter {
                 .toList();
     // Only a funnel's state depends on a constant; percentiles of one column share their state.
     List<Literal> mergeConstants =
-        stateFunction.equals(AggregateCall.FUNNEL_FUNCTION)
+        AggregateCall.FUNNEL_FUNCTIONS.contains(stateFunction)
             ? constants
             : List.of(constants.getLast());
     AggregateCall partialCall =
@@ -240,7 +235,7 @@ public final class AggregateSplitter {
         function,
         call.arguments(),
         constants,
-        call.distinct() && !ignoresDuplicates(call),
+        call.distinct() && !AggregateRegistry.ignoresDuplicates(call),
         call.filterColumn(),
         List.of(),
         type);
@@ -314,7 +309,7 @@ public final class AggregateSplitter {
     if (branches.size() == 1) {
       return branches.getFirst();
     }
-    return PlanNode.isRepeatableScan(aggregate.input())
+    return SemiJoins.isScanWithCohorts(aggregate.input())
         ? new UnionAll(branches)
         : createReplicatedPartial(branches.size());
   }

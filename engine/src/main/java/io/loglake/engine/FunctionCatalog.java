@@ -170,7 +170,7 @@ public final class FunctionCatalog {
       return argument;
     }
     if (argument instanceof Literal(Object value, _)
-        && (value == null || value instanceof String)) {
+        && (value == null || (value instanceof String && !argument.type().isJson()))) {
       return new Literal(
           value instanceof String text
               ? ValueText.parse(

@@ -14,6 +14,7 @@ import io.loglake.engine.value.BinaryText;
 import io.loglake.engine.value.Interval;
 import io.loglake.engine.value.IntervalText;
 import io.loglake.engine.value.JsonObjects;
+import io.loglake.engine.value.JsonText;
 import io.loglake.engine.value.Numbers;
 import io.loglake.engine.value.TemporalText;
 import io.loglake.engine.value.Timestamps;
@@ -86,7 +87,7 @@ public final class ValueText {
       case DECIMAL -> Numbers.toStoredValue(parseNumber(text, NUMBER_PATTERN, type), type);
       case NUMERIC -> parseNumber(text, NUMBER_PATTERN, type);
       case DOUBLE -> type.equals(DataType.REAL) ? parseReal(text) : parseDouble(text);
-      case VARCHAR -> text;
+      case VARCHAR -> type.isJson() ? JsonText.parseValue(text, type.equals(DataType.JSONB)) : text;
       case BINARY -> BinaryText.parse(text);
       case DATE -> TemporalText.parseDate(text);
       case TIMESTAMP ->

@@ -57,6 +57,7 @@ public final class AggregateRegistry {
                   "array_agg",
                   "single_value",
                   AggregateCall.FUNNEL_FUNCTION,
+                  AggregateCall.FUNNEL_TIMES_FUNCTION,
                   "approx_count_distinct",
                   "approx_percentile"))
           .flatMap(Collection::stream)
@@ -70,7 +71,10 @@ public final class AggregateRegistry {
 
   public static boolean isConstantArgument(String name, int argumentIndex) {
     return switch (name) {
-      case AggregateCall.FUNNEL_FUNCTION, "percentile_cont", "percentile_disc" ->
+      case AggregateCall.FUNNEL_FUNCTION,
+          AggregateCall.FUNNEL_TIMES_FUNCTION,
+          "percentile_cont",
+          "percentile_disc" ->
           argumentIndex == 0;
       case "string_agg", "approx_percentile" -> argumentIndex == 1;
       default -> false;
@@ -116,7 +120,8 @@ public final class AggregateRegistry {
                   name,
                   List.of(DOUBLE, last.elementType() == null ? DOUBLE : FRACTION_ARRAY),
                   last.elementType() == null ? DOUBLE : FRACTION_ARRAY);
-          case AggregateCall.FUNNEL_FUNCTION -> resolveFunnel(types);
+          case AggregateCall.FUNNEL_FUNCTION, AggregateCall.FUNNEL_TIMES_FUNCTION ->
+              resolveFunnel(name, types);
           default ->
               MomentsState.UNARY_NAMES.contains(name)
                   ? resolveVariance(name, first)
@@ -146,21 +151,24 @@ public final class AggregateRegistry {
   }
 
   /** The binder converts the window from an interval to a count of the time argument's units. */
-  private static Signature resolveFunnel(List<? extends @Nullable DataType> types) {
+  private static Signature resolveFunnel(String name, List<? extends @Nullable DataType> types) {
     int conditionCount = types.size() - 2;
-    if (conditionCount < 1 || conditionCount > FunnelAccumulator.MAX_CONDITION_COUNT) {
+    if (conditionCount < 1 || conditionCount > FunnelDefinition.MAX_STEP_COUNT) {
       throw new LogLakeException(
           ErrorCode.UNDEFINED_FUNCTION,
-          "window_funnel takes an interval, a timestamp and 1 to 32 conditions: conditionCount="
+          name
+              + " takes an interval, a timestamp and 1 to 32 conditions: conditionCount="
               + Math.max(0, conditionCount));
     }
     return new Signature(
-        AggregateCall.FUNNEL_FUNCTION,
+        name,
         Stream.concat(
                 Stream.of(BIGINT, getFunnelTimeType(types.get(1))),
                 Collections.nCopies(conditionCount, BOOLEAN).stream())
             .toList(),
-        INTEGER);
+        name.equals(AggregateCall.FUNNEL_FUNCTION)
+            ? INTEGER
+            : DataType.createArray(getFunnelTimeType(types.get(1))));
   }
 
   /** Returns the type that {@code window_funnel} casts a time argument of {@code type} to. */
@@ -228,9 +236,16 @@ public final class AggregateRegistry {
     return MomentsState.UNARY_NAMES.contains(function)
             || MomentsState.BINARY_NAMES.contains(function)
         ? "corr"
-        : function.startsWith("approx_") || function.equals(AggregateCall.FUNNEL_FUNCTION)
+        : function.startsWith("approx_") || AggregateCall.FUNNEL_FUNCTIONS.contains(function)
             ? function
             : null;
+  }
+
+  /** Returns whether a repeated row leaves the result unchanged, even without DISTINCT. */
+  public static boolean ignoresDuplicates(AggregateCall call) {
+    return Set.of(
+            "min", "max", "any_value", "bool_and", "bool_or", "every", "approx_count_distinct")
+        .contains(AggregateStep.removeSuffix(call.function()));
   }
 
   /**
@@ -239,7 +254,7 @@ public final class AggregateRegistry {
   public static boolean ignoresRowOrder(String name) {
     return COMMUTATIVE_FOLDS.contains(name)
         || ORDER_STATISTICS.contains(name)
-        || name.equals(AggregateCall.FUNNEL_FUNCTION)
+        || AggregateCall.FUNNEL_FUNCTIONS.contains(name)
         || Set.of("count", "regr_count", "single_value").contains(name);
   }
 
@@ -248,6 +263,13 @@ public final class AggregateRegistry {
     return !call.ordering().isEmpty()
         && Set.of("string_agg", "array_agg", "array_concat_agg", "any_value")
             .contains(call.function());
+  }
+
+  /**
+   * Returns whether {@code count(DISTINCT x)} of {@code type} needs no hash table of all values.
+   */
+  public static boolean hasPartitionedDistinctCount(DataType type) {
+    return type.isLongBacked() || type.equals(VARCHAR);
   }
 
   /** Returns the input columns that the accumulator of {@code call} receives. */
@@ -264,6 +286,14 @@ public final class AggregateRegistry {
   public static Accumulator createAccumulator(
       AggregateCall call, List<DataType> inputTypes, boolean isGrouped, MemoryAccount memory) {
     List<DataType> types = listInputColumns(call).stream().map(inputTypes::get).toList();
+    if (call.distinct()
+        && call.function().equals("count")
+        && types.size() == 1
+        && hasPartitionedDistinctCount(types.getFirst())) {
+      return types.getFirst().isLongBacked()
+          ? new DistinctLongCount(memory)
+          : new DistinctTextCount(memory);
+    }
     Accumulator accumulator =
         createFunction(
             call,
@@ -328,7 +358,8 @@ public final class AggregateRegistry {
       case "bit_and" -> new LongFoldAccumulator(Operator.AND, memory);
       case "bit_or" -> new LongFoldAccumulator(Operator.OR, memory);
       case "bit_xor" -> new LongFoldAccumulator(Operator.XOR, memory);
-      case AggregateCall.FUNNEL_FUNCTION -> new FunnelAccumulator(call, memory);
+      case AggregateCall.FUNNEL_FUNCTION, AggregateCall.FUNNEL_TIMES_FUNCTION ->
+          new FunnelAccumulator(call, memory);
       case AggregateCall.FUNNEL_STEPS_FUNCTION -> new FunnelStepsAccumulator(memory);
       default ->
           new StateAccumulator(

@@ -28,7 +28,7 @@ public enum AggregateStep {
     return removeSuffix(function) + suffix;
   }
 
-  static String removeSuffix(String function) {
+  public static String removeSuffix(String function) {
     return function.substring(0, function.length() - parseStep(function).suffix.length());
   }
 

@@ -18,14 +18,14 @@ public final class FunnelEvents {
   }
 
   /**
-   * Encodes {@code count} events. They may be in any order, but ascending times are the most
+   * Encodes the events {@code from..to}. They may be in any order, but ascending times are the most
    * compact.
    */
-  public static byte[] encode(long[] epochMillis, int[] conditionMasks, int count) {
+  public static byte[] encode(long[] epochMillis, int[] conditionMasks, int from, int to) {
     ByteWriter writer = new ByteWriter();
-    writer.writeVarLong(count);
-    for (int index = 0; index < count; index++) {
-      writer.writeSignedVarLong(epochMillis[index] - (index == 0 ? 0 : epochMillis[index - 1]));
+    writer.writeVarLong(to - from);
+    for (int index = from; index < to; index++) {
+      writer.writeSignedVarLong(epochMillis[index] - (index == from ? 0 : epochMillis[index - 1]));
       writer.writeVarLong(Integer.toUnsignedLong(conditionMasks[index]));
     }
     return writer.toByteArray();

@@ -24,7 +24,7 @@ final class ConditionalNode implements ExpressionNode {
   }
 
   @Override
-  public ColumnVector evaluateRows(Selection rows) {
+  public ColumnVector evaluateRows(SelectionVector rows) {
     // The result is the concatenation of all branch results, gathered through sourcePositions.
     List<ColumnVector> branches = new ArrayList<>();
     int[] sourcePositions = new int[rows.count()];
@@ -33,7 +33,7 @@ final class ConditionalNode implements ExpressionNode {
     int[] matches = new int[rows.count()];
     int branchOffset = 0;
     for (int operandIndex = 0; remainingCount > 0; operandIndex += isCoalesce ? 1 : 2) {
-      Selection candidates = rows.narrow(remaining, remainingCount);
+      SelectionVector candidates = rows.narrow(remaining, remainingCount);
       ExpressionNode operand = operands.get(operandIndex);
       boolean isLast = operandIndex == operands.size() - 1;
       boolean isValue = isCoalesce || isLast;

@@ -53,7 +53,7 @@ final class DictionaryNode implements ExpressionNode {
   }
 
   @Override
-  public ColumnVector evaluateRows(Selection rows) {
+  public ColumnVector evaluateRows(SelectionVector rows) {
     int count = rows.count();
     ColumnVector input = source.evaluateRows(rows);
     int[] slots =

@@ -12,23 +12,23 @@ import io.loglake.engine.memory.Batches;
 @FunctionalInterface
 public interface ExpressionNode extends Evaluator {
   /** Returns one value per selected row. */
-  ColumnVector evaluateRows(Selection rows);
+  ColumnVector evaluateRows(SelectionVector rows);
 
   /**
    * Writes the indexes, within {@code rows}, at which this predicate is true and returns their
    * count.
    */
-  default int selectTrue(Selection rows, int[] indexes) {
+  default int selectTrue(SelectionVector rows, int[] indexes) {
     return Batches.selectTrue((LongVector) evaluateRows(rows), rows.count(), indexes);
   }
 
   @Override
   default ColumnVector evaluate(Batch batch) {
-    return evaluateRows(Selection.selectAll(batch));
+    return evaluateRows(SelectionVector.selectAll(batch));
   }
 
   @Override
   default int selectRows(Batch batch, int[] positions) {
-    return selectTrue(Selection.selectAll(batch), positions);
+    return selectTrue(SelectionVector.selectAll(batch), positions);
   }
 }

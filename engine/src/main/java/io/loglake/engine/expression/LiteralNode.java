@@ -31,7 +31,7 @@ final class LiteralNode implements ExpressionNode {
   }
 
   @Override
-  public ColumnVector evaluateRows(Selection rows) {
+  public ColumnVector evaluateRows(SelectionVector rows) {
     int count = rows.count();
     ColumnVector repeated = cachedVector.get();
     if (repeated == null || repeated.size() < count || repeated.size() > 2 * count) {

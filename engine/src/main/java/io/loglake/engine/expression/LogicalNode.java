@@ -18,7 +18,7 @@ final class LogicalNode implements ExpressionNode {
   }
 
   @Override
-  public ColumnVector evaluateRows(Selection rows) {
+  public ColumnVector evaluateRows(SelectionVector rows) {
     long[] results = new long[rows.count()];
     boolean[] resultNulls = null;
     int[] undecided = Batches.createRange(0, rows.count());
@@ -50,7 +50,7 @@ final class LogicalNode implements ExpressionNode {
   }
 
   @Override
-  public int selectTrue(Selection rows, int[] indexes) {
+  public int selectTrue(SelectionVector rows, int[] indexes) {
     if (decidingValue == 1) {
       return ExpressionNode.super.selectTrue(rows, indexes);
     }

@@ -6,17 +6,21 @@ import static io.loglake.core.type.DataType.NUMERIC;
 import static io.loglake.core.type.DataType.VARCHAR;
 import static java.util.Objects.requireNonNull;
 
+import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.DoubleVector;
 import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.ObjectVector;
 import io.loglake.engine.ValueText;
+import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Call;
+import io.loglake.engine.value.JsonText;
 import io.loglake.engine.value.Numbers;
 import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Explicit conversions between types. */
@@ -27,7 +31,8 @@ public final class Casts {
     if (source.elementType() != null && target.elementType() != null) {
       return isSupported(source.elementType(), target.elementType());
     }
-    return source.equals(VARCHAR)
+    return (source.isJson() && (TypeRules.isNumber(target) || target.equals(BOOLEAN)))
+        || source.equals(VARCHAR)
         || target.equals(VARCHAR)
         || TypeRules.findCommonType(List.of(source, target)) != null
         || (source.equals(BOOLEAN) && TypeRules.isInteger(target))
@@ -85,6 +90,47 @@ public final class Casts {
         call, false, arguments -> convertValue(arguments.getValue(0), source, target, zone));
   }
 
+  /**
+   * Adds {@code try_cast(value, NULL of the target type, zone)}, which is NULL for a value that
+   * does not convert.
+   */
+  static void register(ScalarRegistry registry) {
+    registry.addGeneric(
+        "try_cast",
+        types ->
+            types.size() == 3
+                    && types.get(0) instanceof DataType source
+                    && types.get(1) instanceof DataType target
+                    && isSupported(source, target)
+                ? new ScalarRegistry.Typing(List.of(source, target, VARCHAR), target)
+                : null,
+        call -> {
+          DataType source = Kernels.getArgumentType(call, 0);
+          ZoneId zone =
+              ZoneId.of(String.valueOf(((Expression.Literal) call.arguments().getLast()).value()));
+          return Kernels.mapRows(
+              call,
+              true,
+              row ->
+                  row.getNullable(0) == null
+                      ? null
+                      : tryConvertValue(row.getValue(0), source, call.type(), zone));
+        });
+  }
+
+  private static @Nullable Object tryConvertValue(
+      Object value, DataType source, DataType target, ZoneId zone) {
+    try {
+      Object result = convertValue(value, source, target, zone);
+      return result instanceof Long number ? Numbers.checkRange(number, target) : result;
+    } catch (LogLakeException exception) {
+      if (exception.getErrorCode().getSqlState().startsWith("22")) {
+        return null;
+      }
+      throw exception;
+    }
+  }
+
   /** Converts a boxed value between types for which {@link #isSupported} holds. */
   public static Object convertValue(Object value, DataType source, DataType target) {
     return convertValue(value, source, target, ZoneOffset.UTC);
@@ -100,6 +146,13 @@ public final class Casts {
           : ValueText.format(value, source, zone);
     }
     return switch (value) {
+      case Map<?, ?> entries -> JsonText.convertMap(entries);
+      case String json when source.isJson() && target.equals(BOOLEAN) ->
+          ValueText.parse(JsonText.requireScalar(json, "boolean"), BOOLEAN);
+      case String json when source.isJson() && TypeRules.isNumber(target) ->
+          convertNumeric(
+              (BigDecimal) ValueText.parse(JsonText.requireScalar(json, "number"), NUMERIC),
+              target);
       case String text -> ValueText.parse(text, target, zone);
       case Long time when TypeRules.isDateOrTimestamp(target) ->
           TemporalCasts.createConversion(source, target, zone).applyAsLong(time);

@@ -17,7 +17,6 @@ import io.loglake.engine.function.ScalarRegistry.TypeRule;
 import io.loglake.engine.function.ScalarRegistry.Typing;
 import io.loglake.engine.memory.Batches;
 import io.loglake.engine.plan.Expression.Call;
-import io.loglake.engine.value.JsonObjects;
 import io.loglake.engine.value.ValueOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -72,11 +71,7 @@ final class CollectionFunctions {
                   maps.nulls(),
                   count);
             });
-    registry.addRows(
-        "cast_to_json(text, boolean, boolean, boolean?) map",
-        row ->
-            JsonObjects.parseObject(
-                row.getText(0), row.getLong(1) != 0, row.getLong(2) != 0, row.getInt(3, 0) != 0));
+
     registry.addRows("map_keys(map) text[]", row -> new ArrayList<>(row.getMap(0).keySet()));
     registry.addRows("map_values(map) text[]", row -> new ArrayList<>(row.getMap(0).values()));
   }

@@ -56,6 +56,8 @@ public final class ScalarRegistry {
           Map.entry("decimal6", DataType.createDecimal(18, 6)),
           Map.entry("interval", INTERVAL),
           Map.entry("map", MAP),
+          Map.entry("json", DataType.JSON),
+          Map.entry("jsonb", DataType.JSONB),
           Map.entry("decimal3", DataType.createDecimal(18, 3)));
   private static final ScalarRegistry INSTANCE = new ScalarRegistry();
   private final Map<String, List<Overload>> overloadsByName = new HashMap<>();
@@ -83,10 +85,14 @@ public final class ScalarRegistry {
     PatternFunctions.register(this);
     TemporalFunctions.register(this);
     IntervalFunctions.register(this);
+    JsonFunctions.register(this);
     CollectionFunctions.register(this);
 
+    Casts.register(this);
+    KeyedValues.register(this);
     PlannerChecks.register(this);
     BackendSignals.register(this);
+    ParameterFunctions.register(this);
   }
 
   public static Set<String> listNames() {
@@ -111,6 +117,7 @@ public final class ScalarRegistry {
   public static boolean isVolatile(String name) {
     return name.equals("random")
         || name.equals("gen_random_uuid")
+        || name.equals("set_config")
         || BackendSignals.FUNCTION_NAMES.contains(name);
   }
 

@@ -45,7 +45,7 @@ public final class TypeRules {
   static int countIntegerDigits(DataType type) {
     return type.equals(INTEGER)
         ? INTEGER_DIGITS
-        : type.equals(BIGINT) ? BIGINT_DIGITS : type.precision() - type.scale();
+        : type.kind() == TypeKind.BIGINT ? BIGINT_DIGITS : type.precision() - type.scale();
   }
 
   /** Returns DECIMAL if the digits fit, otherwise NUMERIC. */
@@ -102,6 +102,14 @@ public final class TypeRules {
       return left;
     }
     Set<DataType> pair = Set.of(left, right);
+    if (left.isJson() || right.isJson()) {
+      return pair.contains(DataType.MAP)
+          ? DataType.MAP
+          : left.isJson() && right.isJson() ? DataType.JSONB : null;
+    }
+    if (left.domain() != null || right.domain() != null) {
+      return widenTypes(left.removeDomain(), right.removeDomain());
+    }
     if (isNumber(left) && isNumber(right)) {
       if (pair.contains(DOUBLE)) {
         return DOUBLE;
@@ -134,6 +142,17 @@ public final class TypeRules {
     }
     if (source.equals(target)) {
       return 0;
+    }
+    if (target.isJson()) {
+      return source.isJson()
+          ? 4
+          : source.equals(VARCHAR) || source.equals(DataType.MAP) ? 10 : INCOMPATIBLE;
+    }
+    if (source.isJson()) {
+      return target.equals(DataType.MAP) ? 15 : INCOMPATIBLE;
+    }
+    if (source.domain() != null) {
+      return computeCost(source.removeDomain(), target);
     }
     if (target.equals(BIGINT) || target.elementType() != null) {
       return target.equals(widenTypes(source, target)) ? 4 : INCOMPATIBLE;

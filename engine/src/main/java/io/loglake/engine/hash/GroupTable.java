@@ -145,7 +145,7 @@ public final class GroupTable {
   public final class Finder {
     private final boolean insertsAbsent;
     private final List<KeyCodec.Encoder> encoders;
-    private final RangeCache rangeCache = new RangeCache(codecs.size());
+    private final TupleCache rangeCache = new TupleCache(codecs.size());
     private final RunCompactor runCompactor = new RunCompactor(codecs.size());
     private final long[][] codes = new long[codecs.size()][];
     private long[][] buffers = new long[0][];

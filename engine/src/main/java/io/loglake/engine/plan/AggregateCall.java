@@ -2,6 +2,7 @@ package io.loglake.engine.plan;
 
 import io.loglake.core.type.DataType;
 import java.util.List;
+import java.util.Set;
 
 /**
  * An aggregate or window function over input columns. {@code count(*)} has no argument.
@@ -22,6 +23,12 @@ public record AggregateCall(
     DataType type) {
   /** The function that returns the number of funnel steps that a group completes. */
   public static final String FUNNEL_FUNCTION = "window_funnel";
+
+  /** The function that returns the time of each funnel step that a group completes. */
+  public static final String FUNNEL_TIMES_FUNCTION = "window_funnel_times";
+
+  /** The functions that take a window, optional modes, a time and conditions. */
+  public static final Set<String> FUNNEL_FUNCTIONS = Set.of(FUNNEL_FUNCTION, FUNNEL_TIMES_FUNCTION);
 
   /** The internal function that returns a bit mask of the funnel steps that occur in a group. */
   public static final String FUNNEL_STEPS_FUNCTION = "window_funnel_steps";

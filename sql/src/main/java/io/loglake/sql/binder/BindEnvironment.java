@@ -1,6 +1,7 @@
 package io.loglake.sql.binder;
 
 import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.core.table.TableWrite;
 import io.loglake.core.vector.Batch;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.sql.plan.ColumnAllocator;
@@ -15,8 +16,21 @@ public interface BindEnvironment {
   /** Returns the statement's snapshot, which the first call opens. */
   CatalogSnapshot getSnapshot();
 
-  /** Throws if the uncommitted DDL of the transaction affects {@code tableName}. */
-  void checkTableRead(String tableName);
+  Optional<ViewDefinition> findView(String name);
+
+  /** Applies the user's current grants, also to a statement that reads an earlier snapshot. */
+  boolean canReadTable(long tableId);
+
+  boolean canReadView(long viewId);
+
+  /** Returns the names of the tables and views that the user may read. */
+  List<String> listRelationNames();
+
+  /**
+   * Returns the transaction's changes to the rows of a table. Throws if its uncommitted DDL may
+   * affect the table.
+   */
+  Optional<TableWrite> findPendingWrite(String tableName);
 
   /** Returns a table of the schema {@code system}. */
   Optional<BoundQuery> findSystemTable(String name, ColumnAllocator allocator);
@@ -27,6 +41,9 @@ public interface BindEnvironment {
   long getStartTimeMillis();
 
   int getProcessId();
+
+  /** Only a row source of a running statement may call this. */
+  SubplanRunner getSubplanRunner();
 
   /** Returns the time of BEGIN, or the start time of a statement outside a transaction. */
   long getTransactionTimeMillis();

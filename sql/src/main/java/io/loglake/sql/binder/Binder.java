@@ -4,6 +4,8 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.engine.plan.Expression;
+import io.loglake.sql.parser.Command;
+import io.loglake.sql.parser.StatementParser;
 import io.loglake.sql.plan.ColumnAllocator;
 import io.loglake.sql.plan.DeclaredTypes;
 import io.loglake.sql.plan.Relation;
@@ -25,7 +27,9 @@ public final class Binder {
   private final TypeCoercion coercion;
 
   private final CommonTables commonTables;
+  private @Nullable RelationResolver viewResolver;
   private int depth;
+  private boolean setsParameter;
 
   /**
    * {@code parameterValues} is null when the statement is only being described. A null parameter
@@ -68,6 +72,21 @@ public final class Binder {
     return !coercion.hasSkippedValue();
   }
 
+  RelationResolver getResolver() {
+    return viewResolver != null ? viewResolver : new StoredRelations(this, environment);
+  }
+
+  /** Binds the text of a view, whose table names {@code resolver} resolves. */
+  BoundQuery bindText(String queryText, RelationResolver resolver) {
+    RelationResolver outerResolver = viewResolver;
+    viewResolver = resolver;
+    try {
+      return bindStatement(((Command.Query) StatementParser.parseStatement(queryText)).tree());
+    } finally {
+      viewResolver = outerResolver;
+    }
+  }
+
   BindEnvironment getEnvironment() {
     return environment;
   }
@@ -101,6 +120,19 @@ public final class Binder {
       throw BindErrors.addPosition(exception, node);
     } finally {
       depth--;
+    }
+  }
+
+  /**
+   * {@code current_setting} is evaluated while binding, so it would miss an earlier {@code
+   * set_config}.
+   */
+  void checkParameterAccess(String functionName) {
+    setsParameter |= functionName.equals("set_config");
+    if (setsParameter && functionName.equals("current_setting")) {
+      throw new LogLakeException(
+          ErrorCode.FEATURE_NOT_SUPPORTED,
+          "reading a parameter after set_config in one statement is not supported");
     }
   }
 

@@ -111,7 +111,7 @@ final class BuiltinDefinitions {
    * Drops an error's position in a definition's text, so that the caller gives it a position in the
    * statement.
    */
-  private static <T> T hidePosition(Supplier<T> action) {
+  static <T> T hidePosition(Supplier<T> action) {
     try {
       return action.get();
     } catch (SqlException exception) {

@@ -8,11 +8,8 @@ import io.loglake.engine.plan.Expression;
 import io.loglake.sql.parser.PostgresOperators;
 import io.loglake.sql.parser.TypeNames;
 import io.loglake.sql.plan.DeclaredTypes;
-import io.loglake.sql.plan.Predicates;
-import java.util.ArrayList;
 import java.util.List;
 import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlDynamicParam;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 
@@ -22,90 +19,17 @@ final class CastBinder {
   private final ExpressionBinder expressions;
   private final TypeCoercion coercion;
 
-  /** What a construct reads of a JSON object, which decides whether a map can stand for it. */
-  private enum JsonUsage {
-    ONE_ENTRY,
-    ALL_ENTRIES,
-    VALUE
-  }
-
   CastBinder(ExpressionBinder expressions) {
     this.expressions = expressions;
     coercion = expressions.getCoercion();
   }
 
-  /**
-   * Binds the operand of a construct that reads only the keys of a JSON object and the text of its
-   * values.
-   */
-  Expression bindEntrySource(SqlNode node) {
-    boolean isCast = getTypeName(node).matches("jsonb?");
-    Expression value = bindJsonOperand(isCast ? ((SqlCall) node).operand(0) : node);
-    return isCast || isJson(value)
-        ? convertToJson(value, getTypeName(node).equals("jsonb"), JsonUsage.ONE_ENTRY)
-        : value;
-  }
-
-  /** Binds the arguments of a set-returning function. */
-  List<Expression> bindRowSourceArguments(SqlCall call) {
-    String name = FunctionBinder.getFunctionName(call);
-    if (!name.startsWith("json") || call.operandCount() != 1) {
-      return expressions.bindExpressions(call.getOperandList());
-    }
-    boolean isCast = getTypeName(call.operand(0)).matches("jsonb?");
-    Expression value =
-        bindJsonOperand(isCast ? call.<SqlCall>operand(0).operand(0) : call.operand(0));
-    return List.of(
-        isCast || isJson(value) || coercion.isUntyped(value)
-            ? convertToJson(value, name.startsWith("jsonb"), JsonUsage.ALL_ENTRIES)
-            : value);
-  }
-
-  Expression bindParameter(SqlDynamicParam parameter) {
-    Expression value = coercion.bindParameter(parameter.getIndex());
-    return isJson(value) ? convertToJson(value, false, JsonUsage.VALUE) : value;
-  }
-
-  /** Leaves a json parameter as its text. */
-  private Expression bindJsonOperand(SqlNode node) {
-    return node instanceof SqlDynamicParam parameter
-        ? coercion.bindParameter(parameter.getIndex())
-        : expressions.bindExpression(node);
-  }
-
-  private boolean isJson(Expression value) {
-    return coercion.getDeclaredTypes().hasType(value, DeclaredTypes.Type.JSON);
-  }
-
-  private Expression convertToJson(Expression value, boolean isBinary, JsonUsage usage) {
-    coercion.inferParameterType(value, DataType.JSON);
-    // The conversion from json to jsonb sorts the keys.
-    if (!value.type().equals(DataType.VARCHAR) && !(isBinary && isJson(value))) {
-      return coercion.castExpression(value, DataType.MAP);
-    }
-    List<Expression> arguments =
-        new ArrayList<>(
-            List.of(
-                coercion.castExpression(value, DataType.VARCHAR),
-                isBinary ? Predicates.TRUE : Predicates.FALSE,
-                usage == JsonUsage.VALUE ? Predicates.TRUE : Predicates.FALSE));
-    if (!isBinary && usage != JsonUsage.ONE_ENTRY) {
-      // A json value keeps repeated keys, which a map cannot.
-      arguments.add(Predicates.TRUE);
-    }
-    return coercion
-        .getDeclaredTypes()
-        .declareType(coercion.resolveCall("cast_to_json", arguments), DeclaredTypes.Type.JSON);
-  }
-
   Expression bindCast(SqlCall call) {
     Expression value = bindConversion(call);
     DeclaredTypes.Type type =
-        switch (getTypeName(call)) {
+        switch (getTypeName(call).replace(TypeNames.TRY_PREFIX, "")) {
           case "int2", "int2[]" -> DeclaredTypes.Type.SMALLINT;
-          case "json", "jsonb" -> DeclaredTypes.Type.JSON;
-          case "json[]", "jsonb[]" ->
-              throw BindErrors.createUnsupportedError(call, "a cast to an array of JSON values");
+
           case String name when TypeNames.isSinglePrecision(name) -> DeclaredTypes.Type.REAL;
           case String name when name.startsWith("bpchar") -> DeclaredTypes.Type.CHAR;
           default -> DeclaredTypes.Type.OTHER;
@@ -114,23 +38,21 @@ final class CastBinder {
   }
 
   private Expression bindConversion(SqlCall call) {
-    String typeName = getTypeName(call);
-    if (typeName.matches("jsonb?")) {
-      return convertToJson(
-          bindJsonOperand(call.operand(0)), typeName.equals("jsonb"), JsonUsage.VALUE);
-    }
+    String typeName = getTypeName(call).replace(TypeNames.TRY_PREFIX, "");
     DataType type = TypeNames.resolveType(typeName);
 
     if (type.equals(DataType.VARCHAR) && getTypeName(call.operand(0)).startsWith("reg")) {
       return bindObjectName(
           getTypeName(call.operand(0)), expressions.bindExpression(call.operand(0)));
     }
-    if (type.equals(DataType.MAP)) {
-      return coercion.castExpression(bindJsonOperand(call.operand(0)), type);
-    }
+
     Expression value = expressions.bindExpression(call.operand(0));
-    if (isJson(value)) {
-      throw BindErrors.createUnsupportedError(call, "a cast of a JSON value to " + typeName);
+    if (type.isJson() && value.type().equals(DataType.MAP)) {
+      // A map has the JSON operators already, and scans read its entries without parsing.
+      return value;
+    }
+    if (getTypeName(call).startsWith(TypeNames.TRY_PREFIX)) {
+      value = bindTryCast(value, typeName, call);
     }
     if (type.equals(DataType.INTERVAL) || type.kind() == TypeKind.TIMESTAMP) {
       return new TemporalBinder(expressions).bindCast(value, typeName);
@@ -145,6 +67,23 @@ final class CastBinder {
     }
     return NarrowTypes.applyLimits(
         coercion, coercion.castExpression(value, type.widenToMicros()), typeName);
+  }
+
+  private Expression bindTryCast(Expression value, String typeName, SqlCall call) {
+    DataType type = TypeNames.resolveType(typeName).widenToMicros();
+    // The limits of these types are checked after the conversion, where a failure would be an
+    // error.
+    if (typeName.matches("(int2|reg).*")
+        || (typeName.contains("(")
+            && (type.equals(DataType.NUMERIC) || type.equals(DataType.INTERVAL)))) {
+      throw BindErrors.createUnsupportedError(call, "try_cast to " + typeName);
+    }
+    return coercion.createCall(
+        "try_cast",
+        coercion.assignType(value, DataType.VARCHAR),
+        new Expression.Literal(null, type),
+        new Expression.Literal(
+            expressions.binder().getEnvironment().getTimeZone().getId(), DataType.VARCHAR));
   }
 
   private Expression bindObjectName(String typeName, Expression identifier) {

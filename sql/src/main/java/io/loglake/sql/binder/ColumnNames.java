@@ -26,7 +26,8 @@ final class ColumnNames {
       return name;
     }
     if (item instanceof SqlCall call && call.getOperator().equals(PostgresOperators.CAST)) {
-      return TypeNames.getBaseName(call.<SqlIdentifier>operand(1).getSimple());
+      return TypeNames.getBaseName(
+          PostgresOperators.getCastTypeName(call).replace(TypeNames.TRY_PREFIX, ""));
     }
     return item instanceof SqlCase ? "case" : ANONYMOUS;
   }

@@ -9,7 +9,6 @@ import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.sql.plan.AggregateFunction;
 import io.loglake.sql.plan.DeclaredTypes;
-import io.loglake.sql.plan.Predicates;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -54,10 +53,7 @@ final class DeclaredTypeRules {
     if (arguments.stream().allMatch(value -> types.hasType(value, DeclaredTypes.Type.OTHER))) {
       return coercion.resolveCall(function, arguments);
     }
-    if (Set.of("<", "<=", ">", ">=", "greatest", "least", "||", "-", "@>", "<@")
-        .contains(function)) {
-      rejectType(arguments, DeclaredTypes.Type.JSON, function);
-    }
+
     return switch (function) {
       case "=", "<>", "<", "<=", ">", ">=", "is_distinct_from", "in", "array_contains" ->
           coercion.resolveCall(function, convertValues(arguments, findOperatorType(arguments)));
@@ -150,12 +146,10 @@ final class DeclaredTypeRules {
       coercion.inferParameterType(value, DataType.SMALLINT);
       converted = coercion.assignType(value, DataType.INTEGER);
     } else if (type == DeclaredTypes.Type.CHAR && value.type().equals(DataType.VARCHAR)) {
-      coercion.inferParameterType(value, DataType.CHAR);
+      coercion.inferParameterType(value, DataType.BPCHAR);
       // Refuses trailing spaces, which PostgreSQL ignores in this type.
       converted = coercion.resolveCall("cast_to_char", List.of(value));
-    } else if (type == DeclaredTypes.Type.JSON && isUntyped) {
-      converted =
-          coercion.resolveCall("cast_to_json", List.of(value, Predicates.TRUE, Predicates.TRUE));
+
     } else if (type == DeclaredTypes.Type.REAL && isUntyped) {
       converted =
           new Literal(
@@ -237,12 +231,11 @@ final class DeclaredTypeRules {
     return types.declareType(coercion.resolveCall(function, convertValues(arguments, type)), type);
   }
 
-  /** The text of a real or a JSON value is not that of the type that holds it. */
+  /** The text of a real is not that of the type that holds it. */
   private Expression createPlainCall(String function, List<Expression> arguments) {
     Expression result = coercion.resolveCall(function, arguments);
     if (result.type().equals(DataType.VARCHAR)) {
       rejectType(arguments, DeclaredTypes.Type.REAL, function);
-      rejectType(arguments, DeclaredTypes.Type.JSON, function);
     }
     return types.declareType(result, DeclaredTypes.Type.OTHER);
   }
@@ -264,7 +257,7 @@ final class DeclaredTypeRules {
                 switch (type) {
                   case REAL -> "real; use double precision";
                   case CHAR -> "char; use varchar";
-                  case JSON -> "json; read its entries with ->>";
+
                   default -> "smallint; use integer";
                 }));
   }

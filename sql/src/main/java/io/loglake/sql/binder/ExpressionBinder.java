@@ -1,12 +1,10 @@
 package io.loglake.sql.binder;
 
-import io.loglake.core.ErrorCode;
 import io.loglake.core.type.DataType;
 import io.loglake.engine.function.TypeRules;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.sql.parser.PostgresOperators;
-import io.loglake.sql.plan.DeclaredTypes;
 import io.loglake.sql.plan.Ordering;
 import io.loglake.sql.plan.Predicates;
 import io.loglake.sql.plan.ScalarExpressions;
@@ -73,7 +71,7 @@ record ExpressionBinder(
             switch (node) {
               case SqlIdentifier identifier -> bindIdentifier(identifier);
               case SqlLiteral literal -> bindLiteral(literal);
-              case SqlDynamicParam parameter -> new CastBinder(this).bindParameter(parameter);
+              case SqlDynamicParam parameter -> getCoercion().bindParameter(parameter.getIndex());
               case SqlCase caseNode -> bindCase(caseNode);
               case SqlCall call when call.isA(SqlKind.QUERY) ->
                   new SubqueryBinder(this).bindScalar(call);
@@ -92,15 +90,13 @@ record ExpressionBinder(
       boolean descending = directedTerm.getKind() == SqlKind.DESCENDING;
       ordering.add(
           new Ordering(
-              termBinder.apply(descending ? ((SqlCall) directedTerm).operand(0) : directedTerm),
+              JsonOperands.requireComparable(
+                  termBinder.apply(
+                      descending ? ((SqlCall) directedTerm).operand(0) : directedTerm)),
               descending,
               hasNullOrder ? term.getKind() == SqlKind.NULLS_FIRST : descending));
     }
-    getTypeRules()
-        .rejectType(
-            ordering.stream().map(Ordering::expression).toList(),
-            DeclaredTypes.Type.JSON,
-            "ORDER BY");
+
     return ordering;
   }
 
@@ -222,9 +218,7 @@ record ExpressionBinder(
             ? range.getOperandList()
             : List.of(call.<SqlNode>operand(1));
     List<Expression> arguments = new ArrayList<>(List.of(bindExpression(call.operand(0))));
-    if (arguments.getFirst().type().equals(DataType.MAP)) {
-      getTypeRules().rejectType(arguments, DeclaredTypes.Type.JSON, "a subscript");
-    }
+
     for (Expression index : bindExpressions(indexes)) {
       arguments.add(
           TypeRules.isNumber(index.type())
@@ -240,18 +234,9 @@ record ExpressionBinder(
           new PredicateBinder(this).bindPatternMatch(call);
       case "^@" -> throw BindErrors.createUnsupportedError(call, "the operator ^@");
       case "=>" -> throw BindErrors.createUnsupportedError(call, "a named argument");
-      case "->>", "?" ->
-          getCoercion()
-              .createCall(
-                  call.getOperator().getName().replace("->>", "element_at"),
-                  new CastBinder(this).bindEntrySource(call.operand(0)),
-                  bindExpression(call.operand(1)));
-      case "->", "#>", "#>>" ->
-          throw BindErrors.createError(
-              ErrorCode.FEATURE_NOT_SUPPORTED,
-              call,
-              "JSON values are not supported",
-              "Read a map entry with map['key'] or map ->> 'key'.");
+      case "->", "->>" ->
+          JsonOperands.bindArrow(
+              getCoercion(), call.getOperator().getName(), bindExpressions(call.getOperandList()));
       case PostgresOperators.AT_TIME_ZONE ->
           new TemporalBinder(this)
               .bindTimeZone(bindExpression(call.operand(0)), bindExpression(call.operand(1)));

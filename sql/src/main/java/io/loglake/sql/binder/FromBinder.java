@@ -2,15 +2,11 @@ package io.loglake.sql.binder;
 
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
-import io.loglake.core.table.Column;
-import io.loglake.core.table.TableDefinition;
-import io.loglake.core.table.TableSnapshot;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.engine.plan.PlanNode.JoinType;
 import io.loglake.sql.binder.Field.Visibility;
 import io.loglake.sql.plan.ColumnAllocator;
-import io.loglake.sql.plan.DeclaredTypes;
 import io.loglake.sql.plan.Decorrelator;
 import io.loglake.sql.plan.Predicates;
 import io.loglake.sql.plan.Relation;
@@ -82,7 +78,14 @@ final class FromBinder {
       return new BoundQuery(
           relation,
           visibleFields.stream().map(Field::name).toList(),
-          visibleFields.stream().map(Field::value).toList());
+          visibleFields.stream().map(Field::useValue).toList());
+    }
+
+    List<String> listVisibleNames() {
+      return fields.stream()
+          .filter(field -> field.visibility() == Visibility.VISIBLE)
+          .map(Field::name)
+          .toList();
     }
   }
 
@@ -121,7 +124,7 @@ final class FromBinder {
             && table.fields().getFirst().name().equals(table.fields().getFirst().table());
     Iterator<String> names =
         ColumnNames.applyAliases(
-                table.selectAll().names(),
+                table.listVisibleNames(),
                 namesColumn ? List.of(call.<SqlNode>operand(1)) : columnAliases)
             .iterator();
     List<Field> fields = new ArrayList<>();
@@ -132,8 +135,15 @@ final class FromBinder {
                 alias,
                 field.visibility() == Visibility.VISIBLE ? names.next() : field.name(),
                 field.value(),
-                field.visibility()));
+                field.visibility(),
+                field.useListener()));
       }
+    }
+    // The alias of a function that returns a scalar also stands for that value.
+    if (call.operand(0).getKind() == SqlKind.COLLECTION_TABLE
+        && fields.size() == 1
+        && !fields.getFirst().name().equals(alias)) {
+      fields.add(new Field(null, alias, fields.getFirst().value(), Visibility.TABLE_VALUE));
     }
     return new BoundTable(table.relation(), fields);
   }
@@ -146,13 +156,18 @@ final class FromBinder {
       throw BindErrors.createUnsupportedError(identifier, "a reference to another database");
     }
     BoundQuery commonTable = schema.isEmpty() ? scope.findCommonTable(name) : null;
+    if (commonTable != null && commonTable.names().isEmpty()) {
+      throw BindErrors.createUnsupportedError(
+          identifier,
+          "a reference to a later WITH RECURSIVE query, or to the query itself outside the right side of its UNION,");
+    }
     if (commonTable != null) {
       return BoundTable.create(commonTable.renameColumns(allocator), name);
     }
     BindEnvironment environment = binder.getEnvironment();
     Optional<BoundTable> table =
         schema.isEmpty() || schema.equals("public")
-            ? findStoredTable(name).map(this::bindStoredTable)
+            ? binder.getResolver().bindRelation(name)
             : Optional.empty();
     return table
         .or(
@@ -171,38 +186,7 @@ final class FromBinder {
                     ErrorCode.UNDEFINED_TABLE,
                     identifier,
                     "relation \"" + String.join(".", names) + "\" does not exist",
-                    BindErrors.suggestName(
-                        name,
-                        environment.getSnapshot().getTables().stream()
-                            .map(candidate -> candidate.getDefinition().name())
-                            .toList(),
-                        "table")));
-  }
-
-  private Optional<TableSnapshot> findStoredTable(String name) {
-    binder.getEnvironment().checkTableRead(name);
-    return binder.getEnvironment().getSnapshot().findTable(name);
-  }
-
-  private BoundTable bindStoredTable(TableSnapshot table) {
-    TableDefinition definition = table.getDefinition();
-    List<ColumnReference> outputs = new ArrayList<>();
-    List<Field> fields = new ArrayList<>();
-    for (Column column : definition.schema().columns()) {
-      outputs.add(allocator.createColumn(column.type()));
-      DeclaredTypes.Type declaredType =
-          column.isSmallint() ? DeclaredTypes.Type.SMALLINT_COLUMN : DeclaredTypes.Type.OTHER;
-      fields.add(
-          new Field(
-              definition.name(),
-              column.name(),
-              allocator.getDeclaredTypes().declareType(outputs.getLast(), declaredType),
-              column.isHidden() ? Visibility.HIDDEN : Visibility.VISIBLE));
-    }
-    return new BoundTable(
-        new Relation.Scan(
-            definition.tableId(), table.getRowCount(), outputs, definition.schema().columns()),
-        fields);
+                    BindErrors.suggestName(name, environment.listRelationNames(), "table")));
   }
 
   /** A comma binds less tightly than JOIN, but Calcite nests both to the left. */
@@ -351,9 +335,7 @@ final class FromBinder {
     List<String> names =
         join.getCondition() instanceof SqlNodeList list
             ? list.stream().map(name -> ((SqlIdentifier) name).getSimple()).toList()
-            : left.selectAll().names().stream()
-                .filter(right.selectAll().names()::contains)
-                .toList();
+            : left.listVisibleNames().stream().filter(right.listVisibleNames()::contains).toList();
     List<Expression> conjuncts = new ArrayList<>();
     Map<ColumnReference, Expression> definitions = new LinkedHashMap<>();
     List<Field> fields = new ArrayList<>();
@@ -384,7 +366,11 @@ final class FromBinder {
             field ->
                 names.contains(field.name())
                     ? new Field(
-                        field.table(), field.name(), field.value(), Visibility.QUALIFIED_ONLY)
+                        field.table(),
+                        field.name(),
+                        field.value(),
+                        Visibility.QUALIFIED_ONLY,
+                        field.useListener())
                     : field)
         .forEach(fields::add);
     return new BoundTable(

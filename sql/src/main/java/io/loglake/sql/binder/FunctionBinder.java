@@ -5,6 +5,7 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
 import io.loglake.engine.FunctionCatalog;
+import io.loglake.engine.aggregate.FunnelMode;
 import io.loglake.engine.function.TypeRules;
 import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expression;
@@ -16,6 +17,7 @@ import io.loglake.sql.plan.AggregateFunction;
 import io.loglake.sql.plan.DeclaredTypes;
 import io.loglake.sql.plan.Ordering;
 import io.loglake.sql.plan.Predicates;
+import io.loglake.sql.plan.WindowDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,7 @@ import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlUnresolvedFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Binds calls of scalar, aggregate and window functions. */
 final class FunctionBinder {
@@ -47,13 +50,19 @@ final class FunctionBinder {
           "current_time",
           "localtime");
 
+  private static final Set<String> KEYED_AGGREGATES = Set.of("max_by", "min_by");
+
+  /** The binder calls these with arguments that a statement could get wrong. */
+  private static final Set<String> INTERNAL_FUNCTIONS =
+      Set.of("pack_value", "unpack_value", "try_cast");
+
   private static final Set<String> ORDERED_SET_AGGREGATES =
       Set.of("percentile_cont", "percentile_disc", "mode");
 
   /** PostgreSQL's functions for types and features that LogLake lacks. */
   private static final Pattern UNSUPPORTED_FUNCTIONS =
       Pattern.compile(
-          "(jsonb?_|pg_|xml|ts_|txid_|to_json|row_to_json|to_ts).*|current_time|localtime|clock_timestamp|set_config|regexp_matches|to_number|nextval"
+          "(jsonb?_|pg_|xml|ts_|txid_|to_json|row_to_json|to_ts).*|current_time|localtime|clock_timestamp|regexp_matches|to_number|nextval"
               + "|(hash|lo_|inet_|acl|enum_|range_|to_reg|xpath).*|.*(range|_tsquery|_to_tsvector|_to_json|_to_xml|_privilege)"
               + "|a?(sin|cos|tan)d|a(sin|cos|tan)h|atan2d|cotd|min_scale|setseed|bit_count|[gs]et_(bit|byte)|make_time|timeofday"
               + "|array_(dims|fill|ndims|positions|replace)|trim_array|convert|normalize|is_normalized|parse_ident|quote_nullable|to_ascii|unistr"
@@ -62,6 +71,9 @@ final class FunctionBinder {
 
   private final ExpressionBinder expressions;
   private final TypeCoercion coercion;
+
+  /** The first argument of the {@code max_by} or {@code min_by} that this instance has bound. */
+  private @Nullable Expression packedValue;
 
   FunctionBinder(ExpressionBinder expressions) {
     this.expressions = expressions;
@@ -81,13 +93,14 @@ final class FunctionBinder {
       clauses.put(call.getKind(), call.operand(1));
     }
     String name = getFunctionName(call);
-    boolean isAggregate = FunctionCatalog.listAggregateNames().contains(name);
+    boolean isAggregate =
+        FunctionCatalog.listAggregateNames().contains(name) || KEYED_AGGREGATES.contains(name);
     SqlNode over = clauses.get(SqlKind.OVER);
     if (over != null && (isAggregate || FunctionCatalog.listWindowNames().contains(name))) {
-      return bindWindowCall(call, clauses, over);
+      return unpackResult(bindWindowCall(call, clauses, over));
     }
     if (isAggregate) {
-      return bindGroupAggregate(call, clauses);
+      return unpackResult(bindGroupAggregate(call, clauses));
     }
     if (FunctionCatalog.listWindowNames().contains(name)) {
       throw clauses.containsKey(SqlKind.WITHIN_GROUP)
@@ -107,6 +120,10 @@ final class FunctionBinder {
     if (name.equals("json_build_object") && expressions.deferred().isInputEmpty()) {
       return new Literal(null, DataType.MAP);
     }
+    if (JsonOperands.PATH_FUNCTIONS.contains(name) && call.operandCount() > 1) {
+      return JsonOperands.bindExtractPath(
+          coercion, name, expressions.bindExpressions(call.getOperandList()));
+    }
     if (name.equals("make_interval")) {
       return new TemporalBinder(expressions).bindIntervalConstructor(call);
     }
@@ -125,6 +142,7 @@ final class FunctionBinder {
 
   Expression bindScalarFunction(String name, List<Expression> arguments, SqlNode node) {
     BindEnvironment environment = expressions.binder().getEnvironment();
+    expressions.binder().checkParameterAccess(name);
     return switch (name + "/" + arguments.size()) {
       case "now/0" -> coercion.getCurrentTime();
       case "statement_timestamp/0" ->
@@ -167,7 +185,7 @@ final class FunctionBinder {
       case "position/2" -> coercion.createCall("strpos", arguments);
       case "date/1" -> coercion.castExpression(arguments.getFirst(), DataType.DATE);
       default ->
-          FunctionCatalog.listScalarNames().contains(name)
+          FunctionCatalog.listScalarNames().contains(name) && !INTERNAL_FUNCTIONS.contains(name)
               ? coercion.createCall(name, arguments)
               : BuiltinDefinitions.bindFunction(expressions, name, arguments)
                   .orElseThrow(() -> createUndefinedFunctionError(name, "function", node));
@@ -191,6 +209,16 @@ final class FunctionBinder {
             Predicates.createNot(Predicates.createIsNull(result)),
             PredicateBinder.requireStable(value))
         : result;
+  }
+
+  private Expression unpackResult(Expression result) {
+    return packedValue == null
+        ? result
+        : coercion
+            .getDeclaredTypes()
+            .inheritType(
+                coercion.createCall("unpack_value", result, new Literal(null, packedValue.type())),
+                packedValue);
   }
 
   private Optional<String> requireText(Expression argument, String function) {
@@ -230,13 +258,12 @@ final class FunctionBinder {
       throw BindErrors.createUnsupportedError(
           call, "DISTINCT or ORDER BY in the arguments of a window function");
     }
+    WindowDefinition window = new WindowBinder(operands).bindWindow(over);
+    window.partitioning().forEach(JsonOperands::requireComparable);
     Expression result =
         expressions
             .deferred()
-            .defineColumn(
-                new DeferredColumns.WindowCall(
-                    function, new WindowBinder(operands).bindWindow(over)),
-                function.type());
+            .defineColumn(new DeferredColumns.WindowCall(function, window), function.type());
     return expressions.getTypeRules().declareAggregate(result, function);
   }
 
@@ -278,7 +305,29 @@ final class FunctionBinder {
       values.set(0, valueAndDefault.getFirst());
       values.set(2, valueAndDefault.getLast());
     }
-    if (name.equals(AggregateCall.FUNNEL_FUNCTION) && values.size() > 2) {
+    if (KEYED_AGGREGATES.contains(name) && values.size() == 2) {
+      values.replaceAll(value -> coercion.assignType(value, DataType.VARCHAR));
+      packedValue = values.getFirst();
+      values.set(
+          0,
+          coercion.createCall(
+              "pack_value",
+              values.getFirst(),
+              JsonOperands.requireComparable(values.removeLast())));
+      name = name.replace("_by", "");
+    }
+    if (call.getFunctionQuantifier() != null || name.equals("min") || name.equals("max")) {
+      values.forEach(JsonOperands::requireComparable);
+    }
+    Literal funnelModes = null;
+    if (AggregateCall.FUNNEL_FUNCTIONS.contains(name) && values.size() > 2) {
+      if (values.get(1) instanceof Literal literal
+          && literal.value() instanceof String modeNames
+          && !values.get(2).type().equals(DataType.BOOLEAN)) {
+        var _ = FunnelMode.parseModes(modeNames);
+        funnelModes = new Literal(modeNames, DataType.VARCHAR);
+        values.remove(1);
+      }
       values.set(0, new TemporalBinder(operands).bindFunnelWindow(values.get(0), values.get(1)));
     }
     FunctionCatalog.Signature signature =
@@ -294,6 +343,9 @@ final class FunctionBinder {
       } else {
         arguments.add(coercion.castExpression(values.get(index), type));
       }
+    }
+    if (funnelModes != null) {
+      constants.add(funnelModes);
     }
     if (ORDERED_SET_AGGREGATES.contains(name)) {
       ordering = Ordering.transformAll(ordering, _ -> arguments.getLast());

@@ -26,6 +26,10 @@ final class NarrowTypes {
           ErrorCode.FEATURE_NOT_SUPPORTED,
           "a cast to real is not supported; cast to double precision");
     }
+    if (baseName.equals("char") && !typeName.endsWith("[]")) {
+      return coercion.castExpression(
+          coercion.createCall("left", value, new Literal(1L, DataType.INTEGER)), DataType.CHAR);
+    }
     String function =
         switch (baseName) {
           case "int2" -> "cast_to_smallint";

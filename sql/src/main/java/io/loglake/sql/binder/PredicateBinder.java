@@ -183,10 +183,6 @@ final class PredicateBinder {
           .getTypeRules()
           .rejectType(
               List.of(value), DeclaredTypes.Type.REAL, "a comparison with an untyped array");
-      expressions
-          .getTypeRules()
-          .rejectType(
-              List.of(value), DeclaredTypes.Type.JSON, "a comparison with an untyped array");
     }
     DataType defaultElementType = value.type();
     Expression array =

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
@@ -61,7 +62,7 @@ final class QueryBinder {
           BoundQuery query =
               switch (node.getKind()) {
                 case UNION, INTERSECT, EXCEPT -> bindSetOperation((SqlCall) node, scope);
-                case VALUES -> bindValues((SqlCall) node, scope);
+                case VALUES -> bindValues((SqlCall) node, scope, ExpressionBinder::bindExpressions);
                 case EXPLICIT_TABLE ->
                     new FromBinder(binder, scope).bindFrom(((SqlCall) node).operand(0)).selectAll();
                 default ->
@@ -95,6 +96,11 @@ final class QueryBinder {
 
   private Scope bindCommonTables(SqlWith with, Scope outerScope) {
     Scope scope = outerScope;
+    for (SqlNode node : with.withList) {
+      if (node instanceof SqlWithItem item && item.recursive.booleanValue()) {
+        scope = scope.withCommonTable(item.name.getSimple(), RecursiveQueryBinder.UNBOUND_ITEM);
+      }
+    }
     Set<String> names = new HashSet<>();
     for (SqlNode node : with.withList) {
       SqlWithItem item = (SqlWithItem) node;
@@ -104,7 +110,10 @@ final class QueryBinder {
             item.name,
             "WITH query name \"" + item.name.getSimple() + "\" specified more than once");
       }
-      BoundQuery query = bindQuery(item.query, scope);
+      BoundQuery query =
+          item.recursive.booleanValue()
+              ? new RecursiveQueryBinder(binder, item, scope).bindItem()
+              : bindQuery(item.query, scope);
       binder.getCommonTables().addTable(with, item.name.getSimple(), query.relation());
       List<String> columnNames =
           ColumnNames.applyAliases(
@@ -118,7 +127,6 @@ final class QueryBinder {
   }
 
   private BoundQuery bindSetOperation(SqlCall call, Scope scope) {
-    boolean isAll = ((SqlSetOperator) call.getOperator()).isAll();
     Deque<SqlNode> operands = new ArrayDeque<>(call.getOperandList());
     while (call.getKind() == SqlKind.UNION
         && operands.getFirst() instanceof SqlCall first
@@ -126,8 +134,12 @@ final class QueryBinder {
       operands.removeFirst();
       first.getOperandList().reversed().forEach(operands::addFirst);
     }
-    List<BoundQuery> branches =
-        operands.stream().map(operand -> bindQuery(operand, scope)).toList();
+    return combineBranches(
+        call, operands.stream().map(operand -> bindQuery(operand, scope)).toList());
+  }
+
+  BoundQuery combineBranches(SqlCall call, List<BoundQuery> branches) {
+    boolean isAll = ((SqlSetOperator) call.getOperator()).isAll();
     List<String> names = branches.getFirst().names();
     List<List<Expression>> projections =
         unifyRows(
@@ -136,6 +148,9 @@ final class QueryBinder {
             "each " + call.getKind() + " query must have the same number of columns");
     List<ColumnReference> outputs = allocator.createColumns(projections.getFirst());
     List<Relation> inputs = branches.stream().map(BoundQuery::relation).toList();
+    if (!isAll || call.getKind() != SqlKind.UNION) {
+      outputs.forEach(JsonOperands::requireComparable);
+    }
     if (call.getKind() != SqlKind.UNION) {
       return new BoundQuery(
           bindIntersectOrExcept(call, isAll, outputs, inputs, projections), names, outputs);
@@ -191,7 +206,10 @@ final class QueryBinder {
     return new Relation.Aggregate(union, keys, calls).applyFilter(List.of(condition));
   }
 
-  private BoundQuery bindValues(SqlCall values, Scope scope) {
+  BoundQuery bindValues(
+      SqlCall values,
+      Scope scope,
+      BiFunction<ExpressionBinder, List<SqlNode>, List<Expression>> rowBinder) {
     DeferredColumns deferred = new DeferredColumns(allocator);
     ExpressionBinder expressions =
         new ExpressionBinder(binder, scope, deferred, Clause.VALUES, Map.of());
@@ -199,7 +217,7 @@ final class QueryBinder {
         unifyRows(
             values.getOperandList().stream()
                 .<List<? extends Expression>>map(
-                    row -> expressions.bindExpressions(((SqlCall) row).getOperandList()))
+                    row -> rowBinder.apply(expressions, ((SqlCall) row).getOperandList()))
                 .toList(),
             values,
             "VALUES lists must all be the same length");

@@ -129,10 +129,13 @@ record Scope(
           match = field;
         }
       }
+      if (match == null && qualifier == null) {
+        match = findTableValue(scope, name);
+      }
       if (match != null) {
         return crossedCorrelation == null
-            ? match.value()
-            : crossedCorrelation.bindArgument(match.value());
+            ? match.useValue()
+            : crossedCorrelation.bindArgument(match.useValue());
       }
       if (hasTable) {
         throw createUndefinedColumnError(identifier, qualifier);
@@ -142,6 +145,17 @@ record Scope(
     throw qualifier == null
         ? createUndefinedColumnError(identifier, null)
         : createUndefinedTableError(identifier, qualifier);
+  }
+
+  private @Nullable Field findTableValue(Scope level, String name) {
+    for (Field field : level.fields) {
+      if (field.visibility() == Field.Visibility.TABLE_VALUE
+          && field.name().equals(name)
+          && streamVisibleFields().noneMatch(column -> column.matchesName(null, name))) {
+        return field;
+      }
+    }
+    return null;
   }
 
   /** Returns the fields of {@code *} or {@code table.*}. */

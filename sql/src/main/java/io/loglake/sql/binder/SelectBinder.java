@@ -102,6 +102,7 @@ final class SelectBinder {
                 .map(key -> bindOutputReference(key, expressions, "DISTINCT ON"))
                 .toList());
     checkDistinctOrdering(keywords, distinctKeys, ordering);
+    (keywords.size() == 1 ? items : distinctKeys).forEach(JsonOperands::requireComparable);
     if (select.getGroup() != null
         || select.getHaving() != null
         || !deferred.listDefinitions(DeferredColumns.GroupAggregate.class).isEmpty()) {
@@ -225,7 +226,7 @@ final class SelectBinder {
     if (item instanceof SqlIdentifier star && star.isStar()) {
       for (Field field : scope.expandStar(star)) {
         names.add(field.name());
-        items.add(field.value());
+        items.add(field.useValue());
       }
     } else {
       SqlNode value = item.getKind() == SqlKind.AS ? ((SqlCall) item).operand(0) : item;
@@ -283,7 +284,7 @@ final class SelectBinder {
     if (itemIndex >= 0) {
       groupedItemIndexes.set(itemIndex);
     }
-    return expression;
+    return JsonOperands.requireComparable(expression);
   }
 
   /** Constant folding hides {@code key}, such as {@code current_date}, in a larger expression. */

@@ -22,6 +22,7 @@ import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,20 +41,7 @@ final class TableFunctions {
    * For each function that lists the elements of an array, the scalar function that returns the
    * array.
    */
-  private static final Map<String, String> ARRAY_FUNCTIONS =
-      Map.of(
-          "json_object_keys",
-          "map_keys",
-          "jsonb_object_keys",
-          "map_keys",
-          "json_each_text",
-          "map_keys",
-          "jsonb_each_text",
-          "map_keys",
-          "regexp_split_to_table",
-          "regexp_split_to_array",
-          "string_to_table",
-          "string_to_array");
+  private static final Map<String, String> ARRAY_FUNCTIONS = listArrayFunctions();
 
   static final Set<String> NAMES =
       Sets.union(
@@ -67,6 +55,24 @@ final class TableFunctions {
     coercion = binder.getCoercion();
   }
 
+  private static Map<String, String> listArrayFunctions() {
+    Map<String, String> functions =
+        new HashMap<>(
+            Map.of(
+                "regexp_split_to_table",
+                "regexp_split_to_array",
+                "string_to_table",
+                "string_to_array"));
+    for (String type : List.of("json", "jsonb")) {
+      functions.put(type + "_object_keys", type + "_list_keys");
+      for (String suffix : List.of("", "_text")) {
+        functions.put(type + "_each" + suffix, type + "_list_keys");
+        functions.put(type + "_array_elements" + suffix, type + "_list_elements" + suffix);
+      }
+    }
+    return functions;
+  }
+
   /** Binds a function in FROM. A scalar function gives one row. */
   BoundQuery bindTableFunction(SqlCall node, Scope scope) {
     SqlCall call = removeOrdinality(node);
@@ -77,7 +83,7 @@ final class TableFunctions {
     ExpressionBinder expressions =
         new ExpressionBinder(binder, scope, deferred, Clause.FROM, Map.of());
     if (NAMES.contains(name)) {
-      List<Expression> arguments = new CastBinder(expressions).bindRowSourceArguments(call);
+      List<Expression> arguments = expressions.bindExpressions(call.getOperandList());
       if (!deferred.listDefinitions(DeferredColumns.Definition.class).isEmpty()
           && !coercion.trySkipUnknownValue()) {
         throw BindErrors.createUnsupportedError(call, "this subquery in the arguments of " + name);
@@ -114,14 +120,13 @@ final class TableFunctions {
     BoundQuery rows =
         bindRows(
             call,
-            new CastBinder(expressions)
-                .bindRowSourceArguments(call).stream()
-                    .map(
-                        argument ->
-                            isConstant(List.of(argument))
-                                ? argument
-                                : correlation.bindArgument(argument))
-                    .toList());
+            expressions.bindExpressions(call.getOperandList()).stream()
+                .map(
+                    argument ->
+                        isConstant(List.of(argument))
+                            ? argument
+                            : correlation.bindArgument(argument))
+                .toList());
     if (rows.columns().size() > 2) {
       throw BindErrors.createUnsupportedError(
           call, "a function with several result columns outside FROM");
@@ -195,13 +200,25 @@ final class TableFunctions {
                   rows.columns().getLast()))
           : rows;
     }
-    Expression array = coercion.createCall(ARRAY_FUNCTIONS.get(name), arguments);
-    if (name.endsWith("_each_text")) {
+    boolean listsMap =
+        ARRAY_FUNCTIONS.get(name).endsWith("_keys")
+            && arguments.size() == 1
+            && arguments.getFirst().type().equals(DataType.MAP)
+            && !name.endsWith("_each");
+    Expression array =
+        coercion.createCall(listsMap ? "map_keys" : ARRAY_FUNCTIONS.get(name), arguments);
+    if (name.contains("_each")) {
       arguments.forEach(PredicateBinder::requireStable);
-      return bindEntries(array, coercion.createCall("map_values", arguments));
+      return bindEntries(
+          array,
+          coercion.createCall(
+              listsMap ? "map_values" : name.replace("_each", "_list_values"), arguments));
     }
     BoundQuery elements = bindRows("unnest", call, List.of(array));
-    return new BoundQuery(elements.relation(), List.of(name, "ordinality"), elements.columns());
+    return new BoundQuery(
+        elements.relation(),
+        List.of(name.contains("_array_elements") ? "value" : name, "ordinality"),
+        elements.columns());
   }
 
   /** Returns a row for each index of two arrays of equal length. */

@@ -1,5 +1,6 @@
 package io.loglake.sql.binder;
 
+import com.google.common.collect.Iterables;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,10 +41,8 @@ final class TypeCoercion {
           DeclaredTypes.Type.REAL,
           DataType.SMALLINT,
           DeclaredTypes.Type.SMALLINT_PARAMETER,
-          DataType.CHAR,
-          DeclaredTypes.Type.CHAR,
-          DataType.JSON,
-          DeclaredTypes.Type.JSON);
+          DataType.BPCHAR,
+          DeclaredTypes.Type.CHAR);
 
   private final List<@Nullable DataType> parameterTypes;
   private final @Nullable List<@Nullable Object> parameterValues;
@@ -52,6 +52,8 @@ final class TypeCoercion {
   private final DeclaredTypes declaredTypes;
   private final Literal currentTime;
   private final ZoneId zone;
+  private ZoneId literalZone;
+  private Literal literalTime;
   private boolean hasSkippedValue;
 
   TypeCoercion(
@@ -62,6 +64,8 @@ final class TypeCoercion {
     this.declaredTypes = declaredTypes;
     currentTime = new Literal(environment.getTransactionTimeMillis(), DataType.TIMESTAMPTZ);
     zone = environment.getTimeZone();
+    literalZone = zone;
+    literalTime = currentTime;
     this.parameterTypes = new ArrayList<>(parameterTypes);
     this.parameterValues = parameterValues;
   }
@@ -82,6 +86,20 @@ final class TypeCoercion {
 
   DeclaredTypes getDeclaredTypes() {
     return declaredTypes;
+  }
+
+  /** Runs {@code action} with quoted literals read as in {@code newZone} at {@code timeMillis}. */
+  <T> T bindWithLiteralTime(ZoneId newZone, long timeMillis, Supplier<T> action) {
+    ZoneId outerZone = literalZone;
+    Literal outerTime = literalTime;
+    literalZone = newZone;
+    literalTime = new Literal(timeMillis, DataType.TIMESTAMPTZ);
+    try {
+      return action.get();
+    } finally {
+      literalZone = outerZone;
+      literalTime = outerTime;
+    }
   }
 
   boolean hasSkippedValue() {
@@ -211,21 +229,25 @@ final class TypeCoercion {
     String word = TypeRules.isDateOrTimestamp(type) ? text.strip().toLowerCase(Locale.ROOT) : "";
     int dayIndex = RELATIVE_DAYS.indexOf(word);
     if (dayIndex < 0 && !word.equals("now")) {
-      return ValueText.parse(text, type, zone);
+      return ValueText.parse(text, type, literalZone);
     }
     Expression time =
         dayIndex < 0
-            ? currentTime
+            ? literalTime
             : createCall(
                 "+",
-                FunctionCatalog.createCast(currentTime, DataType.DATE, zone),
+                FunctionCatalog.createCast(literalTime, DataType.DATE, literalZone),
                 new Literal(dayIndex - 1L, DataType.INTEGER));
     return Objects.requireNonNull(
-        requireConstant(FunctionCatalog.createCast(time, type, zone), type, word).value());
+        requireConstant(FunctionCatalog.createCast(time, type, literalZone), type, word).value());
   }
 
   /** Resolves a scalar function or operator. */
   Expression createCall(String function, List<Expression> arguments) {
+    if (Iterables.any(arguments, JsonOperands::hasJsonType)
+        && JsonOperands.rewriteCall(this, function, arguments) instanceof Expression rewritten) {
+      return rewritten;
+    }
     return new DeclaredTypeRules(this).createCall(function, arguments);
   }
 

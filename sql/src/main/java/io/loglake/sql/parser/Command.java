@@ -2,9 +2,13 @@ package io.loglake.sql.parser;
 
 import io.loglake.catalog.Catalog.ColumnDefinition;
 import io.loglake.core.type.DataType;
+import io.loglake.sql.PortalCommand;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlSelect;
 import org.jspecify.annotations.Nullable;
 
 /** A parsed statement. */
@@ -17,6 +21,12 @@ public sealed interface Command {
 
   /** EXPLAIN, which also runs the query if {@code analyze} is set. */
   record Explain(Query query, boolean analyze) implements Command {}
+
+  /** COPY or DECLARE: a query whose rows {@code command} delivers. */
+  record PortalQuery(Query query, PortalCommand command) implements Command {}
+
+  /** FETCH, MOVE or CLOSE. */
+  record CursorOperation(PortalCommand command) implements Command {}
 
   /** SET, or RESET if {@code value} is null. RESET ALL has the name {@code all}. */
   record SetParameter(String name, @Nullable String value, boolean isLocal, String tag)
@@ -45,9 +55,6 @@ public sealed interface Command {
 
   /** DEALLOCATE; a null {@code name} is ALL. */
   record Deallocate(@Nullable String name) implements Command {}
-
-  /** CLOSE; a null {@code name} is ALL. */
-  record CloseCursor(@Nullable String name) implements Command {}
 
   /** A statement that changes nothing here, such as UNLISTEN. */
   record Acknowledge(String tag) implements Command {}
@@ -90,8 +97,76 @@ public sealed interface Command {
   /** ALTER TABLE RESUME INGEST. */
   record ResumeIngest(String tableName) implements AlterTable {}
 
-  /** DROP TABLE. */
-  record DropTable(String name, boolean ifExists) implements Definition {}
+  /** ALTER TABLE RENAME TO. */
+  record RenameTable(String tableName, String newName) implements AlterTable {}
+
+  /** ALTER TABLE RENAME COLUMN. */
+  record RenameColumn(String tableName, String columnName, String newName) implements AlterTable {}
+
+  /** ALTER TABLE DROP COLUMN. */
+  record DropColumn(String tableName, String columnName, boolean ifExists) implements AlterTable {}
+
+  /** A statement that adds or removes rows. */
+  sealed interface Modification extends Command {}
+
+  /** INSERT. Without {@code columnNames}, the query fills the first columns. */
+  record Insert(String tableName, List<String> columnNames, Query query) implements Modification {}
+
+  /**
+   * DELETE. {@code selection} has its table and condition, and a placeholder as its select list.
+   */
+  record Delete(String tableName, SqlSelect selection) implements Modification {}
+
+  /** DELETE FROM system.rejected_records; see {@link Delete}. */
+  record DeleteRejectedRecords(SqlSelect selection) implements Modification {}
+
+  /** TRUNCATE. */
+  record Truncate(List<String> tableNames) implements Modification {}
+
+  /** CREATE TABLE AS. {@code columnNames} replace the first names of the query. */
+  record CreateTableAs(
+      String name,
+      List<String> columnNames,
+      Map<String, String> options,
+      boolean ifNotExists,
+      Query query)
+      implements Modification {}
+
+  /** DROP TABLE, which with {@code cascades} also drops the views that read it. */
+  record DropTable(String name, boolean ifExists, boolean cascades) implements Definition {}
+
+  /** CREATE VIEW. {@code zone} is the time zone of the literals in {@code queryText}. */
+  record CreateView(
+      String name,
+      List<String> columnNames,
+      String queryText,
+      int queryOffset,
+      boolean replaces,
+      ZoneId zone)
+      implements Definition {
+    public CreateView withZone(ZoneId newZone) {
+      return new CreateView(name, columnNames, queryText, queryOffset, replaces, newZone);
+    }
+  }
+
+  /** DROP VIEW. */
+  record DropViews(List<String> names, boolean ifExists, boolean cascades) implements Definition {}
+
+  /** GRANT or REVOKE SELECT, on all tables and views if {@code relationNames} is null. */
+  record ChangeGrants(
+      boolean isGrant,
+      @Nullable List<String> relationNames,
+      List<String> userNames,
+      boolean includesSelect,
+      Set<WritePrivilege> writePrivileges)
+      implements Definition {}
+
+  /** The right to run the statement of this name on a table. */
+  enum WritePrivilege {
+    INSERT,
+    DELETE,
+    TRUNCATE
+  }
 
   /** CREATE USER or ALTER USER. A null attribute keeps its current or default value. */
   record DefineUser(
@@ -99,6 +174,7 @@ public sealed interface Command {
       boolean isNew,
       @Nullable String password,
       @Nullable Boolean isAdmin,
+      @Nullable Boolean isRestricted,
       @Nullable Integer maxConcurrentQueries,
       @Nullable Long timeLimitMillis,
       @Nullable Long memoryLimitBytes)

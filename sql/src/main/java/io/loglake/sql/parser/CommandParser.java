@@ -7,7 +7,9 @@ import io.loglake.engine.value.IntervalText;
 import io.loglake.engine.value.TimeZones;
 import io.loglake.sql.SqlException;
 import io.loglake.sql.parser.Lexeme.Kind;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses DDL and session statements, and hands queries to {@link StatementParser#parseQuery}. */
 final class CommandParser {
-  private static final Set<String> QUERY_STARTS = Set.of("select", "with", "values", "table", "(");
+  static final Set<String> QUERY_STARTS = Set.of("select", "with", "values", "table", "(");
   private static final Set<String> UNSUPPORTED_STATEMENTS =
       Set.of(
           "analyze",
@@ -25,25 +27,16 @@ final class CommandParser {
           "checkpoint",
           "cluster",
           "comment",
-          "copy",
-          "declare",
-          "delete",
           "do",
           "execute",
-          "fetch",
-          "grant",
-          "insert",
           "listen",
           "load",
           "lock",
           "merge",
-          "move",
           "notify",
           "prepare",
           "refresh",
           "reindex",
-          "revoke",
-          "truncate",
           "update",
           "vacuum");
   private static final Set<String> UNSUPPORTED_CONSTRAINTS =
@@ -101,13 +94,19 @@ final class CommandParser {
             parseNameUnless("*");
             yield new Command.Acknowledge("UNLISTEN");
           }
-          case "close" -> new Command.CloseCursor(parseNameUnless("all"));
+          case "declare" -> new CursorParser(cursor).parseDeclare();
+          case "fetch", "move" -> new CursorParser(cursor).parseFetch(first.matches("move"));
+          case "close" -> new CursorParser(cursor).parseClose();
+          case "copy" -> new CopyParser(cursor).parseCopy();
           case "discard" -> parseDiscard();
-          case "create" ->
-              acceptUserKeyword() ? new UserParser(cursor).parseUser(true) : parseCreateTable();
+          case "create" -> parseCreate();
+          case "grant", "revoke" -> parseGrants(first.matches("grant"));
           case "alter" ->
               acceptUserKeyword() ? new UserParser(cursor).parseUser(false) : parseAlterTable();
           case "drop" -> parseDrop();
+          case "insert" -> new ModificationParser(cursor).parseInsert();
+          case "delete" -> new ModificationParser(cursor).parseDelete();
+          case "truncate" -> new ModificationParser(cursor).parseTruncate();
           default -> throw cursor.createSyntaxError(first.start(), first.end());
         };
     if (!cursor.isAtEnd()) {
@@ -254,12 +253,106 @@ final class CommandParser {
             tag, !cursor.acceptSyntax("and", "no", "chain") && cursor.acceptSyntax("and", "chain"));
   }
 
+  private Command parseCreate() {
+    if (cursor.acceptSyntax("or", "replace", "view")) {
+      return parseCreateView(true);
+    }
+    if (cursor.acceptSyntax("view")) {
+      return parseCreateView(false);
+    }
+    return acceptUserKeyword() ? new UserParser(cursor).parseUser(true) : parseCreateTable();
+  }
+
+  private Command parseCreateView(boolean replaces) {
+    String name = parseTableName();
+    List<String> columnNames = List.of();
+    if (cursor.acceptSyntax("(")) {
+      columnNames = cursor.expectIdentifiers(",");
+      cursor.expectSyntax(")");
+    }
+    if (cursor.peekLexeme(0).matches("with")) {
+      throw cursor.createUnsupportedError("an option of a view");
+    }
+    cursor.expectSyntax("as");
+    Command command =
+        new Command.CreateView(
+            name,
+            columnNames,
+            cursor.getRemainingText(),
+            cursor.peekLexeme(0).start(),
+            replaces,
+            ZoneOffset.UTC);
+    StatementParser.parseQuery(cursor);
+    return command;
+  }
+
+  private Command parseGrants(boolean isGrant) {
+    boolean includesSelect = cursor.acceptSyntax("all", "privileges") || cursor.acceptSyntax("all");
+    Set<Command.WritePrivilege> writePrivileges = EnumSet.allOf(Command.WritePrivilege.class);
+    if (!includesSelect) {
+      writePrivileges.clear();
+      do {
+        if (cursor.acceptSyntax("select")) {
+          includesSelect = true;
+        } else if (cursor.peekLexeme(0).matchesAny(Set.of("insert", "delete", "truncate"))) {
+          writePrivileges.add(
+              Command.WritePrivilege.valueOf(cursor.readLexeme().text().toUpperCase(Locale.ROOT)));
+        } else {
+          throw cursor.createUnsupportedError(
+              "a privilege other than SELECT, INSERT, DELETE and TRUNCATE");
+        }
+      } while (cursor.acceptSyntax(","));
+    }
+    if (!cursor.acceptSyntax("on")) {
+      throw cursor.createUnsupportedError("a privilege on anything but whole tables and views");
+    }
+    List<String> relationNames = null;
+    if (cursor.acceptSyntax("all", "tables", "in", "schema")) {
+      if (!cursor.peekLexeme(0).text().equals("public")) {
+        throw cursor.createUnsupportedError("a privilege outside the schema public");
+      }
+      cursor.expectIdentifier();
+    } else {
+      if (cursor.peekLexeme(0).matchesAny(Set.of("schema", "database"))
+          && !cursor.peekLexeme(1).matchesAny(Set.of("to", "from", ","))) {
+        throw cursor.createUnsupportedError("a privilege on a schema or database");
+      }
+      cursor.acceptSyntax("table");
+      relationNames = parseTableNames();
+    }
+    cursor.expectSyntax(isGrant ? "to" : "from");
+    if (cursor.peekLexeme(0).matches("public")) {
+      throw cursor.createUnsupportedError("PUBLIC in place of user names");
+    }
+    List<String> userNames = cursor.expectIdentifiers(",");
+    if (cursor.peekLexeme(0).matches("with")) {
+      throw cursor.createUnsupportedError("WITH GRANT OPTION");
+    }
+    if (!isGrant) {
+      parseCascade();
+    }
+    return new Command.ChangeGrants(
+        isGrant, relationNames, userNames, includesSelect, writePrivileges);
+  }
+
+  private List<String> parseTableNames() {
+    List<String> names = new ArrayList<>();
+    do {
+      names.add(parseTableName());
+    } while (cursor.acceptSyntax(","));
+    return names;
+  }
+
+  private boolean parseCascade() {
+    return !cursor.acceptSyntax("restrict") && cursor.acceptSyntax("cascade");
+  }
+
   private Command parseCreateTable() {
     expectTableKeyword("CREATE");
     boolean ifNotExists = cursor.acceptSyntax("if", "not", "exists");
     String name = parseTableName();
-    if (cursor.peekLexeme(0).matches("as")) {
-      throw cursor.createUnsupportedError("CREATE TABLE AS");
+    if (!cursor.peekLexeme(0).matches("(") || cursor.peekLexeme(2).matchesAny(Set.of(",", ")"))) {
+      return new ModificationParser(cursor).parseCreateTableAs(name, ifNotExists);
     }
     List<ColumnDefinition> columns = new ArrayList<>();
     cursor.expectSyntax("(");
@@ -283,15 +376,40 @@ final class CommandParser {
     if (cursor.acceptSyntax("alter")) {
       return parseAlterColumn(name);
     }
+    if (cursor.acceptSyntax("rename", "to")) {
+      return new Command.RenameTable(name, cursor.expectIdentifier());
+    }
+    if (cursor.acceptSyntax("rename")) {
+      cursor.acceptSyntax("column");
+      String columnName = cursor.expectIdentifier();
+      cursor.expectSyntax("to");
+      return new Command.RenameColumn(name, columnName, cursor.expectIdentifier());
+    }
+    if (cursor.acceptSyntax("drop")) {
+      return parseDropColumn(name);
+    }
+
     if (!cursor.acceptSyntax("add")) {
       throw cursor.createUnsupportedError(
-          "ALTER TABLE other than ADD COLUMN, ALTER COLUMN, SET and RESUME INGEST");
+          "ALTER TABLE other than ADD, ALTER, DROP, RENAME, SET and RESUME INGEST");
     }
     cursor.acceptSyntax("column");
     boolean ifNotExists = cursor.acceptSyntax("if", "not", "exists");
     ColumnDefinition column = parseColumn();
     rejectSecondAction();
     return new Command.AddColumn(name, column, ifNotExists);
+  }
+
+  private Command parseDropColumn(String tableName) {
+    rejectConstraint();
+    cursor.acceptSyntax("column");
+    boolean ifExists = cursor.acceptSyntax("if", "exists");
+    String name = cursor.expectIdentifier();
+    if (!cursor.acceptSyntax("cascade")) {
+      cursor.acceptSyntax("restrict");
+    }
+    rejectSecondAction();
+    return new Command.DropColumn(tableName, name, ifExists);
   }
 
   private Command parseAlterColumn(String tableName) {
@@ -319,6 +437,10 @@ final class CommandParser {
   }
 
   private Command parseDrop() {
+    if (cursor.acceptSyntax("view")) {
+      boolean ifExists = cursor.acceptSyntax("if", "exists");
+      return new Command.DropViews(parseTableNames(), ifExists, parseCascade());
+    }
     boolean isUser = acceptUserKeyword();
     if (!isUser) {
       expectTableKeyword("DROP");
@@ -327,13 +449,12 @@ final class CommandParser {
     Command command =
         isUser
             ? new Command.DropUser(cursor.expectIdentifier(), ifExists)
-            : new Command.DropTable(parseTableName(), ifExists);
+            : new Command.DropTable(
+                parseTableName(), ifExists, cursor.peekLexeme(0).matches("cascade"));
     if (cursor.peekLexeme(0).matches(",")) {
       throw cursor.createUnsupportedError("more than one name in DROP");
     }
-    if (!cursor.acceptSyntax("cascade")) {
-      cursor.acceptSyntax("restrict");
-    }
+    parseCascade();
     return command;
   }
 
@@ -355,13 +476,19 @@ final class CommandParser {
     rejectConstraint();
     String name = cursor.expectIdentifier();
     String typeName = parseColumnType();
+    String path = parsePath();
     boolean isNullable = !cursor.acceptSyntax("not", "null");
     if (isNullable) {
       cursor.acceptSyntax("null");
     }
+    path = path == null ? parsePath() : path;
     rejectConstraint();
     return new ColumnDefinition(
-        name, TypeNames.resolveType(typeName), isNullable, typeName.equals("int2"));
+        name, TypeNames.resolveType(typeName), isNullable, typeName.equals("int2"), path);
+  }
+
+  private @Nullable String parsePath() {
+    return cursor.acceptSyntax("path") ? cursor.expectKind(Kind.STRING) : null;
   }
 
   /** Returns the canonical name of a type that a column can have. */
@@ -377,7 +504,7 @@ final class CommandParser {
           case DOUBLE -> !TypeNames.isSinglePrecision(typeName);
           case TIMESTAMP ->
               TypeNames.getModifiers(typeName).stream().allMatch(precision -> precision == 3);
-          default -> true;
+          default -> type.domain() == null;
         };
     if (!isStorable) {
       throw new SqlException(
@@ -395,7 +522,7 @@ final class CommandParser {
     }
   }
 
-  private Map<String, String> parseOptions() {
+  Map<String, String> parseOptions() {
     Map<String, String> options = new LinkedHashMap<>();
     cursor.expectSyntax("(");
     do {
@@ -414,7 +541,7 @@ final class CommandParser {
     return options;
   }
 
-  private String parseTableName() {
+  String parseTableName() {
     cursor.acceptSyntax("loglake", ".");
     if (cursor.peekLexeme(1).matches(".") && !cursor.peekLexeme(0).text().equals("public")) {
       throw cursor.createUnsupportedError("a table outside the schema public");
@@ -423,10 +550,6 @@ final class CommandParser {
   }
 
   private List<String> parseQualifiedName() {
-    List<String> names = new ArrayList<>();
-    do {
-      names.add(cursor.expectIdentifier());
-    } while (cursor.acceptSyntax("."));
-    return names;
+    return cursor.expectIdentifiers(".");
   }
 }

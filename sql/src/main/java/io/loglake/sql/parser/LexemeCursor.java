@@ -3,7 +3,9 @@ package io.loglake.sql.parser;
 import io.loglake.core.ErrorCode;
 import io.loglake.sql.SqlException;
 import io.loglake.sql.parser.Lexeme.Kind;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A position in the lexemes of one statement. */
 final class LexemeCursor {
@@ -29,8 +31,21 @@ final class LexemeCursor {
     return lexeme;
   }
 
+  /** Returns a cursor over other lexemes of this statement, to which it adds END. */
+  LexemeCursor createCursor(List<Lexeme> otherLexemes) {
+    return new LexemeCursor(
+        sql, Stream.concat(otherLexemes.stream(), Stream.of(lexemes.getLast())).toList());
+  }
+
   boolean isAtEnd() {
     return peekLexeme(0).kind() == Kind.END;
+  }
+
+  /** Returns the statement's text from the next lexeme to the last one. */
+  String getRemainingText() {
+    return isAtEnd()
+        ? ""
+        : sql.substring(peekLexeme(0).start(), lexemes.get(lexemes.size() - 2).end());
   }
 
   /** Consumes the given words or symbols if all of them come next. */
@@ -59,6 +74,30 @@ final class LexemeCursor {
 
   String expectIdentifier() {
     return expectKind(peekLexeme(0).kind() == Kind.WORD ? Kind.WORD : Kind.QUOTED_IDENTIFIER);
+  }
+
+  /** Reads one or more identifiers with {@code separator} between them. */
+  List<String> expectIdentifiers(String separator) {
+    List<String> names = new ArrayList<>();
+    do {
+      names.add(expectIdentifier());
+    } while (acceptSyntax(separator));
+    return names;
+  }
+
+  /** Consumes a pair of parentheses, and returns a cursor over the lexemes between them. */
+  LexemeCursor readParenthesized() {
+    expectSyntax("(");
+    int startIndex = index;
+    for (int depth = 1; depth > 0; index++) {
+      if (isAtEnd()) {
+        throw createSyntaxError();
+      }
+      depth += peekLexeme(0).matches("(") ? 1 : peekLexeme(0).matches(")") ? -1 : 0;
+    }
+    List<Lexeme> enclosed = new ArrayList<>(lexemes.subList(startIndex, index - 1));
+    enclosed.add(new Lexeme(Kind.END, "", peekLexeme(-1).start(), peekLexeme(-1).start()));
+    return new LexemeCursor(sql, enclosed);
   }
 
   SqlException createSyntaxError() {

@@ -145,6 +145,23 @@ public final class StatementParser {
     return new CommandParser(new LexemeCursor(sql, lexemes)).parseCommand();
   }
 
+  /** Returns a valid statement about a user with its password masked, and without comments. */
+  public static String maskPassword(String sql) {
+    Lexer lexer = new Lexer(sql);
+    List<String> words = new ArrayList<>();
+    boolean followsKeyword = false;
+    for (Lexeme lexeme = lexer.readLexeme();
+        lexeme.kind() != Kind.END;
+        lexeme = lexer.readLexeme()) {
+      words.add(
+          followsKeyword && lexeme.kind() == Kind.STRING
+              ? "'********'"
+              : sql.substring(lexeme.start(), lexeme.end()));
+      followsKeyword = lexeme.matches("password");
+    }
+    return String.join(" ", words);
+  }
+
   /** Returns {@code name} as SQL text, in quotes if it needs them. */
   public static String quoteIdentifier(String name) {
     return name.matches("[a-z_][a-z0-9_]*") && !TokenSource.RESERVED_WORDS.contains(name)

@@ -76,6 +76,7 @@ final class TokenSource implements TokenManager, PostgresParserConstants {
   /** What a pair of parentheses encloses. */
   private enum Context {
     CAST,
+    TRY_CAST,
     POSITION,
     USING,
     WINDOW,
@@ -113,8 +114,12 @@ final class TokenSource implements TokenManager, PostgresParserConstants {
   private void convertLexeme() {
     Lexeme lexeme = cursor.peekLexeme(0);
     tokenStart = lexeme.start();
-    if (previousKind == AS && contexts.peek() == Context.CAST) {
-      addToken(TYPE_NAME, TypeNames.readTypeName(cursor));
+    if (previousKind == AS
+        && (contexts.peek() == Context.CAST || contexts.peek() == Context.TRY_CAST)) {
+      addToken(
+          TYPE_NAME,
+          (contexts.peek() == Context.TRY_CAST ? TypeNames.TRY_PREFIX : "")
+              + TypeNames.readTypeName(cursor));
       return;
     }
     if (lexeme.kind() == Kind.WORD && previousKind != DOT && convertPhrase(lexeme.text())) {
@@ -213,7 +218,12 @@ final class TokenSource implements TokenManager, PostgresParserConstants {
     String clause =
         switch (word) {
           case "into", "tablesample" -> word;
-          case "with" -> next.matches("recursive") ? "with " + next.text() : null;
+          case "delete" ->
+              next.matches("from")
+                      && (previousKind == EOF || previousKind == RPAREN || previousKind == LPAREN)
+                  ? "a DELETE in WITH or EXPLAIN"
+                  : null;
+
           case "for" -> contexts.size() == 1 ? "a locking clause" : null;
           case "rows", "row" -> next.matches("with") ? "with ties" : null;
           case "u", "b", "x", "n" ->
@@ -258,6 +268,9 @@ final class TokenSource implements TokenManager, PostgresParserConstants {
       return IDENTIFIER;
     }
     Lexeme next = cursor.peekLexeme(0);
+    if (word.equals("try_cast") && next.matches("(")) {
+      return CAST;
+    }
     if (word.equals("in") && contexts.peek() == Context.POSITION) {
       return FROM;
     }
@@ -295,6 +308,7 @@ final class TokenSource implements TokenManager, PostgresParserConstants {
           case "unknown" ->
               previousKind == IS || previousKind == NOT && cursor.peekLexeme(-3).matches("is");
           case "grouping" -> next.matches("sets");
+          case "recursive" -> previousKind == WITH && !next.matches("as") && !next.matches("(");
           case "sets" -> previousKind == GROUPING;
           case "ordinality" -> previousKind == WITH && cursor.peekLexeme(-3).matches(")");
           default ->
@@ -321,7 +335,8 @@ final class TokenSource implements TokenManager, PostgresParserConstants {
       case "(" ->
           contexts.push(
               switch (previousKind) {
-                case CAST -> Context.CAST;
+                case CAST ->
+                    cursor.peekLexeme(-2).matches("try_cast") ? Context.TRY_CAST : Context.CAST;
                 case POSITION -> Context.POSITION;
                 case USING -> Context.USING;
                 case OVER -> Context.WINDOW;

@@ -11,6 +11,9 @@ import java.util.stream.Stream;
 
 /** Parses PostgreSQL's type names and maps them to data types. */
 public final class TypeNames {
+  /** Precedes the type name in the cast that {@code try_cast} parses to. */
+  public static final String TRY_PREFIX = "try ";
+
   private static final Map<String, String> CANONICAL_NAMES =
       Map.ofEntries(
           Map.entry("boolean", "bool"),
@@ -51,7 +54,10 @@ public final class TypeNames {
     if (word.equals("pg_catalog") && cursor.acceptSyntax(".")) {
       word = cursor.expectIdentifier();
     }
-    String name = CANONICAL_NAMES.getOrDefault(word, word);
+    String name =
+        word.equals("char") && !cursor.peekLexeme(-1).matches(word)
+            ? word
+            : CANONICAL_NAMES.getOrDefault(word, word);
     if (word.equals("double")) {
       cursor.acceptSyntax("precision");
     } else if (name.equals("bpchar") && cursor.acceptSyntax("varying")) {
@@ -148,7 +154,7 @@ public final class TypeNames {
   public static String formatPostgresName(DataType type) {
     return switch (type.kind()) {
       case DECIMAL -> "numeric";
-      case VARCHAR -> "text";
+      case VARCHAR -> type.isJson() ? type.toString().toLowerCase(java.util.Locale.ROOT) : "text";
       case TIMESTAMP ->
           type.withTimeZone() ? "timestamp with time zone" : "timestamp without time zone";
       case MAP -> "json";
@@ -165,8 +171,9 @@ public final class TypeNames {
     return switch (getBaseName(typeName)) {
       case "bool" -> DataType.BOOLEAN;
       case "int2", "int4" -> DataType.INTEGER;
-      case "int8", "oid", "regclass", "regtype", "regnamespace", "regproc", "regrole" ->
-          DataType.BIGINT;
+      case "oid" -> DataType.OID;
+      case "char" -> DataType.CHAR;
+      case "int8", "regclass", "regtype", "regnamespace", "regproc", "regrole" -> DataType.BIGINT;
       case "float4", "float8" -> DataType.DOUBLE;
       case "numeric" -> {
         List<Integer> modifiers = getModifiers(typeName);
@@ -181,7 +188,9 @@ public final class TypeNames {
       case "timestamp" -> DataType.TIMESTAMP;
       case "timestamptz" -> DataType.TIMESTAMPTZ;
       case "interval" -> DataType.INTERVAL;
-      case "map", "json", "jsonb" -> DataType.MAP;
+      case "map" -> DataType.MAP;
+      case "json" -> DataType.JSON;
+      case "jsonb" -> DataType.JSONB;
       case "time",
           "timetz",
           "uuid",

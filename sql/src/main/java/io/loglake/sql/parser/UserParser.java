@@ -18,6 +18,7 @@ final class UserParser {
     String name = cursor.expectIdentifier();
     String password = null;
     Boolean isAdmin = null;
+    Boolean isRestricted = null;
     Integer maxConcurrentQueries = null;
     Long timeLimitMillis = null;
     Long memoryLimitBytes = null;
@@ -34,7 +35,11 @@ final class UserParser {
         password = cursor.readLexeme().text();
       } else if (cursor.acceptSyntax("role", "admin") || cursor.acceptSyntax("superuser")) {
         isAdmin = true;
-      } else if (cursor.acceptSyntax("role", "read_only") || cursor.acceptSyntax("nosuperuser")) {
+      } else if (cursor.acceptSyntax("role", "read_only")
+          || cursor.acceptSyntax("role", "restricted")) {
+        isAdmin = false;
+        isRestricted = cursor.peekLexeme(-1).matches("restricted");
+      } else if (cursor.acceptSyntax("nosuperuser")) {
         isAdmin = false;
       } else if (cursor.acceptSyntax("time", "limit")) {
         timeLimitMillis = parseLimit(text -> Units.parseDuration(text).toMillis());
@@ -50,7 +55,14 @@ final class UserParser {
       }
     }
     return new Command.DefineUser(
-        name, isNew, password, isAdmin, maxConcurrentQueries, timeLimitMillis, memoryLimitBytes);
+        name,
+        isNew,
+        password,
+        isAdmin,
+        isRestricted,
+        maxConcurrentQueries,
+        timeLimitMillis,
+        memoryLimitBytes);
   }
 
   /** Parses a quantity in single quotes, or 0 for no limit. */

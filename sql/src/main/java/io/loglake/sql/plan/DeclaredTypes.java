@@ -21,7 +21,7 @@ public final class DeclaredTypes {
     /** A column declared smallint. Ingest accepts any INTEGER for it. */
     SMALLINT_COLUMN,
     CHAR,
-    JSON,
+
     REAL,
     /** A type that the engine implements itself. */
     OTHER;

@@ -61,6 +61,20 @@ public final class EvaluationErrors {
             || call.arguments().stream().anyMatch(EvaluationErrors::checksRowCount));
   }
 
+  /**
+   * Returns whether {@code relation} expands JSON to rows. That fails for a value of another shape,
+   * so users rely on every filter of the outer rows being applied first, as in PostgreSQL.
+   */
+  static boolean expandsJson(Relation relation) {
+    return relation.containsOperator(
+        operator ->
+            operator.getExpressions().stream()
+                .anyMatch(
+                    expression ->
+                        expression instanceof Call call
+                            && call.function().matches("jsonb?_list_.*")));
+  }
+
   private static boolean isTotal(Call call) {
     return TOTAL_FUNCTIONS.contains(call.function())
         || ScalarExpressions.COMPARISONS.contains(call.function())
@@ -82,7 +96,8 @@ public final class EvaluationErrors {
         switch (call.function()) {
           case "/", "%", "mod", "div" -> !(call.arguments().getLast() instanceof Literal);
           case "cast" -> call.arguments().getFirst().type().kind() == TypeKind.VARCHAR;
-          default -> RESTRICTED_FUNCTIONS.contains(call.function());
+          default ->
+              RESTRICTED_FUNCTIONS.contains(call.function()) || call.function().startsWith("json");
         };
     return isRestricted
         || call.arguments().stream().anyMatch(EvaluationErrors::hasRestrictedDomain);

@@ -60,7 +60,10 @@ public final class LateralDomains {
           addFilters(
               relation.getInputs().getFirst(),
               conjuncts.stream()
-                  .filter(conjunct -> !EvaluationErrors.hasRestrictedDomain(conjunct))
+                  .filter(
+                      conjunct ->
+                          !EvaluationErrors.hasRestrictedDomain(conjunct)
+                              || rightSides.stream().anyMatch(EvaluationErrors::expandsJson))
                   .toList(),
               rightSides);
       case Relation.Union union when union.inputs().size() == 1 -> {

@@ -100,6 +100,7 @@ final class PredicatePushdown {
             conjuncts,
             conjunct -> ScalarExpressions.readsOnly(conjunct, keyIds) ? conjunct : null);
       }
+      case Sort sort when sort.isBarrier() -> pushThroughBarrier(sort, conjuncts);
       case Sort sort ->
           pushThrough(sort, conjuncts, conjunct -> sort.dropsRows() ? null : conjunct);
       case Replicate replicate -> {
@@ -110,7 +111,8 @@ final class PredicatePushdown {
             conjuncts,
             conjunct ->
                 ScalarExpressions.readsOnly(conjunct, inputIds)
-                        && !EvaluationErrors.hasRestrictedDomain(conjunct)
+                        && (!EvaluationErrors.hasRestrictedDomain(conjunct)
+                            || EvaluationErrors.expandsJson(replicate))
                     ? conjunct
                     : null);
       }
@@ -146,6 +148,53 @@ final class PredicatePushdown {
       }
     }
     return operator.transformInputs(input -> pushPredicates(input, below)).applyFilter(above);
+  }
+
+  /** Removes the barrier unless a conjunct could fail on a row that the input excludes. */
+  private Relation pushThroughBarrier(Sort barrier, List<Expression> conjuncts) {
+    List<Expression> fallible = conjuncts.stream().filter(EvaluationErrors::canFail).toList();
+    if (fallible.isEmpty() || !canExcludeRows(barrier.input())) {
+      return pushPredicates(barrier.input(), conjuncts);
+    }
+    Relation guarded = addGuardedPredicate(barrier.input(), Predicates.createAnd(fallible));
+    return guarded != null
+        ? pushPredicates(
+            guarded,
+            conjuncts.stream().filter(conjunct -> !EvaluationErrors.canFail(conjunct)).toList())
+        : pushThrough(
+            barrier, conjuncts, conjunct -> EvaluationErrors.canFail(conjunct) ? null : conjunct);
+  }
+
+  /**
+   * Adds {@code CASE WHEN filter THEN predicate END} to the only filter of a view, which keeps the
+   * work on the shards. Returns null for a view of another shape.
+   */
+  private static @Nullable Relation addGuardedPredicate(Relation view, Expression predicate) {
+    if (view instanceof Filter filter) {
+      return canExcludeRows(filter.input()) || filter.callsVolatileFunction()
+          ? null
+          : new Filter(filter, Expressions.createGuardedValue(filter.predicate(), predicate));
+    }
+    Expression inlined =
+        switch (view) {
+          case Extend extend -> inlineDefinitions(predicate, extend.definitions());
+          case Union union when union.inputs().size() == 1 ->
+              inlineDefinitions(
+                  predicate,
+                  ScalarExpressions.zipColumns(union.outputs(), union.projections().getFirst()));
+          default -> null;
+        };
+    Relation input =
+        inlined == null ? null : addGuardedPredicate(view.getInputs().getFirst(), inlined);
+    return input == null ? null : view.transformInputs(_ -> input);
+  }
+
+  private static boolean canExcludeRows(Relation relation) {
+    return relation.containsOperator(
+        operator ->
+            operator instanceof Filter
+                || operator instanceof Join
+                || operator instanceof Replicate);
   }
 
   private static @Nullable Expression inlineDefinitions(

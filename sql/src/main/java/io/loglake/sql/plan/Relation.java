@@ -62,6 +62,21 @@ public sealed interface Relation {
   /** Sorts and limits; a {@code limit} of -1 keeps all rows. */
   record Sort(Relation input, List<Ordering> ordering, long offset, long limit)
       implements Relation {
+    /** More than any LIMIT of a query. */
+    private static final long BARRIER_LIMIT = Long.MAX_VALUE / 2 + 1;
+
+    /**
+     * Returns all rows of a view, such that an error in a filter above cannot show a row that the
+     * view excludes.
+     */
+    public static Relation createBarrier(Relation view) {
+      return new Sort(view, List.of(), 0, BARRIER_LIMIT);
+    }
+
+    boolean isBarrier() {
+      return limit == BARRIER_LIMIT;
+    }
+
     public boolean dropsRows() {
       return offset > 0 || limit >= 0;
     }
@@ -273,7 +288,7 @@ public sealed interface Relation {
     return !callsVolatileFunction()
         && switch (this) {
           case Source node -> !node.readsLiveState;
-          case Sort node -> !node.dropsRows();
+          case Sort node -> !node.dropsRows() || node.isBarrier();
           case Aggregate node ->
               node.calls.values().stream().allMatch(AggregateFunction::ignoresRowOrder);
           case Window node ->

@@ -4,7 +4,7 @@ FROM pg_catalog.pg_namespace;
 
 CREATE VIEW information_schema.tables AS
 SELECT current_database() AS table_catalog, schema_name AS table_schema, table_name,
-  CASE schema_name WHEN 'public' THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type,
+  CASE WHEN is_view THEN 'VIEW' ELSE 'BASE TABLE' END AS table_type,
   'NO' AS is_insertable_into, 'NO' AS is_typed
 FROM system.relations;
 

@@ -12,7 +12,7 @@ SELECT table_oid AS oid, table_name AS relname,
   0::oid AS reltype, 0::oid AS reloftype, 10::oid AS relowner, 0::oid AS relam, 0::oid AS relfilenode,
   0::oid AS reltablespace, 0 AS relpages, row_count::float8 AS reltuples, 0::oid AS reltoastrelid,
   false AS relhasindex, false AS relisshared, 'p' AS relpersistence,
-  CASE schema_name WHEN 'public' THEN 'r' ELSE 'v' END AS relkind, column_count AS relnatts,
+  CASE WHEN is_view THEN 'v' ELSE 'r' END AS relkind, column_count AS relnatts,
   0 AS relchecks, false AS relhasrules, false AS relhastriggers, false AS relhassubclass,
   false AS relrowsecurity, false AS relforcerowsecurity, true AS relispopulated,
   'd' AS relreplident, false AS relispartition, NULL::text[] AS relacl, options AS reloptions,
@@ -36,13 +36,15 @@ WITH base_types (oid, array_oid, name, display_name, length, category) AS (VALUE
   (21, 1005, 'int2', 'smallint', 2, 'N'), (23, 1007, 'int4', 'integer', 4, 'N'),
   (25, 1009, 'text', 'text', -1, 'S'), (26, 1028, 'oid', 'oid', 4, 'N'),
   (114, 199, 'json', 'json', -1, 'U'), (700, 1021, 'float4', 'real', 4, 'N'),
-  (701, 1022, 'float8', 'double precision', 8, 'N'),
+  (701, 1022, 'float8', 'double precision', 8, 'N'), (18, 1002, 'char', '"char"', 1, 'Z'),
+  (3802, 3807, 'jsonb', 'jsonb', -1, 'U'),
   (1043, 1015, 'varchar', 'character varying', -1, 'S'), (1082, 1182, 'date', 'date', 4, 'D'),
   (1114, 1115, 'timestamp', 'timestamp without time zone', 8, 'D'),
   (1184, 1185, 'timestamptz', 'timestamp with time zone', 8, 'D'),
   (1186, 1187, 'interval', 'interval', 16, 'T'), (1700, 1231, 'numeric', 'numeric', -1, 'N'))
-SELECT oid::oid, typname, 11::oid AS typnamespace, 10::oid AS typowner, typlen, 'b' AS typtype,
-  typcategory, true AS typisdefined, ',' AS typdelim, 0::oid AS typrelid, typelem::oid, typarray::oid,
+SELECT oid::oid, typname, 11::oid AS typnamespace, 10::oid AS typowner, typlen,
+  'b'::"char" AS typtype, typcategory, true AS typisdefined, ','::"char" AS typdelim,
+  0::oid AS typrelid, typelem::oid, typarray::oid,
   (CASE typelem WHEN 0 THEN 0 ELSE 750 END)::oid AS typinput, 0::oid AS typreceive,
   false AS typnotnull, 0::oid AS typbasetype, -1 AS typtypmod, 0 AS typndims, 0::oid AS typcollation,
   NULL::text AS typdefault, NULL::text[] AS typacl, display_name
@@ -74,6 +76,8 @@ SELECT 1663::oid AS oid, 'pg_default' AS spcname, 10::oid AS spcowner, NULL::tex
 
 CREATE VIEW pg_catalog.pg_settings AS SELECT name, setting FROM system.settings;
 
+CREATE VIEW pg_catalog.pg_cursors AS SELECT name FROM system.cursors;
+
 CREATE VIEW pg_catalog.pg_stat_activity AS
 SELECT current_database() AS datname, pid, user_name AS usename,
   started_at AS query_start, 'active' AS state, sql_text AS query
@@ -83,15 +87,18 @@ CREATE VIEW pg_catalog.pg_tables AS
 SELECT schema_name AS schemaname, table_name AS tablename, 'admin' AS tableowner,
   NULL::text AS tablespace, false AS hasindexes, false AS hasrules, false AS hastriggers,
   false AS rowsecurity
-FROM system.relations WHERE schema_name = 'public';
+FROM system.relations WHERE NOT is_view;
 
 CREATE VIEW pg_catalog.pg_views AS
-SELECT schema_name AS schemaname, table_name AS viewname, 'admin' AS viewowner, NULL::text AS definition
-FROM system.relations WHERE schema_name <> 'public';
+SELECT schema_name AS schemaname, table_name AS viewname, 'admin' AS viewowner, definition
+FROM system.relations WHERE is_view;
 
 CREATE VIEW pg_catalog.pg_stat_user_tables AS
 SELECT table_oid AS relid, schema_name AS schemaname, table_name AS relname, row_count AS n_live_tup
-FROM system.relations WHERE schema_name = 'public';
+FROM system.relations WHERE NOT is_view;
+
+CREATE VIEW pg_catalog.pg_statio_all_tables AS
+SELECT relid, schemaname, relname FROM pg_catalog.pg_stat_user_tables;
 
 CREATE VIEW pg_catalog.pg_get_keywords() AS SELECT word, 'R' AS catcode FROM system.keywords;
 
@@ -169,14 +176,18 @@ CREATE FUNCTION pg_total_relation_size(class) AS pg_table_size(class);
 CREATE FUNCTION pg_database_size(database) AS
   (SELECT coalesce(sum(size_bytes), 0)::bigint FROM system.tables);
 
--- Every user may read everything, and only administrators may create tables.
-CREATE FUNCTION has_table_privilege(object, privilege) AS
-  privilege ~* 'select|usage|connect' OR privilege ~* 'create' AND current_setting('is_superuser') = 'on';
-CREATE FUNCTION has_table_privilege(role, object, privilege) AS privilege ~* 'select|usage|connect';
+-- Every user may use every schema, and only administrators may create tables.
+CREATE FUNCTION has_table_privilege(role_name, object, privilege) AS
+  privilege ~* 'select'
+  AND (role_name::text NOT IN (SELECT user_name FROM system.users WHERE role = 'restricted')
+    OR coalesce(to_regclass(object::text)::text, object::text) || ' ' || role_name
+      IN (SELECT table_oid || ' ' || user_name FROM system.grants));
+CREATE FUNCTION has_table_privilege(object, privilege) AS has_table_privilege(current_user, object, privilege);
 CREATE FUNCTION has_any_column_privilege(role, object, privilege) AS has_table_privilege(role, object, privilege);
-CREATE FUNCTION has_schema_privilege(object, privilege) AS has_table_privilege(object, privilege);
-CREATE FUNCTION has_schema_privilege(role, object, privilege) AS has_table_privilege(role, object, privilege);
-CREATE FUNCTION has_database_privilege(object, privilege) AS has_table_privilege(object, privilege);
+CREATE FUNCTION has_schema_privilege(object, privilege) AS
+  privilege ~* 'usage|connect' OR privilege ~* 'create' AND current_setting('is_superuser') = 'on';
+CREATE FUNCTION has_schema_privilege(role, object, privilege) AS privilege ~* 'usage';
+CREATE FUNCTION has_database_privilege(object, privilege) AS has_schema_privilege(object, privilege);
 
 -- There are no comments, defaults, indexes, constraints, sequences or stored functions.
 CREATE FUNCTION obj_description(object_oid) AS NULL::text;
@@ -189,8 +200,10 @@ CREATE FUNCTION pg_get_indexdef(index_oid) AS NULL::text;
 CREATE FUNCTION pg_get_indexdef(index_oid, column_number, is_pretty) AS NULL::text;
 CREATE FUNCTION pg_get_constraintdef(constraint_oid) AS NULL::text;
 CREATE FUNCTION pg_get_constraintdef(constraint_oid, is_pretty) AS NULL::text;
-CREATE FUNCTION pg_get_viewdef(class_oid) AS NULL::text;
-CREATE FUNCTION pg_get_viewdef(class_oid, is_pretty) AS NULL::text;
+CREATE FUNCTION pg_get_viewdef(class) AS
+  (SELECT definition FROM system.relations
+   WHERE schema_name = 'public' AND class::text IN (table_oid::text, quote_ident(table_name), 'public.' || quote_ident(table_name)));
+CREATE FUNCTION pg_get_viewdef(class, is_pretty) AS pg_get_viewdef(class);
 CREATE FUNCTION pg_get_partkeydef(class_oid) AS NULL::text;
 CREATE FUNCTION pg_get_serial_sequence(table_name, column_name) AS NULL::text;
 CREATE FUNCTION pg_get_statisticsobjdef_columns(statistics_oid) AS NULL::text;

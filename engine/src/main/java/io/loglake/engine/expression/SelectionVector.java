@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The rows {@code positions[0..count)} of a batch, or all its rows if {@code positions} is null.
  */
-public record Selection(Batch batch, int @Nullable [] positions, int count) {
-  public static Selection selectAll(Batch batch) {
-    return new Selection(batch, null, batch.rowCount());
+public record SelectionVector(Batch batch, int @Nullable [] positions, int count) {
+  public static SelectionVector selectAll(Batch batch) {
+    return new SelectionVector(batch, null, batch.rowCount());
   }
 
   ColumnVector getColumn(int index) {
@@ -20,7 +20,7 @@ public record Selection(Batch batch, int @Nullable [] positions, int count) {
   }
 
   /** Selects the rows at the ascending {@code indexes[0..indexCount)} of this selection. */
-  Selection narrow(int[] indexes, int indexCount) {
+  SelectionVector narrow(int[] indexes, int indexCount) {
     if (indexCount == count) {
       return this;
     }
@@ -28,6 +28,6 @@ public record Selection(Batch batch, int @Nullable [] positions, int count) {
     for (int index = 0; positions != null && index < indexCount; index++) {
       narrowed[index] = positions[narrowed[index]];
     }
-    return new Selection(batch, narrowed, indexCount);
+    return new SelectionVector(batch, narrowed, indexCount);
   }
 }

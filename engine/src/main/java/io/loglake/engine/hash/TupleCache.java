@@ -6,7 +6,7 @@ import java.util.Arrays;
  * A direct-mapped cache in front of a {@link TupleTable}, used while the product of the key
  * columns' value ranges is small. It replaces hashing with one array access per row.
  */
-final class RangeCache {
+final class TupleCache {
   private static final int MAX_SLOT_COUNT = 1 << 17;
   private static final int MAX_SLOTS_PER_ROW = 8;
   private final long[] minimums;
@@ -18,7 +18,7 @@ final class RangeCache {
   private long rowCount;
   private boolean isDisabled;
 
-  RangeCache(int width) {
+  TupleCache(int width) {
     minimums = new long[width];
     maximums = new long[width];
     Arrays.fill(minimums, Long.MAX_VALUE);

@@ -1,0 +1,2 @@
+/** The accumulators of aggregate functions, funnels included. */
+package io.loglake.engine.aggregate;

@@ -1,0 +1,2 @@
+/** Scalar functions, operators and casts, and their registry. */
+package io.loglake.engine.function;

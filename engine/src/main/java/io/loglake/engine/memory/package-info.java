@@ -1,0 +1,2 @@
+/** Accounting of query memory, row buffers and spill files. */
+package io.loglake.engine.memory;

@@ -1,0 +1,2 @@
+/** Physical operators, each a stream of batches. */
+package io.loglake.engine.operator;

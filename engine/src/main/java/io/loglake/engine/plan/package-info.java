@@ -1,0 +1,2 @@
+/** The serializable physical plan, and rewrites of its joins. */
+package io.loglake.engine.plan;

@@ -1,0 +1,2 @@
+/** Sorts row positions by key. */
+package io.loglake.engine.sort;

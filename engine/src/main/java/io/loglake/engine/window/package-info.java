@@ -1,0 +1,2 @@
+/** Computes window functions over sorted partitions. */
+package io.loglake.engine.window;

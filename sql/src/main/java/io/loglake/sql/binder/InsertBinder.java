@@ -1,0 +1,113 @@
+package io.loglake.sql.binder;
+
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.table.Column;
+import io.loglake.core.type.DataType;
+import io.loglake.core.type.TypeKind;
+import io.loglake.engine.FunctionCatalog;
+import io.loglake.engine.plan.Expression;
+import io.loglake.engine.plan.Expression.Literal;
+import io.loglake.sql.SqlException;
+import io.loglake.sql.plan.ScalarExpressions;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+
+/** Binds the query of an INSERT, and converts its outputs by PostgreSQL's assignment casts. */
+public final class InsertBinder {
+  private static final List<Set<TypeKind>> CONVERTIBLE_KINDS =
+      List.of(
+          Set.of(
+              TypeKind.INTEGER,
+              TypeKind.BIGINT,
+              TypeKind.DECIMAL,
+              TypeKind.NUMERIC,
+              TypeKind.DOUBLE),
+          Set.of(TypeKind.DATE, TypeKind.TIMESTAMP),
+          Set.of(TypeKind.VARCHAR, TypeKind.MAP),
+          Set.of(TypeKind.BOOLEAN));
+
+  private final Binder binder;
+  private final List<Column> targets;
+  private final boolean requiresAllTargets;
+
+  public InsertBinder(Binder binder, List<Column> targets, boolean requiresAllTargets) {
+    this.binder = binder;
+    this.targets = targets;
+    this.requiresAllTargets = requiresAllTargets;
+  }
+
+  /** Returns a query whose outputs have the types of the first targets. */
+  public BoundQuery bindSource(SqlNode source) {
+    if (source.getKind() == SqlKind.VALUES) {
+      return new QueryBinder(binder)
+          .bindValues(
+              (SqlCall) source,
+              Scope.ROOT,
+              (expressions, row) ->
+                  assignValues(row.stream().map(node -> bindValue(expressions, node)).toList()));
+    }
+    BoundQuery query = binder.bindStatement(source);
+    return new BoundQuery(query.relation(), query.names(), assignValues(query.columns()))
+        .renameColumns(binder.getAllocator());
+  }
+
+  private Expression bindValue(ExpressionBinder expressions, SqlNode node) {
+    return node instanceof SqlIdentifier name && name.names.equals(List.of("default"))
+        ? binder.getCoercion().createUntypedLiteral(null)
+        : expressions.bindExpression(node);
+  }
+
+  private List<Expression> assignValues(List<? extends Expression> values) {
+    if (values.size() > targets.size() || requiresAllTargets && values.size() < targets.size()) {
+      throw new LogLakeException(
+          ErrorCode.SYNTAX_ERROR,
+          "INSERT has %d expressions and %d target columns"
+              .formatted(values.size(), targets.size()));
+    }
+    return IntStream.range(0, values.size())
+        .mapToObj(index -> assignValue(values.get(index), targets.get(index)))
+        .toList();
+  }
+
+  private Expression assignValue(Expression value, Column target) {
+    List<TypeKind> kinds = List.of(value.type().kind(), target.type().kind());
+    if (!binder.getCoercion().isUntyped(value)
+        && !(value instanceof Literal literal && literal.value() == null)
+        && target.type().kind() != TypeKind.VARCHAR
+        && CONVERTIBLE_KINDS.stream().noneMatch(group -> group.containsAll(kinds))) {
+      throw new SqlException(
+          ErrorCode.DATATYPE_MISMATCH,
+          "column \"%s\" is of type %s but expression is of type %s"
+              .formatted(target.name(), target.type(), value.type()),
+          0,
+          "Cast the expression.");
+    }
+    return castToColumn(
+        binder
+            .getCoercion()
+            .castExpression(
+                value,
+                value.type().equals(target.type()) ? target.type() : target.type().widenToMicros()),
+        target.type());
+  }
+
+  /**
+   * Casts a number or a timestamp to a stored {@code type} of its kind, and rounds as PostgreSQL
+   * does.
+   */
+  public static Expression castToColumn(Expression value, DataType type) {
+    boolean losesMicroseconds = type.kind() == TypeKind.TIMESTAMP && !value.type().equals(type);
+    return FunctionCatalog.createCast(
+        losesMicroseconds
+            ? ScalarExpressions.createCall(
+                "round_seconds", value, new Literal(3L, DataType.INTEGER))
+            : value,
+        type);
+  }
+}

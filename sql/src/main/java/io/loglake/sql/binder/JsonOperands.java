@@ -1,0 +1,110 @@
+package io.loglake.sql.binder;
+
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.type.DataType;
+import io.loglake.engine.plan.Expression;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * JSON values are held as text. This class keeps them from the operations for which text and JSON
+ * differ.
+ */
+final class JsonOperands {
+  static final Set<String> PATH_FUNCTIONS =
+      Set.of(
+          "json_extract_path",
+          "json_extract_path_text",
+          "jsonb_extract_path",
+          "jsonb_extract_path_text");
+  private static final Set<String> EQUALITY_FUNCTIONS = Set.of("=", "<>", "in", "is_distinct_from");
+
+  /** The functions that read JSON, or pass a value on without comparing it. */
+  private static final Pattern ACCEPTING_FUNCTIONS =
+      Pattern.compile(
+          "(jsonb?|map)_.*|[-#]>>?|\\?[|&]?|case|coalesce|is_null|num_(non)?nulls|array|element_at|cardinality|array_(length|to_string)|concat(_ws)?|format|try_cast|(un)?pack_value|raise_unsupported");
+
+  private JsonOperands() {}
+
+  static boolean hasJsonType(Expression expression) {
+    return Objects.requireNonNullElse(expression.type().elementType(), expression.type()).isJson();
+  }
+
+  /** Returns {@code expression}, which is about to be sorted or grouped. */
+  static <T extends Expression> T requireComparable(T expression) {
+    if (hasJsonType(expression)) {
+      throw createUnsupportedError("sorting or grouping");
+    }
+    return expression;
+  }
+
+  /**
+   * Returns the replacement of a call that has a JSON argument, or null if the call is right as it
+   * is.
+   */
+  static @Nullable Expression rewriteCall(
+      TypeCoercion coercion, String function, List<Expression> arguments) {
+    Expression first = arguments.getFirst();
+    if (function.equals("element_at") && first.type().equals(DataType.JSONB)) {
+      return coercion.createCall(
+          "#>",
+          first,
+          coercion.createCall(
+              "array", coercion.castExpression(arguments.getLast(), DataType.VARCHAR)));
+    }
+    if (ACCEPTING_FUNCTIONS.matcher(function).matches()) {
+      return null;
+    }
+    boolean hasArray =
+        arguments.stream().anyMatch(argument -> argument.type().elementType() != null);
+    if (!hasArray && (function.equals("@>") || function.equals("<@"))) {
+      return null;
+    }
+    if (!hasArray && EQUALITY_FUNCTIONS.contains(function)) {
+      return coercion.createCall(
+          function,
+          arguments.stream()
+              .map(argument -> coercion.createCall("jsonb_equality_key", argument))
+              .toList());
+    }
+    if (function.equals("nullif") && arguments.size() == 2) {
+      return coercion.createCall(
+          "case",
+          coercion.createCall("=", arguments),
+          new Expression.Literal(null, first.type()),
+          PredicateBinder.requireStable(first));
+    }
+    throw createUnsupportedError(function);
+  }
+
+  /** Binds {@code ->} or {@code ->>}, which read a map's entry without converting the map. */
+  static Expression bindArrow(TypeCoercion coercion, String operator, List<Expression> operands) {
+    if (!operands.getFirst().type().equals(DataType.MAP)) {
+      return coercion.createCall(operator, operands);
+    }
+    Expression value = coercion.createCall("element_at", operands);
+    return operator.equals("->>") ? value : coercion.createCall("jsonb_from_map_value", value);
+  }
+
+  /**
+   * Binds {@code json_extract_path} and its variants, whose arguments after the first are the path.
+   */
+  static Expression bindExtractPath(
+      TypeCoercion coercion, String name, List<Expression> arguments) {
+    return coercion.createCall(
+        name.endsWith("_text") ? "#>>" : "#>",
+        coercion.castExpression(
+            arguments.getFirst(), name.startsWith("jsonb") ? DataType.JSONB : DataType.JSON),
+        coercion.createCall("array", arguments.subList(1, arguments.size())));
+  }
+
+  private static LogLakeException createUnsupportedError(String operation) {
+    return new LogLakeException(
+        ErrorCode.FEATURE_NOT_SUPPORTED,
+        operation + " of JSON values is not supported: read them as text with ->> or ::text");
+  }
+}

@@ -1,0 +1,122 @@
+package io.loglake.sql.binder;
+
+import io.loglake.core.ErrorCode;
+import io.loglake.core.type.DataType;
+import io.loglake.core.type.TypeKind;
+import io.loglake.engine.FunctionCatalog;
+import io.loglake.engine.plan.Expression;
+import io.loglake.engine.plan.Expression.ColumnReference;
+import io.loglake.sql.plan.PlanBuilder;
+import io.loglake.sql.plan.QueryPlan;
+import io.loglake.sql.plan.Relation;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Supplier;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlSetOperator;
+import org.apache.calcite.sql.SqlWithItem;
+import org.jspecify.annotations.Nullable;
+
+/** Binds one query of WITH RECURSIVE. */
+record RecursiveQueryBinder(Binder binder, SqlWithItem item, Scope scope) {
+  /** Stands for a query of the list that is not bound yet. It alone has no column. */
+  static final BoundQuery UNBOUND_ITEM =
+      new BoundQuery(Relation.createValues(List.of(), List.of()), List.of(), List.of());
+
+  BoundQuery bindItem() {
+    QueryBinder queries = new QueryBinder(binder);
+    if (item.query.getKind() != SqlKind.UNION) {
+      return queries.bindQuery(item.query, scope);
+    }
+    SqlCall union = (SqlCall) item.query;
+    BoundQuery anchor = queries.bindQuery(union.operand(0), scope);
+    // Later rows may need more digits than the first ones.
+    List<DataType> types =
+        anchor.columns().stream()
+            .map(Expression::type)
+            .map(type -> type.kind() == TypeKind.DECIMAL ? DataType.NUMERIC : type.widenToMicros())
+            .toList();
+    boolean isDistinct = !((SqlSetOperator) union.getOperator()).isAll();
+    RecursiveUnion recursion =
+        new RecursiveUnion(binder.getEnvironment()::getSubplanRunner, types, isDistinct);
+    BoundQuery workingTable =
+        createTable(
+            ColumnNames.applyAliases(
+                anchor.names(), item.columnList == null ? List.of() : item.columnList),
+            types,
+            recursion::iterateWorkingRows);
+    BoundQuery step =
+        queries.bindQuery(
+            union.operand(1), scope.withCommonTable(item.name.getSimple(), workingTable));
+    if (!step.relation().containsOperator(workingTable.relation()::equals)) {
+      return queries.combineBranches(union, List.of(anchor, step));
+    }
+    if (isDistinct) {
+      anchor.columns().forEach(JsonOperands::requireComparable);
+    }
+    BitSet outerIds = anchor.renameColumns(binder.getAllocator()).relation().findFreeIds();
+    outerIds.or(step.renameColumns(binder.getAllocator()).relation().findFreeIds());
+    if (!outerIds.isEmpty()) {
+      return bindCorrelatedQuery(anchor.names(), types, outerIds.nextSetBit(0));
+    }
+    QueryPlan anchorPlan = buildPlan(anchor, types);
+    QueryPlan stepPlan = buildPlan(step, types);
+    return createTable(anchor.names(), types, () -> recursion.iterateRows(anchorPlan, stepPlan));
+  }
+
+  /**
+   * The error is raised only if a row needs the result: drivers guard such a query with a CASE that
+   * never holds here.
+   */
+  private BoundQuery bindCorrelatedQuery(
+      List<String> names, List<DataType> types, int outerColumnId) {
+    Expression failure =
+        binder
+            .getCoercion()
+            .createCall(
+                "raise_unsupported",
+                new Expression.Literal(
+                    "a recursive query that reads a column of an outer query", DataType.VARCHAR),
+                scope.findParameter(outerColumnId).orElseThrow());
+    return new BoundQuery(
+        Relation.SINGLE_ROW.applyFilter(List.of(failure)),
+        names,
+        types.stream().map(type -> new Expression.Literal(null, type)).toList());
+  }
+
+  private BoundQuery createTable(
+      List<String> names,
+      List<DataType> types,
+      Supplier<Iterator<? extends List<? extends @Nullable Object>>> rows) {
+    List<ColumnReference> outputs =
+        types.stream().map(binder.getAllocator()::createColumn).toList();
+    return new BoundQuery(Relation.createSource(outputs, 100, true, rows), names, outputs);
+  }
+
+  private QueryPlan buildPlan(BoundQuery branch, List<DataType> types) {
+    if (branch.columns().size() != types.size()) {
+      throw BindErrors.createError(
+          ErrorCode.SYNTAX_ERROR,
+          item.query,
+          "each UNION query must have the same number of columns");
+    }
+    List<Expression> outputs = new ArrayList<>();
+    for (DataType type : types) {
+      Expression column =
+          binder.getCoercion().assignType(branch.columns().get(outputs.size()), type);
+      if (!FunctionCatalog.findCommonType(List.of(type, column.type())).equals(type)) {
+        throw BindErrors.createError(
+            ErrorCode.DATATYPE_MISMATCH,
+            item.query,
+            "column %d of a recursive query starts as %s and continues as %s"
+                .formatted(outputs.size() + 1, type, column.type()),
+            "Cast the column before UNION to the wider type.");
+      }
+      outputs.add(binder.getCoercion().castExpression(column, type));
+    }
+    return PlanBuilder.buildPlan(Binder.checkSize(branch.relation()), outputs);
+  }
+}

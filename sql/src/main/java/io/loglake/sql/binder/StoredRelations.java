@@ -1,0 +1,220 @@
+package io.loglake.sql.binder;
+
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.table.Column;
+import io.loglake.core.table.TableDefinition;
+import io.loglake.core.table.TableSnapshot;
+import io.loglake.core.table.TableWrite;
+import io.loglake.engine.plan.Expression;
+import io.loglake.engine.plan.Expression.ColumnReference;
+import io.loglake.sql.SqlException;
+import io.loglake.sql.binder.Field.Visibility;
+import io.loglake.sql.binder.FromBinder.BoundTable;
+import io.loglake.sql.binder.ViewDefinition.Dependency;
+import io.loglake.sql.binder.ViewDefinition.ViewColumn;
+import io.loglake.sql.parser.StatementParser;
+import io.loglake.sql.plan.DeclaredTypes;
+import io.loglake.sql.plan.Relation;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+
+/** Binds the tables and views that a statement names, if its user may read them. */
+record StoredRelations(Binder binder, BindEnvironment environment) implements RelationResolver {
+  @Override
+  public Optional<BoundTable> bindRelation(String name) {
+    Optional<TableWrite> pendingWrite = environment.findPendingWrite(name);
+    if (pendingWrite.isPresent()) {
+      checkPrivilege(environment.canReadTable(pendingWrite.get().table().tableId()), "table", name);
+      return pendingWrite.map(this::bindWrite);
+    }
+    TableSnapshot table = environment.getSnapshot().findTable(name).orElse(null);
+    if (table != null) {
+      checkPrivilege(environment.canReadTable(table.getDefinition().tableId()), "table", name);
+      return Optional.of(bindTable(table));
+    }
+    return environment
+        .findView(name)
+        .map(
+            view -> {
+              checkPrivilege(environment.canReadView(view.viewId()), "view", name);
+              BoundTable bound = bindView(view);
+              return canReadAllTables(view)
+                  ? bound
+                  : new BoundTable(Relation.Sort.createBarrier(bound.relation()), bound.fields());
+            });
+  }
+
+  static Visibility getVisibility(int fieldId) {
+    return fieldId < Column.FIRST_USER_FIELD_ID ? Visibility.HIDDEN : Visibility.VISIBLE;
+  }
+
+  private boolean canReadAllTables(ViewDefinition view) {
+    return view.dependencies().stream()
+        .allMatch(
+            dependency ->
+                dependency.isView()
+                    ? canReadAllTables(getView(view, dependency))
+                    : environment.canReadTable(dependency.id()));
+  }
+
+  private void checkPrivilege(boolean isGranted, String kind, String name) {
+    if (!isGranted) {
+      throw new SqlException(
+          ErrorCode.INSUFFICIENT_PRIVILEGE,
+          "permission denied for " + kind + " " + name,
+          0,
+          "An administrator can run: GRANT SELECT ON %s TO %s."
+              .formatted(
+                  StatementParser.quoteIdentifier(name),
+                  StatementParser.quoteIdentifier(
+                      environment.getParameter("session_authorization"))));
+    }
+  }
+
+  private BoundTable bindTable(TableSnapshot table) {
+    TableDefinition definition = table.getDefinition();
+    return bindColumns(
+        definition,
+        TableRelations.createScan(definition, table.getRowCount(), binder.getAllocator()));
+  }
+
+  private BoundTable bindWrite(TableWrite write) {
+    return bindColumns(
+        write.table(),
+        TableRelations.applyWrite(write, environment.getSnapshot(), binder.getAllocator()));
+  }
+
+  private BoundTable bindTableOfView(TableSnapshot table) {
+    TableWrite write = environment.findPendingWrite(table.getDefinition().name()).orElse(null);
+    if (write != null && write.table().tableId() != table.getDefinition().tableId()) {
+      throw new SqlException(
+          ErrorCode.FEATURE_NOT_SUPPORTED,
+          "reading a view after replacing its table in the same transaction is not supported",
+          0,
+          "Run COMMIT first.");
+    }
+    return write == null ? bindTable(table) : bindWrite(write);
+  }
+
+  private BoundTable bindColumns(TableDefinition definition, Relation rows) {
+    Iterator<ColumnReference> outputs = rows.listOutputs().iterator();
+    List<Field> fields = new ArrayList<>();
+    for (Column column : definition.schema().columns()) {
+      ColumnReference output = outputs.next();
+      if (!column.isDropped()) {
+        fields.add(
+            new Field(
+                definition.name(),
+                column.name(),
+                binder
+                    .getAllocator()
+                    .getDeclaredTypes()
+                    .declareType(
+                        output,
+                        column.isSmallint()
+                            ? DeclaredTypes.Type.SMALLINT_COLUMN
+                            : DeclaredTypes.Type.OTHER),
+                getVisibility(column.fieldId())));
+      }
+    }
+    return new BoundTable(rows, fields);
+  }
+
+  private BoundTable bindView(ViewDefinition view) {
+    BoundQuery query =
+        BuiltinDefinitions.hidePosition(
+            () ->
+                binder
+                    .getCoercion()
+                    .bindWithLiteralTime(
+                        ZoneId.of(view.timeZone()),
+                        view.createdAtMillis(),
+                        () ->
+                            binder.bindText(
+                                view.queryText(),
+                                name ->
+                                    view.dependencies().stream()
+                                        .filter(dependency -> dependency.name().equals(name))
+                                        .findFirst()
+                                        .map(dependency -> bindDependency(view, dependency)))));
+    Binder.checkSize(query.relation());
+    return BoundTable.create(
+        new BoundQuery(
+                query.relation(),
+                view.columns().stream().map(ViewColumn::name).toList(),
+                requireSameColumns(view, query))
+            .renameColumns(binder.getAllocator()),
+        view.name());
+  }
+
+  /** An upgrade can add columns to a system table that the view reads with {@code *}. */
+  private static List<? extends Expression> requireSameColumns(
+      ViewDefinition view, BoundQuery query) {
+    if (query.columns().size() != view.columns().size()) {
+      throw new LogLakeException(
+          ErrorCode.INVALID_TABLE_DEFINITION,
+          "the columns of a system table in view \"%s\" have changed: drop the view and create it again"
+              .formatted(view.name()));
+    }
+    return query.columns();
+  }
+
+  private BoundTable bindDependency(ViewDefinition view, Dependency dependency) {
+    BoundTable current;
+    List<ViewColumn> currentColumns;
+    if (dependency.isView()) {
+      ViewDefinition inner = getView(view, dependency);
+      current = bindView(inner);
+      currentColumns = inner.columns();
+    } else {
+      TableSnapshot table =
+          environment
+              .getSnapshot()
+              .findTable(dependency.id())
+              .orElseThrow(
+                  () ->
+                      createMissingError(
+                          ErrorCode.UNDEFINED_TABLE, view, "table", dependency.name()));
+      current = bindTableOfView(table);
+      currentColumns = ViewColumn.listColumns(table.getDefinition());
+    }
+    List<Field> fields = new ArrayList<>();
+    for (ViewColumn column : dependency.columns()) {
+      int index = column.findIndex(currentColumns);
+      if (index < 0 && dependency.usedFieldIds().contains(column.fieldId())) {
+        throw createMissingError(
+            ErrorCode.UNDEFINED_COLUMN, view, column.type() + " column", column.name());
+      }
+      // A dropped column that is never read keeps its index, for lists of column aliases.
+      fields.add(
+          new Field(
+              dependency.name(),
+              column.name(),
+              index < 0
+                  ? new Expression.Literal(null, column.type())
+                  : current.fields().get(index).value(),
+              getVisibility(column.fieldId())));
+    }
+    return new BoundTable(current.relation(), fields);
+  }
+
+  private ViewDefinition getView(ViewDefinition outer, Dependency dependency) {
+    return environment
+        .findView(dependency.name())
+        .filter(view -> view.viewId() == dependency.id())
+        .orElseThrow(
+            () -> createMissingError(ErrorCode.UNDEFINED_TABLE, outer, "view", dependency.name()));
+  }
+
+  private LogLakeException createMissingError(
+      ErrorCode code, ViewDefinition view, String kind, String name) {
+    return new LogLakeException(
+        code,
+        "view \"%s\" reads the %s \"%s\", which snapshot %d does not have: replace the view, or read a newer snapshot"
+            .formatted(view.name(), kind, name, environment.getSnapshot().getSnapshotId()));
+  }
+}

@@ -1,0 +1,162 @@
+package io.loglake.sql.parser;
+
+import io.loglake.sql.parser.Lexeme.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.calcite.sql.SqlSelect;
+
+/** Parses the statements that add or remove rows, from after their first keywords. */
+final class ModificationParser {
+  private static final Set<String> QUERY_CLAUSES =
+      Set.of(
+          "group",
+          "having",
+          "window",
+          "order",
+          "limit",
+          "offset",
+          "fetch",
+          "union",
+          "intersect",
+          "except");
+
+  private final LexemeCursor cursor;
+  private final CommandParser commands;
+
+  ModificationParser(LexemeCursor cursor) {
+    this.cursor = cursor;
+    commands = new CommandParser(cursor);
+  }
+
+  Command parseInsert() {
+    cursor.expectSyntax("into");
+    String tableName = commands.parseTableName();
+    List<String> columnNames = parseColumnNames();
+    rejectUnsupportedClauses();
+    return new Command.Insert(tableName, columnNames, StatementParser.parseQuery(cursor));
+  }
+
+  /** Starts after the table's name. */
+  Command parseCreateTableAs(String name, boolean ifNotExists) {
+    List<String> columnNames = parseColumnNames();
+    Map<String, String> options = cursor.acceptSyntax("with") ? commands.parseOptions() : Map.of();
+    cursor.expectSyntax("as");
+    rejectUnsupportedClauses();
+    return new Command.CreateTableAs(
+        name, columnNames, options, ifNotExists, StatementParser.parseQuery(cursor));
+  }
+
+  Command parseTruncate() {
+    cursor.acceptSyntax("table");
+    List<String> tableNames = new ArrayList<>();
+    do {
+      cursor.acceptSyntax("only");
+      tableNames.add(commands.parseTableName());
+    } while (cursor.acceptSyntax(","));
+    // No table has a sequence or a foreign key.
+    if (!cursor.acceptSyntax("restart", "identity")) {
+      cursor.acceptSyntax("continue", "identity");
+    }
+    if (!cursor.acceptSyntax("cascade")) {
+      cursor.acceptSyntax("restrict");
+    }
+    return new Command.Truncate(tableNames);
+  }
+
+  /**
+   * {@code DELETE FROM t USING u WHERE c} becomes {@code SELECT true FROM t WHERE EXISTS (SELECT
+   * true FROM u WHERE c)}.
+   */
+  Command parseDelete() {
+    rejectUnsupportedClauses();
+    cursor.expectSyntax("from");
+    cursor.acceptSyntax("only");
+    int nameStart = cursor.peekLexeme(0).start();
+    List<Lexeme> query = new ArrayList<>(createSyntax("select", "true", "from"));
+    boolean isRejected = cursor.acceptSyntax("system", ".", "rejected_records");
+    String tableName = isRejected ? "rejected_records" : commands.parseTableName();
+    query.addAll(createSyntax(isRejected ? "system" : "public", "."));
+    query.add(
+        new Lexeme(Kind.QUOTED_IDENTIFIER, tableName, nameStart, cursor.peekLexeme(-1).end()));
+    if (cursor.acceptSyntax("as")
+        || !cursor.isAtEnd() && !cursor.peekLexeme(0).matchesAny(TokenSource.RESERVED_WORDS)) {
+      query.addAll(createSyntax("as"));
+      cursor.expectIdentifier();
+      query.add(cursor.peekLexeme(-1));
+    }
+    boolean hasUsing = cursor.acceptSyntax("using");
+    if (hasUsing) {
+      query.addAll(createSyntax("where", "exists", "(", "select", "true", "from"));
+    } else if (!cursor.isAtEnd() && !cursor.peekLexeme(0).matches("where")) {
+      throw cursor.createSyntaxError();
+    }
+    query.addAll(readDeleteClauses());
+    if (hasUsing) {
+      query.addAll(createSyntax(")"));
+    }
+    SqlSelect selection = (SqlSelect) StatementParser.parseQuery(cursor.createCursor(query)).tree();
+    return isRejected
+        ? new Command.DeleteRejectedRecords(selection)
+        : new Command.Delete(tableName, selection);
+  }
+
+  /** Reads the remaining lexemes, which must have no clause that only a query can have. */
+  private List<Lexeme> readDeleteClauses() {
+    List<Lexeme> lexemes = new ArrayList<>();
+    for (int depth = 0; !cursor.isAtEnd(); lexemes.add(cursor.readLexeme())) {
+      Lexeme next = cursor.peekLexeme(0);
+      depth += next.matches("(") ? 1 : next.matches(")") ? -1 : 0;
+      if (depth < 0
+          || depth == 0 && next.matchesAny(QUERY_CLAUSES) && !cursor.peekLexeme(-1).matches(".")) {
+        throw cursor.createSyntaxError();
+      }
+    }
+    return lexemes;
+  }
+
+  private List<Lexeme> createSyntax(String... texts) {
+    int position = cursor.peekLexeme(0).start();
+    return Stream.of(texts)
+        .map(
+            text ->
+                new Lexeme(
+                    text.length() == 1 ? Kind.PUNCTUATION : Kind.WORD, text, position, position))
+        .toList();
+  }
+
+  private List<String> parseColumnNames() {
+    List<String> names = new ArrayList<>();
+    if (!cursor.peekLexeme(1).matchesAny(CommandParser.QUERY_STARTS) && cursor.acceptSyntax("(")) {
+      do {
+        names.add(cursor.expectIdentifier());
+      } while (cursor.acceptSyntax(","));
+      cursor.expectSyntax(")");
+    }
+    return names;
+  }
+
+  private void rejectUnsupportedClauses() {
+    for (int distance = 0; cursor.peekLexeme(distance).kind() != Kind.END; distance++) {
+      Lexeme lexeme = cursor.peekLexeme(distance);
+      Lexeme next = cursor.peekLexeme(distance + 1);
+      if (lexeme.matches("returning")
+          && !cursor.peekLexeme(distance - 1).matchesAny(Set.of("as", "."))) {
+        throw cursor.createUnsupportedError("RETURNING");
+      }
+      if (lexeme.matches("on") && next.matches("conflict")) {
+        throw cursor.createUnsupportedError("ON CONFLICT");
+      }
+      if (lexeme.matches("default") && next.matches("values")) {
+        throw cursor.createUnsupportedError("DEFAULT VALUES");
+      }
+      if (lexeme.matchesAny(Set.of("with", "no"))
+          && next.matches("data")
+          && cursor.peekLexeme(distance + 2).kind() == Kind.END) {
+        throw cursor.createUnsupportedError("WITH [NO] DATA");
+      }
+    }
+  }
+}
