@@ -24,7 +24,6 @@ public interface PlanExecutor {
    */
   record Request(
       String queryId,
-      int sessionId,
       PlanNode plan,
       List<List<Batch>> inputs,
       long snapshotId,

@@ -238,11 +238,6 @@ final class MultiPassStream implements BatchStream {
     }
 
     @Override
-    public boolean isCostly() {
-      return context.isCostly();
-    }
-
-    @Override
     public long getOperatorMemoryShare() {
       return context.getOperatorMemoryShare();
     }

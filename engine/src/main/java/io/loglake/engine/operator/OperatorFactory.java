@@ -84,21 +84,14 @@ public final class OperatorFactory {
             : createProjectOver(filtered, project);
       }
       case PlanNode.Project project -> createProject(project.input(), null, project.expressions());
-      case PlanNode.Aggregate aggregate
-          when DistinctCountFusion.tryMatch(aggregate) instanceof DistinctCountFusion fusion ->
-          openAggregate(
-              fusion.total(),
-              aggregate.groupColumns(),
-              () ->
-                  openAggregate(
-                      fusion.perPass(),
-                      ((PlanNode.Aggregate) aggregate.input()).groupColumns(),
-                      () -> open(fusion.perPass().input())));
       case PlanNode.Aggregate aggregate ->
-          openAggregate(
+          openInPasses(
               aggregate,
-              aggregate.groupColumns(),
-              () -> open(aggregate.input(), AggregateOperator.findInputColumns(aggregate)));
+              List.of(
+                  new KeyedInput(
+                      () -> open(aggregate.input(), AggregateOperator.findInputColumns(aggregate)),
+                      aggregate.groupColumns())),
+              pass -> new AggregateOperator(pass.openInput(0), aggregate, pass));
       case PlanNode.Sort sort ->
           sort.keys().isEmpty()
               ? new LimitOperator(open(sort.input()), sort.offset(), sort.limit(), context)
@@ -142,15 +135,6 @@ public final class OperatorFactory {
       case PlanNode.Window window -> !window.partitionColumns().isEmpty();
       default -> false;
     };
-  }
-
-  /** If memory is scarce, aggregates one hash partition of {@code passColumns} at a time. */
-  private BatchStream openAggregate(
-      PlanNode.Aggregate aggregate, List<Integer> passColumns, Supplier<BatchStream> input) {
-    return openInPasses(
-        aggregate,
-        List.of(new KeyedInput(input, passColumns)),
-        pass -> new AggregateOperator(pass.openInput(0), aggregate, pass));
   }
 
   private BatchStream openInPasses(

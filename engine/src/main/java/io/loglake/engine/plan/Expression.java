@@ -41,19 +41,12 @@ public sealed interface Expression {
     public boolean equals(@Nullable Object other) {
       return other instanceof Literal literal
           && type.equals(literal.type)
-          && Objects.equals(getComparableValue(), literal.getComparableValue());
+          && Objects.equals(encodeJson(), literal.encodeJson());
     }
 
     @Override
     public int hashCode() {
-      return Objects.hash(getComparableValue(), type);
-    }
-
-    /** Byte arrays compare by identity, so they are compared as text. */
-    private @Nullable Object getComparableValue() {
-      return Objects.requireNonNullElse(type.elementType(), type).equals(DataType.BINARY)
-          ? encodeJson()
-          : value;
+      return Objects.hash(encodeJson(), type);
     }
   }
 
