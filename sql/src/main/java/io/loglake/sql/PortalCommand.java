@@ -11,8 +11,7 @@ public sealed interface PortalCommand {
   /** FETCH, or MOVE if {@code discardsRows}. */
   record FetchRows(String name, long rowCount, boolean discardsRows) implements PortalCommand {}
 
-  /** CLOSE, of all cursors if {@code name} is null. */
-  record CloseCursor(@Nullable String name) implements PortalCommand {}
+  
 
   /**
    * COPY TO STDOUT. {@code quotedColumns} is the option FORCE_QUOTE; null stands for all columns.
