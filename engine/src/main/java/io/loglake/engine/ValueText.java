@@ -97,7 +97,7 @@ public final class ValueText {
                   : TemporalText.parseTimestamp(text),
               Timestamps.getUnitMicros(type));
       case INTERVAL -> IntervalText.parse(text);
-      case MAP -> JsonObjects.parseObject(text, false, false, false);
+      case MAP -> JsonObjects.parseObject(text);
       case ARRAY -> ArrayText.parse(text, requireNonNull(type.elementType()), zone);
     };
   }

@@ -101,6 +101,8 @@ final class FunnelKernel {
         || funnel.arguments().size() - 1 > FunnelState.MAX_STEP_COUNT
         || !task.pipeline.isColumn(
             outputs.get(funnel.arguments().getFirst()), task.schema.timeFieldId())
+        // The second constant is the list of modes.
+        || funnel.constants().size() != 1
         || !(funnel.constants().getFirst().value() instanceof Long window && window >= 0)
         || !aggregate.calls().stream()
             .allMatch(

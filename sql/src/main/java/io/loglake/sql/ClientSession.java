@@ -1,6 +1,5 @@
 package io.loglake.sql;
 
-import java.time.Duration;
 import com.google.common.collect.Comparators;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
@@ -18,6 +17,7 @@ import io.loglake.sql.plan.PlanBuilder;
 import io.loglake.sql.plan.QueryPlan;
 import java.lang.ref.WeakReference;
 import java.sql.Statement;
+import java.time.Duration;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +33,7 @@ final class ClientSession implements SqlSession {
   private static final List<ResultColumn> EXPLAIN_COLUMNS =
       List.of(new ResultColumn("QUERY PLAN", DataType.VARCHAR));
   private static final long MAX_IDLE_WRITE_BYTES = 1 << 20;
-private static final String SHOW_TABLES =
+  private static final String SHOW_TABLES =
       "SELECT table_name FROM system.relations WHERE schema_name = 'public' ORDER BY 1";
   private static final String DESCRIBE_TABLE =
       """
@@ -119,9 +119,11 @@ private static final String SHOW_TABLES =
                 new QueryStatement(sql, explain.query(), explain, parameterTypes);
             case Command.PortalQuery portal ->
                 new QueryStatement(sql, portal.query(), portal, parameterTypes);
-            case Command.CursorOperation operation -> new CursorStatement(operation.command(), () -> executeCommand(sql, command));
+            case Command.CursorOperation operation ->
+                new CursorStatement(operation.command(), () -> executeCommand(sql, command));
             case Command.Modification modification ->
-                new ModificationStatement(commands, this::beginStatement, sql, modification, parameterTypes);
+                new ModificationStatement(
+                    commands, this::beginStatement, sql, modification, parameterTypes);
             case Command.ShowTables _ -> prepareStatement(SHOW_TABLES, parameterTypes);
             case Command.Describe describe -> prepareDescribe(describe.name(), parameterTypes);
             case Command.ShowParameter show when show.name().equals("all") ->
@@ -183,8 +185,6 @@ private static final String SHOW_TABLES =
   public void setTerminationHandler(Consumer<LogLakeException> handler) {
     backend.setTerminationHandler(handler);
   }
-
-  
 
   @Override
   public void cancelStatement() {
@@ -256,12 +256,14 @@ private static final String SHOW_TABLES =
   }
 
   /** Uncommitted rows cannot be released, so a session that holds many must end. */
-private Duration getIdleInTransactionTimeout() {
-  Duration timeout = parameters.getIdleInTransactionTimeout();
-  return transaction.getChanges().getWriteSize().heapBytes() > MAX_IDLE_WRITE_BYTES ? Comparators.min(timeout, service.getIdleResourceTimeout()) : timeout;
-}
+  private Duration getIdleInTransactionTimeout() {
+    Duration timeout = parameters.getIdleInTransactionTimeout();
+    return transaction.getChanges().getWriteSize().heapBytes() > MAX_IDLE_WRITE_BYTES
+        ? Comparators.min(timeout, service.getIdleResourceTimeout())
+        : timeout;
+  }
 
-private void cancelIdleTimeouts() {
+  private void cancelIdleTimeouts() {
     idleTimeouts.forEach(Timeout::cancel);
     idleTimeouts.clear();
   }
@@ -272,7 +274,8 @@ private void cancelIdleTimeouts() {
         new LogLakeException(
             ErrorCode.QUERY_CANCELED,
             "canceling statement because the client stopped fetching its rows");
-    openQueries.listQueries().forEach(query -> query.abortQuery(cause)); }
+    openQueries.listQueries().forEach(query -> query.abortQuery(cause));
+  }
 
   private static BatchStream createTextRows(List<String> lines) {
     return BatchStream.of(
@@ -398,7 +401,7 @@ private void cancelIdleTimeouts() {
       StatementEnvironment environment =
           description == null ? commands.createEnvironment() : description.environment();
       BoundQuery described = description == null ? null : description.executableQuery();
-RunningQuery execution = commands.createQuery(environment, sql);
+      RunningQuery execution = commands.createQuery(environment, sql);
       execution.startQuery(
           runner ->
               runPositioned(sql, () -> openRows(runner, environment, described, parameterValues)));

@@ -1,7 +1,5 @@
 package io.loglake.sql;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import com.google.common.primitives.Longs;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.ErrorCode;
@@ -9,13 +7,15 @@ import io.loglake.core.LogLakeException;
 import io.loglake.sql.parser.Command;
 import io.loglake.sql.parser.StatementParser;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Executes the statements of one session that need no plan. */
 final class CommandExecutor {
   private final SqlService service;
   private final int processId;
-private final UserIdentity user;
+  private final UserIdentity user;
   private final SessionParameters parameters;
   private final OpenQueries openQueries;
   private final Transaction transaction;
@@ -23,22 +23,37 @@ private final UserIdentity user;
   private long deadlineNanos;
 
   CommandExecutor(
-      SqlService service, int processId, UserIdentity user,
+      SqlService service,
+      int processId,
+      UserIdentity user,
       SessionParameters parameters,
       OpenQueries openQueries) {
     this.service = service;
     this.processId = processId;
-this.user = user;
+    this.user = user;
     this.parameters = parameters;
     this.openQueries = openQueries;
-    transaction = new Transaction(service, user, parameters, this::checkCanceled, () -> createQuery(createEnvironment(), "COMMIT")); }
+    transaction =
+        new Transaction(
+            service,
+            user,
+            parameters,
+            this::checkCanceled,
+            () -> createQuery(createEnvironment(), "COMMIT"));
+  }
 
-StatementEnvironment createEnvironment() { return new StatementEnvironment(service, processId, parameters, user, this); }
+  StatementEnvironment createEnvironment() {
+    return new StatementEnvironment(service, processId, parameters, user, this);
+  }
 
-/** Returns a query that the session's cancel requests reach while it runs. */
-RunningQuery createQuery(StatementEnvironment environment, String sql) { return new RunningQuery(service, environment, sql, openQueries); }
+  /** Returns a query that the session's cancel requests reach while it runs. */
+  RunningQuery createQuery(StatementEnvironment environment, String sql) {
+    return new RunningQuery(service, environment, sql, openQueries);
+  }
 
-List<String> listCursorNames() { return protocolObjects.map(SqlSession.ProtocolObjects::listCursors).orElse(List.of()); }
+  List<String> listCursorNames() {
+    return protocolObjects.map(SqlSession.ProtocolObjects::listCursors).orElse(List.of());
+  }
 
   Transaction getTransaction() {
     return transaction;
@@ -74,12 +89,14 @@ List<String> listCursorNames() { return protocolObjects.map(SqlSession.ProtocolO
               0,
               "Add: USING %s AT TIME ZONE 'UTC'."
                   .formatted(StatementParser.quoteIdentifier(alter.columnName())));
-      case Command.CreateView create -> executeDefinition(sql, create.withZone(parameters.getTimeZone()), account);
-case Command.DefineUser define -> executeDefinition(StatementParser.maskPassword(sql), define, account);
-case Command.Definition definition -> executeDefinition(sql, definition, account);
+      case Command.CreateView create ->
+          executeDefinition(sql, create.withZone(parameters.getTimeZone()), account);
+      case Command.DefineUser define ->
+          executeDefinition(StatementParser.maskPassword(sql), define, account);
+      case Command.Definition definition -> executeDefinition(sql, definition, account);
       case Command.SetParameter set -> {
         checkSnapshotValue(set.name(), set.value(), account);
-transaction.setParameter(set.name(), set.value(), set.isLocal());
+        transaction.setParameter(set.name(), set.value(), set.isLocal());
         yield set.tag();
       }
       case Command.Begin begin -> {
@@ -134,47 +151,57 @@ transaction.setParameter(set.name(), set.value(), set.isLocal());
   }
 
   /** Executes {@code set_config}, and returns the new value. A null {@code value} resets. */
-String executeSetConfig(String name, @Nullable String value, boolean isLocal, UserAccount account) {
-  String newValue = parameters.normalizeValue(name, value);
-  checkSnapshotValue(name, value, account);
-  if (name.equals("snapshot_id") || SessionParameters.TRANSACTION_MODES.contains(name)) {
-    transaction.setParameter(name, value, isLocal);
-  } else {
-    // As in PostgreSQL, a local value outside a transaction ends with the statement.
-    parameters.setValue(name, value, isLocal);
+  String executeSetConfig(
+      String name, @Nullable String value, boolean isLocal, UserAccount account) {
+    String newValue = parameters.normalizeValue(name, value);
+    checkSnapshotValue(name, value, account);
+    if (name.equals("snapshot_id") || SessionParameters.TRANSACTION_MODES.contains(name)) {
+      transaction.setParameter(name, value, isLocal);
+    } else {
+      // As in PostgreSQL, a local value outside a transaction ends with the statement.
+      parameters.setValue(name, value, isLocal);
+    }
+    return newValue;
   }
-  return newValue;
-}
 
-/** An earlier snapshot has rows that were deleted before the user's grants. */
-static void checkSnapshotPrivilege(UserAccount account) {
-  if (account.isRestricted()) {
-    throw new LogLakeException(ErrorCode.INSUFFICIENT_PRIVILEGE,
-       "permission denied: user \"%s\" has the role restricted, which cannot use snapshot_id".formatted(account.name()));
+  /** An earlier snapshot has rows that were deleted before the user's grants. */
+  static void checkSnapshotPrivilege(UserAccount account) {
+    if (account.isRestricted()) {
+      throw new LogLakeException(
+          ErrorCode.INSUFFICIENT_PRIVILEGE,
+          "permission denied: user \"%s\" has the role restricted, which cannot use snapshot_id"
+              .formatted(account.name()));
+    }
   }
-}
 
-private String endBlock(Command.EndTransaction end) {
-  startCommitTimeout();
-  String tag = "ROLLBACK";
-  try {
-    tag = transaction.endBlock(end.tag().equals("ROLLBACK"), end.chains());
-    return tag;
-  } finally {
-    boolean isCommitted = tag.equals("COMMIT");
-    protocolObjects.ifPresent(objects -> objects.endTransaction(isCommitted));
+  private String endBlock(Command.EndTransaction end) {
+    startCommitTimeout();
+    String tag = "ROLLBACK";
+    try {
+      tag = transaction.endBlock(end.tag().equals("ROLLBACK"), end.chains());
+      return tag;
+    } finally {
+      boolean isCommitted = tag.equals("COMMIT");
+      protocolObjects.ifPresent(objects -> objects.endTransaction(isCommitted));
+    }
   }
-}
 
-private String executeDefinition(String loggedText, Command.Definition definition, UserAccount account) {
-  return DefinitionLog.recordExecution(service, processId, user, loggedText,
-     () -> ClientSession.runPositioned(loggedText, () -> transaction.executeDefinition(definition, account)));
-}
+  private String executeDefinition(
+      String loggedText, Command.Definition definition, UserAccount account) {
+    return DefinitionLog.recordExecution(
+        service,
+        processId,
+        user,
+        loggedText,
+        () ->
+            ClientSession.runPositioned(
+                loggedText, () -> transaction.executeDefinition(definition, account)));
+  }
 
-private void checkSnapshotValue(String name, @Nullable String value, UserAccount account) {
-  Long snapshotId = name.equals("snapshot_id") && value != null ? Longs.tryParse(value) : null;
-  if (snapshotId != null) {
-    checkSnapshotPrivilege(account);
+  private void checkSnapshotValue(String name, @Nullable String value, UserAccount account) {
+    Long snapshotId = name.equals("snapshot_id") && value != null ? Longs.tryParse(value) : null;
+    if (snapshotId != null) {
+      checkSnapshotPrivilege(account);
       try (CatalogSnapshot latest = service.getCatalog().openLatestSnapshot()) {
         if (snapshotId > latest.getSnapshotId()) {
           throw new LogLakeException(
@@ -183,7 +210,8 @@ private void checkSnapshotValue(String name, @Nullable String value, UserAccount
                   .formatted(snapshotId, latest.getSnapshotId()));
         }
       }
-      service.getCatalog().openSnapshot(snapshotId).close(); }
+      service.getCatalog().openSnapshot(snapshotId).close();
+    }
   }
 
   /** Authorizes a statement and starts its timeout. */

@@ -1,12 +1,13 @@
 package io.loglake.sql;
 
-import java.util.function.Supplier;
 import io.loglake.core.type.DataType;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** FETCH or MOVE. The wire protocol reads the rows, after {@code authorization} has run. */
-record CursorStatement(PortalCommand command, Supplier<SqlSession.Result> authorization) implements SqlSession.Statement {
+record CursorStatement(PortalCommand command, Supplier<SqlSession.Result> authorization)
+    implements SqlSession.Statement {
   @Override
   public List<DataType> getParameterTypes() {
     return List.of();

@@ -1,9 +1,7 @@
 package io.loglake.sql;
 
-import com.google.common.collect.Streams;
 import com.google.common.collect.Iterables;
-import java.util.OptionalLong;
-import io.loglake.sql.binder.ViewDefinition;
+import com.google.common.collect.Streams;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.DefinitionBatch;
@@ -11,20 +9,21 @@ import io.loglake.catalog.TableOptions;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.TableDefinition;
+import io.loglake.sql.binder.ViewDefinition;
 import io.loglake.sql.parser.Command;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Executes the statements that change tables, views, users and grants. */
 final class DefinitionExecutor {
   private final SqlService service;
-private final Catalog catalog;
+  private final Catalog catalog;
 
   /** Empty in a service without Kafka, whose tables have no topics. */
   private final Supplier<Optional<IngestControl>> optionalIngest;
@@ -38,12 +37,19 @@ private final Catalog catalog;
    * @param targetIds identify the committed tables, views and users that had the statement's names
    * @param reservedTableId the id of the table that the statement creates
    */
-  record PendingDefinition(Command.Definition command, Set<String> targetIds, OptionalLong reservedTableId) implements PendingChanges.Entry {}
+  record PendingDefinition(
+      Command.Definition command, Set<String> targetIds, OptionalLong reservedTableId)
+      implements PendingChanges.Entry {}
 
   /** The session that commits. {@code cancellationCheck} throws to prevent the commit. */
   record Caller(UserIdentity user, Consumer<String> noticeConsumer, Runnable cancellationCheck) {}
 
-  DefinitionExecutor(SqlService service, Supplier<Optional<IngestControl>> optionalIngest, Supplier<IngestControl> ingest) { this.service = service; catalog = service.getCatalog();
+  DefinitionExecutor(
+      SqlService service,
+      Supplier<Optional<IngestControl>> optionalIngest,
+      Supplier<IngestControl> ingest) {
+    this.service = service;
+    catalog = service.getCatalog();
     this.optionalIngest = optionalIngest;
     this.ingest = ingest;
     users = service.getUsers();
@@ -54,52 +60,80 @@ private final Catalog catalog;
         command instanceof Command.DefineUser change
             && !change.isNew()
             && change.name().equals(user.name())
-            && change.isAdmin() == null && change.isRestricted() == null
+            && change.isAdmin() == null
+            && change.isRestricted() == null
             && change.maxConcurrentQueries() == null
             && change.timeLimitMillis() == null
             && change.memoryLimitBytes() == null;
-    if (!changesOwnPassword) { checkAdministrator(user, getCommandTag(command)); }
-}
-
-static void checkAdministrator(UserAccount user, String statementName) {
-  if (!user.isAdmin()) {
-    throw new LogLakeException(ErrorCode.INSUFFICIENT_PRIVILEGE,
-      "permission denied: user \"%s\" has the role %s, and %s requires the role admin".formatted(user.name(), user.getRoleName(), statementName));
+    if (!changesOwnPassword) {
+      checkAdministrator(user, getCommandTag(command));
+    }
   }
-}
 
-/** Returns the latest definitions after {@code definitions}, in a batch that is never committed. */
-DefinitionBatch previewDefinitions(List<PendingDefinition> definitions) {
-  DefinitionBatch batch = catalog.createValidationBatch();
-  definitions.forEach(definition -> addToBatch(batch, definition, _ -> {}, _ -> {}));
-  return batch;
-}
-
-/** Returns nothing if IF EXISTS or IF NOT EXISTS skips {@code command}. */
-Optional<PendingDefinition> validateDefinition(List<PendingDefinition> earlier, Command.Definition command) {
-  DefinitionBatch batch = catalog.createValidationBatch();
-  Set<String> targetIds = DefinitionTargets.findTargetIds(batch, command);
-  earlier.forEach(definition -> addToBatch(batch, definition, _ -> {}, _ -> {}));
-  if (!addToBatch(batch, new PendingDefinition(command, targetIds, OptionalLong.empty()), _ -> {}, _ -> {})) {
-    return Optional.empty();
+  static void checkAdministrator(UserAccount user, String statementName) {
+    if (!user.isAdmin()) {
+      throw new LogLakeException(
+          ErrorCode.INSUFFICIENT_PRIVILEGE,
+          "permission denied: user \"%s\" has the role %s, and %s requires the role admin"
+              .formatted(user.name(), user.getRoleName(), statementName));
+    }
   }
-  return Optional.of(new PendingDefinition(
-      command instanceof Command.DefineUser define ? UserDirectory.replacePasswordWithVerifier(define) : command,
-      targetIds,
-      command instanceof Command.CreateTable ? OptionalLong.of(catalog.reserveTableId()) : OptionalLong.empty()));
-}
 
-void executeDefinition(Command.Definition command, Caller caller) {
-  commitEntries(List.of(new PendingDefinition(command, Set.of(), OptionalLong.empty())), _ -> {}, caller, catalog::changeDefinitions);
-}
+  /**
+   * Returns the latest definitions after {@code definitions}, in a batch that is never committed.
+   */
+  DefinitionBatch previewDefinitions(List<PendingDefinition> definitions) {
+    DefinitionBatch batch = catalog.createValidationBatch();
+    definitions.forEach(definition -> addToBatch(batch, definition, _ -> {}, _ -> {}));
+    return batch;
+  }
 
-/** Applies all {@code changes} or none. {@code committer} commits the batch of a builder, with the rows of {@code changes}. */
-void executeTransaction(PendingChanges changes, Caller caller, Consumer<Consumer<DefinitionBatch>> committer) {
-  commitEntries(changes.getEntries(),
-      batch -> changes.getDefinitions().forEach(definition -> DefinitionTargets.checkSameTargets(batch, definition)), caller, committer);
-}
+  /** Returns nothing if IF EXISTS or IF NOT EXISTS skips {@code command}. */
+  Optional<PendingDefinition> validateDefinition(
+      List<PendingDefinition> earlier, Command.Definition command) {
+    DefinitionBatch batch = catalog.createValidationBatch();
+    Set<String> targetIds = DefinitionTargets.findTargetIds(batch, command);
+    earlier.forEach(definition -> addToBatch(batch, definition, _ -> {}, _ -> {}));
+    if (!addToBatch(
+        batch, new PendingDefinition(command, targetIds, OptionalLong.empty()), _ -> {}, _ -> {})) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new PendingDefinition(
+            command instanceof Command.DefineUser define
+                ? UserDirectory.replacePasswordWithVerifier(define)
+                : command,
+            targetIds,
+            command instanceof Command.CreateTable
+                ? OptionalLong.of(catalog.reserveTableId())
+                : OptionalLong.empty()));
+  }
 
-static String getCommandTag(Command.Definition command) {
+  void executeDefinition(Command.Definition command, Caller caller) {
+    commitEntries(
+        List.of(new PendingDefinition(command, Set.of(), OptionalLong.empty())),
+        _ -> {},
+        caller,
+        catalog::changeDefinitions);
+  }
+
+  /**
+   * Applies all {@code changes} or none. {@code committer} commits the batch of a builder, with the
+   * rows of {@code changes}.
+   */
+  void executeTransaction(
+      PendingChanges changes, Caller caller, Consumer<Consumer<DefinitionBatch>> committer) {
+    commitEntries(
+        changes.getEntries(),
+        batch ->
+            changes
+                .getDefinitions()
+                .forEach(definition -> DefinitionTargets.checkSameTargets(batch, definition)),
+        caller,
+        committer);
+  }
+
+  static String getCommandTag(Command.Definition command) {
     return switch (command) {
       case Command.CreateTable _ -> "CREATE TABLE";
       case Command.AlterTable _ -> "ALTER TABLE";
@@ -113,26 +147,35 @@ static String getCommandTag(Command.Definition command) {
   }
 
   /** Topics change after validation and before the commit, so a failure leaves no table. */
-  private void commitEntries(List<PendingChanges.Entry> entries, Consumer<DefinitionBatch> precondition, Caller caller, Consumer<Consumer<DefinitionBatch>> committer) {
- List<Command.Definition> commands = Streams.stream(Iterables.filter(entries, PendingDefinition.class)).map(PendingDefinition::command).toList();
+  private void commitEntries(
+      List<PendingChanges.Entry> entries,
+      Consumer<DefinitionBatch> precondition,
+      Caller caller,
+      Consumer<Consumer<DefinitionBatch>> committer) {
+    List<Command.Definition> commands =
+        Streams.stream(Iterables.filter(entries, PendingDefinition.class))
+            .map(PendingDefinition::command)
+            .toList();
     List<String> notices = new ArrayList<>();
     Consumer<DefinitionBatch> authorization =
         batch -> {
           UserAccount user = UserDirectory.getAccount(batch, caller.user());
           commands.forEach(command -> checkPrivilege(command, user));
         };
-    committer.accept(batch -> {
+    committer.accept(
+        batch -> {
           notices.clear();
           authorization.accept(batch);
           precondition.accept(batch);
           List<Consumer<IngestControl>> topicActions = new ArrayList<>();
           UserAccount user = UserDirectory.getAccount(batch, caller.user());
-for (PendingChanges.Entry entry : entries) {
-  switch (entry) {
-    case PendingDefinition definition -> addToBatch(batch, definition, topicActions::add, notices::add);
-    case PendingChanges.PendingWrite write -> write.checkPreconditions(batch, user);
-  }
-}
+          for (PendingChanges.Entry entry : entries) {
+            switch (entry) {
+              case PendingDefinition definition ->
+                  addToBatch(batch, definition, topicActions::add, notices::add);
+              case PendingChanges.PendingWrite write -> write.checkPreconditions(batch, user);
+            }
+          }
           topicActions.forEach(optionalIngest.get()::ifPresent);
           caller.cancellationCheck().run();
         });
@@ -143,54 +186,72 @@ for (PendingChanges.Entry entry : entries) {
         resumedNames.add(resume.tableName());
       } else if (command instanceof Command.DropTable drop) {
         resumedNames.remove(drop.name());
-      } else if (command instanceof Command.RenameTable rename && resumedNames.remove(rename.tableName())) {
- resumedNames.add(rename.newName()); }
+      } else if (command instanceof Command.RenameTable rename
+          && resumedNames.remove(rename.tableName())) {
+        resumedNames.add(rename.newName());
+      }
     }
     resumedNames.forEach(name -> ingest.get().resumePartitions(name, authorization));
   }
 
   /** Returns false if IF EXISTS or IF NOT EXISTS skips {@code command}. */
   private boolean addToBatch(
-      DefinitionBatch batch, PendingDefinition definition, Consumer<Consumer<IngestControl>> topicActionConsumer, Consumer<String> noticeConsumer) {
-ViewSchema views = new ViewSchema(service, batch);
-switch (definition.command()) {
-  case Command.AlterTable alter when views.findView(alter.tableName()).orElse(null) instanceof ViewDefinition view -> {
-    if (!(alter instanceof Command.RenameTable rename)) {
-      throw new LogLakeException(ErrorCode.WRONG_OBJECT_TYPE, "\"%s\" is a view: rename it, or use CREATE OR REPLACE VIEW".formatted(view.name()));
-    }
-    views.renameView(view, rename.newName());
-  }
-  case Command.CreateTable create -> {
-    if (create.ifNotExists() && views.hasRelation(create.name())) { return false; }
-    views.checkNoView(create.name());
-    definition.reservedTableId().ifPresentOrElse(
-       tableId -> batch.createTable(tableId, create.name(), create.columns(), create.options()),
-       () -> batch.createTable(create.name(), create.columns(), create.options()));
+      DefinitionBatch batch,
+      PendingDefinition definition,
+      Consumer<Consumer<IngestControl>> topicActionConsumer,
+      Consumer<String> noticeConsumer) {
+    ViewSchema views = new ViewSchema(service, batch);
+    switch (definition.command()) {
+      case Command.AlterTable alter
+          when views.findView(alter.tableName()).orElse(null) instanceof ViewDefinition view -> {
+        if (!(alter instanceof Command.RenameTable rename)) {
+          throw new LogLakeException(
+              ErrorCode.WRONG_OBJECT_TYPE,
+              "\"%s\" is a view: rename it, or use CREATE OR REPLACE VIEW".formatted(view.name()));
+        }
+        views.renameView(view, rename.newName());
+      }
+      case Command.CreateTable create -> {
+        if (create.ifNotExists() && views.hasRelation(create.name())) {
+          return false;
+        }
+        views.checkNoView(create.name());
+        definition
+            .reservedTableId()
+            .ifPresentOrElse(
+                tableId ->
+                    batch.createTable(tableId, create.name(), create.columns(), create.options()),
+                () -> batch.createTable(create.name(), create.columns(), create.options()));
         TableOptions.validateNewOptions(create.options());
         TableDefinition table = batch.getTable(create.name());
         topicActionConsumer.accept(control -> control.prepareCreate(table, batch, noticeConsumer));
       }
       case Command.AddColumn add -> {
-        if (add.ifNotExists()
-            && hasColumn(batch.getTable(add.tableName()), add.column().name())) {
+        if (add.ifNotExists() && hasColumn(batch.getTable(add.tableName()), add.column().name())) {
           return false;
         }
         batch.addColumn(add.tableName(), add.column());
       }
-      case Command.AlterColumnType alter ->
-          { batch.alterColumnType(alter.tableName(), alter.columnName(), alter.type()); views.checkDependentViews(batch.getTable(alter.tableName())); }
-case Command.RenameTable rename -> {
-  TableDefinition table = batch.getTable(rename.tableName());
-  views.checkNoView(rename.newName());
-  batch.renameTable(rename.tableName(), rename.newName());
-  topicActionConsumer.accept(control -> control.prepareRename(table, rename.newName(), batch));
-}
-case Command.RenameColumn rename -> batch.renameColumn(rename.tableName(), rename.columnName(), rename.newName());
-case Command.DropColumn drop -> {
-  if (drop.ifExists() && !hasColumn(batch.getTable(drop.tableName()), drop.columnName())) { return false; }
-  batch.dropColumn(drop.tableName(), drop.columnName());
-  views.checkDependentViews(batch.getTable(drop.tableName()));
-}
+      case Command.AlterColumnType alter -> {
+        batch.alterColumnType(alter.tableName(), alter.columnName(), alter.type());
+        views.checkDependentViews(batch.getTable(alter.tableName()));
+      }
+      case Command.RenameTable rename -> {
+        TableDefinition table = batch.getTable(rename.tableName());
+        views.checkNoView(rename.newName());
+        batch.renameTable(rename.tableName(), rename.newName());
+        topicActionConsumer.accept(
+            control -> control.prepareRename(table, rename.newName(), batch));
+      }
+      case Command.RenameColumn rename ->
+          batch.renameColumn(rename.tableName(), rename.columnName(), rename.newName());
+      case Command.DropColumn drop -> {
+        if (drop.ifExists() && !hasColumn(batch.getTable(drop.tableName()), drop.columnName())) {
+          return false;
+        }
+        batch.dropColumn(drop.tableName(), drop.columnName());
+        views.checkDependentViews(batch.getTable(drop.tableName()));
+      }
       case Command.SetTableOptions set -> {
         TableOptions.validateNewOptions(set.options());
         batch.setTableOptions(set.tableName(), set.options());
@@ -202,20 +263,23 @@ case Command.DropColumn drop -> {
       case Command.ResumeIngest resume -> batch.getTable(resume.tableName());
       case Command.DropTable drop -> {
         if (views.findView(drop.name()).isPresent()) {
- throw new LogLakeException(ErrorCode.WRONG_OBJECT_TYPE, "\"%s\" is a view: use DROP VIEW".formatted(drop.name()));
-}
-if (drop.ifExists() && batch.findTable(drop.name()).isEmpty()) {
+          throw new LogLakeException(
+              ErrorCode.WRONG_OBJECT_TYPE,
+              "\"%s\" is a view: use DROP VIEW".formatted(drop.name()));
+        }
+        if (drop.ifExists() && batch.findTable(drop.name()).isEmpty()) {
           return false;
         }
         TableDefinition table = batch.getTable(drop.name());
         views.dropDependentViews(table, drop.cascades());
-batch.dropTable(drop.name());
+        batch.dropTable(drop.name());
         topicActionConsumer.accept(control -> prepareDrop(control, table));
       }
       case Command.CreateView create -> views.defineView(create);
-case Command.DropViews drop -> views.dropViews(drop);
-case Command.ChangeGrants change -> UserDirectory.changeGrants(batch, change, views, noticeConsumer);
-case Command.DefineUser define -> users.defineUser(batch, define);
+      case Command.DropViews drop -> views.dropViews(drop);
+      case Command.ChangeGrants change ->
+          UserDirectory.changeGrants(batch, change, views, noticeConsumer);
+      case Command.DefineUser define -> users.defineUser(batch, define);
       case Command.DropUser drop -> {
         boolean userExists = UserDirectory.findStoredAccount(batch, drop.name()).isPresent();
         users.dropUser(batch, drop);
@@ -226,16 +290,13 @@ case Command.DefineUser define -> users.defineUser(batch, define);
   }
 
   private static boolean hasColumn(TableDefinition table, String name) {
- return table.schema().columns().stream().anyMatch(column -> column.name().equals(name));
-}
-
-/** A table that the same transaction creates has no snapshot, and has read no record. */
-  private void prepareDrop(IngestControl control, TableDefinition definition) {
-    try (CatalogSnapshot snapshot = catalog.openLocalSnapshot()) {
-      snapshot
-          .findTable(definition.tableId()).ifPresent(control::prepareDrop);
-    }
+    return table.schema().columns().stream().anyMatch(column -> column.name().equals(name));
   }
 
-  
+  /** A table that the same transaction creates has no snapshot, and has read no record. */
+  private void prepareDrop(IngestControl control, TableDefinition definition) {
+    try (CatalogSnapshot snapshot = catalog.openLocalSnapshot()) {
+      snapshot.findTable(definition.tableId()).ifPresent(control::prepareDrop);
+    }
+  }
 }

@@ -12,7 +12,11 @@ final class DefinitionLog {
 
   /** Runs {@code execution} and records its outcome. {@code sqlText} must have no password. */
   static String recordExecution(
-      SqlService service, int processId, UserIdentity user, String sqlText, Supplier<String> execution) {
+      SqlService service,
+      int processId,
+      UserIdentity user,
+      String sqlText,
+      Supplier<String> execution) {
     long startTimeMillis = System.currentTimeMillis();
     long startNanos = System.nanoTime();
     LogLakeException failure = null;
@@ -28,7 +32,9 @@ final class DefinitionLog {
               new QueryRegistry.QuerySummary(
                   service.getQueries().createQueryId(),
                   service.getSessions().getNodeId(),
-                  processId, user.name(), user.userId(),
+                  processId,
+                  user.name(),
+                  user.userId(),
                   RunningQuery.truncateText(sqlText),
                   failure == null ? "finished" : "failed",
                   null,

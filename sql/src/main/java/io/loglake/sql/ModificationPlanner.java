@@ -1,7 +1,7 @@
 package io.loglake.sql;
 
-import io.loglake.catalog.DefinitionBatch;
 import com.google.common.primitives.Ints;
+import io.loglake.catalog.DefinitionBatch;
 import io.loglake.catalog.TableDefinitions;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
@@ -32,14 +32,13 @@ import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.parser.SqlParserPos;
-import org.jspecify.annotations.Nullable;
 
 /** Binds a {@link Command.Modification} to its table and to the query that yields its rows. */
 final class ModificationPlanner {
   private final Transaction transaction;
   private final StatementEnvironment environment;
   private final Binder binder;
-private final TransactionChanges changes;
+  private final TransactionChanges changes;
 
   record Outcome(String tag, List<TableWrite> writes) {}
 
@@ -47,7 +46,7 @@ private final TransactionChanges changes;
     this.transaction = transaction;
     this.environment = environment;
     this.binder = binder;
-changes = transaction.getChanges();
+    changes = transaction.getChanges();
     environment.allowUncommittedTables();
   }
 
@@ -60,7 +59,10 @@ changes = transaction.getChanges();
     };
   }
 
-  /** Returns a function that runs the statement's query. That of CREATE TABLE AS also adds the table to the transaction. */
+  /**
+   * Returns a function that runs the statement's query. That of CREATE TABLE AS also adds the table
+   * to the transaction.
+   */
   Function<PlanRunner, Outcome> planCommand(Command.Modification command) {
 
     return switch (command) {
@@ -96,11 +98,13 @@ changes = transaction.getChanges();
             ? listDeclaredColumns(table)
             : names.stream().map(name -> TableDefinitions.getDeclaredColumn(table, name)).toList();
     List<Column> boundTargets = DecimalColumns.listBoundTargets(table, targets);
-BoundQuery query = new InsertBinder(binder, boundTargets, !names.isEmpty()).bindSource(insert.query().tree());
+    BoundQuery query =
+        new InsertBinder(binder, boundTargets, !names.isEmpty()).bindSource(insert.query().tree());
     return runner -> {
       InsertedRows expander = createExpander(table, targets.subList(0, query.columns().size()));
       UnaryOperator<Batch> converter = ResultTables.createConverter(query, targets);
-List<Batch> rows = readRows(runner, query, batch -> expander.expandRows(converter.apply(batch)), false);
+      List<Batch> rows =
+          readRows(runner, query, batch -> expander.expandRows(converter.apply(batch)), false);
       return new Outcome(
           "INSERT 0 " + WriteSize.countRows(rows),
           List.of(new TableWrite(table, false, rows, List.of())));
@@ -127,7 +131,9 @@ List<Batch> rows = readRows(runner, query, batch -> expander.expandRows(converte
             delete.selection(), RowIds.listColumns(schema).stream().map(Column::name).toList());
     return runner -> {
       List<Batch> rowIds = readRows(runner, query, RowIds::computeIds, true);
-if (!rowIds.isEmpty() && environment.getSnapshot().findTable(table.tableId()).isPresent()) { transaction.recordDeletion(table.tableId()); }
+      if (!rowIds.isEmpty() && environment.getSnapshot().findTable(table.tableId()).isPresent()) {
+        transaction.recordDeletion(table.tableId());
+      }
       return new Outcome(
           "DELETE " + WriteSize.countRows(rowIds),
           List.of(new TableWrite(table, false, List.of(), rowIds)));
@@ -135,7 +141,8 @@ if (!rowIds.isEmpty() && environment.getSnapshot().findTable(table.tableId()).is
   }
 
   private Function<PlanRunner, Outcome> planRejectedRecordDelete(SqlSelect selection) {
-    DefinitionExecutor.checkAdministrator(environment.getUser(), "DELETE FROM system.rejected_records");
+    DefinitionExecutor.checkAdministrator(
+        environment.getUser(), "DELETE FROM system.rejected_records");
     // The first names are those of RowIds.listColumns for TableSchema.REJECTED_RECORDS.
     BoundQuery query =
         bindSelection(
@@ -187,46 +194,57 @@ if (!rowIds.isEmpty() && environment.getSnapshot().findTable(table.tableId()).is
     BoundQuery query = binder.bindStatement(create.query().tree());
     return runner -> {
       DefinitionBatch preview = changes.previewDefinitions();
-if (preview.findTable(create.name()).isPresent() || ViewDirectory.findView(preview, create.name()).isPresent()) {
-  if (create.ifNotExists()) { return new Outcome(getStatementName(create), List.of()); }
-  throw new LogLakeException(ErrorCode.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(create.name()));
-}
-// An invalid definition fails before the query runs.
-Command.CreateTable draft = ResultTables.defineTable(create, binder, query, List.of());
-preview.createTable(draft.name(), draft.columns(), draft.options());
-List<Batch> rows = readRows(runner, query, UnaryOperator.identity(), false);
-changes.addDefinition(ResultTables.defineTable(create, binder, query, rows));
-TableDefinition table = changes.previewDefinitions().getTable(create.name());
-InsertedRows expander = createExpander(table, listDeclaredColumns(table));
-UnaryOperator<Batch> converter = ResultTables.createConverter(query, listDeclaredColumns(table));
-long heapBytes = changes.getWriteSize().addRows(rows, List.of()).heapBytes();
-for (int index = 0; index < rows.size(); index++) {
-  Batch expanded = expander.expandRows(converter.apply(rows.get(index)));
-  heapBytes += expanded.getSizeBytes() - rows.set(index, expanded).getSizeBytes();
-  changes.reserveWriteBytes(heapBytes);
-  runner.checkCanceled();
-}
-return new Outcome("SELECT " + WriteSize.countRows(rows), List.of(new TableWrite(table, false, rows, List.of())));
-};
-}
+      if (preview.findTable(create.name()).isPresent()
+          || ViewDirectory.findView(preview, create.name()).isPresent()) {
+        if (create.ifNotExists()) {
+          return new Outcome(getStatementName(create), List.of());
+        }
+        throw new LogLakeException(
+            ErrorCode.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(create.name()));
+      }
+      // An invalid definition fails before the query runs.
+      Command.CreateTable draft = ResultTables.defineTable(create, binder, query, List.of());
+      preview.createTable(draft.name(), draft.columns(), draft.options());
+      List<Batch> rows = readRows(runner, query, UnaryOperator.identity(), false);
+      changes.addDefinition(ResultTables.defineTable(create, binder, query, rows));
+      TableDefinition table = changes.previewDefinitions().getTable(create.name());
+      InsertedRows expander = createExpander(table, listDeclaredColumns(table));
+      UnaryOperator<Batch> converter =
+          ResultTables.createConverter(query, listDeclaredColumns(table));
+      long heapBytes = changes.getWriteSize().addRows(rows, List.of()).heapBytes();
+      for (int index = 0; index < rows.size(); index++) {
+        Batch expanded = expander.expandRows(converter.apply(rows.get(index)));
+        heapBytes += expanded.getSizeBytes() - rows.set(index, expanded).getSizeBytes();
+        changes.reserveWriteBytes(heapBytes);
+        runner.checkCanceled();
+      }
+      return new Outcome(
+          "SELECT " + WriteSize.countRows(rows),
+          List.of(new TableWrite(table, false, rows, List.of())));
+    };
+  }
 
-/** Stops the query at the first batch that takes the transaction past a limit. */
-private List<Batch> readRows(PlanRunner runner, BoundQuery query, UnaryOperator<Batch> converter, boolean areDeleted) {
+  /** Stops the query at the first batch that takes the transaction past a limit. */
+  private List<Batch> readRows(
+      PlanRunner runner, BoundQuery query, UnaryOperator<Batch> converter, boolean areDeleted) {
     List<Batch> batches = new ArrayList<>();
     WriteSize size = changes.getWriteSize();
-    try (BatchStream stream = runner.openPlan(PlanBuilder.buildPlan(query.relation(), List.copyOf(query.columns())))) {
+    try (BatchStream stream =
+        runner.openPlan(PlanBuilder.buildPlan(query.relation(), List.copyOf(query.columns())))) {
       for (Batch batch = stream.readBatch(); batch != null; batch = stream.readBatch()) {
         if (batch.rowCount() > 0) {
-        List<Batch> converted = List.of(converter.apply(batch));
-        size = areDeleted ? size.addRows(List.of(), converted) : size.addRows(converted, List.of());
-        changes.reserveWriteBytes(size.heapBytes());
-        batches.addAll(converted);
-      }}
+          List<Batch> converted = List.of(converter.apply(batch));
+          size =
+              areDeleted ? size.addRows(List.of(), converted) : size.addRows(converted, List.of());
+          changes.reserveWriteBytes(size.heapBytes());
+          batches.addAll(converted);
+        }
+      }
     }
     return batches;
-}
+  }
 
-private InsertedRows createExpander(TableDefinition table, List<Column> targets) {
+  private InsertedRows createExpander(TableDefinition table, List<Column> targets) {
     return new InsertedRows(
         table,
         targets,
@@ -240,10 +258,12 @@ private InsertedRows createExpander(TableDefinition table, List<Column> targets)
 
   private TableDefinition getTable(String name, Command.WritePrivilege privilege) {
     DefinitionBatch preview = changes.previewDefinitions();
-if (ViewDirectory.findView(preview, name).isPresent()) {
-  throw new LogLakeException(ErrorCode.FEATURE_NOT_SUPPORTED, "%s on view \"%s\" is not supported".formatted(privilege, name));
-}
-TableDefinition table = preview.getTable(name);
+    if (ViewDirectory.findView(preview, name).isPresent()) {
+      throw new LogLakeException(
+          ErrorCode.FEATURE_NOT_SUPPORTED,
+          "%s on view \"%s\" is not supported".formatted(privilege, name));
+    }
+    TableDefinition table = preview.getTable(name);
     WriteGrant.checkPrivilege(environment.getUser(), privilege, table);
     return table;
   }

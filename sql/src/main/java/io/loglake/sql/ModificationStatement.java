@@ -14,22 +14,27 @@ import org.jspecify.annotations.Nullable;
 /** A prepared {@link Command.Modification}. Each execution parses and binds it again. */
 final class ModificationStatement implements SqlSession.Statement {
   private final CommandExecutor commands;
-private final Runnable statementStarter;
+  private final Runnable statementStarter;
   private final Transaction transaction;
   private final String sql;
   private final String name;
   private final List<DataType> parameterTypes;
 
   ModificationStatement(
-      CommandExecutor commands, Runnable statementStarter,
+      CommandExecutor commands,
+      Runnable statementStarter,
       String sql,
       Command.Modification command,
       List<@Nullable DataType> declaredTypes) {
-    this.commands = commands; this.statementStarter = statementStarter; transaction = commands.getTransaction();
+    this.commands = commands;
+    this.statementStarter = statementStarter;
+    transaction = commands.getTransaction();
     this.sql = sql;
     name = ModificationPlanner.getStatementName(command);
     try (StatementEnvironment environment = commands.createEnvironment()) {
-if (environment.getParameters().isInTransaction()) { environment.joinTransaction(); }
+      if (environment.getParameters().isInTransaction()) {
+        environment.joinTransaction();
+      }
       Binder binder = new Binder(environment, declaredTypes, null);
       var _ = new ModificationPlanner(transaction, environment, binder).planCommand(command);
       parameterTypes = binder.getParameterTypes();
@@ -49,22 +54,34 @@ if (environment.getParameters().isInTransaction()) { environment.joinTransaction
   @Override
   public SqlSession.Result execute(List<@Nullable Object> parameterValues) {
     statementStarter.run();
-AtomicReference<ModificationPlanner.Outcome> outcome = new AtomicReference<>();
-try (StatementEnvironment environment = commands.createEnvironment()) {
-transaction.executeModification(environment.getUser(), () -> {
-  commands.createQuery(environment, sql).runToCompletion(runner -> outcome.set(ClientSession.runPositioned(sql, () -> runQuery(runner, environment, parameterValues))));
-  return Objects.requireNonNull(outcome.get()).writes();
-});
-}
-return new SqlSession.Result(Objects.requireNonNull(outcome.get()).tag(), BatchStream.of(List.of()));
-}
+    AtomicReference<ModificationPlanner.Outcome> outcome = new AtomicReference<>();
+    try (StatementEnvironment environment = commands.createEnvironment()) {
+      transaction.executeModification(
+          environment.getUser(),
+          () -> {
+            commands
+                .createQuery(environment, sql)
+                .runToCompletion(
+                    runner ->
+                        outcome.set(
+                            ClientSession.runPositioned(
+                                sql, () -> runQuery(runner, environment, parameterValues))));
+            return Objects.requireNonNull(outcome.get()).writes();
+          });
+    }
+    return new SqlSession.Result(
+        Objects.requireNonNull(outcome.get()).tag(), BatchStream.of(List.of()));
+  }
 
-private ModificationPlanner.Outcome runQuery(PlanRunner runner, StatementEnvironment environment, List<@Nullable Object> parameterValues) {
-  environment.joinTransaction();
-  transaction.checkWritable(name);
-  transaction.recordWriteSnapshot(environment.getLatestSnapshot().getSnapshotId());
-  environment.enableSubplans();
-  Binder binder = new Binder(environment, new ArrayList<>(parameterTypes), parameterValues);
-  return new ModificationPlanner(transaction, environment, binder).planCommand((Command.Modification) StatementParser.parseStatement(sql)).apply(runner);
-}
+  private ModificationPlanner.Outcome runQuery(
+      PlanRunner runner, StatementEnvironment environment, List<@Nullable Object> parameterValues) {
+    environment.joinTransaction();
+    transaction.checkWritable(name);
+    transaction.recordWriteSnapshot(environment.getLatestSnapshot().getSnapshotId());
+    environment.enableSubplans();
+    Binder binder = new Binder(environment, new ArrayList<>(parameterTypes), parameterValues);
+    return new ModificationPlanner(transaction, environment, binder)
+        .planCommand((Command.Modification) StatementParser.parseStatement(sql))
+        .apply(runner);
+  }
 }

@@ -1,20 +1,21 @@
 package io.loglake.sql;
 
+import com.google.common.collect.Lists;
+import io.loglake.catalog.DefinitionBatch;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.table.Column;
+import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableWrite;
-import java.util.List;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.Vectors;
-import io.loglake.sql.parser.Command;
-import io.loglake.catalog.DefinitionBatch;
-import io.loglake.core.table.Column;
-import java.util.ArrayList;
-import io.loglake.core.table.TableDefinition;
-import com.google.common.collect.Lists;
-import io.loglake.core.LogLakeException;
-import java.util.stream.Collectors;
 import io.loglake.sql.DefinitionExecutor.PendingDefinition;
-import io.loglake.core.ErrorCode;
+import io.loglake.sql.parser.Command;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
+import java.util.stream.Collectors;
+
 /** The validated DDL and the row changes of a transaction, in the order of their statements. */
 final class PendingChanges {
   private final List<Entry> entries = new ArrayList<>();
@@ -29,7 +30,12 @@ final class PendingChanges {
     /** {@code batch} has the DDL that preceded the write. */
     void checkPreconditions(DefinitionBatch batch, UserAccount user) {
       TableDefinition table = write.table();
-      if (batch.findTable(table.name()).filter(current -> current.tableId() == table.tableId() && current.schema().equals(table.schema())).isEmpty()) {
+      if (batch
+          .findTable(table.name())
+          .filter(
+              current ->
+                  current.tableId() == table.tableId() && current.schema().equals(table.schema()))
+          .isEmpty()) {
         throw createConcurrentDdlError(table);
       }
       WriteGrant.checkPrivileges(user, write);
@@ -37,17 +43,27 @@ final class PendingChanges {
   }
 
   static LogLakeException createConcurrentDdlError(TableDefinition table) {
-    return new LogLakeException(ErrorCode.SERIALIZATION_FAILURE,
-        "another session changed the definition of table \"%s\"; retry the transaction".formatted(table.name()));
+    return new LogLakeException(
+        ErrorCode.SERIALIZATION_FAILURE,
+        "another session changed the definition of table \"%s\"; retry the transaction"
+            .formatted(table.name()));
   }
 
-  List<Entry> getEntries() { return entries; }
+  List<Entry> getEntries() {
+    return entries;
+  }
 
-  List<PendingDefinition> getDefinitions() { return definitions; }
+  List<PendingDefinition> getDefinitions() {
+    return definitions;
+  }
 
-  boolean hasWrites() { return !writes.isEmpty(); }
+  boolean hasWrites() {
+    return !writes.isEmpty();
+  }
 
-  WriteSize getWriteSize() { return writes.isEmpty() ? WriteSize.ZERO : writes.getLast().totalSize(); }
+  WriteSize getWriteSize() {
+    return writes.isEmpty() ? WriteSize.ZERO : writes.getLast().totalSize();
+  }
 
   void addDefinition(PendingDefinition definition) {
     definitions.add(definition);
@@ -55,19 +71,33 @@ final class PendingChanges {
   }
 
   void addWrite(TableWrite write) {
-    writes.add(new PendingWrite(write, getWriteSize().addRows(write.insertedRows(), write.deletedRowIds())));
+    writes.add(
+        new PendingWrite(
+            write, getWriteSize().addRows(write.insertedRows(), write.deletedRowIds())));
     entries.add(writes.getLast());
   }
 
   Entry removeLastEntry() {
-    return entries.removeLast() instanceof PendingWrite ? writes.removeLast() : definitions.removeLast();
+    return entries.removeLast() instanceof PendingWrite
+        ? writes.removeLast()
+        : definitions.removeLast();
   }
 
-  /** Returns one write for each written table that {@code batch}, which has all the DDL, still has. */
+  /**
+   * Returns one write for each written table that {@code batch}, which has all the DDL, still has.
+   */
   List<TableWrite> mergeWrites(DefinitionBatch batch) {
-    return writes.stream().map(PendingWrite::write).collect(Collectors.groupingBy(write -> write.table().tableId()))
-        .entrySet().stream()
-        .flatMap(group -> batch.findTable(group.getKey()).map(table -> mergeTableWrites(table, group.getValue())).stream())
+    return writes.stream()
+        .map(PendingWrite::write)
+        .collect(Collectors.groupingBy(write -> write.table().tableId()))
+        .entrySet()
+        .stream()
+        .flatMap(
+            group ->
+                batch
+                    .findTable(group.getKey())
+                    .map(table -> mergeTableWrites(table, group.getValue()))
+                    .stream())
         .toList();
   }
 
@@ -83,30 +113,46 @@ final class PendingChanges {
         insertedRows.clear();
         deletedRowIds.clear();
       }
-      List<Integer> fieldIds = write.table().schema().columns().stream().map(Column::fieldId).toList();
-      write.insertedRows().forEach(rows -> insertedRows.add(addMissingColumns(rows, fieldIds, table)));
+      List<Integer> fieldIds =
+          write.table().schema().columns().stream().map(Column::fieldId).toList();
+      write
+          .insertedRows()
+          .forEach(rows -> insertedRows.add(addMissingColumns(rows, fieldIds, table)));
       deletedRowIds.addAll(write.deletedRowIds());
     }
-    return new TableWrite(table, writes.stream().anyMatch(TableWrite::truncates), insertedRows, deletedRowIds);
+    return new TableWrite(
+        table, writes.stream().anyMatch(TableWrite::truncates), insertedRows, deletedRowIds);
   }
 
-  private static Batch addMissingColumns(Batch rows, List<Integer> fieldIds, TableDefinition table) {
+  private static Batch addMissingColumns(
+      Batch rows, List<Integer> fieldIds, TableDefinition table) {
     List<Column> columns = table.schema().columns();
     if (Lists.transform(columns, Column::fieldId).equals(fieldIds)) {
       return rows;
     }
-    return new Batch(columns.stream().map(column -> fieldIds.contains(column.fieldId())
-        ? rows.getColumn(fieldIds.indexOf(column.fieldId()))
-        : Vectors.createVector(column.type(), Collections.nCopies(rows.rowCount(), null))).toList(), rows.rowCount());
+    return new Batch(
+        columns.stream()
+            .map(
+                column ->
+                    fieldIds.contains(column.fieldId())
+                        ? rows.getColumn(fieldIds.indexOf(column.fieldId()))
+                        : Vectors.createVector(
+                            column.type(), Collections.nCopies(rows.rowCount(), null)))
+            .toList(),
+        rows.rowCount());
   }
 
-  /** Returns the entries that affect the table or view called {@code name}, from its last CREATE TABLE on. */
+  /**
+   * Returns the entries that affect the table or view called {@code name}, from its last CREATE
+   * TABLE on.
+   */
   List<Entry> listEntries(String name) {
     List<Entry> found = new ArrayList<>();
     for (Entry entry : entries.reversed()) {
       if (entry instanceof PendingWrite pending && pending.write().table().name().equals(name)) {
         found.add(entry);
-      } else if (entry instanceof PendingDefinition pending && affectsRelation(pending.command(), name)) {
+      } else if (entry instanceof PendingDefinition pending
+          && affectsRelation(pending.command(), name)) {
         found.add(entry);
         if (pending.command() instanceof Command.CreateTable) {
           break;

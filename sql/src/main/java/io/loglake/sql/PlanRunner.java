@@ -157,7 +157,6 @@ final class PlanRunner implements SubplanRunner, AutoCloseable {
   private PlanExecutor.Request createRequest(PlanNode root, List<List<Batch>> inputs) {
     return new PlanExecutor.Request(
         executions.isEmpty() ? queryId : queryId + "." + executions.size(),
-        
         root,
         inputs,
         environment.getSnapshot().getSnapshotId(),

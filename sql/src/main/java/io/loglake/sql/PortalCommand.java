@@ -11,8 +11,6 @@ public sealed interface PortalCommand {
   /** FETCH, or MOVE if {@code discardsRows}. */
   record FetchRows(String name, long rowCount, boolean discardsRows) implements PortalCommand {}
 
-  
-
   /**
    * COPY TO STDOUT. {@code quotedColumns} is the option FORCE_QUOTE; null stands for all columns.
    */

@@ -1,21 +1,19 @@
 package io.loglake.sql;
 
-import io.loglake.core.table.Column;
-import io.loglake.core.type.TypeKind;
-import io.loglake.sql.binder.Binder;
 import io.loglake.catalog.Catalog.ColumnDefinition;
 import io.loglake.catalog.TableOptions;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
+import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.Batch;
-import io.loglake.core.vector.Vectors;
 import io.loglake.engine.ExpressionCompiler;
 import io.loglake.engine.plan.Expression.ColumnReference;
+import io.loglake.sql.binder.Binder;
 import io.loglake.sql.binder.BoundQuery;
 import io.loglake.sql.binder.InsertBinder;
 import io.loglake.sql.parser.Command;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,7 +23,6 @@ import java.util.stream.IntStream;
 
 /** Derives the table of CREATE TABLE AS from its query, some of whose types cannot be stored. */
 final class ResultTables {
-  
 
   private ResultTables() {}
 
@@ -49,11 +46,11 @@ final class ResultTables {
       String name =
           (index < create.columnNames().size() ? create.columnNames() : query.names()).get(index);
       DataType type = query.columns().get(index).type();
-if (DecimalColumns.isApproximate(query, index)) {
-  type = DataType.DOUBLE;
-} else if (type.kind() == TypeKind.NUMERIC || type.kind() == TypeKind.DECIMAL) {
-  options.putIfAbsent(TableOptions.ROUND_DECIMALS, "false");
-}
+      if (DecimalColumns.isApproximate(query, index)) {
+        type = DataType.DOUBLE;
+      } else if (type.kind() == TypeKind.NUMERIC || type.kind() == TypeKind.DECIMAL) {
+        options.putIfAbsent(TableOptions.ROUND_DECIMALS, "false");
+      }
       columns.add(
           new ColumnDefinition(
               name,
@@ -67,19 +64,29 @@ if (DecimalColumns.isApproximate(query, index)) {
     return new Command.CreateTable(create.name(), columns, options, false);
   }
 
-  /** Returns a function that casts the outputs of {@code query} to the first {@code targets}, and throws instead of rounding a NUMERIC to a DECIMAL. */
-static UnaryOperator<Batch> createConverter(BoundQuery query, List<Column> targets) {
-  List<DataType> types = query.columns().stream().map(column -> column.type()).toList();
-  var casts = IntStream.range(0, types.size()).mapToObj(index -> ExpressionCompiler.compile(
-      InsertBinder.castToColumn(new ColumnReference(index, types.get(index)), targets.get(index).type()))).toList();
-  return batch -> {
-    for (int index = 0; index < types.size(); index++) {
-      if (types.get(index).kind() == TypeKind.NUMERIC && targets.get(index).type().kind() == TypeKind.DECIMAL) {
-        DecimalColumns.checkScale(targets.get(index), batch, index);
+  /**
+   * Returns a function that casts the outputs of {@code query} to the first {@code targets}, and
+   * throws instead of rounding a NUMERIC to a DECIMAL.
+   */
+  static UnaryOperator<Batch> createConverter(BoundQuery query, List<Column> targets) {
+    List<DataType> types = query.columns().stream().map(column -> column.type()).toList();
+    var casts =
+        IntStream.range(0, types.size())
+            .mapToObj(
+                index ->
+                    ExpressionCompiler.compile(
+                        InsertBinder.castToColumn(
+                            new ColumnReference(index, types.get(index)),
+                            targets.get(index).type())))
+            .toList();
+    return batch -> {
+      for (int index = 0; index < types.size(); index++) {
+        if (types.get(index).kind() == TypeKind.NUMERIC
+            && targets.get(index).type().kind() == TypeKind.DECIMAL) {
+          DecimalColumns.checkScale(targets.get(index), batch, index);
+        }
       }
-    }
-    return new Batch(casts.stream().map(cast -> cast.evaluate(batch)).toList(), batch.rowCount());
-  };
-}
-
+      return new Batch(casts.stream().map(cast -> cast.evaluate(batch)).toList(), batch.rowCount());
+    };
+  }
 }

@@ -42,7 +42,7 @@ public final class SqlService {
   private final Duration idleResourceTimeout;
   private final QueryRegistry queries;
   private final UserDirectory users;
-  
+
   private final SystemTables systemTables;
   private final DefinitionExecutor definitions;
 
@@ -74,8 +74,7 @@ public final class SqlService {
     sessions = new ClusterSessions(catalog, queries, settings.get(QUERY_HISTORY_SIZE));
     users = new UserDirectory(catalog);
     systemTables = new SystemTables(catalog, objectStore, sessions, users, this::getIngest);
-    definitions =
-new DefinitionExecutor(this, () -> Optional.ofNullable(ingest), this::getIngest);
+    definitions = new DefinitionExecutor(this, () -> Optional.ofNullable(ingest), this::getIngest);
   }
 
   /**
@@ -123,14 +122,14 @@ new DefinitionExecutor(this, () -> Optional.ofNullable(ingest), this::getIngest)
   }
 
   /** Returns a user as the catalog's local replica has it, or throws INVALID_AUTHORIZATION. */
-  public UserAccount getLocalAccount(UserIdentity user) { return users.getLocalAccount(user); }
+  public UserAccount getLocalAccount(UserIdentity user) {
+    return users.getLocalAccount(user);
+  }
 
   /** Returns the views of the catalog's local replica. */
   public List<ViewDefinition> listViews() {
     return ViewDirectory.listViews(catalog::getProperties);
   }
-
-  
 
   Catalog getCatalog() {
     return catalog;

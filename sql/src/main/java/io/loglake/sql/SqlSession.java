@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One client connection's SQL state. Only {@link #cancelStatement} may be called concurrently. */
@@ -56,8 +55,6 @@ public interface SqlSession extends AutoCloseable {
 
   void setProtocolObjects(ProtocolObjects objects);
 
-  
-
   /** Returns whether the client is between BEGIN and COMMIT or ROLLBACK. */
   boolean isInTransaction();
 
@@ -78,11 +75,11 @@ public interface SqlSession extends AutoCloseable {
 
     void closeCursors(@Nullable String name);
 
-/** Returns the names in {@code pg_cursors}. */
-List<String> listCursors();
+    /** Returns the names in {@code pg_cursors}. */
+    List<String> listCursors();
 
-/** Closes the cursors that do not outlive COMMIT or ROLLBACK. */
-void endTransaction(boolean isCommitted);
+    /** Closes the cursors that do not outlive COMMIT or ROLLBACK. */
+    void endTransaction(boolean isCommitted);
   }
 
   /** A prepared statement, which may be executed many times. */

@@ -1,23 +1,23 @@
 package io.loglake.sql;
 
-import java.util.Map;
-import io.loglake.core.table.TableWrite;
-import java.time.Duration;
-import io.loglake.sql.binder.ViewDefinition;
-import io.loglake.core.table.TableSnapshot;
-import io.loglake.sql.binder.SubplanRunner;
 import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.core.table.TableSnapshot;
+import io.loglake.core.table.TableWrite;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.sql.binder.BindEnvironment;
 import io.loglake.sql.binder.BoundQuery;
+import io.loglake.sql.binder.SubplanRunner;
+import io.loglake.sql.binder.ViewDefinition;
 import io.loglake.sql.plan.ColumnAllocator;
 import io.loglake.sql.plan.QueryPlan;
+import java.time.Duration;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -35,22 +35,24 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   private final UserAccount user;
   private final int processId;
   private final Transaction transaction;
-private final CommandExecutor commands;
+  private final CommandExecutor commands;
 
   private final long startTimeMillis = System.currentTimeMillis();
   private volatile @Nullable CatalogSnapshot snapshot;
   private volatile @Nullable CatalogSnapshot latestSnapshot;
   private @Nullable PlanRunner runner;
   private boolean runsSubplans;
-private @Nullable ZoneId fixedZone;
-private boolean allowsUncommittedTables;
+  private @Nullable ZoneId fixedZone;
+  private boolean allowsUncommittedTables;
 
   StatementEnvironment(
       SqlService service,
       int processId,
       SessionParameters parameters,
       UserIdentity identity,
-      CommandExecutor commands) { this.commands = commands; transaction = commands.getTransaction();
+      CommandExecutor commands) {
+    this.commands = commands;
+    transaction = commands.getTransaction();
     this.service = service;
     this.processId = processId;
     this.parameters = parameters;
@@ -58,7 +60,10 @@ private boolean allowsUncommittedTables;
     latestSnapshot =
         identity.equals(UserIdentity.ADMIN) ? null : service.getCatalog().openLatestSnapshot();
     try {
-      user = service.getUsers().readAccount(prefix -> getLatestSnapshot().getProperties(prefix), identity);
+      user =
+          service
+              .getUsers()
+              .readAccount(prefix -> getLatestSnapshot().getProperties(prefix), identity);
     } catch (RuntimeException failure) {
       close();
       throw failure;
@@ -66,63 +71,82 @@ private boolean allowsUncommittedTables;
   }
 
   /** Returns an administrator's environment outside any session, for validating a view. */
-static StatementEnvironment createDetached(SqlService service, ZoneId zone) {
-  var parameters = new SessionParameters(UserDirectory.ADMIN_NAME, true, Duration.ZERO, Map.of());
-  var commands = new CommandExecutor(service, 0, UserIdentity.ADMIN, parameters, new OpenQueries());
-  StatementEnvironment environment = commands.createEnvironment();
-  environment.fixedZone = zone;
-  return environment;
-}
+  static StatementEnvironment createDetached(SqlService service, ZoneId zone) {
+    var parameters = new SessionParameters(UserDirectory.ADMIN_NAME, true, Duration.ZERO, Map.of());
+    var commands =
+        new CommandExecutor(service, 0, UserIdentity.ADMIN, parameters, new OpenQueries());
+    StatementEnvironment environment = commands.createEnvironment();
+    environment.fixedZone = zone;
+    return environment;
+  }
 
-List<TableSnapshot> listReadableTables() {
-  return getSnapshot().getTables().stream().filter(table -> canReadTable(table.getDefinition().tableId())).toList();
-}
+  List<TableSnapshot> listReadableTables() {
+    return getSnapshot().getTables().stream()
+        .filter(table -> canReadTable(table.getDefinition().tableId()))
+        .toList();
+  }
 
-/** As {@link #listReadableTables}, for a system table that describes their rows. */
-List<TableSnapshot> readTableContents() {
-  List<TableSnapshot> tables = listReadableTables();
-  tables.forEach(table -> transaction.recordTableRead(table.getDefinition().tableId()));
-  return tables;
-}
+  /** As {@link #listReadableTables}, for a system table that describes their rows. */
+  List<TableSnapshot> readTableContents() {
+    List<TableSnapshot> tables = listReadableTables();
+    tables.forEach(table -> transaction.recordTableRead(table.getDefinition().tableId()));
+    return tables;
+  }
 
-List<ViewDefinition> listReadableViews() {
-  return listViews().stream().filter(view -> canReadView(view.viewId())).toList();
-}
+  List<ViewDefinition> listReadableViews() {
+    return listViews().stream().filter(view -> canReadView(view.viewId())).toList();
+  }
 
-private List<ViewDefinition> listViews() { return ViewDirectory.listViews(getLatestSnapshot()::getProperties); }
+  private List<ViewDefinition> listViews() {
+    return ViewDirectory.listViews(getLatestSnapshot()::getProperties);
+  }
 
-@Override
-public List<String> listRelationNames() {
-  return Stream.concat(listReadableTables().stream().map(table -> table.getDefinition().name()), listReadableViews().stream().map(ViewDefinition::name)).toList();
-}
+  @Override
+  public List<String> listRelationNames() {
+    return Stream.concat(
+            listReadableTables().stream().map(table -> table.getDefinition().name()),
+            listReadableViews().stream().map(ViewDefinition::name))
+        .toList();
+  }
 
-@Override
-public Optional<ViewDefinition> findView(String name) {
-  transaction.checkViewRead(name);
-  return ViewDirectory.findView(getLatestSnapshot(), name);
-}
+  @Override
+  public Optional<ViewDefinition> findView(String name) {
+    transaction.checkViewRead(name);
+    return ViewDirectory.findView(getLatestSnapshot(), name);
+  }
 
-@Override
-public Optional<ViewDefinition> findView(long viewId) {
-  return listViews().stream().filter(view -> view.viewId() == viewId).findFirst().flatMap(view -> findView(view.name()));
-}
+  @Override
+  public Optional<ViewDefinition> findView(long viewId) {
+    return listViews().stream()
+        .filter(view -> view.viewId() == viewId)
+        .findFirst()
+        .flatMap(view -> findView(view.name()));
+  }
 
-@Override
-public boolean canReadTable(long tableId) { return user.canReadTable(tableId); }
+  @Override
+  public boolean canReadTable(long tableId) {
+    return user.canReadTable(tableId);
+  }
 
-@Override
-public boolean canReadView(long viewId) { return user.canReadView(viewId); }
+  @Override
+  public boolean canReadView(long viewId) {
+    return user.canReadView(viewId);
+  }
 
-String setParameter(String name, @Nullable String value, boolean isLocal) {
-  return commands.executeSetConfig(name, value, isLocal, user);
-}
+  String setParameter(String name, @Nullable String value, boolean isLocal) {
+    return commands.executeSetConfig(name, value, isLocal, user);
+  }
 
-List<String> listCursorNames() { return commands.listCursorNames(); }
+  List<String> listCursorNames() {
+    return commands.listCursorNames();
+  }
 
-@Override
-public SubplanRunner getSubplanRunner() { return Objects.requireNonNull(runner); }
+  @Override
+  public SubplanRunner getSubplanRunner() {
+    return Objects.requireNonNull(runner);
+  }
 
-@Override
+  @Override
   public int getProcessId() {
     return processId;
   }
@@ -162,21 +186,27 @@ public SubplanRunner getSubplanRunner() { return Objects.requireNonNull(runner);
   }
 
   /** Lets the statement read a table whose creation is not committed as an empty one. */
-void allowUncommittedTables() { allowsUncommittedTables = true; }
+  void allowUncommittedTables() {
+    allowsUncommittedTables = true;
+  }
 
-@Override
-public Optional<TableWrite> findPendingWrite(String tableName) {
-  Optional<TableWrite> write = transaction.findPendingWrite(tableName, allowsUncommittedTables);
-  getSnapshot().findTable(tableName).ifPresent(table -> transaction.recordTableRead(table.getDefinition().tableId()));
-  return write;
-}
+  @Override
+  public Optional<TableWrite> findPendingWrite(String tableName) {
+    Optional<TableWrite> write = transaction.findPendingWrite(tableName, allowsUncommittedTables);
+    getSnapshot()
+        .findTable(tableName)
+        .ifPresent(table -> transaction.recordTableRead(table.getDefinition().tableId()));
+    return write;
+  }
 
   @Override
   public CatalogSnapshot getSnapshot() {
     CatalogSnapshot current = snapshot;
     if (current == null) {
-      if (parameters.getSnapshotId().isPresent()) { CommandExecutor.checkSnapshotPrivilege(user); }
-OptionalLong pinnedId =
+      if (parameters.getSnapshotId().isPresent()) {
+        CommandExecutor.checkSnapshotPrivilege(user);
+      }
+      OptionalLong pinnedId =
           parameters.getSnapshotId().isPresent()
               ? parameters.getSnapshotId()
               : transaction.getSnapshotId();

@@ -91,7 +91,8 @@ final class SystemTables {
     defineTable(
         "source_offsets",
         "table_name text, source_partition int4, next_offset int8, topic_id text",
-        environment -> environment.readTableContents().stream()
+        environment ->
+            environment.readTableContents().stream()
                 .flatMap(
                     table ->
                         new TreeMap<>(table.getSourcePositions())
@@ -106,7 +107,8 @@ final class SystemTables {
     defineTable(
         "files",
         "table_name text, path text, compaction_level int4, row_count int8, size_bytes int8, bucket_start int4, bucket_end int4, min_time timestamp, max_time timestamp",
-        environment -> environment.readTableContents().stream()
+        environment ->
+            environment.readTableContents().stream()
                 .flatMap(
                     table ->
                         listFiles(table).stream()
@@ -214,7 +216,10 @@ final class SystemTables {
                 false,
                 indexes ->
                     new RejectedRecordStream(
-objectStore, environment.readTableContents(), indexes, Cancellation.CONTEXT.get())));
+                        objectStore,
+                        environment.readTableContents(),
+                        indexes,
+                        Cancellation.CONTEXT.get())));
   }
 
   private void defineQueryTable(String name, ClusterSessions sessions, int maxFinishedCount) {
@@ -427,8 +432,7 @@ objectStore, environment.readTableContents(), indexes, Cancellation.CONTEXT.get(
                         .filter(table -> user.canReadTable(table.tableId()))
                         .map(
                             table ->
-                                createRow(
-                                    user.name(), table.name(), computeOid(table.tableId()))),
+                                createRow(user.name(), table.name(), computeOid(table.tableId()))),
                     views.stream()
                         .filter(view -> user.canReadView(view.viewId()))
                         .map(

@@ -1,24 +1,22 @@
 package io.loglake.sql;
 
-import io.loglake.core.table.TableWrite;
-import java.util.function.Supplier;
-import java.util.Optional;
-import java.util.HashSet;
-import java.util.Set;
 import com.google.common.collect.Maps;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.table.TableWrite;
 import io.loglake.core.vector.ObjectVector;
-import io.loglake.sql.DefinitionExecutor.PendingDefinition;
 import io.loglake.sql.parser.Command;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
-import java.util.function.ToLongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +31,7 @@ final class Transaction {
   private final SessionParameters parameters;
   private final RequestMemory memory;
   private final TransactionChanges changes;
-private final Supplier<RunningQuery> commitQueryFactory;
+  private final Supplier<RunningQuery> commitQueryFactory;
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final List<String> notices = new ArrayList<>();
 
@@ -41,12 +39,12 @@ private final Supplier<RunningQuery> commitQueryFactory;
   private final AtomicReference<@Nullable CatalogSnapshot> heldSnapshot = new AtomicReference<>();
 
   /** The tables that must not change between {@link #snapshotId} and the commit of a change. */
-private final Set<Long> requiredTableIds = new HashSet<>();
+  private final Set<Long> requiredTableIds = new HashSet<>();
 
-/** The latest snapshot at the first write. A catalog restore after it prevents the commit. */
-private OptionalLong writeSnapshotId = OptionalLong.empty();
+  /** The latest snapshot at the first write. A catalog restore after it prevents the commit. */
+  private OptionalLong writeSnapshotId = OptionalLong.empty();
 
-private OptionalLong snapshotId = OptionalLong.empty();
+  private OptionalLong snapshotId = OptionalLong.empty();
   private boolean hasRunQuery;
   private boolean hasUnusedLocalValue;
   private boolean isInBatch;
@@ -74,18 +72,21 @@ private OptionalLong snapshotId = OptionalLong.empty();
       SqlService service,
       UserIdentity user,
       SessionParameters parameters,
-      Runnable cancellationCheck, Supplier<RunningQuery> commitQueryFactory) {
-this.commitQueryFactory = commitQueryFactory;
-changes = new TransactionChanges(service, this::addEntryBytes);
+      Runnable cancellationCheck,
+      Supplier<RunningQuery> commitQueryFactory) {
+    this.commitQueryFactory = commitQueryFactory;
+    changes = new TransactionChanges(service, this::addEntryBytes);
     this.service = service;
     caller = new DefinitionExecutor.Caller(user, notices::add, cancellationCheck);
     this.parameters = parameters;
     memory = new RequestMemory(service.getMemory().createRequestOwner());
   }
 
-  TransactionChanges getChanges() { return changes; }
+  TransactionChanges getChanges() {
+    return changes;
+  }
 
-boolean isInBlock() {
+  boolean isInBlock() {
     return isInBlock;
   }
 
@@ -142,22 +143,24 @@ boolean isInBlock() {
   }
 
   /** Under SERIALIZABLE, a change commits only if the tables that were read are unchanged. */
-void recordTableRead(long tableId) {
-  if (parameters.getValue("transaction_isolation").equals("serializable")) {
+  void recordTableRead(long tableId) {
+    if (parameters.getValue("transaction_isolation").equals("serializable")) {
+      requireUnchangedTable(tableId);
+    }
+  }
+
+  private void requireUnchangedTable(long tableId) {
+    if (snapshotId.isPresent() && parameters.getSnapshotId().isEmpty()) {
+      requiredTableIds.add(tableId);
+    }
+  }
+
+  /** Above READ COMMITTED, two transactions must not both delete a row. */
+  void recordDeletion(long tableId) {
     requireUnchangedTable(tableId);
   }
-}
 
-private void requireUnchangedTable(long tableId) {
-  if (snapshotId.isPresent() && parameters.getSnapshotId().isEmpty()) {
-    requiredTableIds.add(tableId);
-  }
-}
-
-/** Above READ COMMITTED, two transactions must not both delete a row. */
-void recordDeletion(long tableId) { requireUnchangedTable(tableId); }
-
-OptionalLong getSnapshotId() {
+  OptionalLong getSnapshotId() {
     return snapshotId;
   }
 
@@ -219,8 +222,8 @@ OptionalLong getSnapshotId() {
   private String endTransaction(boolean requestsRollback) {
     boolean discardsChanges = hasFailed && changes.getEntryCount() > 0;
 
-releaseSnapshot();
-hasRunQuery = false;
+    releaseSnapshot();
+    hasRunQuery = false;
     hasUnusedLocalValue = false;
     savepoints.clear();
     isInBlock = false;
@@ -238,8 +241,8 @@ hasRunQuery = false;
       }
     } finally {
       discardChanges();
-snapshotId = OptionalLong.empty();
-requiredTableIds.clear();
+      snapshotId = OptionalLong.empty();
+      requiredTableIds.clear();
       addEntryBytes(-entryBytes);
       parameters.endTransaction(!isCommitted);
     }
@@ -250,62 +253,70 @@ requiredTableIds.clear();
   String executeDefinition(Command.Definition definition, UserAccount account) {
     String tag = DefinitionExecutor.getCommandTag(definition);
     checkWritable(tag);
-if (parameters.isInTransaction()) {
-  DefinitionExecutor.checkPrivilege(definition, account);
-  changes.addDefinition(definition);
-} else {
-  service.getDefinitions().executeDefinition(definition, caller);
-}
-return tag;
-}
-
-/** Throws unless the statement called {@code tag} may change anything now. */
-void checkWritable(String tag) {
-  if (parameters.isReadOnly()) {
-    throw new LogLakeException(ErrorCode.READ_ONLY_TRANSACTION, "cannot execute " + tag + " in a read-only transaction");
+    if (parameters.isInTransaction()) {
+      DefinitionExecutor.checkPrivilege(definition, account);
+      changes.addDefinition(definition);
+    } else {
+      service.getDefinitions().executeDefinition(definition, caller);
+    }
+    return tag;
   }
-  checkNotFailed();
-}
 
-void recordWriteSnapshot(long latestSnapshotId) {
-  writeSnapshotId = OptionalLong.of(writeSnapshotId.orElse(latestSnapshotId));
-}
-
-/** Adds the writes that {@code statement} returns, and commits them outside a transaction. */
-void executeModification(UserAccount user, Supplier<List<TableWrite>> statement) {
-  boolean commits = !isInBatch && !parameters.isInTransaction();
-  try {
-    changes.addWrites(user, statement);
-    if (commits) { applyChanges(); }
-  } finally {
-    if (commits) { discardChanges(); }
-  }
-}
-
-/** See {@link TransactionChanges#findPendingWrite}. */
-Optional<TableWrite> findPendingWrite(String tableName, boolean allowsEmptyTable) {
-  if (hasFailed && changes.affectsRelation(tableName)) { checkNotFailed(); }
-  return changes.findPendingWrite(tableName, allowsEmptyTable);
-}
-
-/** Refuses a read of {@code viewName} that would miss this transaction's own DDL. */
-void checkViewRead(String viewName) {
-  if (changes.redefinesRelation(viewName)) { checkCatalogRead(); }
-}
-
-/** Refuses a read that would miss this transaction's own DDL. */
-void checkCatalogRead() {
-  if (changes.hasDefinitions()) {
+  /** Throws unless the statement called {@code tag} may change anything now. */
+  void checkWritable(String tag) {
+    if (parameters.isReadOnly()) {
+      throw new LogLakeException(
+          ErrorCode.READ_ONLY_TRANSACTION, "cannot execute " + tag + " in a read-only transaction");
+    }
     checkNotFailed();
-    throw TransactionChanges.createReadAfterDdlError();
   }
-}
 
-void createSavepoint(String name) {
+  void recordWriteSnapshot(long latestSnapshotId) {
+    writeSnapshotId = OptionalLong.of(writeSnapshotId.orElse(latestSnapshotId));
+  }
+
+  /** Adds the writes that {@code statement} returns, and commits them outside a transaction. */
+  void executeModification(UserAccount user, Supplier<List<TableWrite>> statement) {
+    boolean commits = !isInBatch && !parameters.isInTransaction();
+    try {
+      changes.addWrites(user, statement);
+      if (commits) {
+        applyChanges();
+      }
+    } finally {
+      if (commits) {
+        discardChanges();
+      }
+    }
+  }
+
+  /** See {@link TransactionChanges#findPendingWrite}. */
+  Optional<TableWrite> findPendingWrite(String tableName, boolean allowsEmptyTable) {
+    if (hasFailed && changes.affectsRelation(tableName)) {
+      checkNotFailed();
+    }
+    return changes.findPendingWrite(tableName, allowsEmptyTable);
+  }
+
+  /** Refuses a read of {@code viewName} that would miss this transaction's own DDL. */
+  void checkViewRead(String viewName) {
+    if (changes.redefinesRelation(viewName)) {
+      checkCatalogRead();
+    }
+  }
+
+  /** Refuses a read that would miss this transaction's own DDL. */
+  void checkCatalogRead() {
+    if (changes.hasDefinitions()) {
+      checkNotFailed();
+      throw TransactionChanges.createReadAfterDdlError();
+    }
+  }
+
+  void createSavepoint(String name) {
     checkInBlock();
     checkNotFailed();
-    Savepoint savepoint =
-        new Savepoint(name, changes.getEntryCount(), parameters.saveValues(), 1);
+    Savepoint savepoint = new Savepoint(name, changes.getEntryCount(), parameters.saveValues(), 1);
     if (!savepoints.isEmpty() && savepoints.getLast().withRepeatCount(1).equals(savepoint)) {
       savepoint = savepoint.withRepeatCount(savepoints.removeLast().repeatCount() + 1);
     } else {
@@ -337,12 +348,15 @@ void createSavepoint(String name) {
   void releaseResources() {
     releaseSnapshot();
     memory.close();
-changes.releaseWriteMemory();
+    changes.releaseWriteMemory();
   }
 
   private void removeSavepointsAfter(String name) {
-int keptCount = findSavepointIndex(name) + 1;
-while (savepoints.size() > keptCount) { addEntryBytes(-savepoints.removeLast().estimateBytes()); } }
+    int keptCount = findSavepointIndex(name) + 1;
+    while (savepoints.size() > keptCount) {
+      addEntryBytes(-savepoints.removeLast().estimateBytes());
+    }
+  }
 
   private void addEntryBytes(long bytes) {
     // Half of the memory for requests, so that the session's next statement still has room.
@@ -357,8 +371,6 @@ while (savepoints.size() > keptCount) { addEntryBytes(-savepoints.removeLast().e
     entryBytes += bytes;
   }
 
-  
-
   private int findSavepointIndex(String name) {
     checkInBlock();
     int index = savepoints.stream().map(Savepoint::name).toList().lastIndexOf(name);
@@ -370,19 +382,23 @@ while (savepoints.size() > keptCount) { addEntryBytes(-savepoints.removeLast().e
   }
 
   private void applyChanges() {
-changes.commitChanges(caller, batch -> {
-  snapshotId.ifPresent(batch::requireSnapshot);
-  writeSnapshotId.ifPresent(batch::requireSnapshot);
-  requiredTableIds.forEach(tableId -> batch.requireUnchanged(tableId, snapshotId.orElseThrow()));
-}, commitQueryFactory);
-}
+    changes.commitChanges(
+        caller,
+        batch -> {
+          snapshotId.ifPresent(batch::requireSnapshot);
+          writeSnapshotId.ifPresent(batch::requireSnapshot);
+          requiredTableIds.forEach(
+              tableId -> batch.requireUnchanged(tableId, snapshotId.orElseThrow()));
+        },
+        commitQueryFactory);
+  }
 
-private void discardChanges() {
-  changes.truncateEntries(0);
-  writeSnapshotId = OptionalLong.empty();
-}
+  private void discardChanges() {
+    changes.truncateEntries(0);
+    writeSnapshotId = OptionalLong.empty();
+  }
 
-private void checkInBlock() {
+  private void checkInBlock() {
     if (!isInBlock) {
       throw new LogLakeException(
           ErrorCode.NO_ACTIVE_TRANSACTION, "savepoints can only be used in transaction blocks");

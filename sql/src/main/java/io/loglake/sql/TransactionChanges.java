@@ -1,20 +1,21 @@
 package io.loglake.sql;
 
-import io.loglake.core.table.TableWrite;
-import java.util.List;
-import io.loglake.sql.parser.Command;
 import io.loglake.catalog.DefinitionBatch;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.table.TableWrite;
+import io.loglake.core.vector.ObjectVector;
+import io.loglake.sql.DefinitionExecutor.PendingDefinition;
+import io.loglake.sql.parser.Command;
 import java.util.ArrayList;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import io.loglake.core.vector.ObjectVector;
-import io.loglake.core.LogLakeException;
 import java.util.function.Consumer;
-import io.loglake.sql.DefinitionExecutor.PendingDefinition;
 import java.util.function.LongConsumer;
-import io.loglake.core.ErrorCode;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /** Validates, accounts for and commits the {@link PendingChanges} of a session's transactions. */
 final class TransactionChanges {
   private final SqlService service;
@@ -28,17 +29,26 @@ final class TransactionChanges {
     this.definitionMemory = definitionMemory;
   }
 
-  int getEntryCount() { return pending.getEntries().size(); }
-
-  boolean hasDefinitions() { return !pending.getDefinitions().isEmpty(); }
-
-  boolean redefinesRelation(String name) {
-    return pending.getDefinitions().stream().anyMatch(definition -> PendingChanges.affectsRelation(definition.command(), name));
+  int getEntryCount() {
+    return pending.getEntries().size();
   }
 
-  boolean affectsRelation(String name) { return !pending.listEntries(name).isEmpty(); }
+  boolean hasDefinitions() {
+    return !pending.getDefinitions().isEmpty();
+  }
 
-  WriteSize getWriteSize() { return pending.getWriteSize(); }
+  boolean redefinesRelation(String name) {
+    return pending.getDefinitions().stream()
+        .anyMatch(definition -> PendingChanges.affectsRelation(definition.command(), name));
+  }
+
+  boolean affectsRelation(String name) {
+    return !pending.listEntries(name).isEmpty();
+  }
+
+  WriteSize getWriteSize() {
+    return pending.getWriteSize();
+  }
 
   /** Returns the latest definitions after the pending DDL. */
   DefinitionBatch previewDefinitions() {
@@ -47,15 +57,21 @@ final class TransactionChanges {
 
   void addDefinition(Command.Definition command) {
     Transaction.checkEntryCount(pending.getDefinitions(), "DDL statements");
-    service.getDefinitions().validateDefinition(pending.getDefinitions(), command).ifPresent(definition -> {
-      definitionMemory.accept(estimateBytes(definition));
-      pending.addDefinition(definition);
-    });
+    service
+        .getDefinitions()
+        .validateDefinition(pending.getDefinitions(), command)
+        .ifPresent(
+            definition -> {
+              definitionMemory.accept(estimateBytes(definition));
+              pending.addDefinition(definition);
+            });
   }
 
   /** Adds the writes that {@code statement} returns. If it fails, none of its changes stay. */
   void addWrites(UserAccount user, Supplier<List<TableWrite>> statement) {
-    WriteMemory memory = Objects.requireNonNullElseGet(writeMemory, () -> new WriteMemory(service.getMemory(), user));
+    WriteMemory memory =
+        Objects.requireNonNullElseGet(
+            writeMemory, () -> new WriteMemory(service.getMemory(), user));
     writeMemory = memory;
     int keptEntryCount = getEntryCount();
     try {
@@ -115,12 +131,18 @@ final class TransactionChanges {
     if (writes.isEmpty() && !allowsEmptyTable) {
       throw createReadAfterDdlError();
     }
-    return Optional.of(PendingChanges.mergeTableWrites(writes.isEmpty() ? previewDefinitions().getTable(tableName) : writes.getLast().table(), writes));
+    return Optional.of(
+        PendingChanges.mergeTableWrites(
+            writes.isEmpty() ? previewDefinitions().getTable(tableName) : writes.getLast().table(),
+            writes));
   }
 
   static SqlException createReadAfterDdlError() {
-    return new SqlException(ErrorCode.FEATURE_NOT_SUPPORTED,
-        "reading a table after DDL in the same transaction is not supported", 0, "Run COMMIT after the DDL.");
+    return new SqlException(
+        ErrorCode.FEATURE_NOT_SUPPORTED,
+        "reading a table after DDL in the same transaction is not supported",
+        0,
+        "Run COMMIT after the DDL.");
   }
 
   /**
@@ -129,16 +151,32 @@ final class TransactionChanges {
    * @param precondition adds the transaction's requirements to the batch
    * @param queryFactory creates the cancelable query that writes the files
    */
-  void commitChanges(DefinitionExecutor.Caller caller, Consumer<DefinitionBatch> precondition, Supplier<RunningQuery> queryFactory) {
+  void commitChanges(
+      DefinitionExecutor.Caller caller,
+      Consumer<DefinitionBatch> precondition,
+      Supplier<RunningQuery> queryFactory) {
     DefinitionExecutor executor = service.getDefinitions();
     if (pending.hasWrites()) {
       reserveWriteBytes(getWriteSize().heapBytes() + getWriteSize().estimateCommitBytes());
       List<TableWrite> writes = pending.mergeWrites(previewDefinitions());
-      queryFactory.get().runToCompletion(runner -> executor.executeTransaction(pending,
-          new DefinitionExecutor.Caller(caller.user(), caller.noticeConsumer(), runner::checkCanceled),
-          builder -> service.getWriteCommitter().commitWrites(writes, precondition.andThen(builder), runner::checkCanceled)));
+      queryFactory
+          .get()
+          .runToCompletion(
+              runner ->
+                  executor.executeTransaction(
+                      pending,
+                      new DefinitionExecutor.Caller(
+                          caller.user(), caller.noticeConsumer(), runner::checkCanceled),
+                      builder ->
+                          service
+                              .getWriteCommitter()
+                              .commitWrites(
+                                  writes, precondition.andThen(builder), runner::checkCanceled)));
     } else if (hasDefinitions()) {
-      executor.executeTransaction(pending, caller, builder -> service.getCatalog().changeDefinitions(precondition.andThen(builder)));
+      executor.executeTransaction(
+          pending,
+          caller,
+          builder -> service.getCatalog().changeDefinitions(precondition.andThen(builder)));
     }
   }
 

@@ -30,7 +30,7 @@ public record UserAccount(
     int maxConcurrentQueries,
     long timeLimitMillis,
     long memoryLimitBytes,
-long userId,
+    long userId,
     @Nullable Grants grants,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<WriteGrant> writeGrants) {
   /**
@@ -68,9 +68,11 @@ long userId,
     return account;
   }
 
-  public UserIdentity getIdentity() { return new UserIdentity(name, userId); }
+  public UserIdentity getIdentity() {
+    return new UserIdentity(name, userId);
+  }
 
-public boolean isRestricted() {
+  public boolean isRestricted() {
     return !isAdmin && grants != null;
   }
 
@@ -94,7 +96,9 @@ public boolean isRestricted() {
         isAdmin,
         maxConcurrentQueries,
         timeLimitMillis,
-        memoryLimitBytes, userId, newGrants,
+        memoryLimitBytes,
+        userId,
+        newGrants,
         writeGrants);
   }
 
@@ -106,7 +110,9 @@ public boolean isRestricted() {
         isAdmin,
         maxConcurrentQueries,
         timeLimitMillis,
-        memoryLimitBytes, userId, grants,
+        memoryLimitBytes,
+        userId,
+        grants,
         newGrants);
   }
 

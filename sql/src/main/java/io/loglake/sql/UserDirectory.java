@@ -1,12 +1,8 @@
 package io.loglake.sql;
 
-import java.util.Map;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.cache.CacheBuilder;
-import java.util.function.Consumer;
-import java.util.Set;
 import com.google.common.cache.CacheLoader;
-import java.util.regex.Pattern;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.ErrorCode;
@@ -15,9 +11,13 @@ import io.loglake.core.security.ScramVerifier;
 import io.loglake.sql.parser.Command;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,9 +31,9 @@ final class UserDirectory {
 
   private static final Pattern MD5_HASH = Pattern.compile("md5[0-9a-f]{32}");
 
-private final Catalog catalog;
+  private final Catalog catalog;
 
-/** Keyed by identity: an entry lasts until the catalog replaces its property. */
+  /** Keyed by identity: an entry lasts until the catalog replaces its property. */
   private final LoadingCache<Catalog.Property, UserAccount> decodedAccounts =
       CacheBuilder.newBuilder()
           .weakKeys()
@@ -53,13 +53,19 @@ private final Catalog catalog;
 
   /** Reads the local replica, which the caller must have synchronized. */
   UserAccount getLocalAccount(UserIdentity user) {
-    return readAccount(catalog::getProperties, user); }
+    return readAccount(catalog::getProperties, user);
+  }
 
-/** {@code propertyReader} returns the properties that have a key prefix. */
-UserAccount readAccount(Function<String, Map<String, Catalog.Property>> propertyReader, UserIdentity user) {
-  String key = UserAccount.KEY_PREFIX + user.name();
-  return resolveAccount(user, _ -> Optional.ofNullable(propertyReader.apply(key).get(key)).map(decodedAccounts::getUnchecked));
-}
+  /** {@code propertyReader} returns the properties that have a key prefix. */
+  UserAccount readAccount(
+      Function<String, Map<String, Catalog.Property>> propertyReader, UserIdentity user) {
+    String key = UserAccount.KEY_PREFIX + user.name();
+    return resolveAccount(
+        user,
+        _ ->
+            Optional.ofNullable(propertyReader.apply(key).get(key))
+                .map(decodedAccounts::getUnchecked));
+  }
 
   UserAccount getLatestAccount(UserIdentity user) {
     return resolveAccount(user, name -> UserAccount.findLatestUser(catalog, name));
@@ -111,9 +117,13 @@ UserAccount readAccount(Function<String, Map<String, Catalog.Property>> property
           "a password has 1 to " + MAX_PASSWORD_LENGTH + " characters");
     }
     if (password != null && MD5_HASH.matcher(password).matches()) {
- throw new SqlException(ErrorCode.FEATURE_NOT_SUPPORTED, "MD5 password hashes are not supported", 0, "Specify the password itself, or its SCRAM-SHA-256 verifier.");
-}
-if (command.isNew() && userExists) {
+      throw new SqlException(
+          ErrorCode.FEATURE_NOT_SUPPORTED,
+          "MD5 password hashes are not supported",
+          0,
+          "Specify the password itself, or its SCRAM-SHA-256 verifier.");
+    }
+    if (command.isNew() && userExists) {
       throw new LogLakeException(
           ErrorCode.DUPLICATE_OBJECT, "user \"" + command.name() + "\" already exists");
     }
@@ -146,7 +156,9 @@ if (command.isNew() && userExists) {
                       0,
                       0,
                       0,
-                      new SecureRandom().nextLong(1, Long.MAX_VALUE), null, Set.of())
+                      new SecureRandom().nextLong(1, Long.MAX_VALUE),
+                      null,
+                      Set.of())
                   : current;
           return new UserAccount(
               UserAccount.FORMAT_VERSION,
@@ -157,24 +169,33 @@ if (command.isNew() && userExists) {
                   command.maxConcurrentQueries(), base.maxConcurrentQueries()),
               Objects.requireNonNullElse(command.timeLimitMillis(), base.timeLimitMillis()),
               Objects.requireNonNullElse(command.memoryLimitBytes(), base.memoryLimitBytes()),
-              base.userId(), Objects.requireNonNullElse(command.isRestricted(), base.grants() != null)
-                  ? Objects.requireNonNullElse(base.grants(), Grants.NONE) : null, base.writeGrants());
+              base.userId(),
+              Objects.requireNonNullElse(command.isRestricted(), base.grants() != null)
+                  ? Objects.requireNonNullElse(base.grants(), Grants.NONE)
+                  : null,
+              base.writeGrants());
         });
   }
 
-  static void changeGrants(DefinitionBatch batch, Command.ChangeGrants command, ViewSchema schema, Consumer<String> noticeConsumer) {
-  for (String name : command.userNames()) {
-    if (name.equals(ADMIN_NAME)) {
-      // The built-in user is not stored; this only yields the notice or the error.
-      Grants.applyCommand(ADMIN, command, schema, noticeConsumer);
-    } else {
-      UserAccount account = findStoredAccount(batch, name).orElseThrow(() -> createUndefinedUserError(name));
-      updateAccount(batch, name, _ -> Grants.applyCommand(account, command, schema, noticeConsumer));
+  static void changeGrants(
+      DefinitionBatch batch,
+      Command.ChangeGrants command,
+      ViewSchema schema,
+      Consumer<String> noticeConsumer) {
+    for (String name : command.userNames()) {
+      if (name.equals(ADMIN_NAME)) {
+        // The built-in user is not stored; this only yields the notice or the error.
+        Grants.applyCommand(ADMIN, command, schema, noticeConsumer);
+      } else {
+        UserAccount account =
+            findStoredAccount(batch, name).orElseThrow(() -> createUndefinedUserError(name));
+        updateAccount(
+            batch, name, _ -> Grants.applyCommand(account, command, schema, noticeConsumer));
+      }
     }
   }
-}
 
-void dropUser(DefinitionBatch batch, Command.DropUser command) {
+  void dropUser(DefinitionBatch batch, Command.DropUser command) {
     updateAccount(
         batch,
         command.name(),
@@ -191,7 +212,8 @@ void dropUser(DefinitionBatch batch, Command.DropUser command) {
         command.name(),
         command.isNew(),
         verifier,
-        command.isAdmin(), command.isRestricted(),
+        command.isAdmin(),
+        command.isRestricted(),
         command.maxConcurrentQueries(),
         command.timeLimitMillis(),
         command.memoryLimitBytes());

@@ -1,31 +1,34 @@
 package io.loglake.sql;
 
-import java.util.Map;
-import java.util.List;
-import java.nio.charset.StandardCharsets;
-import io.loglake.catalog.DefinitionBatch;
-import io.loglake.catalog.CatalogSnapshot;
+import com.google.common.collect.MapMaker;
 import io.loglake.catalog.Catalog;
-import java.util.Optional;
-import io.loglake.sql.binder.ViewDefinition;
+import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.catalog.DefinitionBatch;
+import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
-import com.google.common.collect.MapMaker;
-import io.loglake.core.ErrorCode;
+import io.loglake.sql.binder.ViewDefinition;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
+
 /** The views, each stored as JSON in the catalog property {@code view/<name>}. Thread-safe. */
 final class ViewDirectory {
   private static final String KEY_PREFIX = "view/";
   private static final String LAST_ID_KEY = "last-view-id";
 
   /** Keyed by identity: an entry lasts until the catalog replaces its property. */
-  private static final Map<String, ViewDefinition> DECODED_VIEWS = new MapMaker().weakKeys().makeMap();
+  private static final Map<String, ViewDefinition> DECODED_VIEWS =
+      new MapMaker().weakKeys().makeMap();
 
   private ViewDirectory() {}
 
   static Optional<ViewDefinition> findView(CatalogSnapshot snapshot, String name) {
     String key = KEY_PREFIX + name;
-    return Optional.ofNullable(snapshot.getProperties(key).get(key)).map(property -> decodeView(property.value()));
+    return Optional.ofNullable(snapshot.getProperties(key).get(key))
+        .map(property -> decodeView(property.value()));
   }
 
   static Optional<ViewDefinition> findView(DefinitionBatch batch, String name) {
@@ -33,16 +36,22 @@ final class ViewDirectory {
   }
 
   /** {@code propertyReader} returns the properties that have a key prefix. */
-  static List<ViewDefinition> listViews(Function<String, Map<String, Catalog.Property>> propertyReader) {
-    return propertyReader.apply(KEY_PREFIX).values().stream().map(property -> decodeView(property.value())).toList();
+  static List<ViewDefinition> listViews(
+      Function<String, Map<String, Catalog.Property>> propertyReader) {
+    return propertyReader.apply(KEY_PREFIX).values().stream()
+        .map(property -> decodeView(property.value()))
+        .toList();
   }
 
   static List<ViewDefinition> listViews(DefinitionBatch batch) {
-    return batch.findProperties(KEY_PREFIX).values().stream().map(ViewDirectory::decodeView).toList();
+    return batch.findProperties(KEY_PREFIX).values().stream()
+        .map(ViewDirectory::decodeView)
+        .toList();
   }
 
   static void putView(DefinitionBatch batch, ViewDefinition view) {
-    batch.setProperty(KEY_PREFIX + view.name(), new String(Json.encode(view), StandardCharsets.UTF_8));
+    batch.setProperty(
+        KEY_PREFIX + view.name(), new String(Json.encode(view), StandardCharsets.UTF_8));
   }
 
   static void deleteView(DefinitionBatch batch, ViewDefinition view) {
@@ -56,9 +65,13 @@ final class ViewDirectory {
   }
 
   private static ViewDefinition decodeView(String json) {
-    ViewDefinition view = DECODED_VIEWS.computeIfAbsent(json, _ -> Json.decode(json.getBytes(StandardCharsets.UTF_8), ViewDefinition.class));
+    ViewDefinition view =
+        DECODED_VIEWS.computeIfAbsent(
+            json, _ -> Json.decode(json.getBytes(StandardCharsets.UTF_8), ViewDefinition.class));
     if (view.formatVersion() != ViewDefinition.FORMAT_VERSION) {
-      throw new LogLakeException(ErrorCode.DATA_CORRUPTED, "Unsupported view record: formatVersion=" + view.formatVersion());
+      throw new LogLakeException(
+          ErrorCode.DATA_CORRUPTED,
+          "Unsupported view record: formatVersion=" + view.formatVersion());
     }
     return view;
   }

@@ -1,26 +1,20 @@
 package io.loglake.sql;
 
 import com.google.common.collect.Iterables;
-import io.loglake.catalog.DefinitionBatch;
-import java.util.Optional;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
-import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.sql.binder.ViewAnalyzer;
 import io.loglake.sql.binder.ViewDefinition;
 import io.loglake.sql.parser.Command;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the rules for views to the tables and views of one {@link DefinitionBatch}. */
@@ -30,37 +24,50 @@ final class ViewSchema {
   private final SqlService service;
   private final DefinitionBatch batch;
 
-ViewSchema(SqlService service, DefinitionBatch batch) { this.service = service; this.batch = batch; }
-
-Optional<ViewDefinition> findView(String name) { return ViewDirectory.findView(batch, name); }
-
-boolean hasRelation(String name) { return batch.findTable(name).isPresent() || findView(name).isPresent(); }
-
-/** Throws if a view is called {@code name}. */
-void checkNoView(String name) {
-  if (findView(name).isPresent()) {
-    throw new LogLakeException(ErrorCode.DUPLICATE_TABLE, "a view named \"%s\" already exists".formatted(name));
+  ViewSchema(SqlService service, DefinitionBatch batch) {
+    this.service = service;
+    this.batch = batch;
   }
-}
 
-/** Throws if a view uses a column that {@code table} no longer has with the same type. */
-void checkDependentViews(TableDefinition table) {
-  for (ViewDefinition view : ViewDirectory.listViews(batch)) {
-    if (view.dependencies().stream().anyMatch(dependency -> !dependency.isView() && dependency.id() == table.tableId() && !dependency.isSatisfiedBy(table))) {
-      throw createDependencyError(view, "the column");
+  Optional<ViewDefinition> findView(String name) {
+    return ViewDirectory.findView(batch, name);
+  }
+
+  boolean hasRelation(String name) {
+    return batch.findTable(name).isPresent() || findView(name).isPresent();
+  }
+
+  /** Throws if a view is called {@code name}. */
+  void checkNoView(String name) {
+    if (findView(name).isPresent()) {
+      throw new LogLakeException(
+          ErrorCode.DUPLICATE_TABLE, "a view named \"%s\" already exists".formatted(name));
     }
   }
-}
 
-void renameView(ViewDefinition view, String newName) {
-  checkName(newName);
-  checkNoView(newName);
-  checkNoTable(newName, ErrorCode.DUPLICATE_TABLE, "a table named \"%s\" already exists");
-  ViewDirectory.deleteView(batch, view);
-  ViewDirectory.putView(batch, view.withName(newName));
-}
+  /** Throws if a view uses a column that {@code table} no longer has with the same type. */
+  void checkDependentViews(TableDefinition table) {
+    for (ViewDefinition view : ViewDirectory.listViews(batch)) {
+      if (view.dependencies().stream()
+          .anyMatch(
+              dependency ->
+                  !dependency.isView()
+                      && dependency.id() == table.tableId()
+                      && !dependency.isSatisfiedBy(table))) {
+        throw createDependencyError(view, "the column");
+      }
+    }
+  }
 
-void defineView(Command.CreateView command) {
+  void renameView(ViewDefinition view, String newName) {
+    checkName(newName);
+    checkNoView(newName);
+    checkNoTable(newName, ErrorCode.DUPLICATE_TABLE, "a table named \"%s\" already exists");
+    ViewDirectory.deleteView(batch, view);
+    ViewDirectory.putView(batch, view.withName(newName));
+  }
+
+  void defineView(Command.CreateView command) {
     checkName(command.name());
     checkNoTable(
         command.name(),
@@ -78,15 +85,21 @@ void defineView(Command.CreateView command) {
     try (StatementEnvironment environment =
         StatementEnvironment.createDetached(service, command.zone())) {
       view =
-          new ViewAnalyzer(environment, Maps.uniqueIndex(batch.listTables(), TableDefinition::name), Maps.uniqueIndex(ViewDirectory.listViews(batch), ViewDefinition::name))
-              .analyzeView(command, current == null ? ViewDirectory.allocateViewId(batch) : current.viewId());
+          new ViewAnalyzer(
+                  environment,
+                  Maps.uniqueIndex(batch.listTables(), TableDefinition::name),
+                  Maps.uniqueIndex(ViewDirectory.listViews(batch), ViewDefinition::name))
+              .analyzeView(
+                  command,
+                  current == null ? ViewDirectory.allocateViewId(batch) : current.viewId());
     }
     ViewDirectory.putView(batch, view);
     if (current != null) {
       checkReplacement(current, view);
-    }}
+    }
+  }
 
-void dropViews(Command.DropViews command) {
+  void dropViews(Command.DropViews command) {
     Set<ViewDefinition> droppedViews = new LinkedHashSet<>();
     for (String name : command.names()) {
       ViewDefinition view = findView(name).orElse(null);
@@ -106,27 +119,30 @@ void dropViews(Command.DropViews command) {
       }
     }
     droppedViews.forEach(view -> ViewDirectory.deleteView(batch, view));
-}
-
-/** Drops the views that read {@code table} if {@code cascades}, and otherwise throws if there is one. */
-void dropDependentViews(TableDefinition table, boolean cascades) {
-  Set<ViewDefinition> dependents = new LinkedHashSet<>();
-  collectDependents(false, table.tableId(), dependents, new HashSet<>());
-  if (!cascades && !dependents.isEmpty()) {
-    throw createDependencyError(Iterables.getLast(dependents), "the table");
   }
-  dependents.forEach(view -> ViewDirectory.deleteView(batch, view));
-}
 
-/** Returns the ids of the named tables and views, or of all if {@code names} is null. */
+  /**
+   * Drops the views that read {@code table} if {@code cascades}, and otherwise throws if there is
+   * one.
+   */
+  void dropDependentViews(TableDefinition table, boolean cascades) {
+    Set<ViewDefinition> dependents = new LinkedHashSet<>();
+    collectDependents(false, table.tableId(), dependents, new HashSet<>());
+    if (!cascades && !dependents.isEmpty()) {
+      throw createDependencyError(Iterables.getLast(dependents), "the table");
+    }
+    dependents.forEach(view -> ViewDirectory.deleteView(batch, view));
+  }
+
+  /** Returns the ids of the named tables and views, or of all if {@code names} is null. */
   Grants resolveGrants(@Nullable List<String> names) {
     Grants grants = new Grants(new TreeSet<>(), new TreeSet<>());
     if (names == null) {
- batch.listTables().forEach(table -> grants.tableIds().add(table.tableId()));
- ViewDirectory.listViews(batch).forEach(view -> grants.viewIds().add(view.viewId()));
- return grants;
-}
-for (String name : names) {
+      batch.listTables().forEach(table -> grants.tableIds().add(table.tableId()));
+      ViewDirectory.listViews(batch).forEach(view -> grants.viewIds().add(view.viewId()));
+      return grants;
+    }
+    for (String name : names) {
       if (batch.findTable(name).orElse(null) instanceof TableDefinition table) {
         grants.tableIds().add(table.tableId());
       } else if (findView(name).orElse(null) instanceof ViewDefinition view) {

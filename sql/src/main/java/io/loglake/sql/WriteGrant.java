@@ -29,7 +29,7 @@ public record WriteGrant(Command.WritePrivilege privilege, long tableId) {
 
   /** Checks {@code write} again at its commit, so that a REVOKE also stops an open transaction. */
   static void checkPrivileges(UserAccount user, TableWrite write) {
-    
+
     if (write.truncates()) {
       checkPrivilege(user, Command.WritePrivilege.TRUNCATE, write.table());
     }

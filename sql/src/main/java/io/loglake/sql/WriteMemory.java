@@ -1,9 +1,10 @@
 package io.loglake.sql;
 
-import io.loglake.engine.memory.MemoryPool;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.engine.memory.MemoryPool;
 import java.util.UUID;
+
 /** The heap of one transaction's row changes, which all count toward the limit of one query. */
 final class WriteMemory implements AutoCloseable {
   /** Half of what large queries may use of the pool. */
@@ -15,7 +16,10 @@ final class WriteMemory implements AutoCloseable {
 
   WriteMemory(MemoryPool pool, UserAccount user) {
     this.pool = pool;
-    reservation = new RequestMemory(pool.createQueryOwner(UUID.randomUUID().toString(), MemoryPool.Priority.SCAN, user.getMaxMemoryBytes()));
+    reservation =
+        new RequestMemory(
+            pool.createQueryOwner(
+                UUID.randomUUID().toString(), MemoryPool.Priority.SCAN, user.getMaxMemoryBytes()));
   }
 
   void resizeReservation(long bytes) {
@@ -24,16 +28,23 @@ final class WriteMemory implements AutoCloseable {
   }
 
   /**
-   * The pool takes the rows and the query that produces them for two statements. If the rows hold most of the memory, no retry helps.
+   * The pool takes the rows and the query that produces them for two statements. If the rows hold
+   * most of the memory, no retry helps.
    */
   LogLakeException convertOverload(LogLakeException failure) {
-    return failure.getErrorCode() == ErrorCode.OVERLOADED && reservedBytes > DOMINANT_POOL_SHARE * pool.getCapacityBytes()
-        ? new LogLakeException(ErrorCode.OUT_OF_MEMORY,
-            "The row changes of the transaction do not fit in the coordinator's query memory; use several transactions: reservedBytes=" + reservedBytes, failure)
+    return failure.getErrorCode() == ErrorCode.OVERLOADED
+            && reservedBytes > DOMINANT_POOL_SHARE * pool.getCapacityBytes()
+        ? new LogLakeException(
+            ErrorCode.OUT_OF_MEMORY,
+            "The row changes of the transaction do not fit in the coordinator's query memory; use several transactions: reservedBytes="
+                + reservedBytes,
+            failure)
         : failure;
   }
 
   /** Thread-safe. */
   @Override
-  public void close() { reservation.close(); }
+  public void close() {
+    reservation.close();
+  }
 }

@@ -1,10 +1,11 @@
 package io.loglake.sql;
 
-import io.loglake.core.table.TableWrite;
-import java.util.stream.IntStream;
 import io.loglake.core.ErrorCode;
-import java.util.List;
+import io.loglake.core.table.TableWrite;
 import io.loglake.core.vector.Batch;
+import java.util.List;
+import java.util.stream.IntStream;
+
 /**
  * The amounts that the limits of a transaction's row changes apply to.
  *
@@ -31,33 +32,39 @@ record WriteSize(long insertedRowCount, long insertedBytes, long deletedRowCount
 
   /** Returns the size with more rows, or throws past a limit. */
   WriteSize addRows(List<Batch> insertedRows, List<Batch> deletedRowIds) {
-    WriteSize sum = new WriteSize(insertedRowCount + countRows(insertedRows),
-              insertedBytes + Math.max(measureBytes(insertedRows), measureTextBytes(insertedRows)),
-              deletedRowCount + countRows(deletedRowIds),
-              heapBytes + WRITE_OVERHEAD_BYTES + measureBytes(insertedRows) + measureBytes(deletedRowIds));
-      if (sum.insertedRowCount > TableWrite.MAX_INSERTED_ROW_COUNT
-          || sum.insertedBytes > MAX_INSERTED_BYTES) {
-        throw new SqlException(
-            ErrorCode.PROGRAM_LIMIT_EXCEEDED,
-            "a transaction can insert at most %d rows and %d MiB"
-                .formatted(TableWrite.MAX_INSERTED_ROW_COUNT, MAX_INSERTED_BYTES >> 20),
-            0,
-            "Insert the rows in several transactions, or send them through the table's topic.");
-      }
-      if (sum.deletedRowCount > MAX_DELETED_ROW_COUNT) {
-        throw new SqlException(
-            ErrorCode.PROGRAM_LIMIT_EXCEEDED,
-            "a transaction can delete at most %d rows".formatted(MAX_DELETED_ROW_COUNT),
-            0,
-            "Delete one time range at a time, or use TRUNCATE.");
-      }
-return sum;
-}
+    WriteSize sum =
+        new WriteSize(
+            insertedRowCount + countRows(insertedRows),
+            insertedBytes + Math.max(measureBytes(insertedRows), measureTextBytes(insertedRows)),
+            deletedRowCount + countRows(deletedRowIds),
+            heapBytes
+                + WRITE_OVERHEAD_BYTES
+                + measureBytes(insertedRows)
+                + measureBytes(deletedRowIds));
+    if (sum.insertedRowCount > TableWrite.MAX_INSERTED_ROW_COUNT
+        || sum.insertedBytes > MAX_INSERTED_BYTES) {
+      throw new SqlException(
+          ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+          "a transaction can insert at most %d rows and %d MiB"
+              .formatted(TableWrite.MAX_INSERTED_ROW_COUNT, MAX_INSERTED_BYTES >> 20),
+          0,
+          "Insert the rows in several transactions, or send them through the table's topic.");
+    }
+    if (sum.deletedRowCount > MAX_DELETED_ROW_COUNT) {
+      throw new SqlException(
+          ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+          "a transaction can delete at most %d rows".formatted(MAX_DELETED_ROW_COUNT),
+          0,
+          "Delete one time range at a time, or use TRUNCATE.");
+    }
+    return sum;
+  }
 
-/** Returns the heap that the commit needs in addition to {@code heapBytes}. */
-long estimateCommitBytes() {
-  return COMMIT_BYTES_PER_DELETED_ROW * deletedRowCount + Math.min(MAX_ENCODING_BYTES, ENCODING_FACTOR * insertedBytes);
-}
+  /** Returns the heap that the commit needs in addition to {@code heapBytes}. */
+  long estimateCommitBytes() {
+    return COMMIT_BYTES_PER_DELETED_ROW * deletedRowCount
+        + Math.min(MAX_ENCODING_BYTES, ENCODING_FACTOR * insertedBytes);
+  }
 
   static long countRows(List<Batch> batches) {
     return batches.stream().mapToLong(Batch::rowCount).sum();
@@ -79,5 +86,4 @@ long estimateCommitBytes() {
                     .sum())
         .sum();
   }
-
 }

@@ -51,6 +51,8 @@ final class FunnelBounds {
     boolean isFunnel =
         aggregate.calls().size() == 1
             && aggregate.calls().getFirst().function().equals(AggregateCall.FUNNEL_FUNCTION)
+            // The bounds do not hold for modes, which are the second constant.
+            && aggregate.calls().getFirst().constants().size() == 1
             && aggregate.calls().getFirst().filterColumn() < 0;
     boolean hasPlainGroups =
         aggregate.getOutputTypes().stream()

@@ -26,10 +26,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Protocol {
   /** Frames: the {@code Fragment}, then the rows of each of {@link TaskRequest#inputs}. */
-  public static final RpcMethod RUN_TASK = new RpcMethod("query.run_task.v4", false);
+  public static final RpcMethod RUN_TASK = new RpcMethod("query.run_task.v5", false);
 
   /** A {@link GroupTaskRequest} for a combiner. Frames and reply are those of {@link #RUN_TASK}. */
-  public static final RpcMethod RUN_GROUP_TASK = new RpcMethod("query.run_group_task.v3", false);
+  public static final RpcMethod RUN_GROUP_TASK = new RpcMethod("query.run_group_task.v4", false);
 
   /** A {@link SelectRequest} and a frame of group keys. The reply is a frame of rows. */
   public static final RpcMethod SELECT_GROUPS = new RpcMethod("query.select_groups", false);

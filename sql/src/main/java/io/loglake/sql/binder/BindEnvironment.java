@@ -18,6 +18,8 @@ public interface BindEnvironment {
 
   Optional<ViewDefinition> findView(String name);
 
+  Optional<ViewDefinition> findView(long viewId);
+
   /** Applies the user's current grants, also to a statement that reads an earlier snapshot. */
   boolean canReadTable(long tableId);
 

@@ -6,6 +6,7 @@ import io.loglake.core.type.TypeKind;
 import io.loglake.engine.FunctionCatalog;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.ColumnReference;
+import io.loglake.sql.plan.DeclaredTypes;
 import io.loglake.sql.plan.PlanBuilder;
 import io.loglake.sql.plan.QueryPlan;
 import io.loglake.sql.plan.Relation;
@@ -14,6 +15,7 @@ import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlSetOperator;
@@ -46,6 +48,7 @@ record RecursiveQueryBinder(Binder binder, SqlWithItem item, Scope scope) {
         createTable(
             ColumnNames.applyAliases(
                 anchor.names(), item.columnList == null ? List.of() : item.columnList),
+            anchor,
             types,
             recursion::iterateWorkingRows);
     BoundQuery step =
@@ -62,9 +65,10 @@ record RecursiveQueryBinder(Binder binder, SqlWithItem item, Scope scope) {
     if (!outerIds.isEmpty()) {
       return bindCorrelatedQuery(anchor.names(), types, outerIds.nextSetBit(0));
     }
-    QueryPlan anchorPlan = buildPlan(anchor, types);
-    QueryPlan stepPlan = buildPlan(step, types);
-    return createTable(anchor.names(), types, () -> recursion.iterateRows(anchorPlan, stepPlan));
+    QueryPlan anchorPlan = buildPlan(anchor, anchor, types);
+    QueryPlan stepPlan = buildPlan(step, anchor, types);
+    return createTable(
+        anchor.names(), anchor, types, () -> recursion.iterateRows(anchorPlan, stepPlan));
   }
 
   /**
@@ -89,24 +93,46 @@ record RecursiveQueryBinder(Binder binder, SqlWithItem item, Scope scope) {
 
   private BoundQuery createTable(
       List<String> names,
+      BoundQuery anchor,
       List<DataType> types,
       Supplier<Iterator<? extends List<? extends @Nullable Object>>> rows) {
     List<ColumnReference> outputs =
         types.stream().map(binder.getAllocator()::createColumn).toList();
-    return new BoundQuery(Relation.createSource(outputs, 100, true, rows), names, outputs);
+    DeclaredTypes declaredTypes = binder.getAllocator().getDeclaredTypes();
+    return new BoundQuery(
+        Relation.createSource(outputs, 100, true, rows),
+        names,
+        IntStream.range(0, outputs.size())
+            .mapToObj(
+                index -> declaredTypes.inheritType(outputs.get(index), anchor.columns().get(index)))
+            .toList());
   }
 
-  private QueryPlan buildPlan(BoundQuery branch, List<DataType> types) {
+  private QueryPlan buildPlan(BoundQuery branch, BoundQuery anchor, List<DataType> types) {
     if (branch.columns().size() != types.size()) {
       throw BindErrors.createError(
           ErrorCode.SYNTAX_ERROR,
           item.query,
           "each UNION query must have the same number of columns");
     }
+    DeclaredTypeRules rules = new DeclaredTypeRules(binder.getCoercion());
     List<Expression> outputs = new ArrayList<>();
     for (DataType type : types) {
+      Expression first = anchor.columns().get(outputs.size());
+      List<Expression> values = List.of(first, branch.columns().get(outputs.size()));
+      DeclaredTypes.Type firstType = binder.getAllocator().getDeclaredTypes().getType(first);
+      // The driver, not the user, chose smallint for a parameter.
+      if (firstType != rules.findCommonType(values)
+          && firstType != DeclaredTypes.Type.SMALLINT_PARAMETER) {
+        throw BindErrors.createError(
+            ErrorCode.DATATYPE_MISMATCH,
+            item.query,
+            "column %d of a recursive query changes its type after UNION"
+                .formatted(outputs.size() + 1),
+            "Cast the column before UNION to the wider type.");
+      }
       Expression column =
-          binder.getCoercion().assignType(branch.columns().get(outputs.size()), type);
+          binder.getCoercion().assignType(rules.convertValues(values, firstType).getLast(), type);
       if (!FunctionCatalog.findCommonType(List.of(type, column.type())).equals(type)) {
         throw BindErrors.createError(
             ErrorCode.DATATYPE_MISMATCH,

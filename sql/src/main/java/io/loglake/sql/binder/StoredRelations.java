@@ -204,8 +204,7 @@ record StoredRelations(Binder binder, BindEnvironment environment) implements Re
 
   private ViewDefinition getView(ViewDefinition outer, Dependency dependency) {
     return environment
-        .findView(dependency.name())
-        .filter(view -> view.viewId() == dependency.id())
+        .findView(dependency.id())
         .orElseThrow(
             () -> createMissingError(ErrorCode.UNDEFINED_TABLE, outer, "view", dependency.name()));
   }

@@ -25,6 +25,18 @@ public record ViewDefinition(
     List<Dependency> dependencies) {
   public static final int FORMAT_VERSION = 1;
 
+  public ViewDefinition withName(String newName) {
+    return new ViewDefinition(
+        formatVersion,
+        viewId,
+        newName,
+        queryText,
+        timeZone,
+        createdAtMillis,
+        columns,
+        dependencies);
+  }
+
   /** A column of a view, or of a table that a view reads. */
   public record ViewColumn(int fieldId, String name, DataType type) {
     static List<ViewColumn> listColumns(TableDefinition table) {

@@ -25,7 +25,7 @@ public sealed interface Command {
   /** COPY or DECLARE: a query whose rows {@code command} delivers. */
   record PortalQuery(Query query, PortalCommand command) implements Command {}
 
-  /** FETCH, MOVE or CLOSE. */
+  /** FETCH or MOVE. */
   record CursorOperation(PortalCommand command) implements Command {}
 
   /** SET, or RESET if {@code value} is null. RESET ALL has the name {@code all}. */
@@ -55,6 +55,9 @@ public sealed interface Command {
 
   /** DEALLOCATE; a null {@code name} is ALL. */
   record Deallocate(@Nullable String name) implements Command {}
+
+  /** CLOSE; a null {@code name} is ALL. */
+  record CloseCursor(@Nullable String name) implements Command {}
 
   /** A statement that changes nothing here, such as UNLISTEN. */
   record Acknowledge(String tag) implements Command {}

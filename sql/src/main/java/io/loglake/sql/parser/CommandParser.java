@@ -96,13 +96,12 @@ final class CommandParser {
           }
           case "declare" -> new CursorParser(cursor).parseDeclare();
           case "fetch", "move" -> new CursorParser(cursor).parseFetch(first.matches("move"));
-          case "close" -> new CursorParser(cursor).parseClose();
+          case "close" -> new Command.CloseCursor(parseNameUnless("all"));
           case "copy" -> new CopyParser(cursor).parseCopy();
           case "discard" -> parseDiscard();
           case "create" -> parseCreate();
           case "grant", "revoke" -> parseGrants(first.matches("grant"));
-          case "alter" ->
-              acceptUserKeyword() ? new UserParser(cursor).parseUser(false) : parseAlterTable();
+          case "alter" -> parseAlter();
           case "drop" -> parseDrop();
           case "insert" -> new ModificationParser(cursor).parseInsert();
           case "delete" -> new ModificationParser(cursor).parseDelete();
@@ -362,6 +361,17 @@ final class CommandParser {
     cursor.expectSyntax(")");
     return new Command.CreateTable(
         name, columns, cursor.acceptSyntax("with") ? parseOptions() : Map.of(), ifNotExists);
+  }
+
+  private Command parseAlter() {
+    if (cursor.acceptSyntax("view")) {
+      String name = parseTableName();
+      if (!cursor.acceptSyntax("rename", "to")) {
+        throw cursor.createUnsupportedError("ALTER VIEW other than RENAME TO");
+      }
+      return new Command.RenameTable(name, cursor.expectIdentifier());
+    }
+    return acceptUserKeyword() ? new UserParser(cursor).parseUser(false) : parseAlterTable();
   }
 
   private Command parseAlterTable() {

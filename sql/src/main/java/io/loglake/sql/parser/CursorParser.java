@@ -3,7 +3,7 @@ package io.loglake.sql.parser;
 import io.loglake.sql.PortalCommand;
 import java.util.Set;
 
-/** Parses DECLARE, FETCH, MOVE and CLOSE after their first word. */
+/** Parses DECLARE, FETCH and MOVE after their first word. */
 final class CursorParser {
   private final LexemeCursor cursor;
 
@@ -36,12 +36,6 @@ final class CursorParser {
     }
     return new Command.CursorOperation(
         new PortalCommand.FetchRows(cursor.expectIdentifier(), rowCount, discardsRows));
-  }
-
-  Command parseClose() {
-    return new Command.CursorOperation(
-        new PortalCommand.CloseCursor(
-            cursor.acceptSyntax("all") ? null : cursor.expectIdentifier()));
   }
 
   private long parseRowCount() {
