@@ -5,6 +5,23 @@
 
 const CANCEL_RETRY_MILLIS = 250;
 
+/** What to do about an error that has no hint of its own, by SQLSTATE. */
+const DEFAULT_HINTS = {
+  "0A000": "Rewrite the statement; docs/sql.md lists the supported SQL.",
+  22012: "Divide by nullif(divisor, 0) to get NULL instead.",
+  "22P02": "Use try_cast(value AS type) to get NULL for such values.",
+  "28P01": "Check the user name and password. If the password was changed, reload the page and sign in again.",
+  42501: "Ask an administrator to grant the privilege or to run the statement.",
+  42601: "Check the text at the cursor. To run one of several statements, select it.",
+  42703: "The list on the left shows the columns. Text values need single quotes.",
+  42803: "Add the column to GROUP BY, or use it in an aggregate function.",
+  42883: "Check the name and cast the arguments; docs/functions.md lists the functions.",
+  "42P01": "The list on the left shows the tables and views that you can read.",
+  53000: "The cluster is busy. Run the statement again in a few seconds.",
+  53200: "Read a shorter time range, or group by fewer distinct values.",
+  58030: "Check the status page for nodes that are down, then run the statement again.",
+};
+
 let authorization = "";
 const runningRequestIds = new Set();
 
@@ -22,6 +39,11 @@ export function closeSession() {
   authorization = "";
 }
 
+function throwConnectionError(cause) {
+  const hint = "Check the network and that the node is running, or open the console of another query node.";
+  throw Object.assign(new Error(`No answer from the query node at ${location.host}.`, { cause }), { hint });
+}
+
 /** Sends a GET, or a POST of `body`. A failure throws an Error with the server's fields. */
 export async function callApi(path, body, fetchOptions = {}) {
   const response = await fetch(path, {
@@ -29,10 +51,10 @@ export async function callApi(path, body, fetchOptions = {}) {
     method: body ? "POST" : "GET",
     headers: { Authorization: authorization, "Content-Type": "application/json", "X-Requested-With": "console" },
     body: JSON.stringify(body),
-  });
-  const content = await response.json();
+  }).catch(throwConnectionError);
+  const content = await response.json().catch(throwConnectionError);
   if (!response.ok) {
-    throw Object.assign(new Error(), content.error);
+    throw Object.assign(new Error(), content.error, { hint: content.error.hint ?? DEFAULT_HINTS[content.error.sqlstate] });
   }
   return content;
 }

@@ -1,6 +1,7 @@
 // Sign-in and navigation.
 import { closeSession, setCredentials } from "./api.js";
 import { getElement, showError } from "./elements.js";
+import { closeHistory, deleteHistory, openHistory } from "./history.js";
 import { clearQueryPage, loadSchema } from "./query-page.js";
 import { clearStatus, refreshStatus } from "./status-page.js";
 
@@ -40,11 +41,13 @@ async function signIn(event) {
   getElement("current-user").textContent = getElement("user").value;
   window.onhashchange = showPage;
   showPage();
+  openHistory(getElement("user").value);
 }
 
 /** Needs no response from the node. */
 function signOut() {
   closeSession();
+  closeHistory();
   clearQueryPage();
   clearStatus();
   window.onhashchange = null;
@@ -56,9 +59,13 @@ function signOut() {
 
 getElement("sign-in-page").onsubmit = signIn;
 getElement("sign-out").onclick = () => {
-  signOut();
-  // Also discards the undo history and the responses in transit.
-  location.reload();
+  try {
+    deleteHistory();
+  } finally {
+    signOut();
+    // Also discards the undo history and the responses in transit.
+    location.reload();
+  }
 };
 // The browser's back/forward cache would restore a signed-in page.
 addEventListener("pagehide", signOut);

@@ -2,6 +2,7 @@ import { callApi, cancelRequest, createRequestId, runQuery } from "./api.js";
 import { createChart } from "./charts.js";
 import { formatCsv } from "./csv.js";
 import { createElement, createNote, createTable, getElement, showError } from "./elements.js";
+import { recordStatement } from "./history.js";
 
 const MAX_FETCHED_ROWS = 100_000;
 const MAX_TABLE_ROWS = 1_000;
@@ -79,7 +80,9 @@ function cancelRunningRequest() {
 function executeEditorText() {
   // A selection is invisible while the editor has no focus.
   const selection = document.activeElement === editor ? editor.value.slice(editor.selectionStart, editor.selectionEnd) : "";
-  executeStatement(selection || editor.value);
+  const sql = selection || editor.value;
+  executeStatement(sql);
+  recordStatement(sql.trim());
 }
 
 /** Runs a statement and updates the table list. A failure of the update is only a notice. */
@@ -138,7 +141,7 @@ function exportCsv() {
   setTimeout(() => URL.revokeObjectURL(url), 60_000);
 }
 
-function createTableEntry({ name, columns }, index) {
+function createTableEntry({ name, columns, isView }, index) {
   const previewTable = () => {
     view = "table";
     executeStatement(`SELECT * FROM "${name.replaceAll('"', '""')}" LIMIT 100`);
@@ -146,7 +149,7 @@ function createTableEntry({ name, columns }, index) {
   return createElement(
     "details",
     { open: index === 0 },
-    createElement("summary", {}, name),
+    createElement("summary", {}, name, isView ? createElement("span", { className: "muted" }, " view") : ""),
     ...columns.map((column) =>
       createElement("div", { className: "column" }, column.name, createElement("span", { className: "muted", title: column.type }, column.type)),
     ),
@@ -156,8 +159,10 @@ function createTableEntry({ name, columns }, index) {
 
 /** Fills the table list. Throws if the credentials are wrong. */
 export async function loadSchema() {
-  const { tables } = await callApi("v1/tables");
-  getElement("schema").replaceChildren(...(tables.length > 0 ? tables.map(createTableEntry) : [createNote("No tables yet. Run CREATE TABLE.")]));
+  const { tables, views } = await callApi("v1/tables");
+  const relations = [...tables, ...views.map((definition) => ({ ...definition, isView: true }))];
+  const emptyNote = createNote("No table is visible to you. An administrator can run CREATE TABLE or GRANT SELECT.");
+  getElement("schema").replaceChildren(...(relations.length > 0 ? relations.map(createTableEntry) : [emptyNote]));
 }
 
 // The editor keeps its focus, and with it the selection.

@@ -65,15 +65,26 @@ function createQueryTable({ columns, rows }) {
   return table;
 }
 
+/** The nodes that are down are the first rows of the list. */
+function highlightDownNodes(downNodes) {
+  const rows = getElement("status-nodes").querySelectorAll("tbody tr");
+  downNodes.forEach((_, index) => rows[index].classList.add("down"));
+  getElement("tiles").lastChild.classList.toggle("down", downNodes.length > 0);
+  const message = `Down: ${downNodes.map((node) => node.id).join(", ")}.`;
+  const hint = "Read the node's log and start it again. docs/operations.md describes how to replace a node.";
+  showError("down-nodes", downNodes.length > 0 ? { message, hint } : null);
+}
+
 function renderStatus({ tables, nodes }, queries, { rows: [[cacheHitRatio]] }) {
   const add = (left, right) => left + right;
+  const downNodes = nodes.filter((node) => node.state === "down");
   getElement("tiles").replaceChildren(
     createTile("Freshness", formatAge(combineField(tables, "freshness_ms", Math.max)), "age of the oldest waiting record"),
     createTile("Lag", formatCount(combineField(tables, "lag_records", add)), "records not yet saved"),
     createTile("Files", formatCount(combineField(tables, "file_count", add)), "live in all tables"),
     createTile("Cache hits", formatPercent(cacheHitRatio), "of recent queries"),
     createTile("Running queries", formatCount(queries.rows.length), "on all nodes"),
-    createTile("Nodes", `${nodes.filter((node) => node.state !== "down").length} of ${nodes.length}`, "are up"),
+    createTile("Nodes", `${nodes.length - downNodes.length} of ${nodes.length}`, "are up"),
   );
   const tableFields = [
     ["Table", false, (table) => table.name],
@@ -91,7 +102,8 @@ function renderStatus({ tables, nodes }, queries, { rows: [[cacheHitRatio]] }) {
     field === "cores",
     (node) => String(node[field]),
   ]);
-  renderList("status-nodes", nodes, nodeFields, "No nodes.");
+  renderList("status-nodes", [...new Set([...downNodes, ...nodes])], nodeFields, "No nodes.");
+  highlightDownNodes(downNodes);
   getElement("status-queries").replaceChildren(queries.rows.length > 0 ? createQueryTable(queries) : createNote("None."));
 }
 
@@ -99,6 +111,7 @@ export function clearStatus() {
   for (const id of ["tiles", "status-tables", "status-queries", "status-nodes"]) {
     getElement(id).replaceChildren();
   }
+  showError("down-nodes", null);
 }
 
 export async function refreshStatus() {

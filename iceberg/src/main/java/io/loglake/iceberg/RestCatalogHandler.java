@@ -67,7 +67,8 @@ public final class RestCatalogHandler implements HttpHandler {
       sendError(exchange, failure.getStatus(), failure.getCode(), failure);
     } catch (LogLakeException failure) {
       switch (failure.getErrorCode()) {
-        case INVALID_PASSWORD -> sendError(exchange, 401, "NotAuthorizedException", failure);
+        case INVALID_PASSWORD, INVALID_AUTHORIZATION ->
+            sendError(exchange, 401, "NotAuthorizedException", failure);
         case INSUFFICIENT_PRIVILEGE -> sendError(exchange, 403, "ForbiddenException", failure);
         case UNAVAILABLE -> sendError(exchange, 503, "ServiceUnavailableException", failure);
         default -> throw failure;
@@ -126,16 +127,17 @@ public final class RestCatalogHandler implements HttpHandler {
                   ? List.of()
                   : List.of(List.of(NAMESPACE)));
       case 3 -> Map.of("namespace", List.of(NAMESPACE), "properties", Map.of());
-      case 4 -> listTables();
+      case 4 -> listTables(user);
       default -> loadTable(exchange, path.get(4), user);
     };
   }
 
-  private Map<String, Object> listTables() {
+  private Map<String, Object> listTables(S3Credentials.KeyOwner user) {
     try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
       return Map.of(
           "identifiers",
           snapshot.getTables().stream()
+              .filter(table -> user.canReadTable(table.getDefinition().tableId()))
               .map(table -> table.getDefinition().name())
               .sorted()
               .map(name -> Map.of("namespace", List.of(NAMESPACE), "name", name))
@@ -155,6 +157,13 @@ public final class RestCatalogHandler implements HttpHandler {
                           404,
                           "NoSuchTableException",
                           "Table \"%s\" does not exist".formatted(tableName)));
+      if (!user.canReadTable(table.getDefinition().tableId())) {
+        throw new HttpFailure(
+            403,
+            "ForbiddenException",
+            "User \"%s\" has no SELECT privilege on table \"%s\""
+                .formatted(user.userName(), tableName));
+      }
       S3Credentials.AccessKey key = credentials.issueKey(table.getDefinition().tableId(), user);
       String endpoint =
           (exchange instanceof HttpsExchange ? "https://" : "http://")

@@ -38,11 +38,21 @@ public final class S3Credentials {
       Pattern.compile(
           "AWS4-HMAC-SHA256 Credential=(?<keyId>(?<tableId>\\d{1,18})-(?<expiry>\\d{1,18})-(?<user>(?:[0-9A-F]{2}){1,256}+))/(?<scope>\\d{8}/[\\w-]+/s3/aws4_request), ?SignedHeaders=(?<headers>[a-z0-9;-]+), ?Signature=(?<signature>[0-9a-f]{64})");
   private final String clusterSecret;
-  private final Function<String, Optional<String>> passwordFingerprints;
+  private final Function<String, Optional<KeyOwner>> owners;
   private final Clock clock;
 
-  /** A user, with the fingerprint of the password that authenticated its request. */
-  public record KeyOwner(String userName, String passwordFingerprint) {
+  /**
+   * An authenticated user.
+   *
+   * @param passwordFingerprint equal on all nodes; changes with the user's password
+   * @param readableTableIds tests whether the user has the SELECT privilege on a table
+   */
+  public record KeyOwner(
+      String userName, String passwordFingerprint, LongPredicate readableTableIds) {
+    boolean canReadTable(long tableId) {
+      return readableTableIds.test(tableId);
+    }
+
     /** Omits the fingerprint. */
     @Override
     public String toString() {
@@ -53,14 +63,11 @@ public final class S3Credentials {
   /** A key pair. */
   record AccessKey(String id, String secret) {}
 
-  /**
-   * {@code passwordFingerprints} returns a text that is equal on all nodes and changes with the
-   * user's password, or nothing for an unknown user.
-   */
+  /** {@code owners} returns a user's latest password and grants, or nothing for an unknown name. */
   public S3Credentials(
-      String clusterSecret, Function<String, Optional<String>> passwordFingerprints, Clock clock) {
+      String clusterSecret, Function<String, Optional<KeyOwner>> owners, Clock clock) {
     this.clusterSecret = clusterSecret;
-    this.passwordFingerprints = passwordFingerprints;
+    this.owners = owners;
     this.clock = clock;
   }
 
@@ -107,12 +114,13 @@ public final class S3Credentials {
             authorization.group("headers"),
             getHeader(exchange, "x-amz-content-sha256"));
     // An unknown user gets the same error as a wrong secret.
-    String fingerprint =
-        passwordFingerprints
+    KeyOwner owner =
+        owners
             .apply(new String(NAME_ENCODING.decode(authorization.group("user")), UTF_8))
             .orElseThrow(S3Credentials::createSignatureFailure);
     byte[] signature =
-        ("AWS4" + deriveSecret(authorization.group("keyId"), fingerprint)).getBytes(UTF_8);
+        ("AWS4" + deriveSecret(authorization.group("keyId"), owner.passwordFingerprint()))
+            .getBytes(UTF_8);
     for (String part : authorization.group("scope").split("/", -1)) {
       signature = computeHmac(signature, part);
     }
@@ -139,7 +147,13 @@ public final class S3Credentials {
       throw new HttpFailure(
           403, "RequestTimeTooSkewed", "x-amz-date is more than 15 minutes from the server's time");
     }
-    return Long.parseLong(authorization.group("tableId"));
+    long tableId = Long.parseLong(authorization.group("tableId"));
+    // REVOKE also invalidates the keys that were issued before it.
+    if (!owner.canReadTable(tableId)) {
+      throw new HttpFailure(
+          403, "AccessDenied", "The key's user has no SELECT privilege on the table");
+    }
+    return tableId;
   }
 
   private String deriveSecret(String keyId, String fingerprint) {

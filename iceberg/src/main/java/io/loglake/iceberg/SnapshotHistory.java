@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SnapshotHistory extends AbstractCollection<SnapshotHistory.Entry> {
   private final List<SnapshotSummary> summaries;
-  private final String tableName;
+  private final long tableId;
   private final long firstSnapshotId;
   private final long lastSnapshotId;
   private final long lastCommitMillis;
@@ -46,7 +46,7 @@ final class SnapshotHistory extends AbstractCollection<SnapshotHistory.Entry> {
     int endIndex =
         Iterables.indexOf(allSummaries, summary -> summary.snapshotId() > lastSnapshotId);
     summaries = endIndex < 0 ? allSummaries : allSummaries.subList(0, endIndex);
-    tableName = table.getDefinition().name();
+    tableId = table.getDefinition().tableId();
     this.lastSnapshotId = lastSnapshotId;
     long firstId = Math.min(catalog.getFirstRetainedSnapshotId(), lastSnapshotId);
     boolean hasOwnCommit = false;
@@ -56,9 +56,8 @@ final class SnapshotHistory extends AbstractCollection<SnapshotHistory.Entry> {
         maxMillisById.put(summary.snapshotId(), summary.committedAtMillis());
       }
       millis = summary.committedAtMillis();
-      if (summary.tableName().equals(tableName)) {
+      if (summary.tableId() == tableId) {
         hasOwnCommit = true;
-        // The name may have belonged to a dropped table.
         if (summary.operation() == TableChange.Operation.CREATE) {
           firstId = summary.snapshotId();
         }
@@ -114,7 +113,7 @@ final class SnapshotHistory extends AbstractCollection<SnapshotHistory.Entry> {
       while (summaryIndex < summaries.size()
           && summaries.get(summaryIndex).snapshotId() < snapshotId) {
         SnapshotSummary summary = summaries.get(summaryIndex++);
-        if (summary.tableName().equals(tableName)) {
+        if (summary.tableId() == tableId) {
           rowCount = summary.rowCount();
         }
       }

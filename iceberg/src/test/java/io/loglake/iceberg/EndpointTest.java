@@ -63,7 +63,7 @@ import org.junit.jupiter.api.Test;
 /** Calls both endpoints with the Java clients of Iceberg and of AWS. */
 class EndpointTest {
   private static final S3Credentials.KeyOwner READER =
-      new S3Credentials.KeyOwner("reader", "password");
+      new S3Credentials.KeyOwner("reader", "password", _ -> true);
   private static final long START_MILLIS = 1_800_000_000_000L;
   private static final TableIdentifier EVENTS = TableIdentifier.of("public", "events");
 
@@ -119,7 +119,7 @@ class EndpointTest {
   private static S3Credentials createCredentials(Duration clockOffset) {
     return new S3Credentials(
         "cluster secret",
-        user -> Optional.of("password").filter(_ -> user.equals("reader")),
+        user -> Optional.of(READER).filter(_ -> user.equals("reader")),
         Clock.offset(Clock.systemUTC(), clockOffset));
   }
 

@@ -1,5 +1,6 @@
 package io.loglake.server;
 
+import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.blob.BlobDisk;
 import io.loglake.blob.BlobService;
@@ -8,6 +9,7 @@ import io.loglake.catalog.CatalogService;
 import io.loglake.compaction.ClusterClock;
 import io.loglake.compaction.CompactionService;
 import io.loglake.compaction.PeerClocks;
+import io.loglake.compaction.RowWriter;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeContext;
@@ -69,6 +71,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -161,6 +164,7 @@ public final class Node implements AutoCloseable {
     MonitoringEndpoints.register(
         http,
         httpAuthenticator,
+        this::isRestrictedUser,
         this::isReady,
         this::needsCatalogRestore,
         this::findWaitReason,
@@ -290,27 +294,28 @@ public final class Node implements AutoCloseable {
             settings);
 
     sql.attachIngest(new SqlIngestControl(connection.getCatalog(), topics));
+    sql.attachWriteCommitter(
+        new RowWriter(
+                connection.getCatalog(), connection.getObjectStore(), connection.getRpcClient())
+            ::commitWrites);
     MemoryPool memory = executor.getMemoryPool();
     sql.attachNode(nodeId, memory, rpcServer, connection.getRpcClient());
 
     sql.warmUp();
     new QueryEndpoint(context, httpAuthenticator, sql::openSession, memory).register(http);
-    new StatusEndpoint(context, connection.getCatalog(), topics).register(http, httpAuthenticator);
+    new StatusEndpoint(context, connection.getCatalog(), topics, sql)
+        .register(http, httpAuthenticator);
     S3Credentials s3Credentials =
         new S3Credentials(
             settings.get(NodeSettings.CLUSTER_SECRET),
-            name -> Optional.of(computeFingerprint(authenticator.getCredential(name))),
+            name -> Optional.of(createKeyOwner(authenticator.getCredential(name), sql)),
             context.clock());
     http.addCpuBoundHandler(
         RestCatalogHandler.PATH_PREFIX,
         new RestCatalogHandler(
             connection.getCatalog(),
             s3Credentials,
-            exchange -> {
-              Credential credential = httpAuthenticator.authenticateUser(exchange);
-              return new S3Credentials.KeyOwner(
-                  credential.user().name(), computeFingerprint(credential));
-            },
+            exchange -> createKeyOwner(httpAuthenticator.authenticateUser(exchange), sql),
             context.clock()));
     http.addCpuBoundHandler(
         S3ReadHandler.PATH_PREFIX,
@@ -365,6 +370,23 @@ public final class Node implements AutoCloseable {
         && (member == null || member.hasRecovered());
   }
 
+  private S3Credentials.KeyOwner createKeyOwner(Credential credential, SqlService sql) {
+    // The lookup of credential has synchronized the local replica.
+    Supplier<UserAccount> account = Suppliers.memoize(() -> sql.getLocalAccount(credential.user()));
+    return new S3Credentials.KeyOwner(
+        credential.user().name(),
+        computeFingerprint(credential),
+        tableId -> account.get().canReadTable(tableId));
+  }
+
+  private boolean isRestrictedUser(UserIdentity user) {
+    return !user.equals(UserIdentity.ADMIN)
+        && findLatestUser(user.name())
+            .filter(account -> account.getIdentity().equals(user))
+            .map(UserAccount::isRestricted)
+            .orElse(true);
+  }
+
   private String computeFingerprint(Credential credential) {
     long userId = credential.user().userId();
     return credential.user().equals(UserIdentity.ADMIN)
@@ -372,13 +394,17 @@ public final class Node implements AutoCloseable {
         : credential.verifier().format() + (userId == 0 ? "" : userId);
   }
 
-  private Optional<Credential> findStoredCredential(String userName) {
+  private Optional<UserAccount> findLatestUser(String userName) {
     CatalogClient client = catalog;
     if (client == null) {
       throw new LogLakeException(
           ErrorCode.UNAVAILABLE, "The node has not connected to the catalog yet");
     }
-    return UserAccount.findLatestUser(client, userName)
+    return UserAccount.findLatestUser(client, userName);
+  }
+
+  private Optional<Credential> findStoredCredential(String userName) {
+    return findLatestUser(userName)
         .flatMap(
             account ->
                 ScramVerifier.parse(account.scramVerifier())

@@ -23,6 +23,7 @@ record SqlIngestControl(IngestAdmin admin, TopicLifecycle lifecycle) implements 
         .map(
             status ->
                 new PartitionState(
+                    status.tableId(),
                     status.tableName(),
                     status.partition(),
                     status.writerIds(),

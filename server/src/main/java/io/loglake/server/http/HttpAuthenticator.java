@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpHandler;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.server.auth.Authenticator;
@@ -26,14 +25,6 @@ public final class HttpAuthenticator {
 
   public HttpAuthenticator(Authenticator authenticator) {
     this.authenticator = authenticator;
-  }
-
-  /** Returns a handler that passes only authenticated requests to {@code handler}. */
-  public HttpHandler requireUser(HttpHandler handler) {
-    return exchange -> {
-      authenticateUser(exchange);
-      handler.handle(exchange);
-    };
   }
 
   private static boolean isCrossOrigin(Headers headers) {

@@ -67,7 +67,7 @@ final class JsonResultWriter {
       json.writeNull();
       return;
     }
-    switch (writesText ? TypeKind.VARCHAR : type.kind()) {
+    switch (writesText ? TypeKind.VARCHAR : type.isJson() ? TypeKind.MAP : type.kind()) {
       case BOOLEAN -> json.writeBoolean((Long) value != 0);
       case INTEGER, BIGINT -> json.writeNumber((Long) value);
       case DOUBLE -> json.writeNumber((Double) value);

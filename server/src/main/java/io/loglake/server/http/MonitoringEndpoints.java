@@ -2,10 +2,13 @@ package io.loglake.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.sun.net.httpserver.HttpHandler;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.sql.UserIdentity;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** {@code /health}, {@code /ready} and {@code /metrics}, which every node serves. */
@@ -20,7 +23,7 @@ public final class MonitoringEndpoints {
   public static final String COMPATIBILITY_HEADER = "LogLake-Compatibility-Version";
 
   /** Increases with each release that a rolling restart cannot upgrade to. */
-  public static final int COMPATIBILITY_VERSION = 1;
+  public static final int COMPATIBILITY_VERSION = 2;
 
   private MonitoringEndpoints() {}
 
@@ -30,6 +33,7 @@ public final class MonitoringEndpoints {
   public static void register(
       HttpListener listener,
       HttpAuthenticator authenticator,
+      Predicate<UserIdentity> isRestrictedUser,
       BooleanSupplier isReady,
       BooleanSupplier needsRestore,
       Supplier<Optional<String>> waitReason,
@@ -55,17 +59,21 @@ public final class MonitoringEndpoints {
                   ? "ready"
                   : "not ready" + waitReason.get().map(reason -> ": " + reason).orElse(""));
         });
-    HttpHandler metrics =
-        exchange ->
-            HttpResponses.sendBytes(
-                exchange,
-                200,
-                "text/plain; version=0.0.4; charset=utf-8",
-                registry.scrape().getBytes(UTF_8));
+    boolean isLoopback = listener.getAddress().getAddress().isLoopbackAddress();
     listener.addHandler(
         "/metrics",
-        listener.getAddress().getAddress().isLoopbackAddress()
-            ? metrics
-            : authenticator.requireUser(metrics));
+        exchange -> {
+          if (!isLoopback
+              && isRestrictedUser.test(authenticator.authenticateUser(exchange).user())) {
+            throw new LogLakeException(
+                ErrorCode.INSUFFICIENT_PRIVILEGE,
+                "Metrics describe all tables, so they need the role read_only or admin");
+          }
+          HttpResponses.sendBytes(
+              exchange,
+              200,
+              "text/plain; version=0.0.4; charset=utf-8",
+              registry.scrape().getBytes(UTF_8));
+        });
   }
 }

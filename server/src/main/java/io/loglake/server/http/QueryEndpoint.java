@@ -209,6 +209,11 @@ public final class QueryEndpoint {
       SqlSession.Statement statement =
           session.prepareStatement(
               " ".repeat(sql.codePointCount(0, Math.max(0, sql.indexOf(text)))) + text, List.of());
+      if (statement.getPortalCommand() != null) {
+        throw new LogLakeException(
+            ErrorCode.FEATURE_NOT_SUPPORTED,
+            "COPY and cursors need the PostgreSQL protocol: over HTTP, send the query itself");
+      }
       if (statement.changesSession()) {
         throw new LogLakeException(
             ErrorCode.FEATURE_NOT_SUPPORTED,

@@ -1,9 +1,11 @@
 package io.loglake.server.http;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
+import com.sun.net.httpserver.HttpExchange;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.Json;
@@ -14,18 +16,21 @@ import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TimeRange;
+import io.loglake.core.type.DataType;
 import io.loglake.ingest.IngestAdmin;
 import io.loglake.ingest.IngestAdmin.PartitionStatus;
 import io.loglake.ingest.SourceTopics;
+import io.loglake.sql.SqlService;
+import io.loglake.sql.UserAccount;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -43,12 +48,34 @@ public final class StatusEndpoint {
   private final Catalog catalog;
   private final SourceTopics topics;
   private final NodeContext context;
+  private final SqlService sql;
+
+  private record ClusterStatus(List<TableStatus> tables, List<?> nodes) {}
+
+  /** The users who read all tables share {@code json}. */
+  private record CachedStatus(ClusterStatus status, Supplier<byte[]> json) {
+    CachedStatus(ClusterStatus status) {
+      this(status, Suppliers.memoize(() -> Json.encode(status)));
+    }
+
+    byte[] encodeForUser(UserAccount user) {
+      return user.isRestricted()
+          ? Json.encode(
+              new ClusterStatus(
+                  status.tables().stream()
+                      .filter(table -> user.canReadTable(table.tableId()))
+                      .toList(),
+                  status.nodes()))
+          : json.get();
+    }
+  }
 
   /**
    * A table's ingest and layout. A null value is unknown. docs/operations.md defines the fields.
    */
   @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
   record TableStatus(
+      @JsonIgnore long tableId,
       String name,
       long rowCount,
       @Nullable Long fileCount,
@@ -58,7 +85,8 @@ public final class StatusEndpoint {
       @Nullable Double hottestBucketShare,
       @Nullable String problem) {}
 
-  public StatusEndpoint(NodeContext context, Catalog catalog, SourceTopics topics) {
+  public StatusEndpoint(NodeContext context, Catalog catalog, SourceTopics topics, SqlService sql) {
+    this.sql = sql;
     this.context = context;
     this.catalog = catalog;
     this.topics = topics;
@@ -66,65 +94,86 @@ public final class StatusEndpoint {
 
   public void register(HttpListener listener, HttpAuthenticator authenticator) {
     // However many consoles are open, the cluster sees one poll.
-    Supplier<byte[]> status =
+    Supplier<CachedStatus> status =
         Suppliers.memoizeWithExpiration(
-            () -> Json.encode(describeCluster()), Duration.ofSeconds(2));
+            () -> new CachedStatus(describeCluster()), Duration.ofSeconds(2));
+    // Authentication synchronizes the local replica, so the account has every acknowledged REVOKE.
+    Function<HttpExchange, UserAccount> accounts =
+        exchange -> sql.getLocalAccount(authenticator.authenticateUser(exchange).user());
     listener.addHandler(
         "/v1/status",
-        authenticator.requireUser(
-            exchange ->
-                HttpResponses.sendBytes(exchange, 200, HttpResponses.JSON_TYPE, status.get())));
+        exchange -> {
+          UserAccount user = accounts.apply(exchange);
+          HttpResponses.sendBytes(
+              exchange, 200, HttpResponses.JSON_TYPE, status.get().encodeForUser(user));
+        });
     listener.addCpuBoundHandler(
         "/v1/tables",
-        authenticator.requireUser(
-            exchange -> HttpResponses.streamJson(exchange, describeTables())));
+        exchange ->
+            HttpResponses.streamJson(exchange, describeRelations(accounts.apply(exchange))));
   }
 
   /** Returns a lazy view of the catalog's definitions, which all requests share. */
-  private Object describeTables() {
+  private Object describeRelations(UserAccount user) {
     try (CatalogSnapshot snapshot = catalog.openLocalSnapshot()) {
       List<TableDefinition> tables =
           snapshot.getTables().stream()
               .map(TableSnapshot::getDefinition)
+              .filter(table -> user.canReadTable(table.tableId()))
               .sorted(Comparator.comparing(TableDefinition::name))
               .toList();
       return Map.of(
           "tables",
           Lists.transform(
-              tables, table -> Map.of("name", table.name(), "columns", describeColumns(table))));
+              tables, table -> Map.of("name", table.name(), "columns", describeColumns(table))),
+          "views",
+          Lists.transform(
+              sql.listViews().stream().filter(view -> user.canReadView(view.viewId())).toList(),
+              view ->
+                  Map.of(
+                      "name",
+                      view.name(),
+                      "columns",
+                      Lists.transform(
+                          view.columns(),
+                          column -> describeColumn(column.name(), column.type())))));
     }
   }
 
   private static List<Map<String, String>> describeColumns(TableDefinition table) {
     return Lists.transform(
         table.schema().columns().stream().filter(column -> !column.isHidden()).toList(),
-        column -> Map.of("name", column.name(), "type", column.type().toString()));
+        column -> describeColumn(column.name(), column.type()));
   }
 
-  private Object describeCluster() {
-    Map<String, List<PartitionStatus>> partitionsByTable =
+  private static Map<String, String> describeColumn(String name, DataType type) {
+    return Map.of("name", name, "type", type.toString());
+  }
+
+  private ClusterStatus describeCluster() {
+    Map<Long, List<PartitionStatus>> partitionsByTable =
         new IngestAdmin(catalog, topics)
-            .listPartitions().stream().collect(Collectors.groupingBy(PartitionStatus::tableName));
-    Map<String, Long> fileCountsByTable = new HashMap<>();
+            .listPartitions().stream().collect(Collectors.groupingBy(PartitionStatus::tableId));
+    Map<Long, Long> fileCountsByTable = new HashMap<>();
     catalog
         .listSnapshots()
-        .forEach(summary -> fileCountsByTable.put(summary.tableName(), summary.fileCount()));
-    Map<String, Object> status = new LinkedHashMap<>();
+        .forEach(summary -> fileCountsByTable.put(summary.tableId(), summary.fileCount()));
+    List<TableStatus> tables;
     try (CatalogSnapshot snapshot = catalog.openLocalSnapshot()) {
-      status.put(
-          "tables",
+      tables =
           snapshot.getTables().stream()
               .map(
                   table ->
                       describeTable(
                           table,
-                          partitionsByTable.getOrDefault(table.getDefinition().name(), List.of()),
-                          fileCountsByTable.get(table.getDefinition().name())))
+                          partitionsByTable.getOrDefault(
+                              table.getDefinition().tableId(), List.of()),
+                          fileCountsByTable.get(table.getDefinition().tableId())))
               .sorted(Comparator.comparing(TableStatus::name))
-              .toList());
+              .toList();
     }
-    status.put(
-        "nodes",
+    return new ClusterStatus(
+        tables,
         catalog.getNodes().stream()
             .map(
                 node ->
@@ -145,17 +194,17 @@ public final class StatusEndpoint {
                         "cores",
                         node.coreCount()))
             .toList());
-    return status;
   }
 
   private TableStatus describeTable(
       TableSnapshot table, List<PartitionStatus> partitions, @Nullable Long fileCount) {
-    Long lagRecords = findTotalLag(partitions);
+    Long lagRecords = SourceTopics.hasTopic(table) ? findTotalLag(partitions) : Long.valueOf(0);
     var endOffsets =
         partitions.stream()
             .mapToLong(partition -> Objects.requireNonNullElse(partition.endOffset(), 0L))
             .summaryStatistics();
     return new TableStatus(
+        table.getDefinition().tableId(),
         table.getDefinition().name(),
         table.getRowCount(),
         fileCount == null

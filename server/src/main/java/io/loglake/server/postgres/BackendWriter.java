@@ -66,8 +66,18 @@ final class BackendWriter {
     output.setInt(start + 1, output.writerIndex() - start - 1);
   }
 
-  /** Ends the body of a row. Throws {@code OVERLOADED} if no permit is available. */
-  void acquireStreamPermitIfFull() {
+  /** Appends a row. Throws {@code OVERLOADED} if it needs a permit and none is available. */
+  void writeRowMessage(char type, Consumer<ByteBuf> bodyWriter) {
+    writeMessage(
+        type,
+        output -> {
+          bodyWriter.accept(output);
+          // A refusal here discards the row, which may be large.
+          acquireStreamPermitIfFull();
+        });
+  }
+
+  private void acquireStreamPermitIfFull() {
     if (!hasStreamPermit && isFull()) {
       if (!streamPermits.tryAcquire()) {
         throw new LogLakeException(

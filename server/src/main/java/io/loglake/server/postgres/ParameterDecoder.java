@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 /** Converts the parameters of a Bind message to boxed values. */
 final class ParameterDecoder {
 
+  /** The first byte of a binary {@code jsonb} value, which its text follows. */
+  static final int JSONB_VERSION = 1;
+
   private static final int UNKNOWN_OID = 705;
   private static final Pattern UUID_DIGITS = Pattern.compile("(\\p{XDigit}{4}-?){7}\\p{XDigit}{4}");
 
@@ -39,9 +42,10 @@ final class ParameterDecoder {
     TEXT(25, 1009, DataType.VARCHAR),
     OID(26, 1028, DataType.BIGINT),
     JSON(114, 199, DataType.JSON),
+    JSONB(3802, 3807, DataType.JSONB),
     FLOAT4(700, 1021, DataType.REAL),
     FLOAT8(701, 1022, DataType.DOUBLE),
-    BPCHAR(1042, 1014, DataType.CHAR),
+    BPCHAR(1042, 1014, DataType.BPCHAR),
     VARCHAR(1043, 1015, DataType.VARCHAR),
     DATE(1082, 1182, DataType.DATE),
     TIMESTAMP(1114, 1115, DataType.TIMESTAMP_MICROS),
@@ -192,6 +196,13 @@ final class ParameterDecoder {
       case BYTEA -> "\\x" + HexFormat.of().formatHex(readRemainingBytes(input));
       case CHAR, NAME, TEXT, JSON, BPCHAR, VARCHAR ->
           FrontendMessage.decodeText(readRemainingBytes(input));
+      case JSONB -> {
+        if (input.get() != JSONB_VERSION) {
+          throw new LogLakeException(
+              ErrorCode.PROTOCOL_VIOLATION, "Unsupported version of a binary jsonb parameter");
+        }
+        yield FrontendMessage.decodeText(readRemainingBytes(input));
+      }
       case UUID -> new UUID(input.getLong(), input.getLong()).toString();
       case DATE ->
           TemporalText.formatDate(

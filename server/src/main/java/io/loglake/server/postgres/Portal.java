@@ -1,18 +1,27 @@
 package io.loglake.server.postgres;
 
+import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.BatchStream;
+import io.loglake.engine.memory.Batches;
+import io.loglake.sql.PortalCommand;
 import io.loglake.sql.SqlSession;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** A bound statement and the position in its result. */
 final class Portal implements AutoCloseable {
+  private static final Set<String> COUNTED_COMMANDS = Set.of("SELECT", "FETCH");
+
   private final PreparedQuery query;
 
   private final RowEncoder encoder;
+  private final @Nullable CopyEncoder copyEncoder;
   private final long planningBytes;
   private final Executor releaseExecutor;
   private List<@Nullable Object> parameters;
@@ -21,6 +30,8 @@ final class Portal implements AutoCloseable {
   private @Nullable Batch batch;
   private int position;
   private boolean isClosed;
+  private boolean isExhausted;
+  private boolean isFetchIncomplete;
 
   Portal(
       PreparedQuery query,
@@ -30,10 +41,24 @@ final class Portal implements AutoCloseable {
       ZoneId zone,
       Executor releaseExecutor) {
     this.releaseExecutor = releaseExecutor;
-    this.planningBytes = planningBytes;
     this.query = query;
+    this.planningBytes = planningBytes;
     this.parameters = parameters;
     this.encoder = new RowEncoder(query.getColumns(), isBinary, zone);
+    SqlSession.Statement statement = query.statement();
+    copyEncoder =
+        statement != null && statement.getPortalCommand() instanceof PortalCommand.CopyOut copy
+            ? new CopyEncoder(copy, statement.getColumns(), zone)
+            : null;
+  }
+
+  List<SqlSession.ResultColumn> getColumns() {
+    return query.getColumns();
+  }
+
+  /** Returns whether a FETCH has not delivered all rows that it consumed. */
+  boolean isFetchIncomplete() {
+    return isFetchIncomplete;
   }
 
   long getPlanningBytes() {
@@ -63,33 +88,85 @@ final class Portal implements AutoCloseable {
       writer.writeMessage('I');
       return;
     }
+    String command = startQuery().command();
+    if (copyEncoder != null) {
+      copyEncoder.writeStart(writer);
+    }
+    long rowCount = 0;
+    while (!isClosed) {
+      if (maxRowCount > 0 && rowCount == maxRowCount && copyEncoder == null) {
+        writer.writeMessage('s');
+        return;
+      }
+      if (batch == null || position == batch.rowCount()) {
+        readNextBatch();
+        continue;
+      }
+      if (copyEncoder == null) {
+        encoder.writeRow(writer, batch, position++);
+      } else {
+        copyEncoder.writeRow(writer, batch, position++);
+      }
+      writer.flushIfFull();
+      rowCount++;
+    }
+    if (copyEncoder != null) {
+      copyEncoder.writeEnd(writer);
+    }
+    String tag =
+        copyEncoder != null
+            ? "COPY " + rowCount
+            : COUNTED_COMMANDS.contains(command) ? command + " " + rowCount : command;
+    writer.writeMessage('C', output -> BackendWriter.writeString(output, tag));
+  }
+
+  /** Executes the statement unless it has started, and throws if it has failed since. */
+  SqlSession.Result startQuery() {
     if (failure != null) {
       throw failure;
     }
     if (result == null) {
-      result = statement.execute(parameters);
+      result = Objects.requireNonNull(query.statement()).execute(parameters);
       var _ = result.failure().thenAcceptAsync(this::releaseFailedResult, releaseExecutor);
     }
-    long rowCount = 0;
-    while (!isClosed) {
-      if (maxRowCount > 0 && rowCount == maxRowCount) {
-        writer.writeMessage('s');
-        return;
-      }
-      if (batch != null && position < batch.rowCount()) {
-        encoder.writeRow(writer, batch, position++);
-        writer.flushIfFull();
-        rowCount++;
-      } else {
-        batch = result.rows().readBatch();
-        position = 0;
-        if (batch == null) {
-          close();
+    return result;
+  }
+
+  /** Returns a stream that consumes up to {@code maxRowCount} rows of this portal. */
+  BatchStream fetchRows(long maxRowCount) {
+    isFetchIncomplete = true;
+    startQuery();
+    return new BatchStream() {
+      private long remainingCount = maxRowCount;
+
+      @Override
+      public @Nullable Batch readBatch() {
+        while (remainingCount > 0 && !isClosed) {
+          if (batch != null && position < batch.rowCount()) {
+            int rowCount = (int) Math.min(remainingCount, batch.rowCount() - position);
+            remainingCount -= rowCount;
+            position += rowCount;
+            return Batches.slice(batch, position - rowCount, rowCount);
+          }
+          readNextBatch();
         }
+        if (remainingCount > 0 && !isExhausted) {
+          throw new LogLakeException(
+              ErrorCode.UNDEFINED_CURSOR, "the cursor was closed during FETCH");
+        }
+        isFetchIncomplete = false;
+        return null;
       }
+    };
+  }
+
+  private void readNextBatch() {
+    batch = startQuery().rows().readBatch();
+    position = 0;
+    if (batch == null) {
+      isExhausted = true;
+      close();
     }
-    String tag = result.command().equals("SELECT") ? "SELECT " + rowCount : result.command();
-    writer.writeMessage('C', output -> BackendWriter.writeString(output, tag));
   }
 
   @Override

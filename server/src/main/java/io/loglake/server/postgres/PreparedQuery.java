@@ -37,7 +37,10 @@ record PreparedQuery(
         + BYTES_PER_FIELD * (parameterOids.size() + getColumns().size());
   }
 
+  /** Returns the columns of the DataRow messages, which COPY and DECLARE do not send. */
   List<SqlSession.ResultColumn> getColumns() {
-    return statement == null ? List.of() : statement.getColumns();
+    return statement == null || statement.getPortalCommand() != null
+        ? List.of()
+        : statement.getColumns();
   }
 }

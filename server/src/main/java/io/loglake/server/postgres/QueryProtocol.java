@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
   private static final int MAX_PREPARED_STATEMENTS = 1_000;
-  private static final int MAX_PORTALS = 100;
   private static final long MAX_PREPARED_BYTES = 32 << 20;
 
   private final SqlSession session;
@@ -30,7 +29,7 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
   private final RequestMemory statementMemory;
   private final Executor connectionExecutor;
   private final Map<String, PreparedQuery> preparedQueries = new HashMap<>();
-  private final Map<String, Portal> portals = new HashMap<>();
+  private final PortalRegistry portals;
   private final Map<String, String> sentParameters = new HashMap<>();
   private boolean isSkippingUntilSync;
   private boolean isInRequest;
@@ -46,6 +45,7 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
     statementMemory = new RequestMemory(pool.createStatementOwner());
     this.session = session;
     this.writer = writer;
+    portals = new PortalRegistry(session, this::scheduleRelease);
   }
 
   /** Returns whether the last request is complete and no result is partly read. */
@@ -105,10 +105,10 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
 
   private void executePortal(String name, int maxRowCount) {
     try {
-      getPortal(name).sendRows(writer, maxRowCount);
+      portals.executePortal(portals.getPortal(name), writer, maxRowCount);
     } catch (RuntimeException failure) {
       // A portal that failed must not later report a complete result.
-      closePortal(name);
+      portals.closePortal(name);
       throw failure;
     }
   }
@@ -136,12 +136,11 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
     try {
       request.run();
     } catch (RuntimeException failure) {
-      if (session.isInTransaction()) {
-        closePortal("");
-      } else {
-        closePortals();
-      }
+      portals.recordFailure();
       session.recordFailure();
+      if (!session.isInTransaction()) {
+        portals.endTransaction(false);
+      }
       if (isAbandoned) {
         return;
       }
@@ -160,10 +159,7 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
   /** Reserves the open statements and portals, and {@code messageBytes} for the current message. */
   private void resizeMemory(long messageBytes) {
     statementMemory.resizeReservation(measurePreparedBytes() - measureUnnamedBytes());
-    memory.resizeReservation(
-        messageBytes
-            + measureUnnamedBytes()
-            + portals.values().stream().mapToLong(Portal::getPlanningBytes).sum());
+    memory.resizeReservation(messageBytes + measureUnnamedBytes() + portals.measurePlanningBytes());
   }
 
   private long measurePreparedBytes() {
@@ -177,9 +173,9 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
   void sendReadyForQuery() {
     boolean isInTransaction = session.isInTransaction();
     if (!isInTransaction) {
-      closePortals();
+      portals.endTransaction(true);
     }
-    portals.values().removeIf(Portal::isClosed);
+    portals.removeCompleted();
     resizeMemory(0);
     session
         .getReportedParameters()
@@ -200,7 +196,7 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
   }
 
   private void executeSimpleQuery(String sql, long planningBytes) {
-    closePortal("");
+    portals.closePortal("");
     List<String> statements = session.splitStatements(sql);
     if (statements.isEmpty()) {
       writer.writeMessage('I');
@@ -217,7 +213,8 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
     for (String statement : statements) {
       searchStart = locateStatement(sql, statement, searchStart);
       PreparedQuery query =
-          new PreparedQuery(session.prepareStatement(statement, List.of()), List.of(), 0, 0);
+          new PreparedQuery(
+              prepareStatement(statement, List.of(), statements.size() > 1), List.of(), 0, 0);
       try (Portal portal =
           new Portal(
               query,
@@ -229,7 +226,7 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
         if (!query.getColumns().isEmpty()) {
           portal.getEncoder().writeDescription(writer);
         }
-        portal.sendRows(writer, 0);
+        portals.executePortal(portal, writer, 0);
       }
     }
     session.commitBatch();
@@ -256,11 +253,26 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
   @Override
   public void closeCursors(@Nullable String name) {
     if (name == null) {
-      closePortals();
+      portals.closeAll();
     } else {
-      getPortal(name).close();
-      portals.remove(name);
+      portals.getPortal(name).close();
+      portals.closePortal(name);
     }
+  }
+
+  @Override
+  public List<String> listCursors() {
+    return portals.listNames();
+  }
+
+  @Override
+  public void endTransaction(boolean isCommitted) {
+    portals.endTransaction(isCommitted);
+  }
+
+  private SqlSession.Statement prepareStatement(
+      String sql, List<@Nullable DataType> parameterTypes, boolean isInImplicitBlock) {
+    return portals.adaptStatement(session.prepareStatement(sql, parameterTypes), isInImplicitBlock);
   }
 
   /** Frees a suspended portal whose statement has failed. Thread-safe. */
@@ -284,7 +296,7 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
     if (name.isEmpty()) {
       preparedQueries.remove(name);
     }
-    checkNewName(preparedQueries, name, MAX_PREPARED_STATEMENTS, "prepared statement");
+    checkNewStatementName(name);
     List<String> statements = session.splitStatements(sql);
     if (statements.size() > 1) {
       throw new LogLakeException(
@@ -293,7 +305,7 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
     SqlSession.Statement statement = null;
     if (!statements.isEmpty()) {
       locateStatement(sql, statements.getFirst(), 0);
-      statement = session.prepareStatement(statements.getFirst(), declaredTypes);
+      statement = prepareStatement(statements.getFirst(), declaredTypes, false);
       List<DataType> types = statement.getParameterTypes();
       for (int index = 0; index < types.size(); index++) {
         if (index == oids.size()) {
@@ -327,7 +339,7 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
     PreparedQuery query = getPreparedQuery(message.readString());
     long planningBytes = query.planningBytes() + parameterBytes;
     if (portalName.isEmpty()) {
-      closePortal("");
+      portals.closePortal("");
     }
     resizeMemory(planningBytes);
     boolean[] isParameterBinary = readFormats(message, query.parameterOids().size());
@@ -365,8 +377,7 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
       }
     }
 
-    checkNewName(portals, portalName, MAX_PORTALS, "portal");
-    portals.put(
+    portals.addPortal(
         portalName,
         new Portal(
             query,
@@ -402,7 +413,7 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
 
   private void describeObject(FrontendMessage message) {
     if (message.readByte() == 'P') {
-      getPortal(message.readString()).getEncoder().writeDescription(writer);
+      portals.getPortal(message.readString()).getEncoder().writeDescription(writer);
       return;
     }
     PreparedQuery query = getPreparedQuery(message.readString());
@@ -419,22 +430,23 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
 
   private void closeObject(FrontendMessage message) {
     if (message.readByte() == 'P') {
-      closePortal(message.readString());
+      portals.closePortal(message.readString());
     } else {
       preparedQueries.remove(message.readString());
     }
     writer.writeMessage('3');
   }
 
-  private static void checkNewName(Map<String, ?> objects, String name, int maxCount, String kind) {
-    if (objects.containsKey(name)) {
+  private void checkNewStatementName(String name) {
+    if (preparedQueries.containsKey(name)) {
       throw new LogLakeException(
-          ErrorCode.DUPLICATE_OBJECT, "%s \"%s\" already exists".formatted(kind, name));
+          ErrorCode.DUPLICATE_OBJECT, "prepared statement \"%s\" already exists".formatted(name));
     }
-    if (!name.isEmpty() && objects.size() >= maxCount) {
+    if (!name.isEmpty() && preparedQueries.size() >= MAX_PREPARED_STATEMENTS) {
       throw new LogLakeException(
           ErrorCode.PROGRAM_LIMIT_EXCEEDED,
-          "A connection may have at most %d open %ss".formatted(maxCount, kind));
+          "A connection may have at most %d open prepared statements"
+              .formatted(MAX_PREPARED_STATEMENTS));
     }
   }
 
@@ -448,34 +460,13 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
     return query;
   }
 
-  private Portal getPortal(String name) {
-    Portal portal = portals.get(name);
-    if (portal == null) {
-      throw new LogLakeException(
-          ErrorCode.UNDEFINED_CURSOR, "portal \"%s\" does not exist".formatted(name));
-    }
-    return portal;
-  }
-
-  private void closePortal(String name) {
-    Portal portal = portals.remove(name);
-    if (portal != null) {
-      portal.close();
-    }
-  }
-
-  private void closePortals() {
-    portals.values().forEach(Portal::close);
-    portals.clear();
-  }
-
   @Override
   public void close() {
     isInRequest = false;
     try (session;
         memory;
         statementMemory) {
-      closePortals();
+      portals.closeAll();
     }
   }
 }

@@ -12,6 +12,7 @@ import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.Vectors;
 import io.loglake.engine.ValueText;
 import io.loglake.engine.value.Interval;
+import io.loglake.engine.value.Numbers;
 import io.loglake.engine.value.Timestamps;
 import io.loglake.sql.SqlSession;
 import io.netty.buffer.ByteBuf;
@@ -63,32 +64,33 @@ final class RowEncoder {
   }
 
   void writeRow(BackendWriter writer, Batch batch, int position) {
-    writer.writeMessage(
-        'D',
-        output -> {
-          output.writeShort(columns.size());
-          for (int index = 0; index < columns.size(); index++) {
-            ColumnVector vector = batch.getColumn(index);
-            DataType type = columns.get(index).type();
-            boolean isVerbatim = isBinary[index] || type.kind() == TypeKind.VARCHAR;
-            if (vector.isNull(position)) {
-              output.writeInt(-1);
-            } else if (vector instanceof DictionaryVector encoded && isVerbatim) {
-              copyValue(output, encoded.dictionary(), encoded.codes()[position]);
-            } else if (vector instanceof BytesVector bytes && isVerbatim) {
-              copyValue(output, bytes, position);
-            } else if (vector instanceof LongVector longs
-                && !isBinary[index]
-                && (type.kind() == TypeKind.BIGINT || type.kind() == TypeKind.INTEGER)) {
-              int length = NumberOutput.outputLong(longs.values()[position], digits, 0);
-              output.writeInt(length).writeBytes(digits, 0, length);
-            } else {
-              writeValue(output, Vectors.getValue(vector, type, position), type, isBinary[index]);
-            }
-          }
-          // A refusal here discards the row, which may be large.
-          writer.acquireStreamPermitIfFull();
-        });
+    writer.writeRowMessage('D', output -> writeFields(output, batch, position));
+  }
+
+  /** Writes the field count and the fields, which is also a row of binary COPY. */
+  void writeFields(ByteBuf output, Batch batch, int position) {
+    output.writeShort(columns.size());
+    for (int index = 0; index < columns.size(); index++) {
+      ColumnVector vector = batch.getColumn(index);
+      DataType type = columns.get(index).type();
+      boolean isVerbatim = isBinary[index] || type.kind() == TypeKind.VARCHAR;
+      if (vector.isNull(position)) {
+        output.writeInt(-1);
+      } else if (type.domain() != null) {
+        writeValue(output, Vectors.getValue(vector, type, position), type, isBinary[index]);
+      } else if (vector instanceof DictionaryVector encoded && isVerbatim) {
+        copyValue(output, encoded.dictionary(), encoded.codes()[position]);
+      } else if (vector instanceof BytesVector bytes && isVerbatim) {
+        copyValue(output, bytes, position);
+      } else if (vector instanceof LongVector longs
+          && !isBinary[index]
+          && (type.kind() == TypeKind.BIGINT || type.kind() == TypeKind.INTEGER)) {
+        int length = NumberOutput.outputLong(longs.values()[position], digits, 0);
+        output.writeInt(length).writeBytes(digits, 0, length);
+      } else {
+        writeValue(output, Vectors.getValue(vector, type, position), type, isBinary[index]);
+      }
+    }
   }
 
   private static void copyValue(ByteBuf output, BytesVector vector, int position) {
@@ -109,11 +111,24 @@ final class RowEncoder {
     }
   }
 
+  private static void writeOid(ByteBuf output, long oid) {
+    if (oid >>> Integer.SIZE != 0) {
+      throw Numbers.createOverflowError(DataType.OID);
+    }
+    output.writeInt((int) oid);
+  }
+
   private void writeBinaryValue(ByteBuf output, Object value, DataType type) {
     switch (type.kind()) {
       case BOOLEAN -> output.writeBoolean((Long) value != 0);
       case INTEGER -> output.writeInt(((Long) value).intValue());
-      case BIGINT -> output.writeLong((Long) value);
+      case BIGINT -> {
+        if (type.equals(DataType.OID)) {
+          writeOid(output, (Long) value);
+        } else {
+          output.writeLong((Long) value);
+        }
+      }
       case DOUBLE -> {
         if (type.equals(DataType.REAL)) {
           output.writeFloat(((Double) value).floatValue());
@@ -124,7 +139,12 @@ final class RowEncoder {
       case DECIMAL ->
           BinaryNumeric.writeValue(output, BigDecimal.valueOf((Long) value, type.scale()));
       case NUMERIC -> BinaryNumeric.writeValue(output, (BigDecimal) value);
-      case VARCHAR, MAP -> ByteBufUtil.writeUtf8(output, ValueText.format(value, type, zone));
+      case VARCHAR, MAP ->
+          ByteBufUtil.writeUtf8(
+              type.equals(DataType.JSONB)
+                  ? output.writeByte(ParameterDecoder.JSONB_VERSION)
+                  : output,
+              ValueText.format(value, type, zone));
       case BINARY -> output.writeBytes((byte[]) value);
       case DATE -> output.writeInt(Math.toIntExact((Long) value - Timestamps.POSTGRES_EPOCH_DAY));
       case TIMESTAMP ->

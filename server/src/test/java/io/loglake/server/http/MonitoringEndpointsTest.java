@@ -24,6 +24,7 @@ class MonitoringEndpointsTest {
   void metricsNeedAPasswordOffLoopback(String bindHost, int expectedAnonymousStatus)
       throws IOException, InterruptedException {
     AtomicBoolean isReady = new AtomicBoolean();
+    AtomicBoolean isRestricted = new AtomicBoolean();
     try (HttpListener listener =
         new HttpListener(
             new Settings(Map.of("http.port", "0", "node.bind_host", bindHost)),
@@ -31,6 +32,7 @@ class MonitoringEndpointsTest {
       MonitoringEndpoints.register(
           listener,
           new HttpAuthenticator(new Authenticator("password", _ -> Optional.empty())),
+          _ -> isRestricted.get(),
           isReady::get,
           () -> false,
           Optional::empty,
@@ -38,6 +40,9 @@ class MonitoringEndpointsTest {
 
       assertThat(fetchStatus(listener, "/metrics", "")).isEqualTo(expectedAnonymousStatus);
       assertThat(fetchStatus(listener, "/metrics", "Bearer admin:password")).isEqualTo(200);
+      isRestricted.set(true);
+      assertThat(fetchStatus(listener, "/metrics", "Bearer admin:password"))
+          .isEqualTo(expectedAnonymousStatus == 200 ? 200 : 403);
       assertThat(fetchStatus(listener, "/health", "")).isEqualTo(200);
       assertThat(fetchStatus(listener, "/ready", "")).isEqualTo(503);
       isReady.set(true);

@@ -1,0 +1,2 @@
+/** Loads a node's settings, sets up logging, and divides memory among its roles. */
+package io.loglake.server.config;

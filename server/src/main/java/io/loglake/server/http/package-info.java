@@ -1,0 +1,2 @@
+/** The HTTP listener: queries, status, monitoring and the console. */
+package io.loglake.server.http;

@@ -1,0 +1,2 @@
+/** Starts and stops a cluster of processes on one machine. */
+package io.loglake.server.local;

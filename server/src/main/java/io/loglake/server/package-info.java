@@ -1,0 +1,2 @@
+/** Starts the roles of a node and connects them to a cluster. */
+package io.loglake.server;
