@@ -56,6 +56,6 @@ class FaultRunnerTest {
             directory.toString());
 
     assertThat(outcome.exitCode()).as(outcome.toString()).isZero();
-    assertThat(outcome.toString()).contains("No violation");
+    assertThat(outcome.toString()).contains("No violation").containsPattern(" committed=[1-9]");
   }
 }

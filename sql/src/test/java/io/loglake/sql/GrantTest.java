@@ -160,6 +160,36 @@ class GrantTest {
   }
 
   @Test
+  void refusesEveryWayToPinASnapshotToARestrictedUser() {
+    String snapshotId = fixture.queryRows("SELECT current_snapshot_id('events')").getFirst();
+    fixture.queryRows("CREATE USER guest PASSWORD 'secret'");
+    SqlSession pinned = fixture.service.openSession("guest", Map.of("snapshot_id", snapshotId));
+    assertThat(SqlFixture.queryRows(pinned, "TABLE events")).hasSize(10);
+    fixture.queryRows("ALTER USER guest ROLE restricted");
+    fixture.queryRows("GRANT SELECT ON events TO guest");
+    SqlSession guest = fixture.service.openSession("guest", Map.of());
+
+    SqlFixture.assertErrorCode(pinned, "TABLE events", ErrorCode.INSUFFICIENT_PRIVILEGE);
+    SqlFixture.assertErrorCode(guest, "SET snapshot_id = " + snapshotId, ErrorCode.INSUFFICIENT_PRIVILEGE);
+    SqlFixture.assertErrorCode(guest, "SELECT set_config('snapshot_id', '%s', false)".formatted(snapshotId), ErrorCode.INSUFFICIENT_PRIVILEGE);
+    assertThat(SqlFixture.queryRows(guest, "TABLE events")).hasSize(10);
+  }
+
+  @Test
+  void namesTheRoleThatCannotRunDdl() {
+    fixture.queryRows("CREATE USER guest PASSWORD 'secret' ROLE restricted");
+    SqlSession guest = fixture.service.openSession("guest", Map.of());
+
+    assertThatThrownBy(() -> SqlFixture.queryRows(guest, "DROP TABLE events")).hasMessageContaining("has the role restricted, and DROP TABLE requires the role admin");
+    SqlFixture.assertErrorCode(guest, "ALTER USER guest ROLE read_only", ErrorCode.INSUFFICIENT_PRIVILEGE);
+  }
+
+  @Test
+  void refusesAnMd5HashAsAPassword() {
+    SqlFixture.assertErrorCode(fixture.session, "CREATE USER guest PASSWORD 'md5%s'".formatted("0a".repeat(16)), ErrorCode.FEATURE_NOT_SUPPORTED);
+  }
+
+  @Test
   void logsDefinitionsWithoutPasswords() {
     fixture.queryRows(
         "ALTER USER ann /* secret */ ENCRYPTED PASSWORD $$secret$$ TIME LIMIT '1min'");

@@ -1,5 +1,6 @@
 package io.loglake.sql;
 
+import io.loglake.core.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -72,6 +73,19 @@ class ViewTest {
     }
     assertThatThrownBy(() -> fixture.queryRows("TABLE v40"))
         .hasMessageContaining("relational operators");
+  }
+
+  @Test
+  void renamesAViewThatAnotherReads() {
+    fixture.queryRows("CREATE VIEW draft AS SELECT 5 AS id");
+    fixture.queryRows("CREATE VIEW summary AS SELECT draft.id FROM draft");
+    SqlFixture.assertErrorCode(fixture.session, "ALTER TABLE draft RENAME TO events", ErrorCode.DUPLICATE_TABLE);
+    SqlFixture.assertErrorCode(fixture.session, "ALTER TABLE draft ADD COLUMN a TEXT", ErrorCode.WRONG_OBJECT_TYPE);
+
+    fixture.queryRows("ALTER TABLE draft RENAME TO published");
+    fixture.queryRows("CREATE VIEW draft AS SELECT 6 AS id");
+
+    assertThat(fixture.queryRows("SELECT * FROM published, summary, draft")).containsExactly("5|5|6");
   }
 
   @Test

@@ -157,6 +157,15 @@ public final class FaultsCommand implements Callable<Integer> {
         report.checkedReadCount(),
         report.errorCounts());
     printLine(
+        "deletions=%d committed=%d slowest=%.1f s",
+        history.deletions().size(),
+        history.finalDeletionIds().size(),
+        history.deletions().stream()
+                .mapToLong(deletion -> deletion.endMicros() - deletion.startMicros())
+                .max()
+                .orElse(0)
+            / 1e6);
+    printLine(
         "freshness p50=%.1f s p99=%.1f s max=%.1f s; slowest send=%.1f s; slowest read=%.1f s",
         report.freshnessP50Seconds(),
         report.freshnessP99Seconds(),

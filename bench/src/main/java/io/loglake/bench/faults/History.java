@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sends the outcome of each record, by id
  * @param finalRows the table and its rejected records once the run has converged
+ * @param finalDeletionIds the rows of the {@link Deleter}'s log table at that time
  */
 record History(
     int formatVersion,
@@ -24,8 +25,22 @@ record History(
     List<Send> sends,
     List<Read> reads,
     List<Fault> faults,
-    List<Row> finalRows) {
-  static final int FORMAT_VERSION = 1;
+    List<Row> finalRows,
+    List<Deletion> deletions,
+    List<Long> finalDeletionIds) {
+  static final int FORMAT_VERSION = 2;
+
+  /**
+   * One transaction of the {@link Deleter}. If {@code sqlState} is set, it failed with {@code
+   * message} and may have committed.
+   */
+  record Deletion(
+      long deletionId,
+      List<Integer> recordIds,
+      long startMicros,
+      long endMicros,
+      @Nullable String sqlState,
+      String message) {}
 
   /**
    * {@code offset} is -1 if Kafka did not report one; the record may then be in the topic or not.

@@ -2,11 +2,13 @@ package io.loglake.bench.faults;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.loglake.bench.faults.History.Read;
 import io.loglake.bench.faults.History.Row;
 import io.loglake.bench.faults.History.Send;
 import io.loglake.bench.faults.Violation.Kind;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Checks a history against the promises. The final table is checked against Kafka's
  * acknowledgements, and then defines the content of every snapshot: the records below that
- * snapshot's source offsets.
+ * snapshot's source offsets, without those of its deletions.
  */
 final class HistoryChecker {
   static final Duration MAX_FRESHNESS = Duration.ofMinutes(5);
@@ -38,11 +40,16 @@ final class HistoryChecker {
   private static final Set<String> FAULT_STATES =
       Set.of("58030", "57P01", "57P03", "57014", "53000", "53100", "72000");
 
-  /** How long all query nodes together may answer nothing during the fault of a minority. */
+  /** A fault can also outlast the upload timeout of rewritten files. */
+  private static final Set<String> DELETION_FAULT_STATES = Sets.union(FAULT_STATES, Set.of("40001"));
+
+/** How long all query nodes together may answer nothing during the fault of a minority. */
   private static final Duration MAX_OUTAGE = Duration.ofSeconds(60);
 
   private final History history;
   private final boolean knowsAllFaults;
+  private final DeletionChecker deletions;
+  private final Map<Long, Read> coveragesBySnapshot = new HashMap<>();
   private final List<TestRecord> records;
   private final @Nullable Row[] rowsById;
   private final Map<Integer, NavigableMap<Long, Prefix>> prefixesByPartition = new TreeMap<>();
@@ -68,6 +75,7 @@ final class HistoryChecker {
 
   private HistoryChecker(History history, boolean knowsAllFaults) {
     this.history = history;
+    this.deletions = new DeletionChecker(history, this::addViolation);
     this.knowsAllFaults = knowsAllFaults;
     this.records =
         LongStream.range(0, history.sends().size())
@@ -94,6 +102,7 @@ final class HistoryChecker {
         .forEach(checker::recordOffsets);
     coverages.forEach(checker::checkCoverage);
     checker.checkSnapshotOrder(coverages);
+    checker.deletions.checkLogTable(coverages);
     successes.parallelStream()
         .filter(
             read ->
@@ -121,7 +130,9 @@ final class HistoryChecker {
 
   private void checkFinalRows() {
     for (Row row :
-        history.finalRows().stream().sorted(Comparator.comparingLong(Row::offset)).toList()) {
+        deletions.addDeletedRows().stream()
+            .sorted(Comparator.comparingLong(Row::offset))
+            .toList()) {
       if (row.id() < 0 || row.id() >= records.size()) {
         addViolation(Kind.UNSENT_RECORD, row.toString());
         continue;
@@ -184,6 +195,15 @@ final class HistoryChecker {
             expected.put(partition, last.getValue());
           }
         });
+    coveragesBySnapshot.put(read.snapshotId(), read);
+    deletions.listDeletedRecordIds(read).stream()
+        .forEach(
+            id ->
+                expected.computeIfPresent(
+                    history.sends().get(id).partition(),
+                    (_, prefix) ->
+                        new Prefix(
+                            prefix.lastOffset(), prefix.rowCount() - 1, prefix.idSum() - id)));
     if (!actual.equals(expected)
         || actual.size() != read.rows().size()
         || read.rows().stream().anyMatch(row -> parseNumbers(row)[0] != read.snapshotId())) {
@@ -234,6 +254,9 @@ final class HistoryChecker {
             nextOffsetsBySnapshot.get(read.snapshotId()),
             "The workload reads a snapshot's offsets before it queries that snapshot");
     Query query = read.query();
+    BitSet deletedIds =
+        deletions.listDeletedRecordIds(
+            Objects.requireNonNull(coveragesBySnapshot.get(read.snapshotId())));
     List<String> expected =
         query.evaluate(
             IntStream.range((int) query.firstId(), (int) Math.min(query.endId(), records.size()))
@@ -241,6 +264,7 @@ final class HistoryChecker {
                     id -> {
                       Row row = rowsById[id];
                       return row != null
+                          && !deletedIds.get(id)
                           && !row.isRejected()
                           && row.offset() < nextOffsets.getOrDefault(row.partition(), 0L);
                     })
@@ -258,23 +282,26 @@ final class HistoryChecker {
         continue;
       }
       errorCounts.merge(sqlState, 1L, Long::sum);
-      boolean isDuringFault =
-          !knowsAllFaults
-              || history.faults().stream()
-                  .anyMatch(
-                      fault ->
-                          read.endMicros() >= fault.startMicros()
-                              && read.startMicros()
-                                  <= fault.endMicros()
-                                      + TimeUnit.MICROSECONDS.convert(RECOVERY_TIMEOUT));
-      if (!(isDuringFault && isFaultState(sqlState))) {
+      if (!isExpectedError(sqlState, FAULT_STATES, read.startMicros(), read.endMicros())) {
         addViolation(Kind.UNEXPECTED_ERROR, read.toString());
+      }
+    }
+    for (History.Deletion deletion : history.deletions()) {
+      if (deletion.sqlState() instanceof String sqlState
+          && !isExpectedError(
+              sqlState, DELETION_FAULT_STATES, deletion.startMicros(), deletion.endMicros())) {
+        addViolation(Kind.UNEXPECTED_ERROR, deletion.toString());
       }
     }
     return errorCounts;
   }
 
-  static boolean isFaultState(String sqlState) {
+  private boolean isExpectedError(String sqlState, Set<String> faultStates, long startMicros, long endMicros) {
+ boolean isDuringFault = !knowsAllFaults || history.faults().stream().anyMatch(fault -> endMicros >= fault.startMicros() && startMicros <= fault.endMicros() + TimeUnit.MICROSECONDS.convert(RECOVERY_TIMEOUT));
+ return isDuringFault && (isFaultState(sqlState) || faultStates.contains(sqlState));
+}
+
+static boolean isFaultState(String sqlState) {
     return sqlState.startsWith("08") || FAULT_STATES.contains(sqlState);
   }
 

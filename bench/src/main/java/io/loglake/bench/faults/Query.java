@@ -28,7 +28,10 @@ record Query(Kind kind, long firstId, long endId, long minTimeMillis, long key) 
   private static final DateTimeFormatter TIME_FORMAT =
       DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss.SSS", Locale.ROOT).withZone(ZoneOffset.UTC);
 
-  /** COVERAGE reads the latest snapshot. The others run pinned to a snapshot that it returned. */
+  /**
+   * COVERAGE reads the latest snapshot; each of its rows ends with 0, or with the ids of all
+   * committed deletions. The others run pinned to a snapshot that it returned.
+   */
   enum Kind {
     COVERAGE,
     OFFSETS,
@@ -44,8 +47,13 @@ record Query(Kind kind, long firstId, long endId, long minTimeMillis, long key) 
                 table, firstId, endId, TIME_FORMAT.format(Instant.ofEpochMilli(minTimeMillis)));
     return switch (kind) {
       case COVERAGE ->
-          "SELECT current_snapshot_id('%s'), _source_partition, max(_source_offset), count(*), sum(event_id) FROM %s GROUP BY _source_partition"
-              .formatted(table, table);
+          "SELECT current_snapshot_id('%s'), _source_partition, max(_source_offset), count(*), sum(event_id), "
+                  .formatted(table)
+              + "CASE WHEN row_number() OVER () = 1 THEN (SELECT coalesce(string_agg(deletion_id::text, '|'), '0') FROM %s) ELSE '0' END "
+                  .formatted(Deleter.getLogTableName(table))
+              + "FROM "
+              + table
+              + " GROUP BY _source_partition";
       case OFFSETS ->
           "SELECT source_partition, next_offset FROM system.source_offsets WHERE table_name = '%s'"
               .formatted(table);

@@ -5,6 +5,7 @@ record Violation(Kind kind, String detail) {
   enum Kind {
     LOST_RECORD,
     DUPLICATED_RECORD,
+    RESURRECTED_RECORD,
     CHANGED_RECORD,
     UNSENT_RECORD,
     PARTIAL_SNAPSHOT,

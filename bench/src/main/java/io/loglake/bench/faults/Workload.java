@@ -24,6 +24,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
@@ -38,6 +39,7 @@ final class Workload implements AutoCloseable {
   private static final int READERS_PER_NODE = 2;
   private static final Duration READ_INTERVAL = Duration.ofMillis(300);
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration DELETE_INTERVAL = Duration.ofSeconds(4);
   private static final int DUMP_PAGE_OFFSETS = 200_000;
 
   private final String table;
@@ -51,10 +53,16 @@ final class Workload implements AutoCloseable {
   private final ExecutorService executor =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("workload-", 0).factory());
   private final List<Future<?>> readers = new ArrayList<>();
+  private final List<Future<?>> deleters = new ArrayList<>();
+  private final Deleter deleter;
   private final Future<?> production;
   private volatile long lastSuccessMicros;
   private volatile boolean isProducing = true;
   private volatile boolean isReading = true;
+
+  private interface TableReader<T> {
+    T readTable(SqlClient client) throws SQLException;
+  }
 
   /** Creates a new table and starts the clients. */
   Workload(
@@ -63,8 +71,10 @@ final class Workload implements AutoCloseable {
     this.generator = new TestRecord.Generator(seed, System.currentTimeMillis(), recordsPerSecond);
     this.table = TABLE_PREFIX + Long.toString(generator.startMillis(), 36);
     this.sqlUrls = sqlUrls;
+    this.deleter = new Deleter(table, generator, sends, this::getElapsedMicros);
     try (var client = new SqlClient(sqlUrls.getFirst())) {
       client.executeSql(TestRecord.getCreateTableSql(table), 0);
+      deleter.createLogTable(client);
     }
     Map<String, Object> properties = new HashMap<>(kafkaProperties);
     properties.putAll(
@@ -94,6 +104,15 @@ final class Workload implements AutoCloseable {
                 return null;
               }));
     }
+    IntStream.range(0, sqlUrls.size())
+        .forEach(
+            nodeIndex ->
+                deleters.add(
+                    executor.submit(
+                        () -> {
+                          runDeleter(nodeIndex);
+                          return null;
+                        })));
   }
 
   String getTableName() {
@@ -124,6 +143,7 @@ final class Workload implements AutoCloseable {
   History finishRun(List<History.Fault> faults) throws SQLException {
     isProducing = false;
     Futures.await(production);
+    deleters.forEach(Futures::await);
     producer.flush();
     List<Send> outcomes = sends.stream().map(Futures::await).toList();
     Map<Integer, Long> expectedOffsets =
@@ -138,7 +158,14 @@ final class Workload implements AutoCloseable {
     isReading = false;
     readers.forEach(Futures::await);
     return new History(
-        History.FORMAT_VERSION, generator, outcomes, List.copyOf(reads), faults, dumpTable());
+        History.FORMAT_VERSION,
+        generator,
+        outcomes,
+        List.copyOf(reads),
+        faults,
+        readFromAnyNode(this::dumpTable),
+        deleter.listDeletions(),
+        readFromAnyNode(deleter::readLogTable));
   }
 
   @Override
@@ -174,6 +201,26 @@ final class Workload implements AutoCloseable {
         }
       }
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+    }
+  }
+
+  private void runDeleter(int nodeIndex) throws SQLException {
+    var random = new SplittableRandom(generator.seed() * 1000 - 1 - nodeIndex);
+    try (var client = new SqlClient(sqlUrls.get(nodeIndex))) {
+      while (isProducing) {
+        Read coverage =
+            recordRead("node%d/deleter".formatted(nodeIndex + 1), client, Query.COVERAGE, 0);
+        if (coverage.snapshotId() != 0) {
+          deleter.deleteRecords(
+              client,
+              coverage.rows().stream()
+                  .map(HistoryChecker::parseNumbers)
+                  .collect(Collectors.toMap(values -> (int) values[1], values -> values[2])),
+              random);
+        }
+        Uninterruptibles.sleepUninterruptibly(
+            Duration.ofMillis(random.nextLong(DELETE_INTERVAL.toMillis())));
+      }
     }
   }
 
@@ -301,11 +348,11 @@ final class Workload implements AutoCloseable {
   }
 
   /** Tries each query node, because on a cluster that others disturb some may be gone. */
-  private List<Row> dumpTable() throws SQLException {
+  private <T> T readFromAnyNode(TableReader<T> reader) throws SQLException {
     SQLException failure = new SQLException("No query node returned the table " + table);
     for (String url : sqlUrls) {
       try (var client = new SqlClient(url)) {
-        return dumpTable(client);
+        return reader.readTable(client);
       } catch (SQLException exception) {
         failure = exception;
       }

@@ -30,6 +30,9 @@ class HistoryCheckerTest {
   private final List<Read> reads = new ArrayList<>();
   private final List<History.Fault> faults = new ArrayList<>();
 
+  private final List<History.Deletion> deletions = new ArrayList<>();
+  private final List<Long> finalDeletionIds = new ArrayList<>();
+
   @BeforeEach
   void buildCorrectHistory() {
     for (int id = 0; id < RECORD_COUNT; id++) {
@@ -194,6 +197,71 @@ class HistoryCheckerTest {
     assertThat(checkHistory().violations())
         .extracting(Violation::kind)
         .isEqualTo(isOutage ? List.of(Kind.QUERY_OUTAGE) : List.of());
+}
+
+  @Test
+  void acceptsAFailedDeletionWhetherItCommittedOrNot() {
+faults.add(new History.Fault(FaultKind.KILL, "", 0, 7 * SECOND));
+    deletions.add(new History.Deletion(2, List.of(200), 0, SECOND, "53000", ""));
+    commitDeletion("53000");
+    rows.remove(100);
+    addCoverageWithDeletion();
+    assertThat(checkHistory().violations()).isEmpty();
+  }
+
+  @Test
+  void findsDeletedRowInTheFinalTable() {
+    commitDeletion(null);
+    assertFinds(Kind.RESURRECTED_RECORD);
+  }
+
+  @Test
+  void findsDeletedRowInOneSnapshot() {
+    commitDeletion(null);
+    addCoverageWithDeletion();
+    rows.remove(100);
+    assertFinds(Kind.PARTIAL_SNAPSHOT);
+  }
+
+  @Test
+  void findsSnapshotWithoutAnAcknowledgedDeletion() {
+    commitDeletion(null);
+    reads.add(createCoverage(8, 12, 2000, 2000));
+    rows.remove(100);
+    assertFinds(Kind.RESURRECTED_RECORD);
+  }
+
+  @Test
+  void findsRowLostInADeletion() {
+    commitDeletion(null);
+    rows.subList(100, 102).clear();
+    assertFinds(Kind.LOST_RECORD);
+  }
+
+  @Test
+  void findsInsertThatCommittedTwice() {
+    commitDeletion(null);
+    rows.remove(100);
+    finalDeletionIds.add(1L);
+    assertFinds(Kind.DUPLICATED_RECORD);
+  }
+
+  private void commitDeletion(String sqlState) {
+    deletions.add(new History.Deletion(1, List.of(100), 6 * SECOND, 7 * SECOND, sqlState, ""));
+    finalDeletionIds.add(1L);
+  }
+
+  private void addCoverageWithDeletion() {
+    List<String> lines = createCoverage(8, 12, 2000, 2000).rows();
+    reads.add(
+        new Read(
+            "client",
+            Query.COVERAGE,
+            8 * SECOND,
+            9 * SECOND,
+            12,
+            List.of(lines.getFirst() + "|1", lines.getLast() + "|0"),
+            null));
   }
 
   private void assertFinds(Kind expectedKind) {
@@ -202,7 +270,16 @@ class HistoryCheckerTest {
 
   private HistoryChecker.Report checkHistory() {
     return HistoryChecker.checkHistory(
-        new History(History.FORMAT_VERSION, generator, sends, reads, faults, rows), true);
+        new History(
+            History.FORMAT_VERSION,
+            generator,
+            sends,
+            reads,
+            faults,
+            rows,
+            deletions,
+            finalDeletionIds),
+        true);
   }
 
   private Read createCoverage(long startSeconds, long snapshotId, long... nextOffsets) {

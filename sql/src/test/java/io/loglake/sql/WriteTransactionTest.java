@@ -1,0 +1,96 @@
+package io.loglake.sql;
+
+import java.util.concurrent.atomic.AtomicReference;
+import io.loglake.engine.memory.MemoryPool;
+import io.loglake.core.LogLakeException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import io.loglake.core.ErrorCode;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Map;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.loglake.core.config.Settings;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import static io.loglake.sql.SqlFixture.assertErrorCode;
+import static io.loglake.sql.SqlFixture.queryRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** The memory and the commit preconditions of transactions that change rows. */
+final class WriteTransactionTest {
+  private final SqlFixture fixture = new SqlFixture();
+  private final MemoryPool memory = new MemoryPool(32 << 20, Long.MAX_VALUE);
+  private final AtomicReference<Runnable> preCommitHook = new AtomicReference<>(() -> {});
+
+  WriteTransactionTest() {
+    fixture.service.setMemory(memory);
+    fixture.service.attachWriteCommitter((_, definitions, _) ->
+        fixture.catalog.changeDefinitions(definitions.andThen(_ -> preCommitHook.getAndSet(() -> {}).run())));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"INSERT INTO numbers", "CREATE TABLE copied AS"})
+  void reportsNoOverloadOnAnIdleNode(String statementPrefix) {
+    fixture.queryRows("CREATE TABLE numbers (id BIGINT) WITH (source = 'none')");
+    List<ErrorCode> errorCodes = new ArrayList<>();
+    for (int rowCount = 100_000; rowCount <= 1_000_000; rowCount += 100_000) {
+      fixture.queryRows("DROP TABLE IF EXISTS copied");
+      try {
+        fixture.queryRows("%s SELECT n FROM generate_series(1, %d) AS n".formatted(statementPrefix, rowCount));
+      } catch (LogLakeException failure) {
+        errorCodes.add(failure.getErrorCode());
+      }
+      assertThat(memory.getReservedBytes()).isZero();
+    }
+    assertThat(errorCodes).containsOnly(ErrorCode.OUT_OF_MEMORY).hasSizeLessThan(10);
+  }
+
+  @Test
+  void keepsTheDroppedTableIfTheCommitFails() {
+    fixture.queryRows("BEGIN");
+    fixture.queryRows("DROP TABLE events");
+    fixture.queryRows("CREATE TABLE events AS SELECT n FROM generate_series(1, 300000) AS n");
+
+    assertErrorCode(fixture.session, "COMMIT", ErrorCode.OUT_OF_MEMORY);
+    assertThat(fixture.queryRows("TABLE events")).hasSize(10);
+  }
+
+  @Test
+  void releasesMemoryAtRollbackToSavepointAndAtClose() {
+    fixture.queryRows("BEGIN");
+    fixture.queryRows("CREATE TABLE copied AS SELECT n FROM generate_series(1, 10000) AS n");
+    long reservedBytes = memory.getReservedBytes();
+    fixture.queryRows("SAVEPOINT s");
+    fixture.queryRows("INSERT INTO copied SELECT * FROM copied");
+    assertThat(memory.getReservedBytes()).isGreaterThan(reservedBytes);
+
+    fixture.queryRows("ROLLBACK TO s");
+    assertThat(memory.getReservedBytes()).isPositive().isEqualTo(reservedBytes);
+    fixture.session.close();
+    assertThat(memory.getReservedBytes()).isZero();
+  }
+
+  @Test
+  void terminatesAnIdleSessionThatHoldsManyRows() {
+    SqlSession session = new SqlService(fixture.catalog, fixture, fixture.store, Settings.DEFAULTS, Duration.ZERO).openSession("admin", Map.of());
+    CompletableFuture<ErrorCode> errorCode = new CompletableFuture<>();
+    session.setTerminationHandler(cause -> errorCode.complete(cause.getErrorCode()));
+    queryRows(session, "BEGIN");
+    queryRows(session, "CREATE TABLE copied AS SELECT n FROM generate_series(1, 100000) AS n");
+    session.finishRequest();
+
+    assertThat(errorCode).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(ErrorCode.IDLE_IN_TRANSACTION_TIMEOUT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"REVOKE TRUNCATE ON events FROM ada, INSUFFICIENT_PRIVILEGE", "DROP USER ada, INVALID_AUTHORIZATION", "DROP TABLE events, SERIALIZATION_FAILURE", "ALTER TABLE events ADD COLUMN note TEXT, SERIALIZATION_FAILURE"})
+  void refusesACommitAfterAConcurrentDefinition(String concurrentSql, ErrorCode expectedCode) {
+    fixture.queryRows("CREATE USER ada PASSWORD 'secret'");
+    fixture.queryRows("GRANT TRUNCATE ON events TO ada");
+    preCommitHook.set(() -> fixture.queryRows(concurrentSql));
+
+    assertErrorCode(fixture.service.openSession("ada", Map.of()), "TRUNCATE events", expectedCode);
+  }
+}
