@@ -1,5 +1,6 @@
 package io.loglake.s3;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Setting;
@@ -8,6 +9,7 @@ import io.loglake.core.storage.ByteRange;
 import io.loglake.core.storage.ObjectStore;
 import java.io.ByteArrayInputStream;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -19,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
@@ -63,6 +66,8 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   private static final int MAX_JOINED_BYTES = 16 << 20;
   private static final int REQUESTS_PER_PRIORITY = 32;
   private static final int HTTP_INSUFFICIENT_STORAGE = 507;
+  private static final Duration THROTTLING_TIMEOUT = Duration.ofSeconds(15);
+  private static final long MAX_THROTTLING_DELAY_MILLIS = 1000;
   private final String bucket;
   private final S3Client client;
 
@@ -87,6 +92,8 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
             // Some compatible servers store aws-chunked framing and checksum trailers as content.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .serviceConfiguration(service -> service.chunkedEncodingEnabled(false))
+            .overrideConfiguration(
+                configuration -> configuration.addExecutionInterceptor(new ResponseValidator()))
             .region(Region.of(settings.get(REGION)))
             .credentialsProvider(
                 StaticCredentialsProvider.create(
@@ -253,7 +260,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            return request.get();
+            return retryWhileThrottled(request);
           } catch (SdkException exception) {
             throw new LogLakeException(
                 isStorageFull(exception) ? ErrorCode.DISK_FULL : ErrorCode.UNAVAILABLE,
@@ -263,6 +270,22 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
           }
         },
         executor);
+  }
+
+  /** The client's own three attempts end long before S3 has scaled a throttled prefix. */
+  private static <T> T retryWhileThrottled(Supplier<T> request) {
+    long deadlineNanos = System.nanoTime() + THROTTLING_TIMEOUT.toNanos();
+    while (true) {
+      try {
+        return request.get();
+      } catch (AwsServiceException exception) {
+        if (!exception.isThrottlingException() || System.nanoTime() - deadlineNanos > 0) {
+          throw exception;
+        }
+        Uninterruptibles.sleepUninterruptibly(
+            Duration.ofMillis(ThreadLocalRandom.current().nextLong(MAX_THROTTLING_DELAY_MILLIS)));
+      }
+    }
   }
 
   /** MinIO and Ceph report an exhausted quota with an error code instead of status 507. */
