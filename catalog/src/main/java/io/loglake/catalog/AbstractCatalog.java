@@ -166,6 +166,30 @@ abstract class AbstractCatalog implements Catalog {
   }
 
   @Override
+  public long reserveId() {
+    return submitCommand(new Command.ReserveId()).snapshotId();
+  }
+
+  @Override
+  public CommitResult changeFiles(List<FileChange> changes) {
+    return submitCommand(new Command.ChangeFiles(changes.stream().map(this::createUpdate).toList()))
+        .toCommitResult();
+  }
+
+  private TableUpdate createUpdate(FileChange change) {
+    long tableId = change.table().tableId();
+    return new TableUpdate(
+        tableId,
+        change.operation(),
+        null,
+        change.addedFiles(),
+        locateFiles(tableId, change.removedFiles()),
+        change.addedRejectedFiles(),
+        change.removedRejectedFiles(),
+        Map.of());
+  }
+
+  @Override
   public String allocateFilePath(long tableId) {
     if (!state.getHeader().isInitialized()) {
       synchronizeReplica();

@@ -76,6 +76,14 @@ public interface Catalog extends Membership {
    */
   Map<Integer, SourcePosition> getFinalPositions(long tableId, String tableName, String topicId);
 
+  /** Returns a positive number that no other call returns and that no table has as its id. */
+  long reserveId();
+
+  /**
+   * Commits {@code changes}, each of another table, as one snapshot if all removed files are live.
+   */
+  CommitResult changeFiles(List<FileChange> changes);
+
   /** Returns a unique object path for a new file of a table. Only such paths can be committed. */
   String allocateFilePath(long tableId);
 
@@ -186,17 +194,32 @@ public interface Catalog extends Membership {
       String name,
       DataType type,
       boolean nullable,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isSmallint) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isSmallint,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String path) {
     public ColumnDefinition(String name, DataType type, boolean nullable) {
-      this(name, type, nullable, false);
+      this(name, type, nullable, false, null);
     }
   }
+
+  /**
+   * What a transaction changes in the files of one table.
+   *
+   * @param operation INSERT, DELETE or TRUNCATE
+   */
+  record FileChange(
+      TableDefinition table,
+      TableChange.Operation operation,
+      List<DataFile> removedFiles,
+      List<DataFile> addedFiles,
+      List<DataFile> removedRejectedFiles,
+      List<DataFile> addedRejectedFiles) {}
 
   /** A replicated value, such as a user, a partition assignment or a shard layout. */
   record Property(long version, String value) {}
 
   /** A row of {@code system.snapshots}. Counts are the table's totals after the commit. */
   record SnapshotSummary(
+      long tableId,
       String tableName,
       long snapshotId,
       long committedAtMillis,

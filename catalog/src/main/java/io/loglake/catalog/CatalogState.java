@@ -261,6 +261,7 @@ final class CatalogState {
         if (table != null) {
           summaries.add(
               new SnapshotSummary(
+                  update.tableId(),
                   table.getDefinition().name(),
                   snapshot.snapshotId(),
                   commit.committedAtMillis(),

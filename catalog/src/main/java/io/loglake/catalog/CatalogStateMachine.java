@@ -229,6 +229,8 @@ final class CatalogStateMachine {
         UnbatchedCommands.validateOptions(single);
         yield commitDefinitions(List.of(single), List.of(), 0);
       }
+      case Command.ReserveId _ -> commitSnapshot(List.of(), null);
+      case Command.ChangeFiles change -> changeFiles(change.updates());
       case Command.CommitCheckpoint(Checkpoint checkpoint) ->
           appendCheckpoint(checkpoint, pendingAppends);
       case Command.ReplaceFiles replace ->
@@ -270,6 +272,14 @@ final class CatalogStateMachine {
     String catalogId = initialize.catalogId();
     return emitDelta(
         new Delta.HeaderChange(new Header(catalogId, catalogId, 0, 0, 0, 0, null, null)));
+  }
+
+  private CommandResult changeFiles(List<TableUpdate> updates) {
+    return updates.stream()
+        .flatMap(update -> CommitValidator.findStatementConflict(state, update).stream())
+        .findFirst()
+        .map(CommandResult::createConflict)
+        .orElseGet(() -> commitSnapshot(updates, null));
   }
 
   private CommandResult changeDefinitions(Command.ChangeDefinitions change) {

@@ -1,5 +1,6 @@
 package io.loglake.catalog;
 
+import com.google.common.hash.Hashing;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.SourcePosition;
@@ -35,7 +36,23 @@ public record Checkpoint(
             + (TableDefinitions.computeNextFieldId(definition.schema().columns())
                     - Column.FIRST_USER_FIELD_ID)
                 / Column.FIELD_ID_STEP;
-    return fieldCount * 16L + TableOptions.parse(definition).epochUnit().ordinal();
+    TableOptions options = TableOptions.parse(definition);
+    List<Column> columns = definition.schema().columns();
+    // Stored log entries hold fingerprints, so a table that has no such column must add 0.
+    long changeHash =
+        columns.stream()
+            .filter(column -> column.isDropped() || !column.formerNames().isEmpty())
+            .mapToLong(
+                column ->
+                    Hashing.murmur3_128()
+                        .hashUnencodedChars(
+                            column.fieldId() + ":" + column.name() + column.formerNames())
+                        .asLong())
+            .sum();
+    return (changeHash >>> 2)
+        + fieldCount * 16L
+        + (options.roundsDecimals() ? 8 : 0)
+        + options.epochUnit().ordinal();
   }
 
   /**

@@ -41,7 +41,19 @@ sealed interface Command {
 
   record SetTableOptions(String tableName, Map<String, String> options) implements TableCommand {}
 
+  record RenameTable(String tableName, String newName) implements TableCommand {}
+
+  record RenameColumn(String tableName, String columnName, String newName)
+      implements TableCommand {}
+
+  record DropColumn(String tableName, String columnName) implements TableCommand {}
+
   record DropTable(String tableName) implements TableCommand {}
+
+  /** Commits a snapshot that changes nothing. */
+  record ReserveId() implements Command {}
+
+  record ChangeFiles(List<TableUpdate> updates) implements Command {}
 
   record CommitCheckpoint(Checkpoint checkpoint) implements Command {}
 

@@ -81,18 +81,7 @@ final class CommitValidator {
       throw new LogLakeException(
           ErrorCode.INVALID_PARAMETER_VALUE, "A replacement must remove at least one file");
     }
-    return Stream.concat(
-            update.removedFiles().stream()
-                .filter(removed -> !table.isLive(removed))
-                .map(RemovedFile::file),
-            update.removedRejectedFiles().stream()
-                .filter(file -> !table.getRejectedFileTree().contains(file)))
-        .findFirst()
-        .map(file -> "File is not live: path=" + file.path())
-        .or(
-            () ->
-                findAddedFileConflict(
-                    header, table, update.addedFiles(), update.addedRejectedFiles()));
+    return findFileConflict(header, table, update);
   }
 
   static Optional<String> findConflict(
@@ -117,6 +106,33 @@ final class CommitValidator {
             partition ->
                 "Source position changed: partition=%d, position=%s"
                     .formatted(partition, table.getSourcePositions().get(partition)));
+  }
+
+  /** Checks one update of {@link Command.ChangeFiles}. */
+  static Optional<String> findStatementConflict(CatalogState state, TableUpdate update) {
+    TableState table =
+        update.definition() != null
+            ? TableState.createEmpty(update.definition(), state.getManifestStore())
+            : state.getLatestSnapshot().tables().get(update.tableId());
+    return table == null
+        ? Optional.of("Table does not exist: tableId=" + update.tableId())
+        : findFileConflict(state.getHeader(), table, update);
+  }
+
+  private static Optional<String> findFileConflict(
+      CatalogState.Header header, TableState table, TableUpdate update) {
+    return Stream.concat(
+            update.removedFiles().stream()
+                .filter(removed -> !table.isLive(removed))
+                .map(RemovedFile::file),
+            update.removedRejectedFiles().stream()
+                .filter(file -> !table.getRejectedFileTree().contains(file)))
+        .findFirst()
+        .map(file -> "File is not live: path=" + file.path())
+        .or(
+            () ->
+                findAddedFileConflict(
+                    header, table, update.addedFiles(), update.addedRejectedFiles()));
   }
 
   private static void validateReplacement(

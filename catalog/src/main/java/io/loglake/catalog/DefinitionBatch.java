@@ -73,6 +73,19 @@ public final class DefinitionBatch {
     addCommand(new Command.SetTableOptions(tableName, options));
   }
 
+  /** The table keeps its id and its topic. */
+  public void renameTable(String tableName, String newName) {
+    addCommand(new Command.RenameTable(tableName, newName));
+  }
+
+  public void renameColumn(String tableName, String columnName, String newName) {
+    addCommand(new Command.RenameColumn(tableName, columnName, newName));
+  }
+
+  public void dropColumn(String tableName, String columnName) {
+    addCommand(new Command.DropColumn(tableName, columnName));
+  }
+
   public void dropTable(String tableName) {
     addCommand(new Command.DropTable(tableName));
   }
@@ -111,6 +124,21 @@ public final class DefinitionBatch {
           addUpdate(
               Operation.ALTER,
               TableDefinitions.setOptions(getTable(set.tableName()), set.options()));
+      case Command.RenameTable rename -> {
+        TableDefinition table = getTable(rename.tableName());
+        checkNameIsUnused(rename.newName());
+        addUpdate(Operation.ALTER, TableDefinitions.renameTable(table, rename.newName()));
+        tablesByName.put(rename.tableName(), Optional.empty());
+      }
+      case Command.RenameColumn rename ->
+          addUpdate(
+              Operation.ALTER,
+              TableDefinitions.renameColumn(
+                  getTable(rename.tableName()), rename.columnName(), rename.newName()));
+      case Command.DropColumn drop ->
+          addUpdate(
+              Operation.ALTER,
+              TableDefinitions.dropColumn(getTable(drop.tableName()), drop.columnName()));
       case Command.DropTable drop -> {
         addUpdate(Operation.DROP, getTable(drop.tableName()));
         tableCount--;
@@ -173,11 +201,15 @@ public final class DefinitionBatch {
     }
   }
 
-  private TableDefinition createDefinition(Command.CreateTable create) {
-    if (findTable(create.name()).isPresent()) {
+  private void checkNameIsUnused(String name) {
+    if (findTable(name).isPresent()) {
       throw new LogLakeException(
-          ErrorCode.DUPLICATE_TABLE, "Table \"%s\" already exists".formatted(create.name()));
+          ErrorCode.DUPLICATE_TABLE, "Table \"%s\" already exists".formatted(name));
     }
+  }
+
+  private TableDefinition createDefinition(Command.CreateTable create) {
+    checkNameIsUnused(create.name());
     if (tableCount >= MAX_TABLE_COUNT) {
       throw new LogLakeException(
           ErrorCode.PROGRAM_LIMIT_EXCEEDED,

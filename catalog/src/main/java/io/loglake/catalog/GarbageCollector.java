@@ -231,7 +231,8 @@ final class GarbageCollector {
   private static void visitRemovedPaths(
       SnapshotState before, SnapshotState after, Consumer<String> consumer) {
     for (TableUpdate update : Objects.requireNonNull(after.commit()).updates()) {
-      if (update.operation() == TableChange.Operation.DROP) {
+      if (update.operation() == TableChange.Operation.DROP
+          || update.operation() == TableChange.Operation.TRUNCATE) {
         before.getTable(update.tableId()).visitObjectPaths(consumer);
         continue;
       }

@@ -1,9 +1,11 @@
 package io.loglake.catalog;
 
+import com.google.common.collect.ImmutableMap;
 import io.loglake.catalog.Catalog.ColumnDefinition;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.FieldPath;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.type.DataType;
@@ -17,6 +19,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Validates DDL and derives table definitions from it. */
 public final class TableDefinitions {
@@ -33,7 +37,9 @@ public final class TableDefinitions {
           TableOptions.TIME_COLUMN,
           TableOptions.PARTITION_BY,
           TableOptions.BUCKET_BY,
+          TableOptions.SOURCE,
           TableOptions.KAFKA_TOPIC);
+  private static final String DROPPED_NAME_PREFIX = "_dropped_column_";
 
   private TableDefinitions() {}
 
@@ -110,16 +116,7 @@ public final class TableDefinitions {
   }
 
   public static TableDefinition alterColumnType(TableDefinition table, String name, DataType type) {
-    List<Column> columns = new ArrayList<>(table.schema().columns());
-    Column column =
-        columns.stream()
-            .filter(candidate -> candidate.name().equals(name))
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    new LogLakeException(
-                        ErrorCode.UNDEFINED_COLUMN,
-                        "Column \"%s\" does not exist".formatted(name)));
+    Column column = getColumn(table, name);
     if (column.isHidden()
         || column.type().kind() != TypeKind.TIMESTAMP
         || type.kind() != TypeKind.TIMESTAMP) {
@@ -128,8 +125,130 @@ public final class TableDefinitions {
           "Only a declared column can change its type, between TIMESTAMP and TIMESTAMPTZ: column=%s, type=%s, newType=%s"
               .formatted(name, column.type(), type));
     }
-    columns.set(
-        columns.indexOf(column), new Column(column.fieldId(), name, type, column.nullable()));
+    return replaceColumn(
+        table,
+        new Column(
+            column.fieldId(),
+            name,
+            type,
+            column.nullable(),
+            column.isSmallint(),
+            column.path(),
+            column.formerNames(),
+            false));
+  }
+
+  /** The default topic is named after the table, so it becomes an explicit option. */
+  public static TableDefinition renameTable(TableDefinition table, String newName) {
+    validateName("table", newName);
+    Map<String, String> options = new TreeMap<>(table.options());
+    if (TableOptions.parse(table).hasTopic()) {
+      options.putIfAbsent(TableOptions.KAFKA_TOPIC, table.name());
+    }
+    return new TableDefinition(
+        table.tableId(), newName, table.schema(), Collections.unmodifiableMap(options));
+  }
+
+  public static TableDefinition renameColumn(TableDefinition table, String name, String newName) {
+    Column column = getDeclaredColumn(table, name);
+    validateNewColumnName(table.schema().columns(), newName);
+    List<String> formerNames =
+        Stream.concat(column.formerNames().stream(), Stream.of(name))
+            .filter(formerName -> !formerName.equals(newName))
+            .toList();
+    TableSchema schema =
+        replaceColumn(
+                table,
+                new Column(
+                    column.fieldId(),
+                    newName,
+                    column.type(),
+                    column.nullable(),
+                    column.isSmallint(),
+                    column.path(),
+                    formerNames,
+                    false))
+            .schema();
+    Map<String, String> options = new TreeMap<>(table.options());
+    listFieldIdsByOption(schema)
+        .forEach(
+            (key, fieldIds) ->
+                options.replace(
+                    key,
+                    fieldIds.stream()
+                        .map(fieldId -> schema.getColumn(fieldId).name())
+                        .collect(Collectors.joining(","))));
+    return new TableDefinition(
+        table.tableId(), table.name(), schema, Collections.unmodifiableMap(options));
+  }
+
+  public static TableDefinition dropColumn(TableDefinition table, String name) {
+    Column column = getDeclaredColumn(table, name);
+    listFieldIdsByOption(table.schema())
+        .forEach(
+            (key, fieldIds) -> {
+              if (fieldIds.contains(column.fieldId())) {
+                throw new LogLakeException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "Column \"%s\" cannot be dropped, because the table option %s names it"
+                        .formatted(name, key));
+              }
+            });
+    if (table.schema().columns().stream().filter(other -> !other.isHidden()).count() == 1) {
+      throw new LogLakeException(
+          ErrorCode.FEATURE_NOT_SUPPORTED,
+          "Column \"%s\" cannot be dropped, because a table needs at least one column"
+              .formatted(name));
+    }
+    String hiddenName = DROPPED_NAME_PREFIX + column.fieldId();
+    validateNewColumnName(table.schema().columns(), hiddenName);
+    return replaceColumn(
+        table,
+        new Column(
+            column.fieldId(),
+            hiddenName,
+            column.type(),
+            true,
+            column.isSmallint(),
+            null,
+            List.of(),
+            true));
+  }
+
+  private static Map<String, List<Integer>> listFieldIdsByOption(TableSchema schema) {
+    return ImmutableMap.of(
+        TableOptions.TIME_COLUMN,
+        List.of(schema.timeFieldId()),
+        TableOptions.BUCKET_BY,
+        List.of(schema.bucketFieldId()),
+        TableOptions.PARTITION_BY,
+        schema.partitionFieldIds());
+  }
+
+  private static Column getColumn(TableDefinition table, String name) {
+    return table.schema().columns().stream()
+        .filter(column -> column.name().equals(name) && !column.isDropped())
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new LogLakeException(
+                    ErrorCode.UNDEFINED_COLUMN, "Column \"%s\" does not exist".formatted(name)));
+  }
+
+  /** Returns the column called {@code name}, or throws if there is none or it is hidden. */
+  public static Column getDeclaredColumn(TableDefinition table, String name) {
+    Column column = getColumn(table, name);
+    if (column.isHidden()) {
+      throw new LogLakeException(
+          ErrorCode.FEATURE_NOT_SUPPORTED,
+          "System column \"%s\" cannot be changed".formatted(name));
+    }
+    return column;
+  }
+
+  private static TableDefinition replaceColumn(TableDefinition table, Column column) {
+    List<Column> columns = new ArrayList<>(table.schema().columns());
+    columns.set(table.schema().getColumnIndex(column.fieldId()), column);
     return replaceColumns(table, columns);
   }
 
@@ -150,6 +269,12 @@ public final class TableDefinitions {
     Map<String, String> options = new TreeMap<>(table.options());
     options.putAll(changes);
     TableOptions.parse(table.name(), options);
+    if (changes.get(TableOptions.KAFKA_START) instanceof String start
+        && !start.equalsIgnoreCase("earliest")) {
+      throw new LogLakeException(
+          ErrorCode.FEATURE_NOT_SUPPORTED,
+          "Table option kafka_start cannot change after CREATE TABLE, except to 'earliest'");
+    }
     for (String key : IMMUTABLE_OPTIONS) {
       if (!Objects.equals(options.get(key), table.options().get(key))) {
         throw new LogLakeException(
@@ -165,10 +290,10 @@ public final class TableDefinitions {
   private static void insertColumn(
       List<Column> columns, ColumnDefinition definition, int minFieldId) {
     String name = definition.name();
-    validateName("column", name);
-    if (columns.stream().anyMatch(column -> column.name().equals(name))) {
-      throw new LogLakeException(
-          ErrorCode.DUPLICATE_COLUMN, "Column \"%s\" already exists".formatted(name));
+    validateNewColumnName(columns, name);
+    String path = definition.path();
+    if (path != null) {
+      FieldPath.parse(path);
     }
     if (RESULT_ONLY_TYPES.contains(definition.type().kind())) {
       throw new LogLakeException(
@@ -188,7 +313,18 @@ public final class TableDefinitions {
             name,
             definition.type(),
             definition.nullable(),
-            definition.isSmallint()));
+            definition.isSmallint(),
+            path == null ? null : FieldPath.addRoot(path),
+            List.of(),
+            false));
+  }
+
+  private static void validateNewColumnName(List<Column> columns, String name) {
+    validateName("column", name);
+    if (columns.stream().anyMatch(column -> column.name().equals(name))) {
+      throw new LogLakeException(
+          ErrorCode.DUPLICATE_COLUMN, "Column \"%s\" already exists".formatted(name));
+    }
   }
 
   private static int resolveFieldId(

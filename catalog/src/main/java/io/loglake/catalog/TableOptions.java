@@ -18,23 +18,26 @@ import org.jspecify.annotations.Nullable;
 /**
  * The validated WITH clause of a table. The column options are resolved in {@link TableSchema}.
  *
- * @param kafkaTopic the source topic; by default the table name
+ * @param kafkaTopic the source topic; by default the table name, and empty without a source
  * @param kafkaPartitions the partition count of a topic that LogLake creates
  * @param retention null keeps every row
  * @param epochUnit the unit of numeric timestamps
- * @param startsAtEarliest whether the table starts with whatever its topic still holds
+ * @param start null leaves the first offsets to the owner of the topic
  * @param allowsCompactedTopic whether offsets that Kafka's log compaction removed are skipped
+ * @param roundsDecimals whether ingest rounds a number to the scale of its DECIMAL column
  */
 public record TableOptions(
     String kafkaTopic,
     int kafkaPartitions,
     @Nullable Duration retention,
     TimeUnit epochUnit,
-    boolean startsAtEarliest,
-    boolean allowsCompactedTopic) {
+    @Nullable TopicStart start,
+    boolean allowsCompactedTopic,
+    boolean roundsDecimals) {
   public static final String TIME_COLUMN = "time_column";
   public static final String PARTITION_BY = "partition_by";
   public static final String BUCKET_BY = "bucket_by";
+  public static final String SOURCE = "source";
   public static final String KAFKA_TOPIC = "kafka_topic";
   public static final String KAFKA_PARTITIONS = "kafka_partitions";
   public static final String KAFKA_START = "kafka_start";
@@ -42,19 +45,22 @@ public record TableOptions(
   public static final String FORMAT = "format";
   public static final String RETENTION = "retention";
   public static final String EPOCH_UNIT = "epoch_unit";
+  public static final String ROUND_DECIMALS = "round_decimals";
 
   private static final List<String> KEYS =
       List.of(
           TIME_COLUMN,
           PARTITION_BY,
           BUCKET_BY,
+          SOURCE,
           KAFKA_TOPIC,
           KAFKA_PARTITIONS,
           KAFKA_START,
           KAFKA_ALLOW_COMPACTED,
           FORMAT,
           RETENTION,
-          EPOCH_UNIT);
+          EPOCH_UNIT,
+          ROUND_DECIMALS);
   private static final Pattern TOPIC_NAME =
       Pattern.compile("(?!\\.{1,2}$)(?!__)[A-Za-z0-9._-]{1,249}");
   private static final Pattern RETENTION_PATTERN =
@@ -101,19 +107,30 @@ public record TableOptions(
       throw createValueError(EPOCH_UNIT, unitText, "'s', 'ms', 'us' or 'ns'");
     }
     String start = options.get(KAFKA_START);
-    if (start != null && !start.equalsIgnoreCase("earliest")) {
-      throw createValueError(KAFKA_START, start, "'earliest'");
-    }
     return new TableOptions(
         parseTopic(tableName, options),
         parsePartitionCount(options.getOrDefault(KAFKA_PARTITIONS, "16"), MAX_KAFKA_PARTITIONS),
         parseRetention(options.getOrDefault(RETENTION, "none")),
         epochUnit,
-        start != null,
-        parseBoolean(KAFKA_ALLOW_COMPACTED, options.getOrDefault(KAFKA_ALLOW_COMPACTED, "false")));
+        start == null ? null : TopicStart.parse(start),
+        parseBoolean(KAFKA_ALLOW_COMPACTED, options.getOrDefault(KAFKA_ALLOW_COMPACTED, "false")),
+        parseBoolean(ROUND_DECIMALS, options.getOrDefault(ROUND_DECIMALS, "false")));
+  }
+
+  /** Returns false for a table that only statements fill. */
+  public boolean hasTopic() {
+    return !kafkaTopic.isEmpty();
   }
 
   private static String parseTopic(String tableName, Map<String, String> options) {
+    String source = options.getOrDefault(SOURCE, "kafka");
+    if (source.equalsIgnoreCase("none")
+        && options.keySet().stream().noneMatch(key -> key.startsWith("kafka_"))) {
+      return "";
+    }
+    if (!source.equalsIgnoreCase("kafka")) {
+      throw createValueError(SOURCE, source, "'kafka', or 'none' without any kafka_ option");
+    }
     String topic = options.getOrDefault(KAFKA_TOPIC, tableName);
     if (!TOPIC_NAME.matcher(topic).matches()) {
       throw createValueError(

@@ -1,5 +1,6 @@
 package io.loglake.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import io.loglake.catalog.TableUpdate.RemovedFile;
@@ -30,6 +31,7 @@ import org.pcollections.TreePMap;
 final class TableState implements TableSnapshot {
   private final TableDefinition definition;
   private final long version;
+  private final long erasureVersion;
   private final long rowCount;
   private final long fileCount;
   private final FileTree inlineFiles;
@@ -46,6 +48,7 @@ final class TableState implements TableSnapshot {
   record Image(
       TableDefinition definition,
       long version,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long erasureVersion,
       long rowCount,
       long fileCount,
       List<DataFile> inlineFiles,
@@ -58,6 +61,7 @@ final class TableState implements TableSnapshot {
       return new Image(
           definition,
           newVersion,
+          erasureVersion,
           rowCount,
           fileCount,
           inlineFiles,
@@ -71,6 +75,7 @@ final class TableState implements TableSnapshot {
   private TableState(
       TableDefinition definition,
       long version,
+      long erasureVersion,
       long rowCount,
       long fileCount,
       FileTree inlineFiles,
@@ -81,6 +86,7 @@ final class TableState implements TableSnapshot {
       ManifestStore manifestStore) {
     this.definition = definition;
     this.version = version;
+    this.erasureVersion = erasureVersion;
     this.rowCount = rowCount;
     this.fileCount = fileCount;
     this.inlineFiles = inlineFiles;
@@ -97,6 +103,7 @@ final class TableState implements TableSnapshot {
         0,
         0,
         0,
+        0,
         FileTree.EMPTY,
         Map.of(),
         FileTree.EMPTY,
@@ -109,6 +116,7 @@ final class TableState implements TableSnapshot {
     return new TableState(
         image.definition(),
         image.version(),
+        image.erasureVersion(),
         image.rowCount(),
         image.fileCount(),
         FileTree.EMPTY.update(image.inlineFiles(), List.of()),
@@ -123,6 +131,7 @@ final class TableState implements TableSnapshot {
     return new Image(
         definition,
         version,
+        erasureVersion,
         rowCount,
         fileCount,
         inlineFiles.listFiles(),
@@ -158,6 +167,28 @@ final class TableState implements TableSnapshot {
   }
 
   private TableState applyUpdate(long snapshotId, TableUpdate update, ArrivalDelays newDelays) {
+    TableState base =
+        update.operation() == TableChange.Operation.TRUNCATE ? removeAllFiles() : this;
+    return base.applyListedChanges(snapshotId, update, newDelays);
+  }
+
+  private TableState removeAllFiles() {
+    return new TableState(
+        definition,
+        version,
+        erasureVersion,
+        0,
+        0,
+        FileTree.EMPTY,
+        Map.of(),
+        FileTree.EMPTY,
+        positions,
+        arrivalDelays,
+        manifestStore);
+  }
+
+  private TableState applyListedChanges(
+      long snapshotId, TableUpdate update, ArrivalDelays newDelays) {
     List<DataFile> removedInlineFiles = new ArrayList<>();
     Map<String, List<Integer>> removedEntries = new HashMap<>();
     long newRowCount = rowCount + update.addedFiles().stream().mapToLong(DataFile::rowCount).sum();
@@ -190,6 +221,7 @@ final class TableState implements TableSnapshot {
     return new TableState(
         Objects.requireNonNullElse(update.definition(), definition),
         snapshotId,
+        update.operation().erasesRows() ? snapshotId : erasureVersion,
         newRowCount,
         fileCount + update.addedFiles().size() - update.removedFiles().size(),
         inlineFiles.update(update.addedFiles(), removedInlineFiles),
@@ -214,6 +246,7 @@ final class TableState implements TableSnapshot {
     return new TableState(
         definition,
         version,
+        erasureVersion,
         rowCount,
         fileCount,
         inlineFiles.update(List.of(), findInlineFiles(settlement.paths())),
@@ -307,6 +340,11 @@ final class TableState implements TableSnapshot {
   @Override
   public long getVersion() {
     return version;
+  }
+
+  @Override
+  public long getErasureVersion() {
+    return erasureVersion;
   }
 
   @Override

@@ -16,6 +16,7 @@ import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Buckets;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.SourcePosition;
+import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TableChange.Operation;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TimeRange;
@@ -66,6 +67,10 @@ final class CatalogSimulation {
   private long checkedSnapshotId;
   private int nestingDepth;
   private boolean hasFaults;
+  private boolean removesRows;
+  private final Map<Long, Set<Row>> expectedRowsByVersion = new HashMap<>();
+  private final Map<String, Row> deletedRowsByOutputPath = new HashMap<>();
+  private Set<Row> expectedRows = Set.of();
 
   private record Row(int partition, long offset) {}
 
@@ -75,6 +80,69 @@ final class CatalogSimulation {
   CatalogSimulation(long seed, Map<String, Integer> eventCounts) {
     this.random = new Random(seed);
     this.eventCounts = eventCounts;
+  }
+
+  /** Adds DELETE and TRUNCATE. */
+  CatalogSimulation enableRowRemoval() {
+    removesRows = true;
+    state.addChangeListener(this::updateExpectedRows);
+    return this;
+  }
+
+  private void updateExpectedRows(TableChange change) {
+    Set<Row> rows = new HashSet<>(expectedRows);
+    switch (change.operation()) {
+      case APPEND -> change.addedFiles().forEach(file -> rows.addAll(rowsByPath.get(file.path())));
+      case DELETE ->
+          rows.remove(deletedRowsByOutputPath.get(change.addedFiles().getFirst().path()));
+      case CREATE, TRUNCATE -> rows.clear();
+      default -> {}
+    }
+    countEvent(change.operation().name());
+    expectedRows = rows;
+    expectedRowsByVersion.put(change.snapshotId(), rows);
+  }
+
+  private void removeRows(Node node) {
+    TableState table = node.state.getLatestSnapshot().findTable("events").orElse(null);
+    if (table == null) {
+      return;
+    }
+    long tableId = table.getDefinition().tableId();
+    switch (random.nextInt(6)) {
+      case 0 ->
+          node.changeFiles(
+              List.of(
+                  new Catalog.FileChange(
+                      table.getDefinition(),
+                      Operation.TRUNCATE,
+                      List.of(),
+                      List.of(),
+                      List.of(),
+                      List.of())));
+      default ->
+          table.findFiles(BucketRange.ALL, TimeRange.ALL).stream()
+              .filter(file -> file.rowCount() > 1 && random.nextBoolean())
+              .findFirst()
+              .ifPresent(
+                  input -> {
+                    List<Row> rows = rowsByPath.get(input.path());
+                    DataFile output =
+                        writeFile(node, tableId, input.level(), rows.subList(1, rows.size()));
+                    deletedRowsByOutputPath.put(output.path(), rows.getFirst());
+                    pendingCommits.add(
+                        () ->
+                            node.changeFiles(
+                                List.of(
+                                    new Catalog.FileChange(
+                                        table.getDefinition(),
+                                        Operation.DELETE,
+                                        List.of(input),
+                                        List.of(output),
+                                        List.of(),
+                                        List.of()))));
+                  });
+    }
   }
 
   /** Returns the final sequence number and snapshot id, which the seed determines. */
@@ -97,7 +165,7 @@ final class CatalogSimulation {
     Node node = pick(nodes);
     nestingDepth++;
     try {
-      switch (random.nextInt(28)) {
+      switch (random.nextInt(removesRows ? 31 : 28)) {
         case 0, 1, 2, 3 -> prepareCheckpoint(node);
         case 4, 5 -> prepareCompaction(node);
         case 6, 7, 8, 9, 10, 11 -> {
@@ -119,6 +187,7 @@ final class CatalogSimulation {
         case 23 -> new FileSettler(state, this::submitAsLeader, 4, random).settleFiles();
         case 24 -> acquireLease(node);
         case 25, 26 -> advanceTime();
+        case 28, 29, 30 -> removeRows(node);
         default -> runRareEvent(node);
       }
     } catch (LogLakeException exception) {
@@ -411,10 +480,12 @@ final class CatalogSimulation {
     }
     checkCondition(
         rows.size() == table.getRowCount()
-            && rows.size()
-                == table.getSourcePositions().values().stream()
-                    .mapToLong(SourcePosition::nextOffset)
-                    .sum(),
+            && (removesRows
+                ? rows.equals(expectedRowsByVersion.get(table.getVersion()))
+                : rows.size()
+                    == table.getSourcePositions().values().stream()
+                        .mapToLong(SourcePosition::nextOffset)
+                        .sum()),
         "A row is lost");
     List<String> paths = new ArrayList<>();
     table.visitObjectPaths(paths::add);

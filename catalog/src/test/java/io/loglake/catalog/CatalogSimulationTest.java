@@ -43,6 +43,13 @@ class CatalogSimulationTest {
   }
 
   @Test
+  void keepsInvariantsThroughDeletesAndTruncations() {
+    assertSeedsPass(
+        (seed, eventCounts) -> new CatalogSimulation(seed, eventCounts).enableRowRemoval().run(),
+        List.of("DELETE", "TRUNCATE", "settle", "deleted replaced", "deleted orphan"));
+  }
+
+  @Test
   void keepsFilesAndSourceThroughRollbacksAndTakeovers() {
     assertSeedsPass(
         (seed, eventCounts) -> new OwnershipSimulation(seed, eventCounts).run(),

@@ -80,7 +80,7 @@ class LocalCatalogTest {
     assertThat(TableOptions.parse(definition))
         .isEqualTo(
             new TableOptions(
-                "events", 16, Duration.ofDays(30), TimeUnit.MILLISECONDS, false, false));
+                "events", 16, Duration.ofDays(30), TimeUnit.MILLISECONDS, null, false, false));
   }
 
   @Test

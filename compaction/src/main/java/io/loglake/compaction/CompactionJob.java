@@ -30,7 +30,7 @@ final class CompactionJob {
   private final ObjectStore store;
   private final TaskDispatcher dispatcher;
   private final long targetFileBytes;
-  private final FileSet.Key key;
+  private final MergeCandidates.Key key;
   private final TableSchema schema;
   private final JobPlan plan;
 
@@ -39,7 +39,7 @@ final class CompactionJob {
       ObjectStore store,
       TaskDispatcher dispatcher,
       long targetFileBytes,
-      FileSet.Key key,
+      MergeCandidates.Key key,
       TableSchema schema,
       JobPlan plan) {
     this.catalog = catalog;
@@ -71,18 +71,7 @@ final class CompactionJob {
     outputs.addAll(
         mergeReturnedFiles(
             results.stream().flatMap(result -> result.returnedFiles().stream()).toList()));
-    verifySum(
-        "rowCount",
-        readFiles,
-        outputs,
-        DataFile::rowCount,
-        results.stream().mapToLong(MergeTask.Result::expiredRowCount).sum());
-    verifySum(
-        "rowChecksum",
-        readFiles,
-        outputs,
-        DataFile::rowChecksum,
-        results.stream().mapToLong(MergeTask.Result::expiredChecksum).sum());
+    verifyRewrite(key.tableId(), readFiles, outputs, results);
     // The plan came from the local replica, which may be stale, and its tasks may take minutes.
     return key.isRejected()
         ? catalog.replaceRejectedFiles(
@@ -142,7 +131,8 @@ final class CompactionJob {
                     Long.MIN_VALUE,
                     mainTimes,
                     parts.size() > 1,
-                    false))
+                    false,
+                    null))
         .filter(task -> !task.inputs().isEmpty())
         .toList();
   }
@@ -158,7 +148,8 @@ final class CompactionJob {
         plan.expiryMillis(),
         new TimeRange(plan.expiryMillis(), Long.MAX_VALUE),
         false,
-        plan.inputs().size() == 1);
+        plan.inputs().size() == 1,
+        null);
   }
 
   private List<MergeTask.Result> runTasks(List<MergeTask> tasks) {
@@ -193,7 +184,8 @@ final class CompactionJob {
             Long.MIN_VALUE,
             TimeRange.ALL,
             false,
-            false);
+            false,
+            null);
     return new MergeRunner(
             task,
             returnedStore,
@@ -204,19 +196,39 @@ final class CompactionJob {
         .storedFiles();
   }
 
-  private void verifySum(
+  /** Throws unless {@code outputs} and the rows that the tasks dropped add up to {@code inputs}. */
+  static void verifyRewrite(
+      long tableId, List<DataFile> inputs, List<DataFile> outputs, List<MergeTask.Result> results) {
+    verifySum(
+        tableId,
+        "rowCount",
+        inputs,
+        outputs,
+        DataFile::rowCount,
+        results.stream().mapToLong(MergeTask.Result::droppedRowCount).sum());
+    verifySum(
+        tableId,
+        "rowChecksum",
+        inputs,
+        outputs,
+        DataFile::rowChecksum,
+        results.stream().mapToLong(MergeTask.Result::droppedChecksum).sum());
+  }
+
+  private static void verifySum(
+      long tableId,
       String name,
       List<DataFile> inputs,
       List<DataFile> outputs,
       ToLongFunction<DataFile> value,
-      long expiredSum) {
+      long droppedSum) {
     long expected = inputs.stream().mapToLong(value).sum();
-    long actual = outputs.stream().mapToLong(value).sum() + expiredSum;
+    long actual = outputs.stream().mapToLong(value).sum() + droppedSum;
     if (actual != expected) {
       throw new LogLakeException(
           ErrorCode.DATA_CORRUPTED,
           "Rewritten files differ from their inputs in %s: tableId=%d, expected=%d, actual=%d"
-              .formatted(name, key.tableId(), expected, actual));
+              .formatted(name, tableId, expected, actual));
     }
   }
 }

@@ -61,13 +61,14 @@ final class CompactionPlanner implements AutoCloseable {
   private final TaskDispatcher dispatcher;
   private final CompactionPolicy dataPolicy;
   private final CompactionPolicy rejectedPolicy;
+  private final FileReservations reservations;
 
   private final ExecutorService jobThreads =
       Executors.newThreadPerTaskExecutor(
           Thread.ofPlatform().daemon().name("compaction-job-", 0).factory());
   private final Queue<TableChange> changes = new ConcurrentLinkedQueue<>();
-  private final Map<FileSet.Key, FileSet> fileSets = new HashMap<>();
-  private final Map<FileSet.Key, Long> nextRetentionCheckMillis = new HashMap<>();
+  private final Map<MergeCandidates.Key, MergeCandidates> fileSets = new HashMap<>();
+  private final Map<MergeCandidates.Key, Long> nextRetentionCheckMillis = new HashMap<>();
   private final List<RunningJob> jobs = new ArrayList<>();
 
   /**
@@ -85,7 +86,7 @@ final class CompactionPlanner implements AutoCloseable {
   private boolean hasMerged;
 
   private record RunningJob(
-      FileSet.Key key, FileSet files, JobPlan plan, Future<CommitResult> result) {}
+      MergeCandidates.Key key, MergeCandidates files, JobPlan plan, Future<CommitResult> result) {}
 
   CompactionPlanner(
       NodeContext context,
@@ -105,6 +106,11 @@ final class CompactionPlanner implements AutoCloseable {
     dispatcher = new TaskDispatcher(catalog, client);
     dataPolicy = new CompactionPolicy(settings);
     rejectedPolicy = new CompactionPolicy(settings, MAX_REJECTED_RECORD_BYTES);
+    reservations = new FileReservations(monotonicMillis);
+  }
+
+  FileReservations getReservations() {
+    return reservations;
   }
 
   double getMaxDebt() {
@@ -120,7 +126,10 @@ final class CompactionPlanner implements AutoCloseable {
   /** Returns for how long the jobs of one file have kept failing with {@code UNAVAILABLE}. */
   private Duration getFileOutageDuration() {
     return Duration.ofMillis(
-        fileSets.values().stream().mapToLong(FileSet::computeMaxOutageMillis).max().orElse(0));
+        fileSets.values().stream()
+            .mapToLong(MergeCandidates::computeMaxOutageMillis)
+            .max()
+            .orElse(0));
   }
 
   /** Releases {@code lease} if jobs have kept failing for too long. */
@@ -149,7 +158,8 @@ final class CompactionPlanner implements AutoCloseable {
     long nowMillis = monotonicMillis.getAsLong();
     jobs.removeIf(job -> collectJob(job, nowMillis));
     for (TableChange change = changes.poll(); change != null; change = changes.poll()) {
-      if (fileSets.get(new FileSet.Key(change.tableId(), false)) instanceof FileSet files) {
+      if (fileSets.get(new MergeCandidates.Key(change.tableId(), false))
+          instanceof MergeCandidates files) {
         files.applyChange(change, nowMillis);
       }
     }
@@ -169,10 +179,10 @@ final class CompactionPlanner implements AutoCloseable {
               tableId,
               DebtPublisher.computeDebt(
                   settings,
-                  planFileSet(table, new FileSet.Key(tableId, false), slotCount, nowMillis)
+                  planFileSet(table, new MergeCandidates.Key(tableId, false), slotCount, nowMillis)
                       .listLevel0Files(),
                   slotCount));
-          planFileSet(table, new FileSet.Key(tableId, true), slotCount, nowMillis);
+          planFileSet(table, new MergeCandidates.Key(tableId, true), slotCount, nowMillis);
         } catch (LogLakeException exception) {
           recordFailure(exception, nowMillis);
           LOGGER.warn(
@@ -186,9 +196,12 @@ final class CompactionPlanner implements AutoCloseable {
     DebtPublisher.publishDebts(catalog, debts);
   }
 
-  private FileSet planFileSet(TableSnapshot table, FileSet.Key key, int slotCount, long nowMillis) {
+  private MergeCandidates planFileSet(
+      TableSnapshot table, MergeCandidates.Key key, int slotCount, long nowMillis) {
     CompactionPolicy policy = key.isRejected() ? rejectedPolicy : dataPolicy;
-    FileSet files = fileSets.computeIfAbsent(key, _ -> new FileSet(policy::isCandidate, nowMillis));
+    MergeCandidates files =
+        fileSets.computeIfAbsent(
+            key, _ -> new MergeCandidates(policy::isCandidate, reservations, nowMillis));
     if (files.getVersion() < 0 || (key.isRejected() && files.getVersion() != table.getVersion())) {
       files.reloadFiles(key.findFiles(table, TimeRange.ALL), table.getVersion(), nowMillis);
     }
@@ -215,7 +228,7 @@ final class CompactionPlanner implements AutoCloseable {
    * starts.
    */
   private void startJobs(
-      FileSet.Key key,
+      MergeCandidates.Key key,
       boolean isUrgent,
       int slotCount,
       Supplier<Optional<JobPlan>> planner,
@@ -245,7 +258,7 @@ final class CompactionPlanner implements AutoCloseable {
   }
 
   private List<JobPlan> planRetention(
-      TableSnapshot table, FileSet.Key key, FileSet files, long nowMillis) {
+      TableSnapshot table, MergeCandidates.Key key, MergeCandidates files, long nowMillis) {
     Duration retention = TableOptions.parse(table.getDefinition()).retention();
     if (retention == null) {
       files.reserveForRetention(List.of());
@@ -304,7 +317,8 @@ final class CompactionPlanner implements AutoCloseable {
         .filter(group -> !group.isEmpty());
   }
 
-  private void startJob(FileSet.Key key, TableSchema schema, FileSet files, JobPlan plan) {
+  private void startJob(
+      MergeCandidates.Key key, TableSchema schema, MergeCandidates files, JobPlan plan) {
     files.acquireFiles(plan.inputs());
     jobs.add(
         new RunningJob(

@@ -12,6 +12,7 @@ import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -78,6 +79,13 @@ public final class CompactionService implements AutoCloseable {
     CompactionService service =
         new CompactionService(context, catalog, store, server.getAddress(), client);
     server.registerHandler(MergeWorker.MERGE, service.worker::handleRequest);
+    server.registerHandler(
+        FileReservations.RESERVE,
+        request ->
+            CompletableFuture.completedFuture(
+                service.planner instanceof CompactionPlanner current
+                    ? current.getReservations().handleRequest(request)
+                    : FileReservations.createEmptyReply()));
     if (context.settings().get(CompactionSettings.ENABLED)) {
       catalog.addChangeListener(
           change -> {

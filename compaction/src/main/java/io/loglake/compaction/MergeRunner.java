@@ -8,6 +8,7 @@ import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.BatchStream;
 import io.loglake.core.vector.LongVector;
 import io.loglake.format.DataFileReader;
 import io.loglake.format.DataFileWriter;
@@ -22,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one {@link MergeTask} on the calling thread. */
 final class MergeRunner {
@@ -47,8 +49,8 @@ final class MergeRunner {
   private final BooleanSupplier isCanceled;
   private final List<DataFile> storedFiles = new ArrayList<>();
   private CompletableFuture<Void> upload = CompletableFuture.completedFuture(null);
-  private long expiredRowCount;
-  private long expiredChecksum;
+  private long droppedRowCount;
+  private long droppedChecksum;
 
   private record Input(DataFileReader reader, List<RowRange> pages) {
     double estimateBytes() {
@@ -85,15 +87,16 @@ final class MergeRunner {
             inputs.stream()
                 .map(
                     input ->
-                        new PageCursor(
-                            input.reader,
-                            task.schema().columns(),
-                            input.pages,
-                            (long)
-                                (FETCH_SHARE
-                                    * task.targetFileBytes()
-                                    * input.estimateBytes()
-                                    / inputBytes)))
+                        skipDeletedRows(
+                            new PageCursor(
+                                input.reader,
+                                task.schema().columns(),
+                                input.pages,
+                                (long)
+                                    (FETCH_SHARE
+                                        * task.targetFileBytes()
+                                        * input.estimateBytes()
+                                        / inputBytes))))
                 .toList(),
             chunkBytes);
     RollingWriter mainWriter =
@@ -125,7 +128,7 @@ final class MergeRunner {
               }
             });
     Futures.await(upload);
-    return new MergeTask.Result(storedFiles, returnedFiles, expiredRowCount, expiredChecksum);
+    return new MergeTask.Result(storedFiles, returnedFiles, droppedRowCount, droppedChecksum);
   }
 
   private CompletableFuture<Input> openInput(DataFile file) {
@@ -162,18 +165,42 @@ final class MergeRunner {
       }
     }
     gatherRows(batch, outlierPositions.build().toArray()).ifPresent(outliers::add);
-    if (expired.isEmpty()) {
-      mainRows.add(batch);
-      return;
+    dropRows(batch, expired).ifPresent(mainRows::add);
+  }
+
+  /** {@code pages} must have all rows of its file if the task deletes any. */
+  private BatchStream skipDeletedRows(BatchStream pages) {
+    BitSet deletedRows = task.decodeDeletedRows();
+    return new BatchStream() {
+      private int endRow;
+
+      @Override
+      public @Nullable Batch readBatch() {
+        for (Batch page = pages.readBatch(); page != null; page = pages.readBatch()) {
+          endRow += page.rowCount();
+          Optional<Batch> remaining =
+              dropRows(page, deletedRows.get(endRow - page.rowCount(), endRow));
+          if (remaining.isPresent()) {
+            return remaining.get();
+          }
+        }
+        return null;
+      }
+    };
+  }
+
+  /** Accounts for the rows at {@code dropped}, and returns the others if there are any. */
+  private Optional<Batch> dropRows(Batch batch, BitSet dropped) {
+    if (dropped.isEmpty()) {
+      return Optional.of(batch);
     }
-    int[] expiredPositions = expired.stream().toArray();
-    expiredRowCount += expiredPositions.length;
-    expiredChecksum +=
+    int[] positions = dropped.stream().toArray();
+    droppedRowCount += positions.length;
+    droppedChecksum +=
         RowChecksum.computeChecksum(
-            task.schema().columns(), batch.gather(expiredPositions, expiredPositions.length));
-    gatherRows(
-            batch, IntStream.range(0, batch.rowCount()).filter(row -> !expired.get(row)).toArray())
-        .ifPresent(mainRows::add);
+            task.schema().columns(), batch.gather(positions, positions.length));
+    return gatherRows(
+        batch, IntStream.range(0, batch.rowCount()).filter(row -> !dropped.get(row)).toArray());
   }
 
   private static Optional<Batch> gatherRows(Batch batch, int[] positions) {

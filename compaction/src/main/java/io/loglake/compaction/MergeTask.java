@@ -5,7 +5,10 @@ import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TimeRange;
 import io.loglake.format.EncodedFile;
+import java.util.Base64;
+import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The work of one thread: merge the rows that {@code inputs} have in {@code buckets}.
@@ -16,6 +19,8 @@ import java.util.List;
  * @param mainTimes rows with a time outside this range go to separate files
  * @param returnsOutliers whether a small file of such rows is returned instead of stored
  * @param freesSpace whether the output alone replaces a larger file, and so may use reserved space
+ * @param deletedRows the Base64 of a {@link BitSet} of the rows to drop from the only input, or
+ *     null
  */
 record MergeTask(
     long tableId,
@@ -27,11 +32,39 @@ record MergeTask(
     long expiryMillis,
     TimeRange mainTimes,
     boolean returnsOutliers,
-    boolean freesSpace) {
-  /** The stored files, the returned ones, and the count and checksum of the expired rows. */
+    boolean freesSpace,
+    @Nullable String deletedRows) {
+
+  /** The least target size of a deletion, which sets the sizes of its fetches and chunks. */
+  private static final long MIN_DELETION_TARGET_BYTES = 8 << 20;
+
+  /** Returns a task that copies {@code file} without the rows at {@code positions}. */
+  static MergeTask createDeletion(
+      long tableId, TableSchema schema, DataFile file, BitSet positions) {
+    return new MergeTask(
+        tableId,
+        schema,
+        List.of(file),
+        List.of(file.buckets()),
+        file.level(),
+        Math.max(MIN_DELETION_TARGET_BYTES, file.sizeBytes()),
+        Long.MIN_VALUE,
+        TimeRange.ALL,
+        false,
+        false,
+        Base64.getEncoder().encodeToString(positions.toByteArray()));
+  }
+
+  BitSet decodeDeletedRows() {
+    return deletedRows == null
+        ? new BitSet()
+        : BitSet.valueOf(Base64.getDecoder().decode(deletedRows));
+  }
+
+  /** The stored files, the returned ones, and the count and checksum of the dropped rows. */
   record Result(
       List<DataFile> storedFiles,
       List<EncodedFile> returnedFiles,
-      long expiredRowCount,
-      long expiredChecksum) {}
+      long droppedRowCount,
+      long droppedChecksum) {}
 }

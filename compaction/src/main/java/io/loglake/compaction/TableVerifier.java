@@ -220,7 +220,8 @@ public final class TableVerifier {
       Function<String, String> location =
           _ -> "partition=%d, offset=%d".formatted(partition, offset);
       List<ReusedRange> reusedRanges = reusedRangesByPartition.getOrDefault(partition, List.of());
-      if ((position == null || offset >= position.nextOffset())
+      if (partition != Column.INSERTED_PARTITION
+          && (position == null || offset >= position.nextOffset())
           && reusedRanges.stream().noneMatch(range -> range.offsets().containsOffset(offset))) {
         problems.computeIfAbsent("A row has an offset that is not committed", location);
       }

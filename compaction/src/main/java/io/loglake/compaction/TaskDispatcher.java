@@ -65,7 +65,7 @@ final class TaskDispatcher {
 
   /** Returns the number of tasks that the writer nodes run at once. */
   int countSlots() {
-    return listWriters().stream().mapToInt(NodeInfo::coreCount).sum();
+    return listWriters(membership).stream().mapToInt(NodeInfo::coreCount).sum();
   }
 
   /**
@@ -97,7 +97,7 @@ final class TaskDispatcher {
     List<NodeInfo> writers =
         queue.isEmpty()
             ? List.of()
-            : listWriters().stream()
+            : listWriters(membership).stream()
                 .filter(node -> !failureNanosByNode.containsKey(node.nodeId()))
                 .toList();
     List<NodeInfo> rotatedWriters = new ArrayList<>(writers);
@@ -112,7 +112,8 @@ final class TaskDispatcher {
       List<String> failedIds = queue.element().failedNodeIds;
       boolean hasFailedEverywhere =
           !failedIds.isEmpty()
-              && listWriters().stream().allMatch(writer -> failedIds.contains(writer.nodeId()));
+              && listWriters(membership).stream()
+                  .allMatch(writer -> failedIds.contains(writer.nodeId()));
       Optional<NodeInfo> node =
           rotatedWriters.stream()
               .filter(writer -> hasFailedEverywhere || !failedIds.contains(writer.nodeId()))
@@ -161,7 +162,7 @@ final class TaskDispatcher {
     dispatchTasks();
   }
 
-  private List<NodeInfo> listWriters() {
+  static List<NodeInfo> listWriters(Membership membership) {
     return membership.getNodes().stream()
         .filter(node -> node.roles().contains(Role.WRITER) && node.state() == NodeInfo.State.UP)
         .toList();

@@ -110,7 +110,8 @@ final class CompactionBenchmark {
                         Long.MIN_VALUE,
                         mainTimes,
                         false,
-                        false))
+                        false,
+                        null))
             .flatMap(
                 task ->
                     new MergeRunner(task, store, store, () -> "file-" + fileCount++, () -> false)

@@ -142,6 +142,23 @@ final class CompactionHarness implements AutoCloseable {
     return planners.getFirst();
   }
 
+  /** {@code taskListener} runs before each rewrite that the writer requests. */
+  RowWriter createRowWriter(boolean reservesFiles, Runnable taskListener) {
+    return new RowWriter(
+        catalog,
+        store,
+        (_, method, request, _) -> {
+          if (method.equals(FileReservations.RESERVE)) {
+            return CompletableFuture.completedFuture(
+                reservesFiles
+                    ? planners.getFirst().getReservations().handleRequest(request)
+                    : FileReservations.createEmptyReply());
+          }
+          taskListener.run();
+          return worker.handleRequest(request);
+        });
+  }
+
   void stopPlanners() {
     planners.forEach(CompactionPlanner::close);
     planners.clear();
@@ -225,6 +242,15 @@ final class CompactionHarness implements AutoCloseable {
     return schema.columns().stream().map(Column::type).toList();
   }
 
+  /** Returns all rows in the order of their source offsets. */
+  List<List<Object>> readRows() {
+    TableSchema schema = getTable().getDefinition().schema();
+    return listFiles().stream()
+        .flatMap(file -> Vectors.toRows(getTypes(schema), readFile(file)).stream())
+        .sorted(Comparator.comparingLong(row -> (Long) row.get(row.size() - 2)))
+        .toList();
+  }
+
   Batch readFile(DataFile file) {
     DataFileReader reader = await(DataFileReader.open(store, file, ReadPriority.SCAN));
     return await(
@@ -234,27 +260,6 @@ final class CompactionHarness implements AutoCloseable {
                 TimeRange.ALL,
                 ReadPriority.SCAN))
         .decodeBatch();
-  }
-
-  /** Returns all rows in the order of their source offsets. */
-  List<List<Object>> readRows() {
-    TableSchema schema = getTable().getDefinition().schema();
-    return listFiles().stream()
-        .map(file -> await(DataFileReader.open(store, file, ReadPriority.SCAN)))
-        .flatMap(
-            reader ->
-                Vectors.toRows(
-                    getTypes(schema),
-                    await(
-                            reader.fetchBuckets(
-                                schema.columns(),
-                                BucketRange.ALL,
-                                TimeRange.ALL,
-                                ReadPriority.SCAN))
-                        .decodeBatch())
-                    .stream())
-        .sorted(Comparator.comparingLong(row -> (Long) row.get(row.size() - 2)))
-        .toList();
   }
 
   TableVerifier.Report verifyTable() {

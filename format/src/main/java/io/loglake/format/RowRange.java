@@ -19,7 +19,7 @@ public record RowRange(int start, int end) {
     return ranges.stream().mapToInt(RowRange::getRowCount).sum();
   }
 
-  boolean overlaps(RowRange other) {
+  public boolean overlaps(RowRange other) {
     return Math.max(start, other.start) < Math.min(end, other.end);
   }
 

@@ -44,6 +44,7 @@ public final class IngestAdmin {
    *     operator) or {@code unavailable}
    */
   public record PartitionStatus(
+      long tableId,
       String tableName,
       int partition,
       List<String> writerIds,
@@ -170,7 +171,9 @@ public final class IngestAdmin {
 
   private List<PartitionStatus> listPartitions(
       TableSnapshot table, AtomicReference<@Nullable LogLakeException> kafkaOutage) {
-
+    if (!SourceTopics.hasTopic(table)) {
+      return List.of();
+    }
     TableDefinition definition = table.getDefinition();
     Map<Integer, Long> endOffsets = Map.of();
     Map<Integer, Long> stableOffsets = Map.of();
@@ -239,6 +242,7 @@ public final class IngestAdmin {
       }
       statuses.add(
           new PartitionStatus(
+              definition.tableId(),
               definition.name(),
               partition,
               assignedIds,

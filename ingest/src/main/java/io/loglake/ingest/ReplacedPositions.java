@@ -88,7 +88,7 @@ public record ReplacedPositions(long snapshotId, Map<Integer, SourcePosition> po
 
   private static Map<Integer, SourcePosition> findInheritedPositions(
       Catalog catalog, TableDefinition table, String topicId) {
-    if (TableOptions.parse(table).startsAtEarliest()) {
+    if (TableOptions.parse(table).start() != null) {
       return Map.of();
     }
     Map<Integer, SourcePosition> positions = new HashMap<>();

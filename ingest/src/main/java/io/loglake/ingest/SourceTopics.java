@@ -9,6 +9,7 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Settings;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
+import io.loglake.core.table.TableSnapshot;
 import io.loglake.ingest.fetch.LeaderEpochs;
 import io.loglake.ingest.fetch.PositionEpochs;
 import java.time.Clock;
@@ -116,6 +117,10 @@ public final class SourceTopics implements AutoCloseable {
     ownership = new TopicOwnership(catalog);
   }
 
+  public static boolean hasTopic(TableSnapshot table) {
+    return TableOptions.parse(table.getDefinition()).hasTopic();
+  }
+
   public static String getTopicName(TableDefinition table) {
     return TableOptions.parse(table).kafkaTopic();
   }
@@ -163,6 +168,11 @@ public final class SourceTopics implements AutoCloseable {
   /** Creates the table's topic unless it exists. LogLake trims only the topics it creates. */
   public void createTopicIfMissing(TableDefinition table) {
     String name = getTopicName(table);
+    if (name.isEmpty()) {
+      throw new LogLakeException(
+          ErrorCode.FEATURE_NOT_SUPPORTED,
+          "Table %s has no topic (source = 'none'); add rows with INSERT".formatted(table.name()));
+    }
 
     Optional<Topic> existing = findTopic(name);
     if (existing.isPresent()) {

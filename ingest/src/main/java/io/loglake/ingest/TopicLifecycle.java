@@ -4,6 +4,7 @@ import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.DefinitionBatch;
 import io.loglake.catalog.TableOptions;
+import io.loglake.catalog.TopicStart;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.SourcePosition;
@@ -44,8 +45,16 @@ public final class TopicLifecycle {
   public void prepareCreate(
       TableDefinition table, DefinitionBatch batch, Consumer<String> noticeConsumer) {
     TableOptions options = TableOptions.parse(table);
+    if (!options.hasTopic()) {
+      return;
+    }
     SourceTopics.Topic topic = topics.findTopic(options.kafkaTopic()).orElse(null);
     if (topic == null) {
+      if (options.start() instanceof TopicStart.AtOffsets) {
+        throw new LogLakeException(
+            ErrorCode.INVALID_PARAMETER_VALUE,
+            "kafka_start has offsets, but topic %s does not exist".formatted(options.kafkaTopic()));
+      }
       topics.createTopicIfMissing(table);
       InitialOffsets.addToBatch(
           table,
@@ -63,13 +72,23 @@ public final class TopicLifecycle {
               .formatted(topic.name()));
     }
     topics.completeCreation(topic);
-    if (!options.startsAtEarliest() && hasRecordsOfUnknownTable(topic)) {
+    if (options.start() == null && hasRecordsOfUnknownTable(topic)) {
       throw new LogLakeException(
           ErrorCode.INVALID_PARAMETER_VALUE,
           "Topic %s holds records that may belong to a dropped table. To read them, add the table option kafka_start = 'earliest'; otherwise choose another kafka_topic or delete the topic"
               .formatted(topic.name()));
     }
-    checkDeletedOffsets(table, topic, batch, noticeConsumer);
+    if (options.start() instanceof TopicStart start && !(start instanceof TopicStart.Earliest)) {
+      InitialOffsets.addToBatch(
+          table,
+          batch,
+          new InitialOffsets(
+              topic.topicId(),
+              StartOffsets.resolveStart(topics, topic, start).offsetsByPartition(),
+              topic.name()));
+    } else {
+      checkDeletedOffsets(table, topic, batch, noticeConsumer);
+    }
     if (table.options().containsKey(TableOptions.KAFKA_PARTITIONS)
         && options.kafkaPartitions() != topic.partitionCount()) {
       noticeConsumer.accept(
@@ -214,7 +233,7 @@ public final class TopicLifecycle {
    */
   private Optional<Map<Integer, Long>> findRequiredStartOffsets(
       TableDefinition table, SourceTopics.Topic topic) {
-    if (TableOptions.parse(table).startsAtEarliest() || !topics.isOwnedTopic(topic)) {
+    if (TableOptions.parse(table).start() != null || !topics.isOwnedTopic(topic)) {
       return Optional.empty();
     }
     DroppedRecords dropped = DroppedRecords.openProperty(catalog, table).read().value();
@@ -241,7 +260,7 @@ public final class TopicLifecycle {
 
   /** Stores the {@link DroppedRecords} of {@code table}. */
   public void prepareDrop(TableSnapshot table) {
-    while (!tryPrepareDrop(table)) {
+    while (SourceTopics.hasTopic(table) && !tryPrepareDrop(table)) {
       LOG.info(
           "Reading the end offsets again after a concurrent DROP TABLE {}",
           table.getDefinition().name());

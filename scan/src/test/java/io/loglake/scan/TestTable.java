@@ -63,6 +63,11 @@ final class TestTable implements AutoCloseable {
 
   record Snapshot(TableSchema schema, long version, List<DataFile> files) implements TableSnapshot {
     @Override
+    public long getErasureVersion() {
+      return 0;
+    }
+
+    @Override
     public TableDefinition getDefinition() {
       return new TableDefinition(TABLE_ID, "events", schema, Map.of());
     }

@@ -3,19 +3,31 @@ package io.loglake.core.table;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.loglake.core.type.DataType;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stored column. Files resolve columns by {@code fieldId}, which is never reused in a table.
  *
  * @param isSmallint whether this INTEGER column was declared {@code smallint}, which only affects
  *     the type resolution of SQL
+ * @param path the {@link FieldPath} of its value in a record; null selects a field by name
+ * @param formerNames the names before each RENAME COLUMN, which still match fields
+ * @param isDropped whether DROP COLUMN has hidden it. Row checksums include its values, so
+ *     compaction keeps them.
  */
 public record Column(
     int fieldId,
     String name,
     DataType type,
     boolean nullable,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isSmallint) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isSmallint,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String path,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> formerNames,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isDropped) {
+  /** The {@code _source_partition} of the rows that a statement inserted. */
+  public static final int INSERTED_PARTITION = -1;
+
   private static final String ARRIVAL_TIME_NAME = "_arrival_time";
 
   public static final Column SOURCE_PARTITION =
@@ -39,13 +51,25 @@ public record Column(
     if (name.equals(ARRIVAL_TIME_NAME)) {
       type = DataType.TIMESTAMPTZ;
     }
+    formerNames = List.copyOf(Objects.requireNonNullElse(formerNames, List.of()));
   }
 
   public Column(int fieldId, String name, DataType type, boolean nullable) {
-    this(fieldId, name, type, nullable, false);
+    this(fieldId, name, type, nullable, false, null, List.of(), false);
   }
 
   public boolean isHidden() {
-    return fieldId < FIRST_USER_FIELD_ID;
+    return fieldId < FIRST_USER_FIELD_ID || isDropped;
+  }
+
+  /** Compares the field id and the type, so that a renamed column keeps its cached state. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Column column && fieldId == column.fieldId && type.equals(column.type);
+  }
+
+  @Override
+  public int hashCode() {
+    return fieldId;
   }
 }

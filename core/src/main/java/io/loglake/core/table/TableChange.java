@@ -19,6 +19,16 @@ public record TableChange(
     APPEND,
     COMPACT,
     RETENTION,
-    DROP
+    DROP,
+    INSERT,
+    /** This and TRUNCATE may also add the rows that their transaction inserted. */
+    DELETE,
+    /** It does not list the files that it removes. */
+    TRUNCATE;
+
+    /** Returns whether the commit removes rows that must also leave caches and topics. */
+    public boolean erasesRows() {
+      return this == DELETE || this == TRUNCATE;
+    }
   }
 }

@@ -10,6 +10,9 @@ public interface TableSnapshot {
   /** Returns the id of the last commit to this table. Equal ids mean equal contents. */
   long getVersion();
 
+  /** Returns the id of the last DELETE or TRUNCATE of this table, or 0. */
+  long getErasureVersion();
+
   long getRowCount();
 
   /** Returns the data files that overlap both ranges. May block to load manifests. */

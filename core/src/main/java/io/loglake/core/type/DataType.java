@@ -16,7 +16,8 @@ public record DataType(
     int precision,
     int scale,
     @Nullable DataType elementType,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withTimeZone) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withTimeZone,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Domain domain) {
   public static final int MAX_DECIMAL_PRECISION = 18;
   public static final DataType BOOLEAN = of(TypeKind.BOOLEAN);
   public static final DataType INTEGER = of(TypeKind.INTEGER);
@@ -24,16 +25,16 @@ public record DataType(
   public static final DataType DOUBLE = of(TypeKind.DOUBLE);
 
   /** Only the type of a parameter or a result column. Expressions hold its value as DOUBLE. */
-  public static final DataType REAL = new DataType(TypeKind.DOUBLE, 24, 0, null, false);
+  public static final DataType REAL = new DataType(TypeKind.DOUBLE, 24, 0, null, false, null);
 
   /** Only the declared type of a parameter. Expressions hold its value as INTEGER. */
-  public static final DataType SMALLINT = new DataType(TypeKind.INTEGER, 16, 0, null, false);
+  public static final DataType SMALLINT = new DataType(TypeKind.INTEGER, 16, 0, null, false, null);
 
   /** Only the declared type of a parameter. Expressions hold its value as VARCHAR. */
-  public static final DataType CHAR = new DataType(TypeKind.VARCHAR, 1, 0, null, false);
+  public static final DataType CHAR = new DataType(TypeKind.VARCHAR, 1, 0, null, false, null);
 
   /** Only the type of a parameter, whose value is JSON text. The binder converts it to a MAP. */
-  public static final DataType JSON = new DataType(TypeKind.VARCHAR, 2, 0, null, false);
+  public static final DataType JSON = new DataType(TypeKind.VARCHAR, 2, 0, null, false, null);
 
   public static final DataType NUMERIC = of(TypeKind.NUMERIC);
   public static final DataType VARCHAR = of(TypeKind.VARCHAR);
@@ -46,12 +47,38 @@ public record DataType(
   public static final DataType INTERVAL = of(TypeKind.INTERVAL);
   public static final DataType MAP = of(TypeKind.MAP);
 
+  public static final DataType JSONB = createDomain(TypeKind.VARCHAR, Domain.JSONB);
+  public static final DataType OID = createDomain(TypeKind.BIGINT, Domain.OID);
+
+  /** A type that exists only in queries and has the representation of its kind. */
+  public enum Domain {
+    /** Valid JSON text, as it was written. */
+    JSON,
+    /** JSON text in the canonical form of PostgreSQL's {@code jsonb}. */
+    JSONB,
+    /** The one-byte {@code "char"} of PostgreSQL's catalog. */
+    CHAR,
+    OID
+  }
+
+  private static DataType createDomain(TypeKind kind, Domain domain) {
+    return new DataType(kind, 0, 0, null, false, domain);
+  }
+
+  public DataType removeDomain() {
+    return domain == null ? this : of(kind);
+  }
+
+  public boolean isJson() {
+    return domain == Domain.JSON || domain == Domain.JSONB;
+  }
+
   private static DataType of(TypeKind kind) {
-    return new DataType(kind, 0, 0, null, false);
+    return new DataType(kind, 0, 0, null, false, null);
   }
 
   public static DataType getTimestamp(boolean withTimeZone, boolean hasMicroseconds) {
-    return new DataType(TypeKind.TIMESTAMP, 0, hasMicroseconds ? 3 : 0, null, withTimeZone);
+    return new DataType(TypeKind.TIMESTAMP, 0, hasMicroseconds ? 3 : 0, null, withTimeZone, null);
   }
 
   public static DataType createDecimal(int precision, int scale) {
@@ -61,11 +88,11 @@ public record DataType(
           "DECIMAL needs 1 <= precision <= 18 and 0 <= scale <= precision: precision=%d, scale=%d"
               .formatted(precision, scale));
     }
-    return new DataType(TypeKind.DECIMAL, precision, scale, null, false);
+    return new DataType(TypeKind.DECIMAL, precision, scale, null, false, null);
   }
 
   public static DataType createArray(DataType elementType) {
-    return new DataType(TypeKind.ARRAY, 0, 0, elementType, false);
+    return new DataType(TypeKind.ARRAY, 0, 0, elementType, false, null);
   }
 
   /** Returns this type with its timestamps, if it has any, in microseconds. */
@@ -99,7 +126,7 @@ public record DataType(
       case MAP -> "MAP<VARCHAR, VARCHAR>";
       case BINARY -> "BYTEA";
       case ARRAY -> elementType + "[]";
-      default -> kind.name();
+      default -> domain == null ? kind.name() : domain.name();
     };
   }
 }

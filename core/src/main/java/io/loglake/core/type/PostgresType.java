@@ -9,7 +9,10 @@ public enum PostgresType {
   INT8(20, 1016, 8),
   INT4(23, 1007, 4),
   TEXT(25, 1009, -1),
+  CHAR(18, 1002, 1),
+  OID(26, 1028, 4),
   JSON(114, 199, -1),
+  JSONB(3802, 3807, -1),
   FLOAT4(700, 1021, 4),
   FLOAT8(701, 1022, 8),
   BPCHAR(1042, 1014, -1),
@@ -31,6 +34,9 @@ public enum PostgresType {
 
   /** Returns the type that represents {@code type}, or its elements if it is an array. */
   public static PostgresType of(DataType type) {
+    if (type.domain() != null) {
+      return valueOf(type.domain().name());
+    }
     return switch (type.kind()) {
       case BOOLEAN -> BOOL;
       case INTEGER -> INT4;

@@ -33,6 +33,17 @@ public final class VectorBuilder {
     return size;
   }
 
+  /** Removes all values. Later ones overwrite the arrays of the vectors built so far. */
+  public void clear() {
+    Arrays.fill(nulls, 0, size, false);
+    Arrays.fill(longs, 0, Math.min(size, longs.length), 0);
+    Arrays.fill(doubles, 0, Math.min(size, doubles.length), 0);
+    Arrays.fill(objects, null);
+    entryBuilders.forEach(VectorBuilder::clear);
+    hasNull = false;
+    size = 0;
+  }
+
   public void appendNull() {
     ensureCapacity();
     hasNull = true;

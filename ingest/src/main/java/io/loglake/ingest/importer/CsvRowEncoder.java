@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +49,7 @@ final class CsvRowEncoder {
         }
         String cell = cells.get(index);
         TypeKind kind = column.type().kind();
-        generator.writeFieldName(column.name());
+        generator.writeFieldName(Objects.requireNonNullElse(column.path(), column.name()));
         if (cell == null || (kind != TypeKind.VARCHAR && cell.strip().equals(nullText))) {
           generator.writeNull();
         } else if (kind == TypeKind.MAP && isJsonObject(cell)) {

@@ -16,6 +16,7 @@ final class ColumnBuffer {
 
   final Column column;
   final TypeKind kind;
+  final boolean roundsDecimals;
 
   /** The largest absolute value, unscaled, that fits the type whatever its sign. */
   final long maxMagnitude;
@@ -42,7 +43,8 @@ final class ColumnBuffer {
   private final long[] numbers;
   final TextBuffer texts = new TextBuffer();
 
-  ColumnBuffer(Column column, int rowCapacity, EpochUnit epochUnit) {
+  ColumnBuffer(Column column, int rowCapacity, EpochUnit epochUnit, boolean roundsDecimals) {
+    this.roundsDecimals = roundsDecimals;
     this.column = column;
     kind = column.type().kind();
     maxMagnitude =

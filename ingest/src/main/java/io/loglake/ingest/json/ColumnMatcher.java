@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Matches a JSON field name or a CSV header name to a column: exactly, else ignoring letter case,
- * else ignoring word separators too.
+ * else ignoring word separators too. The former names of a column match last.
  */
 public final class ColumnMatcher<T> {
   private static final CharMatcher WORD_SEPARATORS =
@@ -27,6 +27,12 @@ public final class ColumnMatcher<T> {
       columnsByName.put(name, column);
       columnsByFoldedName.putIfAbsent(foldCase(name), column);
       columnsByNormalizedName.putIfAbsent(normalizeName(name), column);
+    }
+    for (T column : columns) {
+      columnGetter
+          .apply(column)
+          .formerNames()
+          .forEach(name -> columnsByNormalizedName.putIfAbsent(normalizeName(name), column));
     }
   }
 

@@ -2,6 +2,8 @@ package io.loglake.ingest.json;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,17 +17,21 @@ final class FieldNames {
   private static final int CACHE_SLOT_COUNT = 2 * MAX_CACHED_NAMES;
 
   private final ColumnMatcher<ColumnBuffer> columnMatcher;
+  private final Map<String, PathTree> pathsByFieldName;
   private final @Nullable Field[] cache = new Field[CACHE_SLOT_COUNT];
   private int cachedCount;
 
   /** The predecessor of a record's first field. */
-  final Field recordStart = new Field(new byte[] {'{'}, null, false);
+  final Field recordStart = new Field(new byte[] {'{'}, null, false, null);
 
   /** The source text from the end of one value to the start of the next, such as {@code ,"id":}. */
   static final class Field {
     final int length;
     final @Nullable ColumnBuffer column;
     final boolean isExactName;
+
+    /** The columns with a PATH that starts at this field. */
+    final @Nullable PathTree paths;
 
     /** The two fields that most recently followed this one. */
     @Nullable Field next;
@@ -38,7 +44,9 @@ final class FieldNames {
     private final long mask0;
     private final long mask1;
 
-    private Field(byte[] text, @Nullable ColumnBuffer column, boolean isExactName) {
+    private Field(
+        byte[] text, @Nullable ColumnBuffer column, boolean isExactName, @Nullable PathTree paths) {
+      this.paths = paths;
       this.text = text;
       length = text.length;
       this.column = column;
@@ -56,7 +64,13 @@ final class FieldNames {
     Field replaceBraceWithComma() {
       byte[] newText = text.clone();
       newText[0] = ',';
-      return new Field(newText, column, isExactName);
+      return new Field(newText, column, isExactName, paths);
+    }
+
+    /** Returns the columns that this field can set. */
+    Stream<ColumnBuffer> streamColumns() {
+      return Stream.concat(
+          Stream.ofNullable(column), Stream.ofNullable(paths).flatMap(PathTree::streamColumns));
     }
 
     boolean hasSameText(Field other) {
@@ -76,7 +90,11 @@ final class FieldNames {
   }
 
   FieldNames(List<ColumnBuffer> columns) {
-    columnMatcher = new ColumnMatcher<>(columns, buffer -> buffer.column);
+    columnMatcher =
+        new ColumnMatcher<>(
+            columns.stream().filter(buffer -> buffer.column.path() == null).toList(),
+            buffer -> buffer.column);
+    pathsByFieldName = PathTree.buildTrees(columns);
   }
 
   /**
@@ -125,6 +143,7 @@ final class FieldNames {
     return new Field(
         Arrays.copyOfRange(scanner.bytes, start, end),
         column,
-        column != null && column.column.name().equals(name));
+        column != null && column.column.name().equals(name),
+        pathsByFieldName.get(name));
   }
 }

@@ -44,6 +44,6 @@ final class FieldOrder {
 
   private static boolean hasDistinctColumns(List<FieldNames.Field> fields) {
     Set<ColumnBuffer> columns = new HashSet<>();
-    return fields.stream().allMatch(field -> field.column == null || columns.add(field.column));
+    return fields.stream().flatMap(FieldNames.Field::streamColumns).allMatch(columns::add);
   }
 }

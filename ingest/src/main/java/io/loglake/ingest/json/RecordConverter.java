@@ -1,5 +1,6 @@
 package io.loglake.ingest.json;
 
+import io.loglake.catalog.TableOptions;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
@@ -63,16 +64,19 @@ public final class RecordConverter {
   }
 
   public RecordConverter(TableDefinition table) {
-    this(table.schema(), EpochUnit.getTableUnit(table));
+    this(table.schema(), EpochUnit.getTableUnit(table), TableOptions.parse(table).roundsDecimals());
   }
 
   public RecordConverter(TableSchema schema, EpochUnit epochUnit) {
+    this(schema, epochUnit, false);
+  }
 
+  private RecordConverter(TableSchema schema, EpochUnit epochUnit, boolean roundsDecimals) {
     rowCapacity =
         Math.clamp(MAX_BATCH_VALUES / schema.columns().size(), 1, ColumnBuffer.MAX_ROW_CAPACITY);
     columns =
         schema.columns().stream()
-            .map(column -> new ColumnBuffer(column, rowCapacity, epochUnit))
+            .map(column -> new ColumnBuffer(column, rowCapacity, epochUnit, roundsDecimals))
             .toList();
     userColumns = columns.stream().filter(buffer -> !buffer.column.isHidden()).toList();
     requiredColumns =
@@ -319,7 +323,13 @@ public final class RecordConverter {
 
   private int readField(FieldNames.Field field, long record, byte[] bytes, int position) {
     ColumnBuffer column = field.column;
-
+    if (field.paths != null) {
+      hasMatchedField = true;
+      int end = field.paths.readValue(scanner, valueReader, rowCount, position);
+      if (column == null) {
+        return end;
+      }
+    }
     if (column == null) {
       return scanner.skipValue(scanner.skipWhitespace(position));
     }

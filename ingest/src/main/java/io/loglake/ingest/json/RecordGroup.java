@@ -102,10 +102,14 @@ final class RecordGroup {
     }
     int position = positions[index] + field.length;
     try {
-      positions[index] =
-          field.column == null
-              ? scanner.skipValue(scanner.skipWhitespace(position))
-              : valueReader.readValue(field.column, row, bytes, position);
+      if (field.paths != null) {
+        positions[index] = field.paths.readValue(scanner, valueReader, row, position);
+      }
+      if (field.column != null) {
+        positions[index] = valueReader.readValue(field.column, row, bytes, position);
+      } else if (field.paths == null) {
+        positions[index] = scanner.skipValue(scanner.skipWhitespace(position));
+      }
     } catch (InvalidRecordException _) {
       return false;
     }

@@ -26,14 +26,20 @@ final class ScalarConversions {
   private ScalarConversions() {}
 
   /** Returns the value as a LongVector stores it, or the bits of a double. */
-  static long convertText(String text, DataType type, EpochUnit epochUnit) {
+  static long convertText(String text, DataType type, EpochUnit epochUnit, boolean roundsDecimals) {
     return switch (type.kind()) {
       case BOOLEAN -> convertBoolean(text);
-      case INTEGER -> convertExactNumber(text, 0, Integer.MIN_VALUE, Integer.MAX_VALUE);
-      case BIGINT -> convertExactNumber(text, 0, Long.MIN_VALUE, Long.MAX_VALUE);
+      case INTEGER ->
+          convertExactNumber(parseNumber(text), 0, Integer.MIN_VALUE, Integer.MAX_VALUE);
+      case BIGINT -> convertExactNumber(parseNumber(text), 0, Long.MIN_VALUE, Long.MAX_VALUE);
       case DECIMAL -> {
         long maxValue = Math.powExact(10L, type.precision()) - 1;
-        yield convertExactNumber(text, type.scale(), -maxValue, maxValue);
+        BigDecimal number = parseNumber(text);
+        yield convertExactNumber(
+            roundsDecimals ? roundNumber(number, type.scale()) : number,
+            type.scale(),
+            -maxValue,
+            maxValue);
       }
       case DOUBLE -> Double.doubleToRawLongBits(convertDouble(text));
       case DATE -> convertDate(text);
@@ -50,8 +56,19 @@ final class ScalarConversions {
     };
   }
 
-  private static long convertExactNumber(String text, int scale, long minValue, long maxValue) {
-    BigDecimal unscaled = parseNumber(text).scaleByPowerOfTen(scale).stripTrailingZeros();
+  /** Rounds halves away from zero, as PostgreSQL does. */
+  private static BigDecimal roundNumber(BigDecimal number, int scale) {
+    // setScale would compute ten to the power of an exponent such as that of 1e-999999999.
+    return number.scale() <= scale
+        ? number
+        : number.scale() - scale > number.precision()
+            ? BigDecimal.ZERO
+            : number.setScale(scale, RoundingMode.HALF_UP);
+  }
+
+  private static long convertExactNumber(
+      BigDecimal number, int scale, long minValue, long maxValue) {
+    BigDecimal unscaled = number.scaleByPowerOfTen(scale).stripTrailingZeros();
     if (unscaled.scale() > 0) {
       throw new InvalidRecordException(
           scale == 0 ? "is not an integer" : "has more than " + scale + " decimal places");

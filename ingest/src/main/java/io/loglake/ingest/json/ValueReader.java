@@ -257,7 +257,9 @@ final class ValueReader {
     try {
       if (!text.isEmpty()) {
         column.setNumber(
-            row, ScalarConversions.convertText(text.strip(), column.column.type(), epochUnit));
+            row,
+            ScalarConversions.convertText(
+                text.strip(), column.column.type(), epochUnit, column.roundsDecimals));
       }
     } catch (InvalidRecordException exception) {
       hasConversionError = true;

@@ -6,6 +6,7 @@ import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
+import io.loglake.ingest.SourceTopics;
 import io.loglake.ingest.TableProperties;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
@@ -40,6 +41,7 @@ final class IngestCoordinator implements AutoCloseable {
 
   private final WriterContext context;
   private final TopicTrimmer trimmer;
+  private final SegmentRoller roller;
   private final ScheduledExecutorService executor =
       Executors.newScheduledThreadPool(
           2, Thread.ofPlatform().daemon().name("ingest-coordinator-", 0).factory());
@@ -53,6 +55,7 @@ final class IngestCoordinator implements AutoCloseable {
   IngestCoordinator(WriterContext context) {
     this.context = context;
     trimmer = new TopicTrimmer(context);
+    roller = new SegmentRoller(context);
   }
 
   void start() {
@@ -62,6 +65,7 @@ final class IngestCoordinator implements AutoCloseable {
           if (holdsLease) {
             trimmer.trimTopics();
             TableProperties.deleteOrphans(context.catalog());
+            roller.rollSegments();
           }
         },
         TRIM_INTERVAL);
@@ -118,12 +122,16 @@ final class IngestCoordinator implements AutoCloseable {
                 && System.nanoTime() - nextLeaseAttemptNanos >= 0
                 && context.catalog().tryAcquireLease(LEASE_NAME, LEASE_DURATION);
         List.copyOf(coordinators.keySet()).stream()
-            .filter(tableId -> !holdsLease || snapshot.findTable(tableId).isEmpty())
+            .filter(
+                tableId ->
+                    !holdsLease
+                        || snapshot.findTable(tableId).filter(this::hasCurrentGauges).isEmpty())
             .forEach(this::removeCoordinator);
       }
       if (holdsLease && context.topics().hasCluster()) {
         coordinateConcurrently(
             snapshot.getTables().stream()
+                .filter(SourceTopics::hasTopic)
                 .filter(
                     table ->
                         isRoundDue || !coordinators.containsKey(table.getDefinition().tableId()))
@@ -186,6 +194,12 @@ final class IngestCoordinator implements AutoCloseable {
                 .tag("table", table.name())
                 .register(registry)));
     return coordinator;
+  }
+
+  /** Returns false after the table was renamed. */
+  private boolean hasCurrentGauges(TableSnapshot table) {
+    return gauges.getOrDefault(table.getDefinition().tableId(), List.of()).stream()
+        .allMatch(gauge -> table.getDefinition().name().equals(gauge.getId().getTag("table")));
   }
 
   private void removeCoordinator(long tableId) {

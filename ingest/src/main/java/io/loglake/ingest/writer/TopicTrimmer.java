@@ -86,6 +86,7 @@ final class TopicTrimmer {
     try (CatalogSnapshot latest = context.catalog().openLatestSnapshot()) {
       for (var tablesOfTopic :
           latest.getTables().stream()
+              .filter(SourceTopics::hasTopic)
               .collect(
                   Collectors.groupingBy(table -> SourceTopics.getTopicName(table.getDefinition())))
               .entrySet()) {

@@ -97,7 +97,7 @@ class StatusEndpointTest {
   void reportsLagOnlyIfTheOffsetsAreComparable(
       String state, Long endOffset, Long lagRecords, Long expectedLag) {
     PartitionStatus partition =
-        new PartitionStatus("events", 0, List.of(), 10L, endOffset, lagRecords, state, null);
+        new PartitionStatus(1, "events", 0, List.of(), 10L, endOffset, lagRecords, state, null);
 
     assertThat(StatusEndpoint.findTotalLag(List.of(partition))).isEqualTo(expectedLag);
   }

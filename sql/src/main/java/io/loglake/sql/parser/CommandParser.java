@@ -361,7 +361,7 @@ final class CommandParser {
     }
     rejectConstraint();
     return new ColumnDefinition(
-        name, TypeNames.resolveType(typeName), isNullable, typeName.equals("int2"));
+        name, TypeNames.resolveType(typeName), isNullable, typeName.equals("int2"), null);
   }
 
   /** Returns the canonical name of a type that a column can have. */

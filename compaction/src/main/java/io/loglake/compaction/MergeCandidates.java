@@ -20,10 +20,10 @@ import java.util.stream.Collectors;
  * The planner's view of the data files or the rejected-record files of a table. It holds only merge
  * candidates, so its size does not grow with the table.
  */
-final class FileSet {
+final class MergeCandidates {
   private final Predicate<DataFile> isCandidate;
   private final Map<String, Entry> entries = new HashMap<>();
-  private final Set<String> busyPaths = new HashSet<>();
+  private final FileReservations reservations;
   private final Map<String, Long> retryMillisByPath = new HashMap<>();
   private final Set<String> unreadablePaths = new HashSet<>();
 
@@ -36,7 +36,7 @@ final class FileSet {
   private long version = -1;
   private long lastArrivalMillis;
 
-  /** Identifies a file set. */
+  /** Identifies the data files or the rejected-record files of a table. */
   record Key(long tableId, boolean isRejected) {
     TableSchema getSchema(TableSnapshot table) {
       return isRejected ? TableSchema.REJECTED_RECORDS : table.getDefinition().schema();
@@ -49,7 +49,8 @@ final class FileSet {
 
   private record Entry(DataFile file, long firstSeenMillis) {}
 
-  FileSet(Predicate<DataFile> isCandidate, long nowMillis) {
+  MergeCandidates(Predicate<DataFile> isCandidate, FileReservations reservations, long nowMillis) {
+    this.reservations = reservations;
     this.isCandidate = isCandidate;
     lastArrivalMillis = nowMillis;
   }
@@ -71,7 +72,8 @@ final class FileSet {
   }
 
   void applyChange(TableChange change, long nowMillis) {
-    if (change.operation() == TableChange.Operation.ALTER) {
+    if (change.operation() == TableChange.Operation.ALTER
+        || change.operation() == TableChange.Operation.TRUNCATE) {
       // The catalog also reports commits that its replica missed as one ALTER.
       invalidate();
     } else if (version >= 0 && change.snapshotId() >= version) {
@@ -98,11 +100,12 @@ final class FileSet {
   }
 
   boolean isBusy(DataFile file) {
-    return busyPaths.contains(file.path());
+    return reservations.isJobInput(file);
   }
 
   boolean isSuspended(DataFile file, long nowMillis) {
-    return retryMillisByPath.getOrDefault(file.path(), nowMillis) > nowMillis;
+    return retryMillisByPath.getOrDefault(file.path(), nowMillis) > nowMillis
+        || reservations.isReserved(file);
   }
 
   boolean isUnreadable(DataFile file, long nowMillis) {
@@ -166,12 +169,12 @@ final class FileSet {
   }
 
   void acquireFiles(List<DataFile> files) {
-    files.forEach(file -> busyPaths.add(file.path()));
+    files.forEach(reservations::addJobInput);
   }
 
   /** Frees {@code file} for jobs that start at {@code retryMillis} or later. */
   void releaseFile(DataFile file, long retryMillis) {
-    busyPaths.remove(file.path());
+    reservations.removeJobInput(file);
     retryMillisByPath.put(file.path(), retryMillis);
   }
 }

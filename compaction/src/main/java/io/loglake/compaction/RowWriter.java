@@ -1,0 +1,149 @@
+package io.loglake.compaction;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.loglake.catalog.Catalog;
+import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.catalog.CommitResult;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.storage.ObjectStore;
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.TableChange.Operation;
+import io.loglake.core.table.TableDefinition;
+import io.loglake.core.table.TableSnapshot;
+import io.loglake.core.table.TableWrite;
+import io.loglake.rpc.RpcClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Commits the inserted and deleted rows of transactions, on the node that coordinates them. Files
+ * of a commit that fails are left to garbage collection. Thread-safe.
+ */
+public final class RowWriter {
+  private static final Duration MERGE_POLL_INTERVAL = Duration.ofMillis(200);
+
+  /**
+   * An input file can move into a manifest and then be replaced. An output file past the upload
+   * timeout conflicts for ever.
+   */
+  private static final int MAX_CONFLICTS_PER_FILE = 2;
+
+  private final Catalog catalog;
+  private final Services services;
+
+  record Services(
+      Catalog catalog, ObjectStore store, RpcClient client, TaskDispatcher dispatcher) {}
+
+  /** {@code table} has its id, also if the commit creates it. */
+  private record PreparedWrite(
+      TableWrite write,
+      TableDefinition table,
+      List<DataFile> insertedFiles,
+      RowDeletion deletion,
+      RowDeletion rejectedDeletion) {
+    Optional<Catalog.FileChange> createChange() {
+      List<DataFile> removedFiles = deletion.listRemovedFiles();
+      Operation operation =
+          write.createsTable()
+              ? Operation.CREATE
+              : write.truncates()
+                  ? Operation.TRUNCATE
+                  : removedFiles.isEmpty() && rejectedDeletion.listRemovedFiles().isEmpty()
+                      ? Operation.INSERT
+                      : Operation.DELETE;
+      return operation == Operation.INSERT && insertedFiles.isEmpty()
+          ? Optional.empty()
+          : Optional.of(
+              new Catalog.FileChange(
+                  table,
+                  operation,
+                  removedFiles,
+                  Stream.concat(deletion.listAddedFiles().stream(), insertedFiles.stream())
+                      .toList(),
+                  rejectedDeletion.listRemovedFiles(),
+                  rejectedDeletion.listAddedFiles()));
+    }
+  }
+
+  public RowWriter(Catalog catalog, ObjectStore store, RpcClient client) {
+    this.catalog = catalog;
+    services = new Services(catalog, store, client, new TaskDispatcher(catalog, client));
+  }
+
+  /**
+   * Commits {@code writes}, each of another table, as one snapshot. Only after {@code UNAVAILABLE}
+   * is the outcome unknown.
+   *
+   * @param cancellationCheck throws to stop the work before the commit
+   */
+  public void commitWrites(List<TableWrite> writes, Runnable cancellationCheck) {
+    List<PreparedWrite> prepared =
+        writes.stream().map(write -> prepareWrite(write, cancellationCheck)).toList();
+    Multiset<CommitResult> conflicts = HashMultiset.create();
+    while (true) {
+      boolean isReady = tryRewriteFiles(prepared);
+      cancellationCheck.run();
+      if (!isReady) {
+        Uninterruptibles.sleepUninterruptibly(MERGE_POLL_INTERVAL);
+        continue;
+      }
+      List<Catalog.FileChange> changes =
+          prepared.stream().flatMap(write -> write.createChange().stream()).toList();
+      if (changes.isEmpty()
+          || !(catalog.changeFiles(changes) instanceof CommitResult.Conflict conflict)) {
+        return;
+      }
+      conflicts.add(conflict);
+      if (conflicts.count(conflict) > MAX_CONFLICTS_PER_FILE) {
+        throw new LogLakeException(
+            ErrorCode.SERIALIZATION_FAILURE,
+            "The transaction changed nothing; retry it, with fewer rows if it outlasted catalog.upload_timeout. "
+                + conflict.reason());
+      }
+    }
+  }
+
+  private PreparedWrite prepareWrite(TableWrite write, Runnable cancellationCheck) {
+    TableDefinition table = write.table();
+    if (write.createsTable()) {
+      table =
+          new TableDefinition(catalog.reserveId(), table.name(), table.schema(), table.options());
+    }
+    RowIdSet deletedRowIds = new RowIdSet(write.deletedRowIds());
+    return new PreparedWrite(
+        write,
+        table,
+        RowInsertion.storeRows(
+            services, table, write.insertedRows(), deletedRowIds, cancellationCheck),
+        new RowDeletion(services, deletedRowIds, false, cancellationCheck),
+        new RowDeletion(services, deletedRowIds, true, cancellationCheck));
+  }
+
+  /** The open snapshot keeps the input files from garbage collection. */
+  private boolean tryRewriteFiles(List<PreparedWrite> writes) {
+    boolean isReady = true;
+    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
+      for (PreparedWrite prepared : writes) {
+        if (!prepared.write.createsTable()) {
+          TableSnapshot table =
+              snapshot
+                  .findTable(prepared.table.tableId())
+                  .orElseThrow(
+                      () ->
+                          new LogLakeException(
+                              ErrorCode.SERIALIZATION_FAILURE,
+                              "Table \"%s\" was dropped during the transaction"
+                                  .formatted(prepared.table.name())));
+          isReady &= prepared.deletion.tryRewriteFiles(table);
+          isReady &= prepared.rejectedDeletion.tryRewriteFiles(table);
+        }
+      }
+    }
+    return isReady;
+  }
+}

@@ -1,0 +1,233 @@
+package io.loglake.compaction;
+
+import static io.loglake.compaction.CompactionHarness.NOW_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.table.Column;
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.RowIds;
+import io.loglake.core.table.TableChange;
+import io.loglake.core.table.TableDefinition;
+import io.loglake.core.table.TableWrite;
+import io.loglake.core.vector.DictionaryVector;
+import io.loglake.core.vector.Vectors;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class RowWriterTest {
+  private static final Duration MINUTE = Duration.ofMinutes(1);
+  private static final int OFFSET_INDEX = 4;
+  private static final Runnable NO_ACTION = () -> {};
+
+  private final CompactionHarness harness = new CompactionHarness(Map.of());
+
+  @AfterEach
+  void verifyAndClose() {
+    try (harness) {
+      assertThat(harness.verifyTable().problems()).isEmpty();
+    }
+  }
+
+  @Test
+  void rewritesOnlyTheFileOfTheRow() {
+    appendFiles(10);
+    harness.runUntilIdle();
+    List<DataFile> files = harness.listFiles();
+    List<List<Object>> expected = readRows(offset -> offset != 7);
+    deleteRows(selectRows(offset -> offset == 7), NO_ACTION);
+    assertThat(harness.readRows()).isEqualTo(expected);
+    assertThat(harness.listFiles())
+        .hasSameSizeAs(files)
+        .filteredOn(file -> !files.contains(file))
+        .hasSize(1);
+  }
+
+  @Test
+  void leavesNoDeletedValueInADictionary() {
+    Random random = new Random(1);
+    harness.commitRows(
+        harness.getTable().getDefinition().schema(),
+        3000,
+        () ->
+            List.of(
+                random.nextLong(),
+                NOW_MILLIS,
+                random.nextInt(9) == 0 ? "deleted" : "kept" + random.nextInt(3)));
+    deleteRows(
+        createDeletion(harness.readRows().stream().filter(row -> row.contains("deleted")).toList()),
+        NO_ACTION);
+    assertThat(harness.readFile(harness.listFiles().getFirst()).getColumn(2))
+        .isInstanceOfSatisfying(
+            DictionaryVector.class,
+            text ->
+                assertThat(text.dictionary().bytes())
+                    .asString(StandardCharsets.UTF_8)
+                    .contains("kept")
+                    .doesNotContain("deleted"));
+  }
+
+  @Test
+  void followsRowsThatCompactionMovesDuringTheRewrite() {
+    appendFiles(6);
+    TableWrite deletion = selectRows(offset -> offset < 1000 && offset % 3 == 0);
+    harness
+        .createRowWriter(
+            false,
+            runOnce(
+                () -> {
+                  appendFiles(2);
+                  harness.runUntilIdle();
+                }))
+        .commitWrites(List.of(deletion), NO_ACTION);
+    assertOffsets(12_000, offset -> offset >= 1000 || offset % 3 != 0);
+    assertThat(harness.catalog.listSnapshots())
+        .filteredOn(snapshot -> snapshot.operation() == TableChange.Operation.DELETE)
+        .hasSize(1);
+  }
+
+  @Test
+  void keepsADeletionThatCommitsDuringTheRewrite() {
+    appendFiles(1);
+    TableWrite other = selectRows(offset -> offset % 2 == 0);
+    deleteRows(selectRows(offset -> offset % 3 == 0), runOnce(() -> deleteRows(other, NO_ACTION)));
+    assertOffsets(1500, offset -> offset % 2 != 0 && offset % 3 != 0);
+  }
+
+  @Test
+  void bringsNoRowBackAfterATruncation() {
+    appendFiles(1);
+    TableWrite truncation =
+        new TableWrite(harness.getTable().getDefinition(), false, true, List.of(), List.of());
+    deleteRows(selectRows(offset -> offset == 1), runOnce(() -> deleteRows(truncation, NO_ACTION)));
+    assertThat(harness.readRows()).isEmpty();
+  }
+
+  @Test
+  void waitsForARunningMergeInsteadOfFailingIt() {
+    appendFiles(4);
+    CompletableFuture<Void> gate = new CompletableFuture<>();
+    harness.network = (_, call) -> gate.thenCompose(_ -> call.get());
+    harness.startJobs(MINUTE);
+    harness
+        .createRowWriter(true, () -> assertThat(gate).isDone())
+        .commitWrites(
+            List.of(selectRows(offset -> offset == 7)),
+            new Runnable() {
+              private final Thread caller = Thread.currentThread();
+
+              @Override
+              public void run() {
+                if (Thread.currentThread().equals(caller) && gate.complete(null)) {
+                  harness.runJobs(Duration.ZERO);
+                }
+              }
+            });
+    assertOffsets(6000, offset -> offset != 7);
+    assertThat(harness.listFiles()).allMatch(file -> file.level() == 1);
+  }
+
+  @Test
+  void keepsNewJobsOffTheFileThatItRewrites() {
+    appendFiles(1);
+    deleteRows(
+        selectRows(offset -> offset == 7),
+        runOnce(
+            () -> {
+              appendFiles(40);
+              harness.runJobs(Duration.ZERO);
+            }));
+    assertThat(harness.listFiles())
+        .anyMatch(file -> file.level() > 0)
+        .anyMatch(file -> file.level() == 0 && file.rowCount() == 1499);
+  }
+
+  @Test
+  void changesNothingIfCanceledBeforeTheCommit() {
+    appendFiles(1);
+    AtomicBoolean isCanceled = new AtomicBoolean();
+    assertThatThrownBy(
+            () ->
+                harness
+                    .createRowWriter(true, () -> isCanceled.set(true))
+                    .commitWrites(
+                        List.of(selectRows(offset -> offset == 7)),
+                        () -> {
+                          if (isCanceled.get()) {
+                            throw new LogLakeException(ErrorCode.QUERY_CANCELED, "canceled");
+                          }
+                        }))
+        .hasMessage("canceled");
+    assertOffsets(1500, _ -> true);
+  }
+
+  @Test
+  void compactsFilesWithADroppedColumn() {
+    appendFiles(4);
+    harness.catalog.changeDefinitions(batch -> batch.dropColumn("events", "text"));
+    harness.runUntilIdle();
+    assertThat(harness.listFiles()).allMatch(file -> file.level() > 0);
+    assertOffsets(6000, _ -> true);
+  }
+
+  private void appendFiles(int fileCount) {
+    for (int index = 0; index < fileCount; index++) {
+      harness.appendRows(1500, NOW_MILLIS + 1000L * index);
+    }
+  }
+
+  private void deleteRows(TableWrite write, Runnable taskListener) {
+    harness.createRowWriter(true, taskListener).commitWrites(List.of(write), NO_ACTION);
+  }
+
+  private List<List<Object>> readRows(LongPredicate offsetFilter) {
+    return harness.readRows().stream()
+        .filter(row -> offsetFilter.test((Long) row.get(OFFSET_INDEX)))
+        .toList();
+  }
+
+  private TableWrite selectRows(LongPredicate offsetFilter) {
+    return createDeletion(readRows(offsetFilter));
+  }
+
+  private TableWrite createDeletion(List<List<Object>> rows) {
+    TableDefinition table = harness.getTable().getDefinition();
+    List<Column> columns = table.schema().columns();
+    return new TableWrite(
+        table,
+        false,
+        false,
+        List.of(),
+        List.of(
+            RowIds.computeIds(
+                table.schema(),
+                columns,
+                Vectors.createBatch(columns.stream().map(Column::type).toList(), rows))));
+  }
+
+  private void assertOffsets(long endOffset, LongPredicate isExpected) {
+    assertThat(harness.readRows())
+        .extracting(row -> row.get(OFFSET_INDEX))
+        .isEqualTo(LongStream.range(0, endOffset).filter(isExpected).boxed().toList());
+  }
+
+  private static Runnable runOnce(Runnable action) {
+    AtomicBoolean hasRun = new AtomicBoolean();
+    return () -> {
+      if (!hasRun.getAndSet(true)) {
+        action.run();
+      }
+    };
+  }
+}

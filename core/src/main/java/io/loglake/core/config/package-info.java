@@ -1,0 +1,2 @@
+/** Typed settings and their units. */
+package io.loglake.core.config;

@@ -1,0 +1,2 @@
+/** The stored form of passwords. */
+package io.loglake.core.security;

@@ -1,0 +1,2 @@
+/** Table metadata: schemas, snapshots, data files, buckets and shards. */
+package io.loglake.core.table;

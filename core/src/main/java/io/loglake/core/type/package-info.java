@@ -1,0 +1,2 @@
+/** SQL data types and their PostgreSQL equivalents. */
+package io.loglake.core.type;

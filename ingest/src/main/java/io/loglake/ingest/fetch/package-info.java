@@ -1,0 +1,2 @@
+/** Fetches, validates and decodes Kafka record batches. */
+package io.loglake.ingest.fetch;

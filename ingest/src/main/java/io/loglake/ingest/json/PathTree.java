@@ -1,0 +1,114 @@
+package io.loglake.ingest.json;
+
+import io.loglake.core.table.FieldPath;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The columns whose {@link FieldPath} ends at, or passes through, one value of a record. */
+final class PathTree {
+  private final List<ColumnBuffer> columns = new ArrayList<>();
+  private final List<Child> fields = new ArrayList<>();
+  private final Map<Integer, PathTree> elements = new HashMap<>();
+
+  @SuppressWarnings("ArrayRecordComponent") // Names are compared with the scanner's bytes.
+  private record Child(byte[] name, PathTree tree) {}
+
+  /**
+   * Returns the trees of {@code columns} by the name of a top-level field. A field whose name is a
+   * whole path also fills that path's columns, which is how CSV cells reach them.
+   */
+  static Map<String, PathTree> buildTrees(List<ColumnBuffer> columns) {
+    Map<String, PathTree> trees = new HashMap<>();
+    for (ColumnBuffer column : columns) {
+      if (column.column.path() instanceof String path) {
+        List<FieldPath.Step> steps = FieldPath.parse(path).steps();
+        PathTree tree =
+            trees.computeIfAbsent(((FieldPath.Key) steps.getFirst()).name(), _ -> new PathTree());
+        for (FieldPath.Step step : steps.subList(1, steps.size())) {
+          tree = tree.addChild(step);
+        }
+        tree.columns.add(column);
+        trees.computeIfAbsent(path, _ -> new PathTree()).columns.add(column);
+      }
+    }
+    return trees;
+  }
+
+  Stream<ColumnBuffer> streamColumns() {
+    return Stream.concat(
+        columns.stream(),
+        Stream.concat(fields.stream().map(Child::tree), elements.values().stream())
+            .flatMap(PathTree::streamColumns));
+  }
+
+  /**
+   * Reads the value after any whitespace at {@code position} into {@code row}, and returns its end.
+   */
+  int readValue(JsonScanner scanner, ValueReader reader, int row, int position) {
+    int start = scanner.skipWhitespace(position);
+    int end = start;
+    for (ColumnBuffer column : columns) {
+      // The last duplicate wins.
+      column.clearRows(row, row + 1);
+      end = reader.readValue(column, row, scanner.bytes, start);
+    }
+    if (scanner.bytes[start] == '{' && !fields.isEmpty()) {
+      return readChildren(scanner, reader, row, start, '}');
+    }
+    if (scanner.bytes[start] == '[' && !elements.isEmpty()) {
+      return readChildren(scanner, reader, row, start, ']');
+    }
+    return columns.isEmpty() ? scanner.skipValue(start) : end;
+  }
+
+  private int readChildren(
+      JsonScanner scanner, ValueReader reader, int row, int start, char closer) {
+    int position = scanner.skipWhitespace(start + 1);
+    for (int index = 0; scanner.bytes[position] != closer; index++) {
+      position = index == 0 ? position : scanner.skipPunctuation(position, ',');
+      if (closer == '}') {
+        position = scanner.skipPunctuation(scanner.scanString(position), ':');
+      }
+      PathTree child = closer == '}' ? findField(scanner) : elements.get(index);
+      position =
+          scanner.skipWhitespace(
+              child == null
+                  ? scanner.skipValue(position)
+                  : child.readValue(scanner, reader, row, position));
+    }
+    return position + 1;
+  }
+
+  /** Returns the child whose name {@code scanner} scanned last. */
+  private @Nullable PathTree findField(JsonScanner scanner) {
+    return findField(scanner.stringBytes, scanner.stringStart, scanner.stringLength);
+  }
+
+  private @Nullable PathTree findField(byte[] bytes, int start, int length) {
+    for (Child field : fields) {
+      if (Arrays.equals(field.name, 0, field.name.length, bytes, start, start + length)) {
+        return field.tree;
+      }
+    }
+    return null;
+  }
+
+  private PathTree addChild(FieldPath.Step step) {
+    if (step instanceof FieldPath.Element element) {
+      return elements.computeIfAbsent(element.index(), _ -> new PathTree());
+    }
+    byte[] name = ((FieldPath.Key) step).name().getBytes(StandardCharsets.UTF_8);
+    PathTree tree = findField(name, 0, name.length);
+    if (tree == null) {
+      tree = new PathTree();
+      fields.add(new Child(name, tree));
+    }
+    return tree;
+  }
+}
