@@ -18,6 +18,9 @@ public interface IngestControl {
   /** Adds partitions to the topic of {@code table} until it has {@code kafka_partitions}. */
   void resizeTopic(TableDefinition table);
 
+  /** Moves what is stored under the name of {@code table}, which {@code batch} renames. */
+  void prepareRename(TableDefinition table, String newName, DefinitionBatch batch);
+
   /** Called before {@code table} is dropped. */
   void prepareDrop(TableSnapshot table);
 

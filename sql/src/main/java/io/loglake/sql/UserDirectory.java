@@ -1,6 +1,6 @@
 package io.loglake.sql;
 
-import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.cache.LoadingCache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import io.loglake.catalog.Catalog;
