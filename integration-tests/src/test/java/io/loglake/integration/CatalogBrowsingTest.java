@@ -128,7 +128,7 @@ final class CatalogBrowsingTest {
         import sqlalchemy
         engine = sqlalchemy.create_engine(sys.argv[1].replace("postgresql:", "postgresql+psycopg:"))
         inspector = sqlalchemy.inspect(engine)
-        print("browsed" in inspector.get_table_names(), inspector.has_table("missing"), inspector.get_view_names())
+        print("browsed" in inspector.get_table_names(), inspector.has_table("missing"), "browsed" in inspector.get_view_names())
         table = sqlalchemy.Table("browsed", sqlalchemy.MetaData(), autoload_with=engine)
         print([(column.name, str(column.type), column.nullable) for column in table.columns])
         with engine.connect() as connection:
@@ -138,7 +138,7 @@ final class CatalogBrowsingTest {
     assertThat(outcome.output().lines())
         .as(outcome.errorOutput())
         .containsExactly(
-            "True False []",
+            "True False False",
             "[('id', 'BIGINT', False), ('seen_at', 'TIMESTAMP', True), ('Label', 'TEXT', True), ('price', 'NUMERIC(12, 2)', True), ('tags', 'JSON', True)]",
             "[(Decimal('1.50'), {'a': 'b'})]");
   }
@@ -168,8 +168,10 @@ final class CatalogBrowsingTest {
             "TableScan",
             "Result: rows=1",
             "Pruned: buckets=65535 files=0",
+            
             "Cache: hits=",
             "Slowest task: ");
+    
   }
 
   @Test

@@ -128,7 +128,7 @@ final class PostgresConformanceTest {
               text == null
                   ? null
                   : switch (result.getMetaData().getColumnTypeName(column)) {
-                    case "json" -> Json.MAPPER.readTree(text);
+                    case "jsonb" -> Json.MAPPER.readTree(text);
                     case "bool" -> result.getBoolean(column);
                     default -> text;
                   });

@@ -47,8 +47,8 @@ final class CastBinder {
     }
 
     Expression value = expressions.bindExpression(call.operand(0));
-    if (type.isJson() && value.type().equals(DataType.MAP)) {
-      // A map has the JSON operators already, and scans read its entries without parsing.
+    if (type.equals(DataType.JSON) && value.type().equals(DataType.MAP)) {
+// Clients see a map as json already.
       return value;
     }
     if (getTypeName(call).startsWith(TypeNames.TRY_PREFIX)) {
