@@ -168,10 +168,8 @@ final class CatalogBrowsingTest {
             "TableScan",
             "Result: rows=1",
             "Pruned: buckets=65535 files=0",
-            
             "Cache: hits=",
             "Slowest task: ");
-    
   }
 
   @Test

@@ -29,8 +29,7 @@ class ErasureTest {
             TestCluster.SMALL
                 .withSetting("catalog.snapshot_retention", "2s")
                 .withSetting("kafka.trim_delay", "1s")
-                .withSetting("compaction.enabled", "false")
-                )) {
+                .withSetting("compaction.enabled", "false"))) {
       cluster.execute("CREATE TABLE accounts (email TEXT) WITH (kafka_partitions = '1')");
       cluster.produce(
           "accounts", List.of("{\"email\": \"kept\"}", "{\"email\": \"" + DELETED_VALUE + "\"}"));

@@ -101,7 +101,8 @@ class ModificationTest {
     cluster.waitForRowCount("restored", 1);
     assertIds("restored", List.of("3"));
 
-    cluster.execute("SET snapshot_id = %s; INSERT INTO restored TABLE restored".formatted(snapshotId));
+    cluster.execute(
+        "SET snapshot_id = %s; INSERT INTO restored TABLE restored".formatted(snapshotId));
     cluster.produce("restored", List.of("{\"id\": 4}"));
     cluster.waitForRowCount("restored", 3);
     assertIds("restored", List.of("1", "2", "4"));
@@ -326,28 +327,38 @@ class ModificationTest {
   }
 
   @Test
-void refusesToRoundToAScaleThatCreateTableAsDerived() throws SQLException {
-  cluster.execute("CREATE TABLE derived_totals AS SELECT sum(x) AS total FROM (VALUES (1.0)) AS v (x)");
-  cluster.execute("CREATE TABLE derived_rates AS SELECT sum(x) AS rate FROM (VALUES (0.00000001)) AS v (x) HAVING false");
-  assertFails("INSERT INTO derived_totals VALUES (1.25)", "22003");
-  assertFails("INSERT INTO derived_totals SELECT 1.25::float8", "22003");
-  assertFails("INSERT INTO derived_rates VALUES ('0.00000049')", "22003");
-  cluster.execute("INSERT INTO derived_totals VALUES (2.500), (NULL)");
-  cluster.execute("ALTER TABLE derived_totals SET (round_decimals = 'true'); INSERT INTO derived_totals VALUES (3.25)");
-  assertThat(cluster.queryRows("SELECT total FROM derived_totals WHERE total > 0 ORDER BY 1")).containsExactly("1.0", "2.5", "3.3");
-}
+  void refusesToRoundToAScaleThatCreateTableAsDerived() throws SQLException {
+    cluster.execute(
+        "CREATE TABLE derived_totals AS SELECT sum(x) AS total FROM (VALUES (1.0)) AS v (x)");
+    cluster.execute(
+        "CREATE TABLE derived_rates AS SELECT sum(x) AS rate FROM (VALUES (0.00000001)) AS v (x) HAVING false");
+    assertFails("INSERT INTO derived_totals VALUES (1.25)", "22003");
+    assertFails("INSERT INTO derived_totals SELECT 1.25::float8", "22003");
+    assertFails("INSERT INTO derived_rates VALUES ('0.00000049')", "22003");
+    cluster.execute("INSERT INTO derived_totals VALUES (2.500), (NULL)");
+    cluster.execute(
+        "ALTER TABLE derived_totals SET (round_decimals = 'true'); INSERT INTO derived_totals VALUES (3.25)");
+    assertThat(cluster.queryRows("SELECT total FROM derived_totals WHERE total > 0 ORDER BY 1"))
+        .containsExactly("1.0", "2.5", "3.3");
+  }
 
-@Test
-void storesQuotientsAsDoubles() throws SQLException {
-  cluster.execute("CREATE TABLE quotients AS SELECT avg(x) AS mean, 100 * (1.0 * count(*) / 8) AS percent, round(avg(x), 2) AS rounded, 1 / 3.0 AS third FROM (VALUES (100), (200), (401)) AS v (x)");
-  assertThat(cluster.queryRows("SELECT data_type FROM system.columns WHERE table_name = 'quotients' AND NOT is_hidden ORDER BY ordinal_position"))
-     .containsExactly("DOUBLE PRECISION", "DOUBLE PRECISION", "DECIMAL(18, 2)", "DOUBLE PRECISION");
-  assertThat(runPsql("TABLE quotients")).isEqualTo("233.66666666666666|37.5|233.67|0.3333333333333333");
-}
+  @Test
+  void storesQuotientsAsDoubles() throws SQLException {
+    cluster.execute(
+        "CREATE TABLE quotients AS SELECT avg(x) AS mean, 100 * (1.0 * count(*) / 8) AS percent, round(avg(x), 2) AS rounded, 1 / 3.0 AS third FROM (VALUES (100), (200), (401)) AS v (x)");
+    assertThat(
+            cluster.queryRows(
+                "SELECT data_type FROM system.columns WHERE table_name = 'quotients' AND NOT is_hidden ORDER BY ordinal_position"))
+        .containsExactly(
+            "DOUBLE PRECISION", "DOUBLE PRECISION", "DECIMAL(18, 2)", "DOUBLE PRECISION");
+    assertThat(runPsql("TABLE quotients"))
+        .isEqualTo("233.66666666666666|37.5|233.67|0.3333333333333333");
+  }
 
-@Test
-void refusesWriteSkewAndLostUpdates() {
-  runPython("""
+  @Test
+  void refusesWriteSkewAndLostUpdates() {
+    runPython(
+        """
         other.execute("CREATE TABLE doctors (id BIGINT) WITH (source = 'none'); CREATE VIEW doctor_count AS SELECT count(*) FROM doctors")
         for level, sql, expected_ids in [
             ("SERIALIZABLE", "DELETE FROM doctors WHERE id = %s AND (SELECT count(*) FROM doctors) = 2", [2]),
@@ -362,11 +373,12 @@ void refusesWriteSkewAndLostUpdates() {
             assert_fails("40001", lambda: second.execute("COMMIT"))
             assert read_column(second, "SELECT id FROM doctors ORDER BY id") == expected_ids, sql
         """);
-}
+  }
 
-@Test
-void replacesTablesViewsAndGrantsAtomically() {
-  runPython("""
+  @Test
+  void replacesTablesViewsAndGrantsAtomically() {
+    runPython(
+        """
         import concurrent.futures
         create = "CREATE TABLE live AS SELECT 1 AS id; CREATE VIEW live_ids AS TABLE live; GRANT SELECT ON live, live_ids, staging TO swap_reader"
         other.execute("CREATE USER swap_reader PASSWORD 'reader password' ROLE restricted; CREATE TABLE staging AS SELECT 2 AS id; " + create)
@@ -381,25 +393,29 @@ void replacesTablesViewsAndGrantsAtomically() {
                     assert read_column(reader, "SELECT count(*) FROM live, live_ids") == [1]
                 swaps.result()
         """);
-}
+  }
 
-@Test
-void commitsRowsAndDefinitionsInAnyOrder() throws SQLException {
-  cluster.execute("CREATE TABLE mixed AS SELECT n AS id, 'old' AS note FROM generate_series(1, 2) AS n");
-  String script = """
+  @Test
+  void commitsRowsAndDefinitionsInAnyOrder() throws SQLException {
+    cluster.execute(
+        "CREATE TABLE mixed AS SELECT n AS id, 'old' AS note FROM generate_series(1, 2) AS n");
+    String script =
+        """
         INSERT INTO mixed VALUES (3, 'a'), (4, 'b'); DELETE FROM mixed WHERE id IN (1, 4);
         ALTER TABLE mixed ADD COLUMN amount INTEGER; ALTER TABLE mixed DROP COLUMN note; ALTER TABLE mixed RENAME TO merged;
         INSERT INTO merged VALUES (5, 50); CREATE TABLE mixed AS SELECT 6 AS id; DROP TABLE mixed;
         """;
-  assertFails(script + "SELECT 1 / 0", "22012");
-  assertThat(runPsql("SELECT * FROM mixed ORDER BY id").lines()).containsExactly("1|old", "2|old");
-  cluster.execute(script);
-  assertThat(runPsql("SELECT * FROM merged ORDER BY id").lines()).containsExactly("2|", "3|", "5|50");
-  assertIds("merged", List.of("2", "3", "5"));
-  assertFails("TABLE mixed", "42P01");
-}
+    assertFails(script + "SELECT 1 / 0", "22012");
+    assertThat(runPsql("SELECT * FROM mixed ORDER BY id").lines())
+        .containsExactly("1|old", "2|old");
+    cluster.execute(script);
+    assertThat(runPsql("SELECT * FROM merged ORDER BY id").lines())
+        .containsExactly("2|", "3|", "5|50");
+    assertIds("merged", List.of("2", "3", "5"));
+    assertFails("TABLE mixed", "42P01");
+  }
 
-private String runPsql(String sql) {
+  private String runPsql(String sql) {
     return Programs.runPsql(cluster.getSqlUrl(), sql).requireSuccess().strip();
   }
 

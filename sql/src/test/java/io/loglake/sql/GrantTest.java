@@ -170,8 +170,12 @@ class GrantTest {
     SqlSession guest = fixture.service.openSession("guest", Map.of());
 
     SqlFixture.assertErrorCode(pinned, "TABLE events", ErrorCode.INSUFFICIENT_PRIVILEGE);
-    SqlFixture.assertErrorCode(guest, "SET snapshot_id = " + snapshotId, ErrorCode.INSUFFICIENT_PRIVILEGE);
-    SqlFixture.assertErrorCode(guest, "SELECT set_config('snapshot_id', '%s', false)".formatted(snapshotId), ErrorCode.INSUFFICIENT_PRIVILEGE);
+    SqlFixture.assertErrorCode(
+        guest, "SET snapshot_id = " + snapshotId, ErrorCode.INSUFFICIENT_PRIVILEGE);
+    SqlFixture.assertErrorCode(
+        guest,
+        "SELECT set_config('snapshot_id', '%s', false)".formatted(snapshotId),
+        ErrorCode.INSUFFICIENT_PRIVILEGE);
     assertThat(SqlFixture.queryRows(guest, "TABLE events")).hasSize(10);
   }
 
@@ -180,13 +184,18 @@ class GrantTest {
     fixture.queryRows("CREATE USER guest PASSWORD 'secret' ROLE restricted");
     SqlSession guest = fixture.service.openSession("guest", Map.of());
 
-    assertThatThrownBy(() -> SqlFixture.queryRows(guest, "DROP TABLE events")).hasMessageContaining("has the role restricted, and DROP TABLE requires the role admin");
-    SqlFixture.assertErrorCode(guest, "ALTER USER guest ROLE read_only", ErrorCode.INSUFFICIENT_PRIVILEGE);
+    assertThatThrownBy(() -> SqlFixture.queryRows(guest, "DROP TABLE events"))
+        .hasMessageContaining("has the role restricted, and DROP TABLE requires the role admin");
+    SqlFixture.assertErrorCode(
+        guest, "ALTER USER guest ROLE read_only", ErrorCode.INSUFFICIENT_PRIVILEGE);
   }
 
   @Test
   void refusesAnMd5HashAsAPassword() {
-    SqlFixture.assertErrorCode(fixture.session, "CREATE USER guest PASSWORD 'md5%s'".formatted("0a".repeat(16)), ErrorCode.FEATURE_NOT_SUPPORTED);
+    SqlFixture.assertErrorCode(
+        fixture.session,
+        "CREATE USER guest PASSWORD 'md5%s'".formatted("0a".repeat(16)),
+        ErrorCode.FEATURE_NOT_SUPPORTED);
   }
 
   @Test

@@ -1,9 +1,9 @@
 package io.loglake.sql;
 
-import io.loglake.core.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.loglake.core.ErrorCode;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -79,13 +79,16 @@ class ViewTest {
   void renamesAViewThatAnotherReads() {
     fixture.queryRows("CREATE VIEW draft AS SELECT 5 AS id");
     fixture.queryRows("CREATE VIEW summary AS SELECT draft.id FROM draft");
-    SqlFixture.assertErrorCode(fixture.session, "ALTER TABLE draft RENAME TO events", ErrorCode.DUPLICATE_TABLE);
-    SqlFixture.assertErrorCode(fixture.session, "ALTER TABLE draft ADD COLUMN a TEXT", ErrorCode.WRONG_OBJECT_TYPE);
+    SqlFixture.assertErrorCode(
+        fixture.session, "ALTER TABLE draft RENAME TO events", ErrorCode.DUPLICATE_TABLE);
+    SqlFixture.assertErrorCode(
+        fixture.session, "ALTER TABLE draft ADD COLUMN a TEXT", ErrorCode.WRONG_OBJECT_TYPE);
 
     fixture.queryRows("ALTER TABLE draft RENAME TO published");
     fixture.queryRows("CREATE VIEW draft AS SELECT 6 AS id");
 
-    assertThat(fixture.queryRows("SELECT * FROM published, summary, draft")).containsExactly("5|5|6");
+    assertThat(fixture.queryRows("SELECT * FROM published, summary, draft"))
+        .containsExactly("5|5|6");
   }
 
   @Test

@@ -1,22 +1,23 @@
 package io.loglake.sql;
 
-import java.util.concurrent.atomic.AtomicReference;
-import io.loglake.engine.memory.MemoryPool;
-import io.loglake.core.LogLakeException;
-import java.time.Duration;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import io.loglake.core.ErrorCode;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Map;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.loglake.core.config.Settings;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
 import static io.loglake.sql.SqlFixture.assertErrorCode;
 import static io.loglake.sql.SqlFixture.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.config.Settings;
+import io.loglake.engine.memory.MemoryPool;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The memory and the commit preconditions of transactions that change rows. */
 final class WriteTransactionTest {
@@ -26,8 +27,10 @@ final class WriteTransactionTest {
 
   WriteTransactionTest() {
     fixture.service.setMemory(memory);
-    fixture.service.attachWriteCommitter((_, definitions, _) ->
-        fixture.catalog.changeDefinitions(definitions.andThen(_ -> preCommitHook.getAndSet(() -> {}).run())));
+    fixture.service.attachWriteCommitter(
+        (_, definitions, _) ->
+            fixture.catalog.changeDefinitions(
+                definitions.andThen(_ -> preCommitHook.getAndSet(() -> {}).run())));
   }
 
   @ParameterizedTest
@@ -38,7 +41,8 @@ final class WriteTransactionTest {
     for (int rowCount = 100_000; rowCount <= 1_000_000; rowCount += 100_000) {
       fixture.queryRows("DROP TABLE IF EXISTS copied");
       try {
-        fixture.queryRows("%s SELECT n FROM generate_series(1, %d) AS n".formatted(statementPrefix, rowCount));
+        fixture.queryRows(
+            "%s SELECT n FROM generate_series(1, %d) AS n".formatted(statementPrefix, rowCount));
       } catch (LogLakeException failure) {
         errorCodes.add(failure.getErrorCode());
       }
@@ -74,18 +78,27 @@ final class WriteTransactionTest {
 
   @Test
   void terminatesAnIdleSessionThatHoldsManyRows() {
-    SqlSession session = new SqlService(fixture.catalog, fixture, fixture.store, Settings.DEFAULTS, Duration.ZERO).openSession("admin", Map.of());
+    SqlSession session =
+        new SqlService(fixture.catalog, fixture, fixture.store, Settings.DEFAULTS, Duration.ZERO)
+            .openSession("admin", Map.of());
     CompletableFuture<ErrorCode> errorCode = new CompletableFuture<>();
     session.setTerminationHandler(cause -> errorCode.complete(cause.getErrorCode()));
     queryRows(session, "BEGIN");
     queryRows(session, "CREATE TABLE copied AS SELECT n FROM generate_series(1, 100000) AS n");
     session.finishRequest();
 
-    assertThat(errorCode).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(ErrorCode.IDLE_IN_TRANSACTION_TIMEOUT);
+    assertThat(errorCode)
+        .succeedsWithin(Duration.ofMinutes(1))
+        .isEqualTo(ErrorCode.IDLE_IN_TRANSACTION_TIMEOUT);
   }
 
   @ParameterizedTest
-  @CsvSource({"REVOKE TRUNCATE ON events FROM ada, INSUFFICIENT_PRIVILEGE", "DROP USER ada, INVALID_AUTHORIZATION", "DROP TABLE events, SERIALIZATION_FAILURE", "ALTER TABLE events ADD COLUMN note TEXT, SERIALIZATION_FAILURE"})
+  @CsvSource({
+    "REVOKE TRUNCATE ON events FROM ada, INSUFFICIENT_PRIVILEGE",
+    "DROP USER ada, INVALID_AUTHORIZATION",
+    "DROP TABLE events, SERIALIZATION_FAILURE",
+    "ALTER TABLE events ADD COLUMN note TEXT, SERIALIZATION_FAILURE"
+  })
   void refusesACommitAfterAConcurrentDefinition(String concurrentSql, ErrorCode expectedCode) {
     fixture.queryRows("CREATE USER ada PASSWORD 'secret'");
     fixture.queryRows("GRANT TRUNCATE ON events TO ada");

@@ -31,10 +31,7 @@ public record DataType(
   public static final DataType SMALLINT = new DataType(TypeKind.INTEGER, 16, 0, null, false, null);
 
   /** Only the declared type of a parameter. Expressions hold its value as VARCHAR. */
-  public static final DataType CHAR = new DataType(TypeKind.VARCHAR, 1, 0, null, false, null);
-
-  /** Only the type of a parameter, whose value is JSON text. The binder converts it to a MAP. */
-  public static final DataType JSON = new DataType(TypeKind.VARCHAR, 2, 0, null, false, null);
+  public static final DataType BPCHAR = new DataType(TypeKind.VARCHAR, 1, 0, null, false, null);
 
   public static final DataType NUMERIC = of(TypeKind.NUMERIC);
   public static final DataType VARCHAR = of(TypeKind.VARCHAR);
@@ -47,7 +44,9 @@ public record DataType(
   public static final DataType INTERVAL = of(TypeKind.INTERVAL);
   public static final DataType MAP = of(TypeKind.MAP);
 
+  public static final DataType JSON = createDomain(TypeKind.VARCHAR, Domain.JSON);
   public static final DataType JSONB = createDomain(TypeKind.VARCHAR, Domain.JSONB);
+  public static final DataType CHAR = createDomain(TypeKind.VARCHAR, Domain.CHAR);
   public static final DataType OID = createDomain(TypeKind.BIGINT, Domain.OID);
 
   /** A type that exists only in queries and has the representation of its kind. */
@@ -106,7 +105,7 @@ public record DataType(
   public DataType toExpressionType() {
     return elementType != null
         ? createArray(elementType.toExpressionType())
-        : equals(REAL) || equals(SMALLINT) || equals(CHAR) || equals(JSON) ? of(kind) : this;
+        : equals(REAL) || equals(SMALLINT) || equals(BPCHAR) ? of(kind) : this;
   }
 
   /** Returns whether values of this type are stored in a LongVector. */

@@ -43,8 +43,7 @@ public enum PostgresType {
       case BIGINT -> INT8;
       case DOUBLE -> type.equals(DataType.REAL) ? FLOAT4 : FLOAT8;
       case DECIMAL, NUMERIC -> NUMERIC;
-      case VARCHAR ->
-          type.equals(DataType.JSON) ? JSON : type.equals(DataType.CHAR) ? BPCHAR : TEXT;
+      case VARCHAR -> type.equals(DataType.BPCHAR) ? BPCHAR : TEXT;
       case BINARY -> BYTEA;
       case DATE -> DATE;
       case TIMESTAMP -> type.withTimeZone() ? TIMESTAMPTZ : TIMESTAMP;

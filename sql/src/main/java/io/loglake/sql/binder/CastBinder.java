@@ -48,7 +48,7 @@ final class CastBinder {
 
     Expression value = expressions.bindExpression(call.operand(0));
     if (type.equals(DataType.JSON) && value.type().equals(DataType.MAP)) {
-// Clients see a map as json already.
+      // Clients see a map as json already.
       return value;
     }
     if (getTypeName(call).startsWith(TypeNames.TRY_PREFIX)) {

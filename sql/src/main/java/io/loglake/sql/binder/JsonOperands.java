@@ -84,7 +84,7 @@ final class JsonOperands {
   /** Binds {@code ->} or {@code ->>}, which read a map's entry without converting the map. */
   static Expression bindArrow(TypeCoercion coercion, String operator, List<Expression> operands) {
     Expression source = removeMapCast(operands.getFirst());
-if (!source.type().equals(DataType.MAP)) {
+    if (!source.type().equals(DataType.MAP)) {
       return coercion.createCall(operator, operands);
     }
     Expression value = coercion.createCall("element_at", source, operands.getLast());
@@ -104,9 +104,15 @@ if (!source.type().equals(DataType.MAP)) {
   }
 
   private static Expression removeMapCast(Expression value) {
-return value instanceof Expression.Call call && call.function().equals("cast") && call.type().isJson() && call.arguments().getFirst().type().equals(DataType.MAP) ? call.arguments().getFirst() : value; }
+    return value instanceof Expression.Call call
+            && call.function().equals("cast")
+            && call.type().isJson()
+            && call.arguments().getFirst().type().equals(DataType.MAP)
+        ? call.arguments().getFirst()
+        : value;
+  }
 
-private static LogLakeException createUnsupportedError(String operation) {
+  private static LogLakeException createUnsupportedError(String operation) {
     return new LogLakeException(
         ErrorCode.FEATURE_NOT_SUPPORTED,
         operation + " of JSON values is not supported: read them as text with ->> or ::text");
