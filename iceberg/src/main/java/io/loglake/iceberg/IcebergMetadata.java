@@ -16,6 +16,7 @@ import io.loglake.core.type.TypeKind;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -34,6 +35,7 @@ import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.avro.Avro;
 import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.data.avro.DataWriter;
@@ -95,7 +97,14 @@ final class IcebergMetadata {
               .isOptional(column.nullable())
               .build());
     }
-    return new Schema(fields);
+    return new Schema(computeSchemaId(fields), fields);
+  }
+
+  /** The catalog does not number schemas. A hash is equal on all nodes and after a restore. */
+  private static int computeSchemaId(List<Types.NestedField> fields) {
+    String json = SchemaParser.toJson(new Schema(fields));
+    // 30 bits, so that a catalog that adopts the metadata can assign higher ids.
+    return Hashing.sha256().hashString(json, StandardCharsets.UTF_8).asInt() >>> 2;
   }
 
   private static List<String> listNestedNames(Column column, String name) {

@@ -177,7 +177,8 @@ public final class RestCatalogHandler implements HttpHandler {
           "metadata",
           TableMetadataJson.createMetadata(
               table.getDefinition(),
-              SnapshotHistory.listEntries(catalog, table, snapshotId, clock)),
+              SnapshotHistory.listEntries(
+                  catalog, table, user.getFirstReadableSnapshotId(table), snapshotId, clock)),
           "config",
           Map.of(
               "s3.endpoint",

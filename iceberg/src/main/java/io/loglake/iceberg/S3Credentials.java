@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
 import com.sun.net.httpserver.HttpExchange;
+import io.loglake.core.table.TableSnapshot;
 import java.security.MessageDigest;
 import java.time.Clock;
 import java.time.Duration;
@@ -18,7 +19,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -48,9 +51,17 @@ public final class S3Credentials {
    * @param readableTableIds tests whether the user has the SELECT privilege on a table
    */
   public record KeyOwner(
-      String userName, String passwordFingerprint, LongPredicate readableTableIds) {
+      String userName,
+      String passwordFingerprint,
+      BooleanSupplier isRestricted,
+      LongPredicate readableTableIds) {
     boolean canReadTable(long tableId) {
       return readableTableIds.test(tableId);
+    }
+
+    /** Returns the first snapshot that the user may read. Earlier ones hold deleted rows. */
+    long getFirstReadableSnapshotId(TableSnapshot latest) {
+      return isRestricted.getAsBoolean() ? latest.getErasureVersion() : 0;
     }
 
     /** Omits the fingerprint. */
@@ -59,6 +70,9 @@ public final class S3Credentials {
       return "KeyOwner[" + userName + "]";
     }
   }
+
+  /** The user and the table of a key. */
+  record KeyScope(KeyOwner owner, long tableId) {}
 
   /** A key pair. */
   record AccessKey(String id, String secret) {}
@@ -81,11 +95,8 @@ public final class S3Credentials {
     return new AccessKey(keyId, deriveSecret(keyId, owner.passwordFingerprint()));
   }
 
-  /**
-   * Checks the AWS Signature Version 4 of a request, and returns the id of the table that it may
-   * read.
-   */
-  long authenticateRequest(HttpExchange exchange) {
+  /** Checks the AWS Signature Version 4 of a request and the grant of its user. */
+  KeyScope authenticateRequest(HttpExchange exchange) {
     Matcher authorization = AUTHORIZATION.matcher(getHeader(exchange, "Authorization"));
     List<String> headerNames =
         authorization.matches() ? List.of(authorization.group("headers").split(";")) : List.of();
@@ -153,7 +164,7 @@ public final class S3Credentials {
       throw new HttpFailure(
           403, "AccessDenied", "The key's user has no SELECT privilege on the table");
     }
-    return tableId;
+    return new KeyScope(owner, tableId);
   }
 
   private String deriveSecret(String keyId, String fingerprint) {

@@ -62,7 +62,8 @@ public final class S3ReadHandler implements HttpHandler {
 
   private record FileKey(String path, long sizeBytes, Set<Integer> zonedFieldIds) {}
 
-  private record SnapshotKey(long tableId, long snapshotId, boolean isTableMetadata) {}
+  private record SnapshotKey(
+      long tableId, long minSnapshotId, long snapshotId, boolean isTableMetadata) {}
 
   public S3ReadHandler(Catalog catalog, ObjectStore store, S3Credentials credentials) {
     this.catalog = catalog;
@@ -88,7 +89,8 @@ public final class S3ReadHandler implements HttpHandler {
                 IcebergMetadata.createManifests(table, key.snapshotId), MetadataFile::wrapBytes));
       }
       Collection<SnapshotHistory.Entry> history =
-          SnapshotHistory.listEntries(catalog, table, key.snapshotId, Clock.systemUTC());
+          SnapshotHistory.listEntries(
+              catalog, table, key.minSnapshotId, key.snapshotId, Clock.systemUTC());
       return Map.of(
           TableMetadataJson.FILE_NAME,
           MetadataFile.compressJson(
@@ -126,7 +128,8 @@ public final class S3ReadHandler implements HttpHandler {
   }
 
   private void serveObject(HttpExchange exchange) throws IOException {
-    long tableId = credentials.authenticateRequest(exchange);
+    S3Credentials.KeyScope scope = credentials.authenticateRequest(exchange);
+    long tableId = scope.tableId();
     if (!Responses.isRead(exchange)) {
       throw new HttpFailure(403, "AccessDenied", "The S3 endpoint is read-only");
     }
@@ -137,20 +140,29 @@ public final class S3ReadHandler implements HttpHandler {
     if (Long.parseLong(key.group("tableId")) != tableId) {
       throw new HttpFailure(403, "AccessDenied", "The access key is for another table");
     }
+    TableSnapshot table = getLatestTable(tableId);
     if (key.group("path") != null) {
       sendDataFile(
           exchange,
           new FileKey(
-              key.group("path"), Long.parseLong(key.group("size")), listZonedFieldIds(tableId)));
+              key.group("path"), Long.parseLong(key.group("size")), listZonedFieldIds(table)));
       return;
     }
+    long snapshotId = Long.parseLong(key.group("snapshotId"));
+    long minSnapshotId = scope.owner().getFirstReadableSnapshotId(table);
+    if (snapshotId < minSnapshotId) {
+      throw new HttpFailure(
+          403,
+          "AccessDenied",
+          "A restricted user cannot read a snapshot before the last DELETE or TRUNCATE: minSnapshotId="
+              + minSnapshotId);
+    }
+    boolean isTableMetadata = key.group("name").equals(TableMetadataJson.FILE_NAME);
     MetadataFile content =
         manifests
             .get(
                 new SnapshotKey(
-                    tableId,
-                    Long.parseLong(key.group("snapshotId")),
-                    key.group("name").equals(TableMetadataJson.FILE_NAME)))
+                    tableId, isTableMetadata ? minSnapshotId : 0, snapshotId, isTableMetadata))
             .get(key.group("name"));
     if (content == null) {
       throw createNoSuchKey();
@@ -158,19 +170,17 @@ public final class S3ReadHandler implements HttpHandler {
     sendRange(exchange, content.sizeBytes(), content.reader());
   }
 
-  private Set<Integer> listZonedFieldIds(long tableId) {
+  private TableSnapshot getLatestTable(long tableId) {
     try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
-      return snapshot
-          .findTable(tableId)
-          .orElseThrow(S3ReadHandler::createNoSuchKey)
-          .getDefinition()
-          .schema()
-          .columns()
-          .stream()
-          .filter(column -> column.type().withTimeZone())
-          .map(Column::fieldId)
-          .collect(Collectors.toUnmodifiableSet());
+      return snapshot.findTable(tableId).orElseThrow(S3ReadHandler::createNoSuchKey);
     }
+  }
+
+  private static Set<Integer> listZonedFieldIds(TableSnapshot table) {
+    return table.getDefinition().schema().columns().stream()
+        .filter(column -> column.type().withTimeZone())
+        .map(Column::fieldId)
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   private void sendDataFile(HttpExchange exchange, FileKey file) throws IOException {

@@ -41,7 +41,8 @@ final class SnapshotHistory extends AbstractCollection<SnapshotHistory.Entry> {
       @Nullable Long rowCount,
       boolean isLastInMillisecond) {}
 
-  private SnapshotHistory(Catalog catalog, TableSnapshot table, long lastSnapshotId, Clock clock) {
+  private SnapshotHistory(
+      Catalog catalog, TableSnapshot table, long minSnapshotId, long lastSnapshotId, Clock clock) {
     List<SnapshotSummary> allSummaries = catalog.listSnapshots();
     int endIndex =
         Iterables.indexOf(allSummaries, summary -> summary.snapshotId() > lastSnapshotId);
@@ -63,7 +64,7 @@ final class SnapshotHistory extends AbstractCollection<SnapshotHistory.Entry> {
         }
       }
     }
-    firstSnapshotId = firstId;
+    firstSnapshotId = Math.max(firstId, minSnapshotId);
     lastCommitMillis = millis;
     initialRowCount = hasOwnCommit ? null : table.getRowCount();
     for (Map.Entry<Long, Long> bound : maxMillisById.descendingMap().entrySet()) {
@@ -73,12 +74,12 @@ final class SnapshotHistory extends AbstractCollection<SnapshotHistory.Entry> {
   }
 
   /**
-   * Returns the unexpired snapshots up to {@code lastSnapshotId}, at which {@code table} was read.
-   * Their ids are consecutive and their times never decrease.
+   * Returns the unexpired snapshots from {@code minSnapshotId} to {@code lastSnapshotId}, at which
+   * {@code table} was read. Their ids are consecutive and their times never decrease.
    */
   static Collection<Entry> listEntries(
-      Catalog catalog, TableSnapshot table, long lastSnapshotId, Clock clock) {
-    return new SnapshotHistory(catalog, table, lastSnapshotId, clock);
+      Catalog catalog, TableSnapshot table, long minSnapshotId, long lastSnapshotId, Clock clock) {
+    return new SnapshotHistory(catalog, table, minSnapshotId, lastSnapshotId, clock);
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.UUID;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.TableMetadata;
@@ -41,7 +42,9 @@ final class TableMetadataJson {
     ObjectNode metadata =
         JsonUtil.parse(TableMetadataParser.toJson(emptyTable), ObjectNode.class::cast);
     // The tree of a wide schema is several times the size of its text.
-    metadata.putRawValue("schemas", new RawValue(metadata.required("schemas").toString()));
+    metadata.putArray("schemas").addRawValue(new RawValue(SchemaParser.toJson(schema)));
+    // The builder renumbers the schemas from 0.
+    metadata.put("current-schema-id", schema.schemaId());
     SnapshotHistory.Entry current = Objects.requireNonNull(Iterables.getLast(history));
     metadata
         .put("current-snapshot-id", current.snapshotId())

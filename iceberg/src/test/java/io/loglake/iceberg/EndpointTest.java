@@ -63,7 +63,7 @@ import org.junit.jupiter.api.Test;
 /** Calls both endpoints with the Java clients of Iceberg and of AWS. */
 class EndpointTest {
   private static final S3Credentials.KeyOwner READER =
-      new S3Credentials.KeyOwner("reader", "password", _ -> true);
+      new S3Credentials.KeyOwner("reader", "password", () -> false, _ -> true);
   private static final long START_MILLIS = 1_800_000_000_000L;
   private static final TableIdentifier EVENTS = TableIdentifier.of("public", "events");
 

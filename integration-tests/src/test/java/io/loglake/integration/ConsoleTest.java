@@ -122,6 +122,7 @@ class ConsoleTest {
   void openConsole() {
     submitPassword(cluster.getAdminPassword());
     waitForText("#current-user", "admin");
+    findElement("#sql").clear();
   }
 
   private static void submitPassword(String password) {
@@ -575,6 +576,58 @@ class ConsoleTest {
             browser.executeScript(
                 "return import('./api.js').then((api) => api.runQuery('SELECT 1')).catch((error) => error.sqlstate)"))
         .isEqualTo("28P01");
+  }
+
+  @Test
+  void keepsTheTextAndHistoryWithoutPasswordsUntilSignOut() throws IOException {
+    runQuery("SELECT '<i>first</i>'", "table");
+    runQuery("ALTER USER missing PASSWORD 'hunter2'", "table");
+    findElement("#sql").sendKeys(";");
+    assertThat(readStorage()).doesNotContain("hunter2");
+    findElement("#sql").clear();
+    findElement("#sql").sendKeys("SELECT draft");
+
+    submitPassword(cluster.getAdminPassword());
+    waitForText("#history button:first-child", "SELECT '<i>first</i>'");
+    findElement("#history button").click();
+    findElement("#run").click();
+
+    waitForText("#result td", "<i>first</i>");
+    assertThat(findElement("#sql").getDomProperty("value"))
+        .isEqualTo("SELECT draft\n\nSELECT '<i>first</i>'");
+    saveScreenshot("history");
+    signOut();
+    assertThat(readStorage()).isEqualTo("[{},{}]");
+  }
+
+  private static String readStorage() {
+    return (String) browser.executeScript("return JSON.stringify([localStorage, sessionStorage])");
+  }
+
+  @Test
+  void listsAViewAndExplainsErrors() {
+    runQuery(
+        "CREATE VIEW ratios AS SELECT 1 / (event_id - event_id) AS ratio FROM events", "table");
+    assertThat(readTexts("#schema summary")).containsExactly("events", "ratios view");
+
+    runQuery("TABLE ratios", "table");
+    assertThat(findElement("#query-error").getText()).contains("22012", "nullif");
+  }
+
+  @Test
+  void statusPageHighlightsANodeThatIsDown() throws IOException {
+    findElement("#status-link").click();
+    Long pid = cluster.getStatus().getNode("writer-1").pid();
+    Programs.run(List.of("bash", "-c", "kill -STOP " + pid), "").requireSuccess();
+    try {
+      waitForText("#down-nodes", "writer-1");
+      waitForText("#status-nodes tr.down", "writer-1");
+      saveScreenshot("down-node");
+    } finally {
+      Programs.run(List.of("bash", "-c", "kill -CONT " + pid), "").requireSuccess();
+    }
+    waitForText("#tiles", "5 of 5");
+    waitForText("#status-tables td:last-child", "[ok]");
   }
 
   @Test

@@ -35,7 +35,7 @@ class OpenTableTest {
     cluster.execute(
         """
         CREATE TABLE open_events (id BIGINT NOT NULL, event_time TIMESTAMP(3), name VARCHAR, flag BOOLEAN, small INTEGER,
-          ratio DOUBLE PRECISION, price DECIMAL(7, 2), total DECIMAL(18, 4), birthday DATE, tags MAP<VARCHAR, VARCHAR>)
+          ratio DOUBLE PRECISION, price DECIMAL(7, 2), total DECIMAL(18, 4), birthday DATE, seen TIMESTAMPTZ, tags MAP<VARCHAR, VARCHAR>)
         WITH (time_column = 'event_time', bucket_by = 'name', kafka_partitions = '2')""");
     cluster.execute("CREATE TABLE open_empty (id BIGINT) WITH (kafka_partitions = '1')");
     cluster.produce(
@@ -47,7 +47,7 @@ class OpenTableTest {
                         ? "{\"id\": %d, \"event_time\": %d}".formatted(id, 1_800_000_000_000L + id)
                         : """
         {"id": %d, "event_time": %d, "name": "né-%d", "flag": %b, "small": %d, "ratio": %d.5, "price": "%d.25", "total": "-%d.0625", \
-        "birthday": "19%02d-02-03", "tags": {"a": "%d", "b": null}}"""
+        "seen": "2027-07-01T12:00:00.123+02:00", "birthday": "19%02d-02-03", "tags": {"a": "%d", "b": null}}"""
                             .formatted(
                                 id,
                                 1_800_000_000_000L + id * 1001L,
@@ -94,6 +94,8 @@ class OpenTableTest {
         assert len(expected) == 20001 and expected[-1][-1] == "new"
         assert read_rows(table.scan()) == expected
         filtered = sql.execute("SELECT * FROM open_events WHERE event_time >= '2027-01-15 10:00:00' AND name = 'né-7' ORDER BY id").fetchall()
+        assert str(table.schema().find_type("seen")) == "timestamptz"
+        assert table.scan(row_filter="seen = '2027-07-01T05:00:00.123-05:00'").to_arrow().num_rows == 18000
         assert filtered and read_rows(table.scan(row_filter="event_time >= '2027-01-15T10:00:00' AND name = 'né-7'")) == filtered
         assert len(list(table.scan(row_filter="event_time > '2030-01-01T00:00:00'").plan_files())) < len(list(table.scan().plan_files()))
         earlier = next(snapshot for snapshot in table.snapshots() if int(snapshot.summary["total-records"]) > 0)
@@ -118,6 +120,81 @@ class OpenTableTest {
         """
         rows = catalog.load_table("public.open_dotted").scan().to_arrow().to_pylist()
         assert rows == [{"m.key_": "text", "m": [("a", "b")], "0": 7}], rows
+        """);
+  }
+
+  @Test
+  void enforcesGrantsOnEveryRoute() throws SQLException {
+    cluster.execute("CREATE TABLE open_private (id BIGINT) WITH (kafka_partitions = '1')");
+    cluster.produce("open_private", List.of("private payload", "{\"id\": 1}"));
+    cluster.waitForRowCount("open_private", 1);
+    runScript(
+        """
+        sql.execute("CREATE USER open_guest PASSWORD 'secret' ROLE restricted")
+        sql.execute("GRANT SELECT ON open_private, open_empty TO open_guest")
+        guest = psycopg.connect(sql_url, user="open_guest", password="secret", autocommit=True)
+        guest_catalog = open_catalog("open_guest:secret")
+        table = guest_catalog.load_table("public.open_private")
+        snapshot_id = table.current_snapshot().snapshot_id
+        def list_system_tables_with_rows():
+            names = "rejected_records files tables snapshots source_offsets ingest_partitions columns".split()
+            return [name for name in names if guest.execute(f"SELECT 1 FROM system.{name} WHERE table_name = 'open_private'").fetchall()]
+        def query_http(**fields):
+            return requests.post(other_http_url + "/v1/query", json={"sql": "TABLE open_private", **fields}, auth=("open_guest", "secret"))
+        assert table.scan().to_arrow().num_rows == 1 and query_http().json()["rows"] == [[1]]
+        assert len(list_system_tables_with_rows()) == 7
+
+        sql.execute("INSERT INTO open_private VALUES (2)")
+        sql.execute("DELETE FROM open_private WHERE id = 1")
+        assert query_http(snapshot_id=snapshot_id).status_code == 403
+        assert_raises(OSError, lambda: table.scan().to_arrow())
+        assert catalog.load_table("public.open_private").scan(snapshot_id=snapshot_id).to_arrow().to_pylist() == [{"id": 1}]
+        table = guest_catalog.load_table("public.open_private")
+        assert {row["id"] for snapshot in table.snapshots() for row in table.scan(snapshot_id=snapshot.snapshot_id).to_arrow().to_pylist()} == {2}
+
+        sql.execute("CREATE VIEW open_sevens AS SELECT id, name FROM open_events WHERE id % 700 = 7")
+        sql.execute("CREATE VIEW open_ungranted AS SELECT id FROM open_events")
+        sql.execute("GRANT SELECT ON open_sevens TO open_guest")
+        assert guest.execute("SELECT count(*) FROM open_sevens WHERE replace(name, 'né-7', '1')::int = 1").fetchone() == (29,)
+
+        sql.execute("REVOKE SELECT ON open_private FROM open_guest")
+
+        assert query_http().status_code == 403
+        assert list_system_tables_with_rows() == []
+        for statement in ["TABLE open_private", "COPY open_private TO STDOUT", "EXPLAIN ANALYZE TABLE open_private"]:
+            assert_raises(psycopg.errors.InsufficientPrivilege, lambda: guest.execute(statement))
+        for path in ["/v1/tables", "/v1/status"]:
+            tables = requests.get(other_http_url + path, auth=("open_guest", "secret")).json()["tables"]
+            assert {table["name"] for table in tables} == {"open_empty"}
+        assert [view["name"] for view in requests.get(http_url + "/v1/tables", auth=("open_guest", "secret")).json()["views"]] == ["open_sevens"]
+        assert guest_catalog.list_tables("public") == [("public", "open_empty")]
+        assert_raises(exceptions.ForbiddenError, lambda: guest_catalog.load_table("public.open_private"))
+        assert_raises(OSError, lambda: table.scan().to_arrow())
+        """);
+  }
+
+  @Test
+  void assignsEachSchemaItsOwnId() {
+    runScript(
+        """
+        sql.execute("CREATE TABLE open_evolving AS SELECT 1 AS id, 'a' AS name")
+        other_catalog = load_catalog("loglake", type="rest", uri=other_http_url + "/iceberg", token="admin:" + password)
+        schema_ids = [catalog.load_table("public.open_evolving").schema().schema_id]
+        for change, expected_row in [
+                ("ADD COLUMN seen TIMESTAMP", {"id": 1, "name": "a", "seen": None}),
+                ("ALTER COLUMN seen TYPE TIMESTAMPTZ", {"id": 1, "name": "a", "seen": None}),
+                ("RENAME COLUMN name TO label", {"id": 1, "label": "a", "seen": None}),
+                ("DROP COLUMN label", {"id": 1, "seen": None}),
+                ("ADD COLUMN label VARCHAR", {"id": 1, "seen": None, "label": None})]:
+            sql.execute("ALTER TABLE open_evolving " + change)
+            table = catalog.load_table("public.open_evolving")
+            assert table.scan().to_arrow().to_pylist() == [expected_row], change
+            assert table.schema().schema_id not in schema_ids, change
+            schema_ids.append(table.schema().schema_id)
+        sql.execute("ALTER TABLE open_evolving RENAME TO open_evolved")
+        renamed = other_catalog.load_table("public.open_evolved")
+        assert renamed.schema().schema_id == schema_ids[-1]
+        assert renamed.snapshots()[0] == table.snapshots()[0]
         """);
   }
 

@@ -376,6 +376,7 @@ public final class Node implements AutoCloseable {
     return new S3Credentials.KeyOwner(
         credential.user().name(),
         computeFingerprint(credential),
+        () -> account.get().isRestricted(),
         tableId -> account.get().canReadTable(tableId));
   }
 

@@ -7,6 +7,7 @@ import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.core.vector.Vectors;
+import io.loglake.sql.PortalCommand;
 import io.loglake.sql.SqlException;
 import io.loglake.sql.SqlSession;
 import java.time.ZoneId;
@@ -24,8 +25,8 @@ import java.util.stream.LongStream;
 
 /**
  * A session that knows a few statements: {@code echo} returns its parameters, {@code series N}
- * counts to N, {@code fail N} fails after N rows, and {@code sleep} waits for a release or a
- * cancel.
+ * counts to N, {@code copy N} does so as COPY TO, {@code fail N} fails after N rows, and {@code
+ * sleep} waits for a release or a cancel.
  */
 public final class FakeSession implements SqlSession {
   private static final int BATCH_ROWS = 1000;
@@ -91,6 +92,9 @@ public final class FakeSession implements SqlSession {
               List.of(),
               bigint,
               _ -> createSeries(Long.parseLong(words[1]), words[0].equals("fail")));
+      case "copy" ->
+          new FakeStatement(
+              "COPY", List.of(), bigint, _ -> createSeries(Long.parseLong(words[1]), false));
       case "sleep" ->
           new FakeStatement(
               "SELECT",
@@ -235,6 +239,14 @@ public final class FakeSession implements SqlSession {
     @Override
     public List<ResultColumn> getColumns() {
       return columnTypes.stream().map(type -> new ResultColumn("value", type)).toList();
+    }
+
+    @Override
+    public PortalCommand getPortalCommand() {
+      return command.equals("COPY")
+          ? new PortalCommand.CopyOut(
+              PortalCommand.CopyFormat.CSV, ',', "", false, '"', '"', List.of())
+          : null;
     }
 
     @Override

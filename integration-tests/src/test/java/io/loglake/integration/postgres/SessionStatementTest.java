@@ -17,6 +17,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.List;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +50,11 @@ final class SessionStatementTest {
         "SET default_transaction_read_only = 'YES'|SHOW transaction_read_only|SET default_transaction_isolation = 'Serializable'|SHOW transaction_isolation",
         "SET extra_float_digits = 2|SELECT 0.1::float8 + 0.2::float8|SET extra_float_digits = 4",
         "SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL",
+        "BEGIN|DECLARE c CURSOR FOR SELECT 1|DECLARE h CURSOR WITH HOLD FOR VALUES (1), (2)|COMMIT AND CHAIN|FETCH h|ROLLBACK|FETCH h|FETCH c|DISCARD ALL|FETCH h",
+        "BEGIN|DECLARE h CURSOR WITH HOLD FOR SELECT 1|ROLLBACK AND CHAIN|COMMIT|FETCH h",
+        "DECLARE h CURSOR WITH HOLD FOR SELECT 1|SELECT 1 / 0|FETCH h|CLOSE ALL|FETCH h",
+        "DECLARE h CURSOR WITH HOLD FOR SELECT 1; SELECT 1 / 0|FETCH h",
+        "BEGIN|DECLARE c CURSOR FOR VALUES (1), (2)|FETCH c|SAVEPOINT s|SELECT 1 / 0|ROLLBACK TO s|FETCH c|FETCH c",
         "DEALLOCATE missing|CLOSE missing|CLOSE ALL|UNLISTEN *|DISCARD PLANS|DISCARD everything|BEGIN|DISCARD ALL"
       })
   void behavesAsPostgresInBothProtocols(String script) throws SQLException {
@@ -83,7 +89,16 @@ final class SessionStatementTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"BEGIN", "ROLLBACK", "SET TimeZone = 'Asia/Seoul'"})
+  @ValueSource(
+      strings = {
+        "BEGIN",
+        "ROLLBACK",
+        "SET TimeZone = 'Asia/Seoul'",
+        "DECLARE c CURSOR WITH HOLD FOR SELECT 1",
+        "FETCH c",
+        "CLOSE c",
+        "COPY (SELECT 1) TO STDOUT"
+      })
   void refusesSessionStatementOverHttp(String sql) throws IOException, InterruptedException {
     try (HttpClient client = HttpClient.newHttpClient()) {
       HttpRequest request =
@@ -125,16 +140,52 @@ final class SessionStatementTest {
 
       cluster.execute("SELECT pg_cancel_backend(%d)".formatted(processId));
 
-      Awaitility.await()
-          .atMost(TestCluster.TIMEOUT)
-          .untilAsserted(
-              () ->
-                  assertThat(
-                          cluster.queryRows(
-                              "SELECT state FROM system.queries WHERE pid = " + processId))
-                      .containsExactly("canceled"));
+      waitForQueryStates(processId, "canceled");
       assertThatThrownBy(() -> TestCluster.readRows(rows)).hasMessageContaining("user request");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"FETCH c", "MOVE 2 IN c"})
+  void endsCanceledDeclaredCursorWithoutItsClient(String sql) throws SQLException {
+    try (Connection connection = cluster.connect()) {
+      executeStatement(
+          connection, "DECLARE c CURSOR WITH HOLD FOR SELECT * FROM generate_series(1, 100000)");
+      assertThat(executeStatement(connection, "FETCH c")).hasToString("[[1]]");
+      int processId = connection.unwrap(PGConnection.class).getBackendPID();
+
+      cluster.execute("SELECT pg_cancel_backend(%d)".formatted(processId));
+
+      waitForQueryStates(processId, "canceled");
+      assertThat(executeStatement(connection, sql).sqlState()).isEqualTo("57014");
+      assertThat(executeStatement(connection, sql).sqlState()).isEqualTo("34000");
+    }
+  }
+
+  @Test
+  void refusesFetchOfDroppedUserAndEndsCursorOnDisconnect() throws SQLException {
+    cluster.execute("CREATE USER cursor_reader PASSWORD 'secret'");
+    int processId;
+    try (Connection connection =
+        SqlConnections.connect(
+            cluster.getSqlUrl().replaceFirst("//.*@", "//cursor_reader:secret@"))) {
+      processId = connection.unwrap(PGConnection.class).getBackendPID();
+      executeStatement(connection, "DECLARE c CURSOR WITH HOLD FOR VALUES (1), (2)");
+      assertThat(executeStatement(connection, "FETCH c")).hasToString("[[1]]");
+
+      cluster.execute("DROP USER cursor_reader");
+
+      assertThat(executeStatement(connection, "FETCH c").sqlState()).isEqualTo("28000");
+    }
+    waitForQueryStates(processId, "finished");
+  }
+
+  private void waitForQueryStates(int processId, String... expectedStates) {
+    Awaitility.await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(
+            () -> cluster.queryRows("SELECT state FROM system.queries WHERE pid = " + processId),
+            List.of(expectedStates)::equals);
   }
 
   @Test

@@ -7,11 +7,13 @@ import io.loglake.catalog.LocalCatalog;
 import io.loglake.core.Json;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.config.Settings;
+import io.loglake.core.storage.MemoryObjectStore;
 import io.loglake.core.type.DataType;
 import io.loglake.ingest.IngestAdmin.PartitionStatus;
 import io.loglake.ingest.SourceTopics;
 import io.loglake.server.auth.Authenticator;
 import io.loglake.server.config.ServerSettings;
+import io.loglake.sql.SqlService;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -56,7 +58,11 @@ class StatusEndpointTest {
     List<HttpURLConnection> connections = new ArrayList<>();
     try (HttpListener listener = new HttpListener(settings, ServerSettings.HTTP_PORT);
         SourceTopics topics = new SourceTopics(settings, catalog)) {
-      new StatusEndpoint(context, catalog, topics)
+      new StatusEndpoint(
+              context,
+              catalog,
+              topics,
+              new SqlService(catalog, null, new MemoryObjectStore(), settings))
           .register(
               listener, new HttpAuthenticator(new Authenticator("secret", _ -> Optional.empty())));
       URI uri =

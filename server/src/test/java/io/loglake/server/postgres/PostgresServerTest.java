@@ -18,6 +18,7 @@ import io.loglake.server.local.SqlConnections;
 import io.loglake.sql.UserIdentity;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.io.Writer;
 import java.math.BigDecimal;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -49,7 +50,9 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.copy.CopyManager;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.util.PSQLException;
 
@@ -299,19 +302,22 @@ class PostgresServerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"simple", "extended"})
-  void refusesOnlyLargeResultsWhileTooManyAreUnread(String queryMode)
+  @CsvSource({"simple, series", "extended, series", "extended, copy"})
+  void refusesOnlyLargeResultsWhileTooManyAreUnread(String queryMode, String stalledCommand)
       throws SQLException, IOException {
     server.close();
     // This pool has one stream permit.
     server = startServer(Map.of(), new MemoryPool(1 << 20, 1 << 20));
     try (Connection connection = connect("preferQueryMode=" + queryMode);
         Connection stalled = connect("")) {
-      sendMessage(stalled, 'Q', "series 1000000000\0");
+      sendMessage(stalled, 'Q', stalledCommand + " 1000000000\0");
       await().atMost(Duration.ofMinutes(1)).until(() -> probe.producedRowCount().get() >= 6000);
 
       assertSqlState("53000", () -> countRows(connection, "series 100000"));
       assertSqlState("53000", () -> countRows(connection, "text 100000"));
+      CopyManager copy = connection.unwrap(BaseConnection.class).getCopyAPI();
+      assertSqlState("53000", () -> copy.copyOut("copy 100000", Writer.nullWriter()));
+      assertThat(copy.copyOut("copy 1000", Writer.nullWriter())).isEqualTo(1000);
       assertThat(countRows(connection, "series 1000")).isEqualTo(1000);
 
       stalled.abort(Runnable::run);
