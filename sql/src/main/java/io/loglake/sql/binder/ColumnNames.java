@@ -26,8 +26,7 @@ final class ColumnNames {
       return name;
     }
     if (item instanceof SqlCall call && call.getOperator().equals(PostgresOperators.CAST)) {
-      return TypeNames.getBaseName(
-          PostgresOperators.getCastTypeName(call).replace(TypeNames.TRY_PREFIX, ""));
+      return TypeNames.getBaseName(CastBinder.getTypeName(call).replace(TypeNames.TRY_PREFIX, ""));
     }
     return item instanceof SqlCase ? "case" : ANONYMOUS;
   }
