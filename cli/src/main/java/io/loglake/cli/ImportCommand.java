@@ -3,6 +3,7 @@ package io.loglake.cli;
 import io.loglake.ingest.SourceTopics;
 import io.loglake.ingest.importer.FileImporter;
 import io.loglake.ingest.importer.ImportOptions;
+import io.loglake.ingest.importer.ImportOptions.DecimalMark;
 import io.loglake.server.ClusterConnection;
 import io.loglake.server.ClusterLocation;
 import java.io.IOException;
@@ -16,13 +17,14 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** {@code loglake import}. */
 @Command(
     name = "import",
-    description = "Load JSON or CSV files, plain or gzip, into a table, exactly once.")
+    description = "Load JSON, CSV or text files, plain or gzip, into a table, exactly once.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 final class ImportCommand implements Callable<Integer> {
   private static final int REJECTIONS_EXIT_CODE = 3;
@@ -36,7 +38,8 @@ final class ImportCommand implements Callable<Integer> {
   @Option(
       names = "--format",
       paramLabel = "F",
-      description = "json or csv. Default: by file name and content.")
+      description =
+          "json, csv, or text (tab-separated, with backslash escapes). Default: json or csv, by file name and content.")
   private ImportOptions.@Nullable Format format;
 
   @Option(
@@ -53,6 +56,21 @@ final class ImportCommand implements Callable<Integer> {
 
   @Option(names = "--decimal-comma", description = "CSV numbers are written like 1.234,5.")
   private boolean hasDecimalComma;
+
+  @Option(names = "--decimal-point", description = "CSV numbers are written like 1,234.5.")
+  private boolean hasDecimalPoint;
+
+  @Option(
+      names = "--date-order",
+      paramLabel = "O",
+      description = "mdy or dmy: how CSV dates like 08/03/2026 are written.")
+  private ImportOptions.@Nullable DateOrder dateOrder;
+
+  @Option(
+      names = "--separator",
+      paramLabel = "C",
+      description = "The character between cells; \\t is a tab. Default: by content.")
+  private @Nullable String separator;
 
   @Option(
       names = "--columns",
@@ -78,15 +96,12 @@ final class ImportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    ImportOptions options = createOptions();
     try (ClusterConnection connection = location.connect();
         SourceTopics topics = new SourceTopics(connection.getSettings(), connection.getCatalog())) {
       FileImporter.Result result =
           new FileImporter(connection.getCatalog(), topics, command.commandLine().getErr()::println)
-              .importFiles(
-                  tableName,
-                  files,
-                  new ImportOptions(
-                      format, charset, nullText, hasDecimalComma, columnNames, quoting, importId));
+              .importFiles(tableName, files, options);
       command
           .commandLine()
           .getOut()
@@ -100,5 +115,37 @@ final class ImportCommand implements Callable<Integer> {
                   : "");
       return result.rejectedCount() > 0 ? REJECTIONS_EXIT_CODE : 0;
     }
+  }
+
+  private ImportOptions createOptions() {
+    if (hasDecimalComma && hasDecimalPoint) {
+      throw new ParameterException(
+          command.commandLine(), "--decimal-comma and --decimal-point exclude each other");
+    }
+    DecimalMark decimalMark =
+        hasDecimalComma ? DecimalMark.COMMA : hasDecimalPoint ? DecimalMark.POINT : null;
+    return new ImportOptions(
+        format,
+        charset,
+        nullText,
+        decimalMark,
+        dateOrder,
+        columnNames,
+        parseSeparator(),
+        quoting,
+        importId);
+  }
+
+  private @Nullable Character parseSeparator() {
+    if (separator == null) {
+      return null;
+    }
+    String character = separator.equals("\\t") ? "\t" : separator;
+    if (character.length() != 1) {
+      throw new ParameterException(
+          command.commandLine(),
+          "--separator must be one character or \\t, not '%s'".formatted(separator));
+    }
+    return character.charAt(0);
   }
 }

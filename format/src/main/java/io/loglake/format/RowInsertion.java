@@ -125,7 +125,7 @@ public final class RowInsertion {
     private Batch assignSourcePositions(Batch batch) {
       int rowCount = batch.rowCount();
       long[] partitions = new long[rowCount];
-      Arrays.fill(partitions, -1);
+      Arrays.fill(partitions, Column.INSERTED_PARTITION);
       long[] offsets = new long[rowCount];
       for (int row = 0; row < rowCount; row++) {
         offsets[row] = allocateOffset();

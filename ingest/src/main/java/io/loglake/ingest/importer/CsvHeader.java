@@ -82,6 +82,11 @@ record CsvHeader(
     return Splitter.on(separator).splitToList(line);
   }
 
+  String describeCellCountMismatch(List<String> cells, long rowLineNumber) {
+    return "line %d has %d cells, but %s has %d"
+        .formatted(rowLineNumber, cells.size(), describeSource(), names.size());
+  }
+
   String describeSource() {
     return lineNumber == 0 ? "--columns" : "the header on line " + lineNumber;
   }

@@ -41,12 +41,20 @@ final class CsvHeaderFinder {
   private final Consumer<String> warningConsumer;
 
   CsvHeaderFinder(
-      InputFile file, TableSchema schema, CsvRowEncoder encoder, Consumer<String> warningConsumer) {
+      InputFile file,
+      TableSchema schema,
+      @Nullable Character separator,
+      CsvRowEncoder encoder,
+      Consumer<String> warningConsumer) {
     this.file = file;
     this.encoder = encoder;
     this.warningConsumer = warningConsumer;
     separators =
-        file.hasExtension("tsv") ? List.of('\t', ',', ';', '|') : List.of(',', ';', '\t', '|');
+        separator != null
+            ? List.of(separator)
+            : file.hasExtension("tsv")
+                ? List.of('\t', ',', ';', '|')
+                : List.of(',', ';', '\t', '|');
     columns = schema.columns().stream().filter(column -> !column.isHidden()).toList();
     matcher = new ColumnMatcher<>(columns, column -> column);
   }
@@ -58,17 +66,17 @@ final class CsvHeaderFinder {
    */
   CsvHeader createHeader(ImportOptions options, List<String> lines) {
     List<String> names = options.columnNames();
+    boolean hasDecimalComma = options.decimalMark() == ImportOptions.DecimalMark.COMMA;
     ToLongFunction<Character> countMatches =
         separator ->
             countMatchingLines(lines, CsvHeader.matchNames(0, separator, names, matcher), options);
     long maxCount = separators.stream().mapToLong(countMatches).max().orElseThrow();
     List<Character> candidates = new ArrayList<>(separators);
     if (names.size() > 1 && maxCount > 0) {
-      long minCount =
-          options.hasDecimalComma() || file.hasExtension("tsv") ? maxCount / 2 + 1 : maxCount;
+      long minCount = hasDecimalComma || file.hasExtension("tsv") ? maxCount / 2 + 1 : maxCount;
       candidates.removeIf(separator -> countMatches.applyAsLong(separator) < minCount);
       if (candidates.size() > 1
-          && options.hasDecimalComma()
+          && hasDecimalComma
           && lines.stream()
               .flatMap(line -> parseLine(line, ',').stream())
               .noneMatch(cell -> cell.contains(","))) {
@@ -76,14 +84,19 @@ final class CsvHeaderFinder {
       }
       if (candidates.size() > 1 && !(file.hasExtension("tsv") && candidates.contains('\t'))) {
         throw file.createError(
-            "the separator may be %s; add a header line instead of --columns"
+            "the separator may be %s; name it with --separator"
                 .formatted(
                     candidates.stream()
                         .map(separator -> separator == '\t' ? "a tab" : "'" + separator + "'")
                         .collect(Collectors.joining(" or "))));
       }
     }
-    return validateHeader(CsvHeader.matchNames(0, candidates.getFirst(), names, matcher));
+    return matchHeader(0, candidates.getFirst(), names);
+  }
+
+  /** Returns the header of {@code names}, which are known to be one. */
+  CsvHeader matchHeader(long lineNumber, char separator, List<String> names) {
+    return validateHeader(CsvHeader.matchNames(lineNumber, separator, names, matcher));
   }
 
   /** Counts the lines of rows that fit {@code header}, whether or not quotes join lines. */
@@ -138,10 +151,13 @@ final class CsvHeaderFinder {
       }
     }
     throw file.createError(
-        "no header in the first %d lines names a column of the table (%s), separated by comma, semicolon, tab or |%s"
+        "no header in the first %d lines names a column of the table (%s), separated by %s%s"
             .formatted(
                 MAX_TITLE_LINES,
                 columns.stream().map(Column::name).collect(Collectors.joining(", ")),
+                separators.size() == 1
+                    ? "--separator"
+                    : "comma, semicolon, tab or | (pass any other as --separator)",
                 COLUMNS_HINT));
   }
 

@@ -47,7 +47,8 @@ final class CsvReader {
     this.options = options;
     this.warningConsumer = warningConsumer;
     encoder = new CsvRowEncoder(table, options.nullText());
-    headerFinder = new CsvHeaderFinder(file, table.schema(), encoder, warningConsumer);
+    headerFinder =
+        new CsvHeaderFinder(file, table.schema(), options.separator(), encoder, warningConsumer);
   }
 
   void readRecords(ObjLongConsumer<byte[]> consumer) throws IOException {
@@ -95,7 +96,8 @@ final class CsvReader {
       ObjLongConsumer<byte[]> consumer)
       throws IOException {
     CsvHeader header = firstHeader;
-    CsvNumbers numbers = new CsvNumbers(file, options.hasDecimalComma());
+    CellNormalizer normalizer = new CellNormalizer(file, options, warningConsumer);
+    EscapeDetector escapeDetector = new EscapeDetector(file, options, header, isHeaderQuoted);
     long emptyRowCount = 0;
     long unnamedValueRowCount = 0;
     int previousCellCount = 0;
@@ -131,18 +133,20 @@ final class CsvReader {
           validateRow(header, cells, previousCellCount, lineNumber);
           previousCellCount = cells.size();
           concatenationChecker.addRow(cells, lineNumber);
+          escapeDetector.addRow(header, cells, lineNumber);
           unnamedValueRowCount += header.hasUnnamedValue(cells) ? 1 : 0;
           textConsumer.accept(cells);
           consumer.accept(
               encoder.encodeRow(
                   header,
                   values,
-                  (column, text) -> numbers.normalizeNumber(column, text, lineNumber)),
+                  (column, text) -> normalizer.normalizeCell(column, text, lineNumber)),
               lineNumber);
         }
       }
     }
-    numbers.validateColumns();
+    normalizer.validateColumns();
+    escapeDetector.requireLiteralBackslashes();
     if (unnamedValueRowCount > 0) {
       warningConsumer.accept(
           "ignoring columns without a name; rows with values in them: " + unnamedValueRowCount);
@@ -217,9 +221,7 @@ final class CsvReader {
   private void validateRow(
       CsvHeader header, List<String> cells, int previousCellCount, long lineNumber) {
     if (!header.acceptsCellCount(cells)) {
-      throw file.createError(
-          "line %d has %d cells, but %s has %d"
-              .formatted(lineNumber, cells.size(), header.describeSource(), header.names().size()));
+      throw file.createError(header.describeCellCountMismatch(cells, lineNumber));
     }
     // An unquoted separator before an empty last cell resembles a trailing separator.
     if (previousCellCount > 0 && cells.size() != previousCellCount) {

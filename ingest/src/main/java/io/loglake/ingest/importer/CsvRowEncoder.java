@@ -34,11 +34,11 @@ final class CsvRowEncoder {
     converter = new RecordConverter(table);
   }
 
-  /** {@code numberNormalizer} rewrites each cell that may be a number. */
+  /** {@code cellNormalizer} rewrites each cell that may be a number or a date. */
   byte[] encodeRow(
       CsvHeader header,
       List<@Nullable String> cells,
-      BiFunction<Column, String, String> numberNormalizer) {
+      BiFunction<Column, String, String> cellNormalizer) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (JsonGenerator generator = Json.MAPPER.createGenerator(output)) {
       generator.writeStartObject();
@@ -58,10 +58,10 @@ final class CsvRowEncoder {
           generator.writeString(
               switch (kind) {
                 case VARCHAR -> cell;
-                case MAP, DATE -> cell.strip();
+                case MAP -> cell.strip();
                 case BOOLEAN ->
                     BOOLEANS.getOrDefault(cell.strip().toLowerCase(Locale.ROOT), cell.strip());
-                default -> numberNormalizer.apply(column, cell.strip());
+                default -> cellNormalizer.apply(column, cell.strip());
               });
         }
       }
@@ -78,10 +78,7 @@ final class CsvRowEncoder {
       return false;
     }
     byte[] record =
-        encodeRow(
-            header,
-            new ArrayList<>(cells),
-            (_, text) -> text.contains(",") ? text.replace(".", "").replace(',', '.') : text);
+        encodeRow(header, new ArrayList<>(cells), (_, text) -> CellNormalizer.findAnyReading(text));
     converter.addRecord(record, 0, record.length, 0, 0, 0);
     return converter.takeBatches().rows().rowCount() == 1;
   }

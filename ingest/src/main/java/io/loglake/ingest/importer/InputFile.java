@@ -35,7 +35,7 @@ import org.apache.commons.csv.CSVException;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 
-/** A JSON or CSV file, plain or gzip, as a sequence of JSON records. */
+/** A JSON, CSV or text file, plain or gzip, as a sequence of JSON records. */
 final class InputFile {
   private static final int BUFFER_BYTES = 1 << 16;
 
@@ -94,7 +94,10 @@ final class InputFile {
       Consumer<List<String>> csvTextConsumer) {
     try {
       String start = readStart();
-      if (getFormat(start) == ImportOptions.Format.CSV) {
+      if (getFormat(start) == ImportOptions.Format.TEXT) {
+        new TextReader(this, table, options, warningConsumer, csvTextConsumer)
+            .readRecords(consumer);
+      } else if (getFormat(start) == ImportOptions.Format.CSV) {
         new CsvReader(this, table, options, warningConsumer, csvTextConsumer).readRecords(consumer);
       } else if (JSON_DOCUMENT_START.matcher(start).lookingAt()) {
         JsonDocumentReader.readRecords(openText(), consumer);
@@ -215,7 +218,8 @@ final class InputFile {
     if (options.format() != null) {
       return options.format();
     }
-    boolean isCsv = hasExtension("[ct]sv") || !options.columnNames().isEmpty();
+    boolean isCsv =
+        hasExtension("[ct]sv") || !options.columnNames().isEmpty() || options.separator() != null;
     return hasExtension("jsonl?|ndjson")
             || (!isCsv && (start.startsWith("{") || start.startsWith("[")))
         ? ImportOptions.Format.JSON

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,29 +15,39 @@ import org.jspecify.annotations.Nullable;
  * name, to extended ISO 8601. {@link IsoTimestamps} validates the result.
  */
 final class TimestampFormats {
-  private static final String WEEKDAY = "(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]{0,6},? )?";
+  private static final String WEEKDAY = "(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]{0,6},?  ?)?";
+  private static final String YEAR = "(?<year>\\d{4})";
+  private static final String MONTH_NAME = "(?<month>[a-z]{3,9})\\.?";
+  private static final String DAY = "(?<day>\\d\\d?)(?:st|nd|rd|th|\\.)?";
   private static final String FRACTION = "(?<fraction>[.,]\\d{1,12})?";
 
   /**
-   * Other zone abbreviations are ambiguous, as is the sign in {@code GMT+2}. A bracketed zone name
-   * adds nothing to the offset before it.
+   * Other zone abbreviations are ambiguous, as is the sign in {@code GMT+2}, unless it has
+   * JavaScript's form {@code GMT+0200 (name)}. A zone name adds nothing to the offset before it.
    */
   private static final String ZONE =
-      "(?: ?(?:z|(?:\\+0000 )?(?:utc|gmt)|(?<offset>[+-]\\d\\d(?::?\\d\\d)?))(?:\\[[a-z][\\w/+-]{0,63}])?)?";
+      "(?: ?(?:z|(?:\\+0000 )?(?:utc|gmt)|(?:gmt(?=[+-]\\d{4} \\())?(?<offset>[+-]\\d\\d(?::?\\d\\d)?))"
+          + "(?:\\[[a-z][\\w/+-]{0,63}]| \\([\\p{L} ]{1,64}\\))?)?";
 
-  private static final String TIME =
-      "(?:(?:[t:]|,? )(?<hour>\\d\\d?):(?<minute>\\d\\d)(?::(?<second>\\d\\d)%s)?(?:\\h?(?<meridiem>[ap])m)?%s)?"
-          .formatted(FRACTION, ZONE);
+  private static final String TIME_OF_DAY =
+      "(?<hour>\\d\\d?):(?<minute>\\d\\d)(?::(?<second>\\d\\d)%s)?(?:\\h?(?<meridiem>[ap])m)?"
+          .formatted(FRACTION);
+  private static final String TIME = "(?:(?:[t:]|,? | at | @ )" + TIME_OF_DAY + ZONE + ")?";
   private static final List<Pattern> FORMATS =
-      List.of(
-          compileFormat("(?<year>\\d{4})-(?<month>\\d\\d)-(?<day>\\d\\d)" + TIME),
-          compileFormat("(?<year>\\d{4})([/.])(?<month>\\d\\d?)\\2(?<day>\\d\\d?)" + TIME),
-          compileFormat(
-              WEEKDAY + "(?<day>\\d\\d?)([/ -])(?<month>[a-z]{3,9})\\2(?<year>\\d{4})" + TIME),
-          compileFormat(WEEKDAY + "(?<month>[a-z]{3,9}) (?<day>\\d\\d?),? (?<year>\\d{4})" + TIME),
-          compileFormat(
-              "(?<year>\\d{4})(?<month>\\d\\d)(?<day>\\d\\d)t(?<hour>\\d\\d)(?<minute>\\d\\d)(?:(?<second>\\d\\d)%s)?%s"
-                  .formatted(FRACTION, ZONE)));
+      Stream.of(
+              YEAR + "([-/.])(?<month>\\d\\d?)\\2(?<day>\\d\\d?)" + TIME,
+              YEAR + "([-/ ])" + MONTH_NAME + "\\2" + DAY + TIME,
+              WEEKDAY + DAY + "([-/ ])" + MONTH_NAME + ",?\\2" + YEAR + TIME,
+              WEEKDAY + MONTH_NAME + "([-/ ]) ?" + DAY + ",?\\2" + YEAR + TIME,
+              YEAR
+                  + "(?<month>\\d\\d)(?<day>\\d\\d)t(?<hour>\\d\\d)(?<minute>\\d\\d)(?:(?<second>\\d\\d)%s)?%s"
+                      .formatted(FRACTION, ZONE),
+              // The year follows the time in the output of date, asctime and git log.
+              WEEKDAY + MONTH_NAME + "  ?" + DAY + " " + TIME_OF_DAY + ZONE + " " + YEAR,
+              WEEKDAY + DAY + " " + MONTH_NAME + " " + TIME_OF_DAY + ZONE + " " + YEAR,
+              WEEKDAY + MONTH_NAME + "  ?" + DAY + " " + TIME_OF_DAY + " " + YEAR + ZONE)
+          .map(pattern -> Pattern.compile(pattern, Pattern.CASE_INSENSITIVE))
+          .toList();
 
   private TimestampFormats() {}
 
@@ -86,9 +97,5 @@ final class TimestampFormats {
 
   private static String padField(@Nullable String digits) {
     return Strings.padStart(Strings.nullToEmpty(digits), 2, '0');
-  }
-
-  private static Pattern compileFormat(String pattern) {
-    return Pattern.compile(pattern, Pattern.CASE_INSENSITIVE);
   }
 }

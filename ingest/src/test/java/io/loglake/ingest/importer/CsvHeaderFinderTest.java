@@ -117,7 +117,16 @@ class CsvHeaderFinderTest {
   void takesNoDecimalCommaForTheSeparator() throws IOException {
     String text = "Lyon;980,00/Osaka;about 1.234,00";
     ImportOptions options =
-        new ImportOptions(null, StandardCharsets.UTF_8, "", true, List.of("city", "zip"), null, "");
+        new ImportOptions(
+            null,
+            StandardCharsets.UTF_8,
+            "",
+            ImportOptions.DecimalMark.COMMA,
+            null,
+            List.of("city", "zip"),
+            null,
+            null,
+            "");
 
     assertThat(readCities(text, options)).containsExactly("Lyon ", "Osaka ");
     assertThat(readCities("3,50;\"Dupont/12, rue Pasteur\"/4,25;Martin", options))
@@ -131,7 +140,16 @@ class CsvHeaderFinderTest {
   @Test
   void keepsTheSeparatorDespiteAnIrregularLine() throws IOException {
     ImportOptions options =
-        new ImportOptions(null, StandardCharsets.UTF_8, "", true, List.of("city", "zip"), null, "");
+        new ImportOptions(
+            null,
+            StandardCharsets.UTF_8,
+            "",
+            ImportOptions.DecimalMark.COMMA,
+            null,
+            List.of("city", "zip"),
+            null,
+            null,
+            "");
 
     assertThat(readCities("4,25;Martin;/3,5;Lee;", options)).containsExactly("4,25 ", "3,5 ");
     assertThat(readCities("4,25;Martin/".repeat(49) + "3,5;\"a/b, c\"", options))
@@ -198,7 +216,7 @@ class CsvHeaderFinderTest {
 
   private static ImportOptions createHeaderlessOptions(String... columnNames) {
     return new ImportOptions(
-        null, StandardCharsets.UTF_8, "", false, List.of(columnNames), null, "");
+        null, StandardCharsets.UTF_8, "", null, null, List.of(columnNames), null, null, "");
   }
 
   @Test

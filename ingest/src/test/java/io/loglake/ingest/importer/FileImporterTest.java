@@ -174,9 +174,18 @@ class FileImporterTest {
     Files.writeString(file, "2\n", StandardOpenOption.APPEND);
     ImportOptions unquotedOptions =
         new ImportOptions(
-            null, StandardCharsets.UTF_8, "", false, List.of("id"), ImportOptions.Quoting.NONE, "");
+            null,
+            StandardCharsets.UTF_8,
+            "",
+            null,
+            null,
+            List.of("id"),
+            null,
+            ImportOptions.Quoting.NONE,
+            "");
     ImportOptions nullTextOptions =
-        new ImportOptions(null, StandardCharsets.UTF_8, "NA", false, List.of(), null, "");
+        new ImportOptions(
+            null, StandardCharsets.UTF_8, "NA", null, null, List.of(), null, null, "");
 
     assertThatThrownBy(() -> importFile(cluster.catalog, unquotedOptions))
         .hasMessageContaining("now form other records");
@@ -326,7 +335,8 @@ class FileImporterTest {
     assertThat(
             importFile(
                 cluster.catalog,
-                new ImportOptions(null, StandardCharsets.UTF_8, "NA", false, List.of(), null, "")))
+                new ImportOptions(
+                    null, StandardCharsets.UTF_8, "NA", null, null, List.of(), null, null, "")))
         .isEqualTo(new Result(1, 0, 2));
     cluster.assertIds(tableName, LongStream.range(0, 3));
   }
@@ -441,7 +451,15 @@ class FileImporterTest {
 
   private static ImportOptions createOptions(boolean hasDecimalComma, String importId) {
     return new ImportOptions(
-        null, StandardCharsets.UTF_8, "", hasDecimalComma, List.of(), null, importId);
+        null,
+        StandardCharsets.UTF_8,
+        "",
+        hasDecimalComma ? ImportOptions.DecimalMark.COMMA : null,
+        null,
+        List.of(),
+        null,
+        null,
+        importId);
   }
 
   private Result importFile(Catalog catalog) throws Exception {

@@ -46,7 +46,16 @@ class InputFileTest {
               Map.of());
   private static final TableSchema SCHEMA = TABLE.schema();
   private static final ImportOptions DECIMAL_COMMA_OPTIONS =
-      new ImportOptions(null, StandardCharsets.UTF_8, "NA", true, List.of(), null, "");
+      new ImportOptions(
+          null,
+          StandardCharsets.UTF_8,
+          "NA",
+          ImportOptions.DecimalMark.COMMA,
+          null,
+          List.of(),
+          null,
+          null,
+          "");
   private static final String CLEAN_CSV =
       "order_id,note,amount,tags\n1,\"é, \"\"x\"\"\",1.50,\"{\"\"a\"\":1}\"\n2,,,\n";
   private static final String JSON_LINES =
@@ -98,7 +107,15 @@ class InputFileTest {
             readRows(
                 bytes,
                 new ImportOptions(
-                    null, StandardCharsets.ISO_8859_1, "NA", true, List.of(), null, "")))
+                    null,
+                    StandardCharsets.ISO_8859_1,
+                    "NA",
+                    ImportOptions.DecimalMark.COMMA,
+                    null,
+                    List.of(),
+                    null,
+                    null,
+                    "")))
         .isEqualTo("[[1000, é, 123450, null], [2, , null, null]]");
     assertThatThrownBy(() -> readRows(bytes, ImportOptions.DEFAULTS))
         .hasMessageContaining("--encoding");
@@ -291,7 +308,15 @@ class InputFileTest {
 
   private static ImportOptions createHeaderlessOptions(ImportOptions.Quoting quoting) {
     return new ImportOptions(
-        null, StandardCharsets.UTF_8, "", false, List.of("order_id", "note"), quoting, "");
+        null,
+        StandardCharsets.UTF_8,
+        "",
+        null,
+        null,
+        List.of("order_id", "note"),
+        null,
+        quoting,
+        "");
   }
 
   private String readRows(String text) throws IOException {

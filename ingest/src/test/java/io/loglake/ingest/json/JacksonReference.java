@@ -35,7 +35,7 @@ final class JacksonReference {
   private static final Pattern NUMBER = Pattern.compile("[+-]?[0-9.]+([eE][+-]?[0-9]{1,9})?");
   private static final Pattern TIMESTAMP =
       Pattern.compile(
-          "((?!0000)\\d{4}-\\d\\d-\\d\\d)(?:(?:[Tt:]|,? )([01]?\\d:\\d\\d|2[0-3]:\\d\\d)(?:(:\\d\\d)(?:[.,](\\d+))?)?(?: ?([Zz]|UTC|[+-]\\d\\d(?::?\\d\\d)?))?)?");
+          "((?!0000)\\d{4}-\\d\\d?-\\d\\d?)(?:(?:[Tt:]|,? )([01]?\\d:\\d\\d|2[0-3]:\\d\\d)(?:(:\\d\\d)(?:[.,](\\d+))?)?(?: ?([Zz]|UTC|[+-]\\d\\d(?::?\\d\\d)?))?)?");
 
   private JacksonReference() {}
 
@@ -188,7 +188,7 @@ final class JacksonReference {
     String offset = Objects.toString(matcher.group(5), "Z");
     long fractionMillis =
         Long.parseLong((Objects.toString(matcher.group(4), "") + "000").substring(0, 3));
-    return LocalDate.parse(matcher.group(1))
+    return LocalDate.parse(matcher.group(1).replaceAll("\\b\\d\\b", "0$0"))
             .atTime(time)
             .toInstant(offset.matches("[A-Za-z]+") ? ZoneOffset.UTC : ZoneOffset.of(offset))
             .toEpochMilli()
