@@ -45,7 +45,7 @@ abstract class AbstractCatalog implements Catalog {
     state.getHeader().checkNotSuspended();
   }
 
-  /** Returns once a backup holds every definition of {@code incarnation} committed so far. */
+  /** Returns once a backup holds every transaction of {@code incarnation} committed so far. */
   void awaitDefinitionBackup(Incarnation incarnation) {}
 
   /** Throws if a statement that began at {@code startNanos} is too old to be tried again. */
@@ -72,7 +72,7 @@ abstract class AbstractCatalog implements Catalog {
   public CatalogSnapshot openLocalSnapshot() {
     CatalogSnapshot snapshot;
     do {
-      snapshot = openSnapshots.tryOpen(state.getLatestSnapshot());
+      snapshot = openSnapshots.tryOpen(state.getView());
     } while (snapshot == null);
     return snapshot;
   }
@@ -98,7 +98,9 @@ abstract class AbstractCatalog implements Catalog {
     }
     SnapshotState local = state.findSnapshot(snapshotId);
     CatalogSnapshot snapshot =
-        openSnapshots.tryOpen(local == null ? fetchSnapshot(snapshotId) : local);
+        openSnapshots.tryOpen(
+            new CatalogView(
+                local == null ? fetchSnapshot(snapshotId) : local, state.getView().properties()));
     if (snapshot == null) {
       throw createExpiredError(snapshotId);
     }
@@ -121,8 +123,8 @@ abstract class AbstractCatalog implements Catalog {
   }
 
   @Override
-  public void changeDefinitions(Consumer<DefinitionBatch> builder) {
-    commitDefinitions(builder);
+  public CommitResult commitTransaction(Consumer<DefinitionBatch> builder) {
+    return commitBatch(builder).toCommitResult();
   }
 
   @Override
@@ -135,27 +137,27 @@ abstract class AbstractCatalog implements Catalog {
   public TableDefinition createTable(
       String name, List<ColumnDefinition> columns, Map<String, String> options) {
     return Objects.requireNonNull(
-        commitDefinitions(batch -> batch.createTable(name, columns, options)).createdTable());
+        commitBatch(batch -> batch.createTable(name, columns, options)).createdTable());
   }
 
   @Override
   public void addColumn(String tableName, ColumnDefinition column) {
-    commitDefinitions(batch -> batch.addColumn(tableName, column));
+    commitBatch(batch -> batch.addColumn(tableName, column));
   }
 
   @Override
   public void alterColumnType(String tableName, String columnName, DataType type) {
-    commitDefinitions(batch -> batch.alterColumnType(tableName, columnName, type));
+    commitBatch(batch -> batch.alterColumnType(tableName, columnName, type));
   }
 
   @Override
   public void setTableOptions(String tableName, Map<String, String> options) {
-    commitDefinitions(batch -> batch.setTableOptions(tableName, options));
+    commitBatch(batch -> batch.setTableOptions(tableName, options));
   }
 
   @Override
   public void dropTable(String tableName) {
-    commitDefinitions(batch -> batch.dropTable(tableName));
+    commitBatch(batch -> batch.dropTable(tableName));
   }
 
   @Override
@@ -167,13 +169,16 @@ abstract class AbstractCatalog implements Catalog {
 
   @Override
   public long reserveId() {
-    return submitCommand(new Command.ReserveId()).snapshotId();
+    return submitCommand(new Command.ReserveId(false)).snapshotId();
   }
 
   @Override
-  public CommitResult changeFiles(List<FileChange> changes) {
-    return submitCommand(new Command.ChangeFiles(changes.stream().map(this::createUpdate).toList()))
-        .toCommitResult();
+  public long reserveTableId() {
+    return submitCommand(new Command.ReserveId(true)).snapshotId();
+  }
+
+  private List<TableUpdate> createFileUpdates(DefinitionBatch batch) {
+    return batch.getFileChanges().stream().map(this::createUpdate).toList();
   }
 
   private TableUpdate createUpdate(FileChange change) {
@@ -358,7 +363,7 @@ abstract class AbstractCatalog implements Catalog {
         .throwIfError();
   }
 
-  private CommandResult commitDefinitions(Consumer<DefinitionBatch> builder) {
+  private CommandResult commitBatch(Consumer<DefinitionBatch> builder) {
     long startNanos = System.nanoTime();
     synchronizeActiveReplica();
     Incarnation incarnation = state.getIncarnation();
@@ -367,14 +372,20 @@ abstract class AbstractCatalog implements Catalog {
     DefinitionBatch firstBatch = buildBatch(builder);
     DefinitionBatch batch = firstBatch;
     while (true) {
+      List<TableUpdate> fileUpdates = createFileUpdates(batch);
       CommandResult result =
           batch.isEmpty()
               ? CommandResult.APPLIED
-              : submitCommand(batch.createCommand(sequence), incarnation);
+              : submitCommand(batch.createCommand(sequence, fileUpdates), incarnation);
       if (result.isApplied()) {
         // An empty batch waits too, because it may repeat a statement whose backup failed.
         confirmDurability(incarnation, batch.hasOnlyDrops());
         return result;
+      }
+      // A file that moved to a manifest in the meantime is still live.
+      Optional<String> fileConflict = batch.findFileConflict(createFileUpdates(batch));
+      if (fileConflict.isPresent()) {
+        return CommandResult.createConflict(fileConflict.get());
       }
       sequence = state.getSequence();
       checkRetryDeadline(startNanos);
@@ -386,7 +397,7 @@ abstract class AbstractCatalog implements Catalog {
   }
 
   private DefinitionBatch buildBatch(Consumer<DefinitionBatch> builder) {
-    var batch = new DefinitionBatch(state, 0, 0);
+    var batch = new DefinitionBatch(state, 0);
     builder.accept(batch);
     return batch;
   }

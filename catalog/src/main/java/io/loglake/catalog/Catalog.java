@@ -1,6 +1,8 @@
 package io.loglake.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.Membership;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.SourcePosition;
@@ -47,12 +49,23 @@ public interface Catalog extends Membership {
   void addMetadataListener(Runnable listener);
 
   /**
-   * Commits all changes that {@code builder} adds, or none, and returns once a backup holds them.
-   * If a table or a property that {@code builder} has read changes first, it runs again on a new
-   * batch. It never changes a table that has replaced the one that it first saw. The methods below
-   * that change one definition use this.
+   * Commits all changes that {@code builder} adds as one snapshot, or none, and returns once a
+   * backup holds them. If a table or a property that {@code builder} has read changes first, it
+   * runs again on a new batch. It never changes a table that has replaced the one that it first
+   * saw. It returns a conflict only if a removed file is not live or an added file is past the
+   * upload timeout.
    */
-  void changeDefinitions(Consumer<DefinitionBatch> builder);
+  CommitResult commitTransaction(Consumer<DefinitionBatch> builder);
+
+  /**
+   * As {@link #commitTransaction}, but a conflict throws {@code SERIALIZATION_FAILURE}. The methods
+   * below that change one definition use this.
+   */
+  default void changeDefinitions(Consumer<DefinitionBatch> builder) {
+    if (commitTransaction(builder) instanceof CommitResult.Conflict conflict) {
+      throw new LogLakeException(ErrorCode.SERIALIZATION_FAILURE, conflict.reason());
+    }
+  }
 
   /** Returns a batch on the latest definitions, to validate changes without committing them. */
   DefinitionBatch createValidationBatch();
@@ -76,13 +89,11 @@ public interface Catalog extends Membership {
    */
   Map<Integer, SourcePosition> getFinalPositions(long tableId, String tableName, String topicId);
 
-  /** Returns a positive number that no other call returns and that no table has as its id. */
+  /** Returns a positive number that no other call returns, even after a restore. */
   long reserveId();
 
-  /**
-   * Commits {@code changes}, each of another table, as one snapshot if all removed files are live.
-   */
-  CommitResult changeFiles(List<FileChange> changes);
+  /** Returns an id for one new table, so that its files can be written before it is created. */
+  long reserveTableId();
 
   /** Returns a unique object path for a new file of a table. Only such paths can be committed. */
   String allocateFilePath(long tableId);
@@ -204,6 +215,7 @@ public interface Catalog extends Membership {
   /**
    * What a transaction changes in the files of one table.
    *
+   * @param table the definition with which the transaction wrote its new rows
    * @param operation INSERT, DELETE or TRUNCATE
    */
   record FileChange(

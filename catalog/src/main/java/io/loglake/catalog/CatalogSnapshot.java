@@ -4,6 +4,7 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.TableSnapshot;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** All tables at one snapshot id. Its files are not deleted before it is closed. Thread-safe. */
@@ -15,6 +16,12 @@ public interface CatalogSnapshot extends AutoCloseable {
   Optional<TableSnapshot> findTable(String name);
 
   Optional<TableSnapshot> findTable(long tableId);
+
+  /**
+   * Returns the properties whose keys start with {@code keyPrefix}, as they were when this snapshot
+   * was opened. Those of a latest snapshot reflect the same transactions as its tables.
+   */
+  Map<String, Catalog.Property> getProperties(String keyPrefix);
 
   /** Returns the table called {@code name}, or throws {@code UNDEFINED_TABLE}. */
   default TableSnapshot getTable(String name) {

@@ -39,9 +39,10 @@ final class CatalogState {
   private final List<Runnable> metadataListeners = new CopyOnWriteArrayList<>();
   private volatile NavigableMap<Long, SnapshotState> snapshots =
       new ConcurrentSkipListMap<>(Map.of(0L, SnapshotState.EMPTY));
-  private volatile NavigableMap<String, Property> properties = new ConcurrentSkipListMap<>();
+  private TreePMap<String, Property> properties = TreePMap.empty();
+  private volatile CatalogView view = new CatalogView(SnapshotState.EMPTY, properties);
   private volatile TreePMap<String, FinalPositions> finalPositions = TreePMap.empty();
-  private volatile SnapshotState latestSnapshot = SnapshotState.EMPTY;
+  private boolean hasPendingProperties;
   private volatile Map<String, NodeInfo> nodesById = Map.of();
   private volatile List<NodeInfo> nodes = List.of();
   private volatile Header header = Header.UNINITIALIZED;
@@ -136,20 +137,19 @@ final class CatalogState {
   /** Applies the delta numbered {@code getSequence() + 1}. */
   synchronized void applyDelta(Delta delta, int encodedBytes) {
     long sequence = getSequence() + 1;
+    SnapshotState snapshot = view.snapshot();
+    boolean completesProperties = hasPendingProperties;
     switch (delta) {
       case Delta.Commit commit -> {
-        SnapshotState snapshot = latestSnapshot.applyCommit(commit, encodedBytes, manifestStore);
+        snapshot = snapshot.applyCommit(commit, encodedBytes, manifestStore);
         commit.updates().forEach(this::recordFinalPositions);
         snapshots.put(snapshot.snapshotId(), snapshot);
-        latestSnapshot = snapshot;
       }
-      case Delta.PropertyChange change -> {
-        if (change.value() == null) {
-          properties.remove(change.key());
-        } else {
-          properties.put(change.key(), new Property(sequence, change.value()));
-        }
-      }
+      case Delta.PropertyChange change ->
+          properties =
+              change.value() == null
+                  ? properties.minus(change.key())
+                  : properties.plus(change.key(), new Property(sequence, change.value()));
       case Delta.MembershipChange change -> {
         Map<String, NodeInfo> updatedNodes = new TreeMap<>(nodesById);
         change.nodes().forEach(node -> updatedNodes.put(node.nodeId(), node));
@@ -161,10 +161,17 @@ final class CatalogState {
         snapshots.headMap(header.firstStoredSnapshotId()).clear();
       }
     }
+    hasPendingProperties = delta instanceof Delta.PropertyChange change && change.isContinued();
+    if (!hasPendingProperties) {
+      view = new CatalogView(snapshot, properties);
+    }
     position = new Position(header.catalogId(), sequence);
     if (delta instanceof Delta.Commit commit) {
       commit.updates().forEach(update -> notifyChange(update.toChange(commit.snapshotId())));
-    } else if (!(delta instanceof Delta.HeaderChange)) {
+    }
+    if (completesProperties
+        || delta instanceof Delta.PropertyChange
+        || delta instanceof Delta.MembershipChange) {
       metadataListeners.forEach(this::scheduleListener);
     }
   }
@@ -173,7 +180,7 @@ final class CatalogState {
     if (update.operation() != TableChange.Operation.DROP) {
       return;
     }
-    TableState table = latestSnapshot.getTable(update.tableId());
+    TableState table = view.snapshot().getTable(update.tableId());
     Map<Integer, SourcePosition> positions = table.getSourcePositions();
     if (!positions.isEmpty()) {
       String topicId = positions.values().iterator().next().topicId();
@@ -185,7 +192,7 @@ final class CatalogState {
   }
 
   synchronized void loadImage(Image image) {
-    SnapshotState previous = latestSnapshot;
+    SnapshotState previous = view.snapshot();
     SnapshotState snapshot = SnapshotState.fromImage(image.baseSnapshot(), manifestStore);
     NavigableMap<Long, SnapshotState> loaded =
         new ConcurrentSkipListMap<>(Map.of(snapshot.snapshotId(), snapshot));
@@ -195,8 +202,8 @@ final class CatalogState {
     }
     finalPositions = TreePMap.from(Objects.requireNonNullElse(image.finalPositions(), Map.of()));
     snapshots = loaded;
-    latestSnapshot = snapshot;
-    properties = new ConcurrentSkipListMap<>(image.properties());
+    properties = TreePMap.from(image.properties());
+    view = new CatalogView(snapshot, properties);
     if (!nodes.equals(image.nodes())) {
       setNodes(image.nodes());
     }
@@ -218,7 +225,7 @@ final class CatalogState {
 
   /** Returns an image with all stored snapshots, or with the latest one only. */
   synchronized Image createImage(boolean includesHistory) {
-    SnapshotState base = includesHistory ? snapshots.firstEntry().getValue() : latestSnapshot;
+    SnapshotState base = includesHistory ? snapshots.firstEntry().getValue() : view.snapshot();
     return new Image(
         header,
         getSequence(),
@@ -237,7 +244,7 @@ final class CatalogState {
 
   /** Returns the oldest snapshot whose successors need at most {@code maxHeapBytes}. */
   synchronized SnapshotState findOldestSnapshotWithin(long maxHeapBytes) {
-    long minCumulativeBytes = latestSnapshot.cumulativeHeapBytes() - maxHeapBytes;
+    long minCumulativeBytes = view.snapshot().cumulativeHeapBytes() - maxHeapBytes;
     return snapshots.values().stream()
         .filter(snapshot -> snapshot.cumulativeHeapBytes() >= minCumulativeBytes)
         .findFirst()
@@ -276,11 +283,15 @@ final class CatalogState {
   }
 
   Map<String, Property> getProperties(String keyPrefix) {
-    return new TreeMap<>(properties.subMap(keyPrefix, keyPrefix + Character.MAX_VALUE));
+    return view.getProperties(keyPrefix);
   }
 
   @Nullable Property findProperty(String key) {
-    return properties.get(key);
+    return view.properties().get(key);
+  }
+
+  CatalogView getView() {
+    return view;
   }
 
   @Nullable FinalPositions findFinalPositions(String tableName, String topicId) {
@@ -291,12 +302,17 @@ final class CatalogState {
     return snapshots.get(snapshotId);
   }
 
+  /** Returns the stored snapshots after {@code snapshotId}, oldest first. */
+  Collection<SnapshotState> listSnapshotsAfter(long snapshotId) {
+    return snapshots.tailMap(snapshotId, false).values();
+  }
+
   @Nullable NodeInfo findNode(String nodeId) {
     return nodesById.get(nodeId);
   }
 
   SnapshotState getLatestSnapshot() {
-    return latestSnapshot;
+    return view.snapshot();
   }
 
   List<NodeInfo> getNodes() {
@@ -317,7 +333,7 @@ final class CatalogState {
 
   synchronized Incarnation getIncarnation() {
     return new Incarnation(
-        header.storageId(), latestSnapshot.snapshotId() / CatalogStateMachine.RESTORE_ID_GAP);
+        header.storageId(), view.snapshot().snapshotId() / CatalogStateMachine.RESTORE_ID_GAP);
   }
 
   /** Throws {@code UNAVAILABLE} if the catalog was emptied or restored since {@code expected}. */

@@ -8,7 +8,6 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableChange.Operation;
-import io.loglake.core.table.TableDefinition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -32,13 +31,13 @@ final class CatalogStateMachine {
   /** How long a result is remembered, so that a retry receives it again. */
   static final long RESULT_RETENTION_MILLIS = 600_000;
 
-  private static final int MAX_PROPERTY_LENGTH = 1 << 20;
   private static final long MAX_DELTA_LOG_BYTES = 16 << 20;
 
   /** A restore skips at least this many ids, so that none from the lost history is used again. */
   static final long RESTORE_ID_GAP = 1_000_000_000;
 
   private final CatalogState state;
+  private final TransactionApplier transactions;
   private final DeltaLog deltaLog = new DeltaLog(MAX_DELTA_LOG_BYTES);
   private final Map<String, Lease> leases = new TreeMap<>();
   private final Set<String> drainingNodeIds = new TreeSet<>();
@@ -49,7 +48,6 @@ final class CatalogStateMachine {
   private long wallTimeMillis;
   private long tableIdOffset;
   private volatile @Nullable Long logId;
-  private volatile long definitionSequence;
 
   /**
    * A command with the id that its retries share.
@@ -81,7 +79,8 @@ final class CatalogStateMachine {
       @Nullable List<Claim> claims,
       @Nullable List<Command.StageRestorePart> restoreParts,
       long tableIdOffset,
-      long definitionSequence) {}
+      long definitionSequence,
+      long fileChangeSequence) {}
 
   record Lease(String nodeId, long expiryMillis) {}
 
@@ -89,6 +88,8 @@ final class CatalogStateMachine {
 
   CatalogStateMachine(ManifestStore manifestStore) {
     this.state = new CatalogState(manifestStore);
+    this.transactions =
+        new TransactionApplier(state, this::emitDelta, updates -> commitSnapshot(updates, null));
   }
 
   /** Returns the image of a catalog to which nothing has been applied. */
@@ -113,9 +114,9 @@ final class CatalogStateMachine {
     return logId;
   }
 
-  /** Returns the sequence of the last DDL statement, user change or restore. */
-  long getDefinitionSequence() {
-    return definitionSequence;
+  /** Returns the sequence of the last transaction or restore. */
+  long getTransactionSequence() {
+    return Math.max(transactions.getDefinitionSequence(), transactions.getFileChangeSequence());
   }
 
   synchronized Optional<Claim> findClaim(String token) {
@@ -153,7 +154,8 @@ final class CatalogStateMachine {
         claims.listClaims(),
         List.copyOf(restoreParts),
         tableIdOffset,
-        definitionSequence);
+        transactions.getDefinitionSequence(),
+        transactions.getFileChangeSequence());
   }
 
   synchronized void loadImage(Image image) {
@@ -162,7 +164,7 @@ final class CatalogStateMachine {
     catalogTimeMillis = image.catalogTimeMillis();
     tableIdOffset = image.tableIdOffset();
     logId = image.state().header().isInitialized() ? tableIdOffset : null;
-    definitionSequence = image.definitionSequence();
+    transactions.loadSequences(image.definitionSequence(), image.fileChangeSequence());
     leases.clear();
     leases.putAll(image.leases());
     drainingNodeIds.clear();
@@ -224,13 +226,17 @@ final class CatalogStateMachine {
   private CommandResult applyCommand(Command command, Map<Long, TableUpdate> pendingAppends) {
     return switch (command) {
       case Command.Initialize initialize -> initializeCatalog(initialize);
-      case Command.ChangeDefinitions change -> changeDefinitions(change);
+      case Command.ChangeDefinitions change ->
+          transactions.changeDefinitions(change, tableIdOffset);
       case Command.TableCommand single -> {
         UnbatchedCommands.validateOptions(single);
-        yield commitDefinitions(List.of(single), List.of(), 0);
+        yield transactions.replayDefinitions(List.of(single), List.of(), tableIdOffset, 0);
       }
-      case Command.ReserveId _ -> commitSnapshot(List.of(), null);
-      case Command.ChangeFiles change -> changeFiles(change.updates());
+      case Command.CommitTransaction transaction ->
+          transactions.commitTransaction(transaction, tableIdOffset);
+      case Command.ReserveId(boolean isTableId) ->
+          CommandResult.createApplied(
+              (isTableId ? tableIdOffset : 0) + commitSnapshot(List.of(), null).snapshotId());
       case Command.CommitCheckpoint(Checkpoint checkpoint) ->
           appendCheckpoint(checkpoint, pendingAppends);
       case Command.ReplaceFiles replace ->
@@ -250,7 +256,7 @@ final class CatalogStateMachine {
               .orElseGet(() -> commitSnapshot(List.of(), settlement));
       case Command.ResetPositions reset -> resetPositions(reset);
       case Command.AcquireLease acquire -> acquireLease(acquire);
-      case Command.SetProperty set -> setProperty(set);
+      case Command.SetProperty set -> transactions.setProperty(set);
       case Command.UpdateNodes update -> updateNodes(update.nodes());
       case Command.SetNodeDraining set -> setNodeDraining(set);
       case Command.RemoveNode remove -> removeNode(remove.nodeId());
@@ -272,47 +278,6 @@ final class CatalogStateMachine {
     String catalogId = initialize.catalogId();
     return emitDelta(
         new Delta.HeaderChange(new Header(catalogId, catalogId, 0, 0, 0, 0, null, null)));
-  }
-
-  private CommandResult changeFiles(List<TableUpdate> updates) {
-    return updates.stream()
-        .flatMap(update -> CommitValidator.findStatementConflict(state, update).stream())
-        .findFirst()
-        .map(CommandResult::createConflict)
-        .orElseGet(() -> commitSnapshot(updates, null));
-  }
-
-  private CommandResult changeDefinitions(Command.ChangeDefinitions change) {
-    if (change.observedSequence() < definitionSequence) {
-      return createDefinitionConflict(change.observedSequence());
-    }
-    int minFieldId = TableDefinitions.computeMinFieldId(state.getIncarnation());
-    return change.propertyCommands().stream()
-        .flatMap(set -> findPropertyConflict(set).stream())
-        .findFirst()
-        .orElseGet(
-            () -> commitDefinitions(change.tableCommands(), change.propertyCommands(), minFieldId));
-  }
-
-  private CommandResult commitDefinitions(
-      List<Command.TableCommand> tableCommands,
-      List<Command.SetProperty> propertyCommands,
-      int minFieldId) {
-    var batch = new DefinitionBatch(state, tableIdOffset, minFieldId);
-    tableCommands.forEach(batch::addCommand);
-    TableDefinition createdTable = null;
-    // The lock keeps a backup from holding a part of the batch.
-    synchronized (state) {
-      propertyCommands.forEach(set -> emitDelta(new Delta.PropertyChange(set.key(), set.value())));
-      for (TableUpdate update : batch.getUpdates()) {
-        commitSnapshot(List.of(update), null);
-        if (update.operation() == Operation.CREATE) {
-          createdTable = update.definition();
-        }
-      }
-      definitionSequence = state.getSequence();
-    }
-    return new CommandResult(true, state.getLatestSnapshot().snapshotId(), "", null, createdTable);
   }
 
   private static Optional<String> findRetentionConflict(
@@ -368,15 +333,10 @@ final class CatalogStateMachine {
             });
   }
 
-  private CommandResult createDefinitionConflict(long observedSequence) {
-    return CommandResult.createConflict(
-        "A definition changed: sequence=%d, observedSequence=%d"
-            .formatted(definitionSequence, observedSequence));
-  }
-
   private CommandResult resetPositions(Command.ResetPositions reset) {
-    if (reset.observedSequence() instanceof Long sequence && sequence < definitionSequence) {
-      return createDefinitionConflict(sequence);
+    if (reset.observedSequence() instanceof Long sequence
+        && sequence < transactions.getDefinitionSequence()) {
+      return transactions.createDefinitionConflict(sequence);
     }
     return findConflict(reset.tableId(), table -> CommitValidator.findConflict(table, reset))
         .orElseGet(
@@ -437,28 +397,6 @@ final class CatalogStateMachine {
     leases.put(
         acquire.name(), new Lease(acquire.nodeId(), catalogTimeMillis + acquire.durationMillis()));
     return CommandResult.APPLIED;
-  }
-
-  private CommandResult setProperty(Command.SetProperty set) {
-    return findPropertyConflict(set)
-        .orElseGet(() -> emitDelta(new Delta.PropertyChange(set.key(), set.value())));
-  }
-
-  private Optional<CommandResult> findPropertyConflict(Command.SetProperty set) {
-    if (set.value() != null && set.value().length() > MAX_PROPERTY_LENGTH) {
-      throw new LogLakeException(
-          ErrorCode.PROGRAM_LIMIT_EXCEEDED,
-          "Property is too long: key=%s, length=%d, maxLength=%d"
-              .formatted(set.key(), set.value().length(), MAX_PROPERTY_LENGTH));
-    }
-    Catalog.Property property = state.findProperty(set.key());
-    long version = property == null ? 0 : property.version();
-    return version == set.expectedVersion()
-        ? Optional.empty()
-        : Optional.of(
-            CommandResult.createConflict(
-                "Property changed: key=%s, version=%d, expectedVersion=%d"
-                    .formatted(set.key(), version, set.expectedVersion())));
   }
 
   private CommandResult updateNodes(List<NodeInfo> nodes) {
@@ -666,7 +604,7 @@ final class CatalogStateMachine {
       properties =
           Maps.transformValues(
               properties, property -> new Catalog.Property(claim.number(), property.value()));
-      definitionSequence = claim.number();
+      transactions.loadSequences(claim.number(), 0);
     }
     deltaLog.clear();
     state.loadImage(

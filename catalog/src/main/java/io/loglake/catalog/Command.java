@@ -21,18 +21,42 @@ sealed interface Command {
   }
 
   /**
-   * Applies all commands or none. It conflicts if any definition has changed after {@code
-   * observedSequence}, so each name stands for the table or user that the sender saw.
+   * Applies all changes as one snapshot, or none. It conflicts if any definition has changed after
+   * {@code observedSequence}, so each name stands for the table or user that the sender saw.
+   *
+   * @param fileUpdates at most one for each table that exists after {@code tableCommands}
+   */
+  record CommitTransaction(
+      long observedSequence,
+      List<TableRead> reads,
+      List<TableCommand> tableCommands,
+      List<SetProperty> propertyCommands,
+      List<TableUpdate> fileUpdates)
+      implements Command {}
+
+  /** The precondition that no statement has changed a table after {@code snapshotId}. */
+  record TableRead(long tableId, long snapshotId) {}
+
+  /**
+   * Only in stored log entries: a {@link CommitTransaction} with a snapshot for each table command.
    */
   record ChangeDefinitions(
       long observedSequence, List<TableCommand> tableCommands, List<SetProperty> propertyCommands)
       implements Command {}
 
-  /** A part of {@link ChangeDefinitions}. Stored log entries may hold it by itself. */
+  /** A part of {@link CommitTransaction}. Stored log entries may hold it by itself. */
   sealed interface TableCommand extends Command {}
 
-  record CreateTable(String name, List<ColumnDefinition> columns, Map<String, String> options)
-      implements TableCommand {}
+  record CreateTable(
+      String name,
+      List<ColumnDefinition> columns,
+      Map<String, String> options,
+      @Nullable Long reservedTableId)
+      implements TableCommand {
+    CreateTable(String name, List<ColumnDefinition> columns, Map<String, String> options) {
+      this(name, columns, options, null);
+    }
+  }
 
   record AddColumn(String tableName, ColumnDefinition column) implements TableCommand {}
 
@@ -50,10 +74,8 @@ sealed interface Command {
 
   record DropTable(String tableName) implements TableCommand {}
 
-  /** Commits a snapshot that changes nothing. */
-  record ReserveId() implements Command {}
-
-  record ChangeFiles(List<TableUpdate> updates) implements Command {}
+  /** Commits an empty snapshot. The result has its id, or the table id that derives from it. */
+  record ReserveId(boolean isTableId) implements Command {}
 
   record CommitCheckpoint(Checkpoint checkpoint) implements Command {}
 

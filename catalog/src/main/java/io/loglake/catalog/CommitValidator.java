@@ -108,18 +108,27 @@ final class CommitValidator {
                     .formatted(partition, table.getSourcePositions().get(partition)));
   }
 
-  /** Checks one update of {@link Command.ChangeFiles}. */
-  static Optional<String> findStatementConflict(CatalogState state, TableUpdate update) {
-    TableState table =
-        update.definition() != null
-            ? TableState.createEmpty(update.definition(), state.getManifestStore())
-            : state.getLatestSnapshot().tables().get(update.tableId());
-    return table == null
-        ? Optional.of("Table does not exist: tableId=" + update.tableId())
-        : findFileConflict(state.getHeader(), table, update);
+  /** Throws {@code SERIALIZATION_FAILURE} unless the precondition {@code read} is known to hold. */
+  static void checkUnchanged(CatalogState state, Command.TableRead read) {
+    TableState table = state.getLatestSnapshot().tables().get(read.tableId());
+    if (table != null && table.getVersion() <= read.snapshotId()) {
+      return;
+    }
+    if (read.snapshotId() < state.getHeader().firstStoredSnapshotId()
+        || state.listSnapshotsAfter(read.snapshotId()).stream()
+            .flatMap(snapshot -> Objects.requireNonNull(snapshot.commit()).updates().stream())
+            .anyMatch(
+                update -> update.tableId() == read.tableId() && update.operation().isStatement())) {
+      throw new LogLakeException(
+          ErrorCode.SERIALIZATION_FAILURE,
+          "Another transaction changed a table that this one had read; retry it: table=%s, snapshotId=%d"
+              .formatted(
+                  table == null ? read.tableId() : table.getDefinition().name(),
+                  read.snapshotId()));
+    }
   }
 
-  private static Optional<String> findFileConflict(
+  static Optional<String> findFileConflict(
       CatalogState.Header header, TableState table, TableUpdate update) {
     return Stream.concat(
             update.removedFiles().stream()

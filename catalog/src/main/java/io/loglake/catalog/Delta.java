@@ -1,5 +1,6 @@
 package io.loglake.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.loglake.core.cluster.NodeInfo;
 import java.util.List;
@@ -21,8 +22,16 @@ sealed interface Delta {
       @Nullable Settlement settlement)
       implements Delta {}
 
-  /** Sets a property, or deletes it if {@code value} is null. */
-  record PropertyChange(String key, @Nullable String value) implements Delta {}
+  /**
+   * Sets a property, or deletes it if {@code value} is null.
+   *
+   * @param isContinued whether the next delta belongs to the same transaction
+   */
+  record PropertyChange(
+      String key,
+      @Nullable String value,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isContinued)
+      implements Delta {}
 
   /** Registers, changes and removes nodes. */
   record MembershipChange(List<NodeInfo> nodes, List<String> removedNodeIds) implements Delta {}

@@ -146,9 +146,9 @@ final class Leadership {
     }
   }
 
-  /** The result succeeds once a backup holds the definitions that are committed now. */
+  /** The result succeeds once a backup holds the transactions that are committed now. */
   CompletableFuture<Void> getNextBackupRound() {
-    return hasNewDefinition() ? nextBackupRound : CompletableFuture.completedFuture(null);
+    return hasNewTransaction() ? nextBackupRound : CompletableFuture.completedFuture(null);
   }
 
   /** One thread calls it. */
@@ -185,22 +185,22 @@ final class Leadership {
     deletedObjects.increment(collector.purgeDiscardedFiles(usage));
   }
 
-  private boolean hasNewDefinition() {
+  private boolean hasNewTransaction() {
     String backupPath = state.getHeader().backupPath();
-    return stateMachine.getDefinitionSequence()
+    return stateMachine.getTransactionSequence()
         > (backupPath == null ? 0 : CatalogBackups.parseSequence(backupPath));
   }
 
-  /** A definition is due at once, because Kafka cannot replay it. */
+  /** A transaction is due at once, because Kafka cannot replay it. */
   private void writeBackupIfDue() {
     String backupPath = state.getHeader().backupPath();
-    boolean hasNewDefinition = hasNewDefinition();
-    if (!hasNewDefinition && getCatalogTimeMillis() < nextBackupMillis) {
+    boolean hasNewTransaction = hasNewTransaction();
+    if (!hasNewTransaction && getCatalogTimeMillis() < nextBackupMillis) {
       return;
     }
     long snapshotId = state.getLatestSnapshot().snapshotId();
     List<?> content = List.of(snapshotId, state.getProperties(""));
-    if (!hasNewDefinition
+    if (!hasNewTransaction
         && ((snapshotId == 0 && backupPath == null) || content.equals(backupContent))) {
       nextBackupMillis = getCatalogTimeMillis() + BACKUP_RETRY_MILLIS;
       return;

@@ -4,6 +4,7 @@ import com.google.common.collect.TreeMultiset;
 import io.loglake.core.table.TableSnapshot;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -34,12 +35,13 @@ final class OpenSnapshots {
   }
 
   /** Returns null if {@code snapshot} has expired. */
-  synchronized @Nullable CatalogSnapshot tryOpen(SnapshotState snapshot) {
+  synchronized @Nullable CatalogSnapshot tryOpen(CatalogView view) {
+    SnapshotState snapshot = view.snapshot();
     if (snapshot.snapshotId() < state.getHeader().firstRetainedSnapshotId()) {
       return null;
     }
     openIds.add(snapshot.snapshotId());
-    return new Handle(snapshot);
+    return new Handle(view);
   }
 
   synchronized Usage getUsage() {
@@ -49,11 +51,18 @@ final class OpenSnapshots {
   }
 
   private final class Handle implements CatalogSnapshot {
+    private final CatalogView view;
     private final SnapshotState snapshot;
     private boolean isClosed;
 
-    Handle(SnapshotState snapshot) {
-      this.snapshot = snapshot;
+    Handle(CatalogView view) {
+      this.view = view;
+      this.snapshot = view.snapshot();
+    }
+
+    @Override
+    public Map<String, Catalog.Property> getProperties(String keyPrefix) {
+      return view.getProperties(keyPrefix);
     }
 
     @Override

@@ -143,7 +143,7 @@ final class TableState implements TableSnapshot {
 
   /** Applies {@code update}, which is a part of {@code commit}. */
   TableState applyCommit(Delta.Commit commit, TableUpdate update) {
-    if (update.operation() != TableChange.Operation.APPEND) {
+    if (update.operation().rewritesFiles()) {
       return applyUpdate(commit.snapshotId(), update);
     }
     OptionalLong minArrivalMillis =

@@ -5,8 +5,11 @@ import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TableChange.Operation;
 import io.loglake.core.table.TableDefinition;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +40,46 @@ record TableUpdate(
         List.of(),
         List.of(),
         Map.of());
+  }
+
+  /**
+   * Returns the net effect of a transaction. A table has one CREATE with its files, or one DROP, or
+   * at most one ALTER followed by at most one of {@code fileUpdates}.
+   */
+  static List<TableUpdate> combineUpdates(
+      List<TableUpdate> ddlUpdates, List<TableUpdate> fileUpdates) {
+    Map<Long, TableUpdate> ddlByTableId = new LinkedHashMap<>();
+    for (TableUpdate update : ddlUpdates) {
+      ddlByTableId.merge(update.tableId, update, TableUpdate::combineDdl);
+    }
+    List<TableUpdate> existingTableUpdates = new ArrayList<>();
+    for (TableUpdate files : fileUpdates) {
+      if (ddlByTableId.get(files.tableId) instanceof TableUpdate ddl
+          && ddl.operation == Operation.CREATE) {
+        ddlByTableId.put(
+            files.tableId,
+            new TableUpdate(
+                files.tableId,
+                Operation.CREATE,
+                ddl.definition,
+                files.addedFiles,
+                List.of(),
+                files.addedRejectedFiles,
+                List.of(),
+                Map.of()));
+      } else {
+        existingTableUpdates.add(files);
+      }
+    }
+    return Stream.concat(ddlByTableId.values().stream(), existingTableUpdates.stream()).toList();
+  }
+
+  /** Returns null for a table that is created and dropped. */
+  private static @Nullable TableUpdate combineDdl(TableUpdate earlier, TableUpdate later) {
+    if (earlier.operation != Operation.CREATE) {
+      return later;
+    }
+    return later.definition == null ? null : createForDdl(Operation.CREATE, later.definition);
   }
 
   TableChange toChange(long snapshotId) {

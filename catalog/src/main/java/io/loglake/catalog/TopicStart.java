@@ -1,6 +1,5 @@
 package io.loglake.catalog;
 
-import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import java.time.DateTimeException;
@@ -8,11 +7,8 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.Locale;
 import java.util.Map;
-import java.util.TreeMap;
 
-/**
- * The table option {@code kafka_start}. CREATE TABLE stores a time or {@code latest} as offsets.
- */
+/** The table option {@code kafka_start}. CREATE TABLE resolves it to offsets. */
 public sealed interface TopicStart {
   /** Whatever the topic still holds. */
   record Earliest() implements TopicStart {}
@@ -24,11 +20,7 @@ public sealed interface TopicStart {
   record AtTime(Instant time) implements TopicStart {}
 
   /** The first offset of some partitions. */
-  record AtOffsets(Map<Integer, Long> offsetsByPartition) implements TopicStart {
-    public String formatOption() {
-      return Joiner.on(',').withKeyValueSeparator(':').join(new TreeMap<>(offsetsByPartition));
-    }
-  }
+  record AtOffsets(Map<Integer, Long> offsetsByPartition) implements TopicStart {}
 
   static TopicStart parse(String text) {
     try {

@@ -66,18 +66,7 @@ class CatalogFormatTest {
    */
   @Test
   void replaysStoredEntriesWithTheirOriginalOutcomes() throws IOException {
-    RecordedLog log = CatalogCodec.decode(readFixture("log-with-outcomes"), RecordedLog.class);
-
-    for (RecordedStep expected : log.steps()) {
-      CommandResult result = stateMachine.applyEntry(expected.entry()).getFirst();
-      assertThat(
-              new RecordedStep(
-                  expected.entry(),
-                  result.isApplied(),
-                  result.snapshotId(),
-                  stateMachine.getState().getSequence()))
-          .isEqualTo(expected);
-    }
+    RecordedLog log = replayLog("log-with-outcomes");
 
     // That version derived neither arrivalDelays nor finalPositions from the commits.
     assertThat(stateMachine.getState().createImage(false))
@@ -91,6 +80,33 @@ class CatalogFormatTest {
     assertThat(stateMachine.getState().createImage(false).baseSnapshot().tables())
         .extracting("arrivalDelays")
         .containsExactly(createDelays(92_800), createDelays(93_200), createDelays(94_500));
+  }
+
+  /** Commit e72d234 recorded these batches of DDL and checkpoints, before and after a restore. */
+  @Test
+  void replaysStoredBatchesWithTheirOriginalOutcomes() throws IOException {
+    RecordedLog log = replayLog("batch-log-with-outcomes");
+
+    assertThat(stateMachine.getState().createImage(false))
+        .usingRecursiveComparison()
+        .withEqualsForType(Object::equals, Map.class)
+        .isEqualTo(log.finalState());
+  }
+
+  private RecordedLog replayLog(String name) throws IOException {
+    RecordedLog log = CatalogCodec.decode(readFixture(name), RecordedLog.class);
+
+    for (RecordedStep expected : log.steps()) {
+      CommandResult result = stateMachine.applyEntry(expected.entry()).getFirst();
+      assertThat(
+              new RecordedStep(
+                  expected.entry(),
+                  result.isApplied(),
+                  result.snapshotId(),
+                  stateMachine.getState().getSequence()))
+          .isEqualTo(expected);
+    }
+    return log;
   }
 
   /** The recorded files begin at arrival time 0, so the delay is the last append's commit time. */

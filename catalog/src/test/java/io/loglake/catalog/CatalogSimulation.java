@@ -103,6 +103,17 @@ final class CatalogSimulation {
     expectedRowsByVersion.put(change.snapshotId(), rows);
   }
 
+  private void commitChange(Node node, Catalog.FileChange change) {
+    try {
+      node.commitTransaction(batch -> batch.changeFiles(change));
+    } catch (LogLakeException exception) {
+      boolean isDropped = !state.getLatestSnapshot().tables().containsKey(change.table().tableId());
+      if (!isDropped || exception.getErrorCode() != ErrorCode.SERIALIZATION_FAILURE) {
+        throw exception;
+      }
+    }
+  }
+
   private void removeRows(Node node) {
     TableState table = node.state.getLatestSnapshot().findTable("events").orElse(null);
     if (table == null) {
@@ -111,15 +122,15 @@ final class CatalogSimulation {
     long tableId = table.getDefinition().tableId();
     switch (random.nextInt(6)) {
       case 0 ->
-          node.changeFiles(
-              List.of(
-                  new Catalog.FileChange(
-                      table.getDefinition(),
-                      Operation.TRUNCATE,
-                      List.of(),
-                      List.of(),
-                      List.of(),
-                      List.of())));
+          commitChange(
+              node,
+              new Catalog.FileChange(
+                  table.getDefinition(),
+                  Operation.TRUNCATE,
+                  List.of(),
+                  List.of(),
+                  List.of(),
+                  List.of()));
       default ->
           table.findFiles(BucketRange.ALL, TimeRange.ALL).stream()
               .filter(file -> file.rowCount() > 1 && random.nextBoolean())
@@ -132,15 +143,15 @@ final class CatalogSimulation {
                     deletedRowsByOutputPath.put(output.path(), rows.getFirst());
                     pendingCommits.add(
                         () ->
-                            node.changeFiles(
-                                List.of(
-                                    new Catalog.FileChange(
-                                        table.getDefinition(),
-                                        Operation.DELETE,
-                                        List.of(input),
-                                        List.of(output),
-                                        List.of(),
-                                        List.of()))));
+                            commitChange(
+                                node,
+                                new Catalog.FileChange(
+                                    table.getDefinition(),
+                                    Operation.DELETE,
+                                    List.of(input),
+                                    List.of(output),
+                                    List.of(),
+                                    List.of())));
                   });
     }
   }

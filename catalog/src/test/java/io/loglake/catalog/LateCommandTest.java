@@ -44,6 +44,9 @@ class LateCommandTest {
         List.of(
             createRequest(batch -> batch.dropTable("events")),
             createRequest(batch -> batch.addColumn("events", COLUMN)),
+            createRequest(batch -> batch.renameTable("events", "renamed")),
+            createRequest(batch -> batch.renameColumn("events", "kind", "renamed")),
+            createRequest(batch -> batch.dropColumn("events", "kind")),
             createRequest(batch -> batch.setTableOptions("events", Map.of("retention", "1s"))));
     catalog.dropTable("events");
     createTable(catalog, "events");
@@ -96,10 +99,12 @@ class LateCommandTest {
   void appliesAllCommandsOfBatchOrNone() {
     long tableId = createTable(catalog, "events");
     Command invalid =
-        new Command.ChangeDefinitions(
+        new Command.CommitTransaction(
             catalog.state.getSequence(),
+            List.of(),
             List.of(new Command.DropTable("events"), new Command.AddColumn("events", COLUMN)),
-            List.of(new Command.SetProperty("user/ada", 0, "admin")));
+            List.of(new Command.SetProperty("user/ada", 0, "admin")),
+            List.of());
 
     assertRefused(new Request("", invalid));
     catalog.changeDefinitions(
@@ -200,7 +205,7 @@ class LateCommandTest {
   private Request createRequest(Consumer<DefinitionBatch> builder) {
     var batch = new DefinitionBatch(catalog.state, 0, 0);
     builder.accept(batch);
-    return new Request("", batch.createCommand(catalog.state.getSequence()));
+    return new Request("", batch.createCommand(catalog.state.getSequence(), List.of()));
   }
 
   private void assertRefused(Request request) {

@@ -6,18 +6,19 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.CommitResult;
+import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableChange.Operation;
-import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TableWrite;
 import io.loglake.rpc.RpcClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -39,28 +40,24 @@ public final class RowWriter {
   record Services(
       Catalog catalog, ObjectStore store, RpcClient client, TaskDispatcher dispatcher) {}
 
-  /** {@code table} has its id, also if the commit creates it. */
   private record PreparedWrite(
       TableWrite write,
-      TableDefinition table,
       List<DataFile> insertedFiles,
       RowDeletion deletion,
       RowDeletion rejectedDeletion) {
     Optional<Catalog.FileChange> createChange() {
       List<DataFile> removedFiles = deletion.listRemovedFiles();
       Operation operation =
-          write.createsTable()
-              ? Operation.CREATE
-              : write.truncates()
-                  ? Operation.TRUNCATE
-                  : removedFiles.isEmpty() && rejectedDeletion.listRemovedFiles().isEmpty()
-                      ? Operation.INSERT
-                      : Operation.DELETE;
+          write.truncates()
+              ? Operation.TRUNCATE
+              : removedFiles.isEmpty() && rejectedDeletion.listRemovedFiles().isEmpty()
+                  ? Operation.INSERT
+                  : Operation.DELETE;
       return operation == Operation.INSERT && insertedFiles.isEmpty()
           ? Optional.empty()
           : Optional.of(
               new Catalog.FileChange(
-                  table,
+                  write.table(),
                   operation,
                   removedFiles,
                   Stream.concat(deletion.listAddedFiles().stream(), insertedFiles.stream())
@@ -76,12 +73,13 @@ public final class RowWriter {
   }
 
   /**
-   * Commits {@code writes}, each of another table, as one snapshot. Only after {@code UNAVAILABLE}
-   * is the outcome unknown.
+   * Commits {@code writes}, each of another table, with what {@code definitions} adds to the batch;
+   * see {@link Catalog#commitTransaction}.
    *
    * @param cancellationCheck throws to stop the work before the commit
    */
-  public void commitWrites(List<TableWrite> writes, Runnable cancellationCheck) {
+  public void commitWrites(
+      List<TableWrite> writes, Consumer<DefinitionBatch> definitions, Runnable cancellationCheck) {
     List<PreparedWrite> prepared =
         writes.stream().map(write -> prepareWrite(write, cancellationCheck)).toList();
     Multiset<CommitResult> conflicts = HashMultiset.create();
@@ -94,8 +92,10 @@ public final class RowWriter {
       }
       List<Catalog.FileChange> changes =
           prepared.stream().flatMap(write -> write.createChange().stream()).toList();
-      if (changes.isEmpty()
-          || !(catalog.changeFiles(changes) instanceof CommitResult.Conflict conflict)) {
+      CommitResult result =
+          catalog.commitTransaction(
+              definitions.andThen(batch -> changes.forEach(batch::changeFiles)));
+      if (!(result instanceof CommitResult.Conflict conflict)) {
         return;
       }
       conflicts.add(conflict);
@@ -109,17 +109,11 @@ public final class RowWriter {
   }
 
   private PreparedWrite prepareWrite(TableWrite write, Runnable cancellationCheck) {
-    TableDefinition table = write.table();
-    if (write.createsTable()) {
-      table =
-          new TableDefinition(catalog.reserveId(), table.name(), table.schema(), table.options());
-    }
     RowIdSet deletedRowIds = new RowIdSet(write.deletedRowIds());
     return new PreparedWrite(
         write,
-        table,
         RowInsertion.storeRows(
-            services, table, write.insertedRows(), deletedRowIds, cancellationCheck),
+            services, write.table(), write.insertedRows(), deletedRowIds, cancellationCheck),
         new RowDeletion(services, deletedRowIds, false, cancellationCheck),
         new RowDeletion(services, deletedRowIds, true, cancellationCheck));
   }
@@ -129,16 +123,9 @@ public final class RowWriter {
     boolean isReady = true;
     try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
       for (PreparedWrite prepared : writes) {
-        if (!prepared.write.createsTable()) {
-          TableSnapshot table =
-              snapshot
-                  .findTable(prepared.table.tableId())
-                  .orElseThrow(
-                      () ->
-                          new LogLakeException(
-                              ErrorCode.SERIALIZATION_FAILURE,
-                              "Table \"%s\" was dropped during the transaction"
-                                  .formatted(prepared.table.name())));
+        // The batch creates an absent table, or refuses its changes.
+        if (snapshot.findTable(prepared.write.table().tableId()).orElse(null)
+            instanceof TableSnapshot table) {
           isReady &= prepared.deletion.tryRewriteFiles(table);
           isReady &= prepared.rejectedDeletion.tryRewriteFiles(table);
         }

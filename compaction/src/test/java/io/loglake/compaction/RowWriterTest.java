@@ -90,7 +90,7 @@ class RowWriterTest {
                   appendFiles(2);
                   harness.runUntilIdle();
                 }))
-        .commitWrites(List.of(deletion), NO_ACTION);
+        .commitWrites(List.of(deletion), _ -> {}, NO_ACTION);
     assertOffsets(12_000, offset -> offset >= 1000 || offset % 3 != 0);
     assertThat(harness.catalog.listSnapshots())
         .filteredOn(snapshot -> snapshot.operation() == TableChange.Operation.DELETE)
@@ -109,7 +109,7 @@ class RowWriterTest {
   void bringsNoRowBackAfterATruncation() {
     appendFiles(1);
     TableWrite truncation =
-        new TableWrite(harness.getTable().getDefinition(), false, true, List.of(), List.of());
+        new TableWrite(harness.getTable().getDefinition(), true, List.of(), List.of());
     deleteRows(selectRows(offset -> offset == 1), runOnce(() -> deleteRows(truncation, NO_ACTION)));
     assertThat(harness.readRows()).isEmpty();
   }
@@ -124,6 +124,7 @@ class RowWriterTest {
         .createRowWriter(true, () -> assertThat(gate).isDone())
         .commitWrites(
             List.of(selectRows(offset -> offset == 7)),
+            _ -> {},
             new Runnable() {
               private final Thread caller = Thread.currentThread();
 
@@ -163,6 +164,7 @@ class RowWriterTest {
                     .createRowWriter(true, () -> isCanceled.set(true))
                     .commitWrites(
                         List.of(selectRows(offset -> offset == 7)),
+                        _ -> {},
                         () -> {
                           if (isCanceled.get()) {
                             throw new LogLakeException(ErrorCode.QUERY_CANCELED, "canceled");
@@ -188,7 +190,7 @@ class RowWriterTest {
   }
 
   private void deleteRows(TableWrite write, Runnable taskListener) {
-    harness.createRowWriter(true, taskListener).commitWrites(List.of(write), NO_ACTION);
+    harness.createRowWriter(true, taskListener).commitWrites(List.of(write), _ -> {}, NO_ACTION);
   }
 
   private List<List<Object>> readRows(LongPredicate offsetFilter) {
@@ -206,7 +208,6 @@ class RowWriterTest {
     List<Column> columns = table.schema().columns();
     return new TableWrite(
         table,
-        false,
         false,
         List.of(),
         List.of(

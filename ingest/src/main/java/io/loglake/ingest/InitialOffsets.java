@@ -33,6 +33,11 @@ record InitialOffsets(
     batch.setProperty(getKey(table), offsets == null ? null : VersionedProperty.encode(offsets));
   }
 
+  static void moveToNewName(TableDefinition table, TableDefinition renamed, DefinitionBatch batch) {
+    batch.setProperty(getKey(renamed), batch.findProperty(getKey(table)).orElse(null));
+    batch.setProperty(getKey(table), null);
+  }
+
   private static String getKey(TableDefinition table) {
     return "ingest/initial_offsets/" + table.name();
   }

@@ -3,6 +3,7 @@ package io.loglake.ingest;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.DefinitionBatch;
+import io.loglake.catalog.TableDefinitions;
 import io.loglake.catalog.TableOptions;
 import io.loglake.catalog.TopicStart;
 import io.loglake.core.ErrorCode;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -72,10 +74,14 @@ public final class TopicLifecycle {
               .formatted(topic.name()));
     }
     topics.completeCreation(topic);
-    if (options.start() == null && hasRecordsOfUnknownTable(topic)) {
+    boolean wasRenamed = batch.findProperty(getRenameKey(table)).isPresent();
+    if (wasRenamed) {
+      batch.setProperty(getRenameKey(table), null);
+    }
+    if (options.start() == null && hasRecordsOfUnknownTable(topic, wasRenamed)) {
       throw new LogLakeException(
           ErrorCode.INVALID_PARAMETER_VALUE,
-          "Topic %s holds records that may belong to a dropped table. To read them, add the table option kafka_start = 'earliest'; otherwise choose another kafka_topic or delete the topic"
+          "Topic %s holds records that may belong to a dropped table. To read them, add the table option kafka_start = 'earliest'; otherwise use 'latest', choose another kafka_topic or delete the topic"
               .formatted(topic.name()));
     }
     if (options.start() instanceof TopicStart start && !(start instanceof TopicStart.Earliest)) {
@@ -97,11 +103,61 @@ public final class TopicLifecycle {
     }
   }
 
-  /** Detects a DROP TABLE that stored no {@link DroppedRecords}, as in earlier versions. */
-  private boolean hasRecordsOfUnknownTable(SourceTopics.Topic topic) {
+  /**
+   * Keeps the start offsets of {@code table}, which are stored under its name until it has
+   * positions, when {@code batch} renames it.
+   */
+  public void prepareRename(TableDefinition table, String newName, DefinitionBatch batch) {
+    TableOptions options = TableOptions.parse(table);
+    if (!options.hasTopic()) {
+      return;
+    }
+    TableDefinition renamed = TableDefinitions.renameTable(table, newName);
+    if (options.start() == null
+        && Stream.of(table, renamed)
+            .anyMatch(
+                named -> DroppedRecords.openProperty(catalog, named).read().value() != null)) {
+      requireStartPositions(table);
+    }
+    InitialOffsets.moveToNewName(table, renamed, batch);
+    batch.setProperty(getRenameKey(table), newName);
+  }
+
+  private void requireStartPositions(TableDefinition table) {
+    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
+      TableSnapshot committed =
+          snapshot
+              .findTable(table.tableId())
+              .orElseThrow(
+                  () ->
+                      new LogLakeException(
+                          ErrorCode.FEATURE_NOT_SUPPORTED,
+                          "Table %s needs the option kafka_start to be renamed in the transaction that creates it, because a dropped table of its old or new name has read its topic"
+                              .formatted(table.name())));
+      SourceTopics.Topic topic = topics.getOrCreateTopic(table);
+      if (committed.getSourcePositions().size() < topic.partitionCount()
+          && !commitStartOffsets(committed, topic)) {
+        throw new LogLakeException(
+            ErrorCode.UNAVAILABLE,
+            "Table %s has no start offset in some partitions of topic %s yet; retry"
+                .formatted(table.name(), topic.name()));
+      }
+    }
+  }
+
+  /** The property exists from a RENAME TO until the next table of the old name and topic. */
+  private static String getRenameKey(TableDefinition table) {
+    return "ingest/renamed/" + SourceTopics.getTopicName(table) + "/" + table.name();
+  }
+
+  /**
+   * Detects a DROP TABLE that stored no {@link DroppedRecords}, as in earlier versions, or stored
+   * them under the table's new name.
+   */
+  private boolean hasRecordsOfUnknownTable(SourceTopics.Topic topic, boolean wasRenamed) {
     try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
       return topics.isOwnedTopic(topic)
-          && !DroppedRecords.hasDroppedTable(catalog, topic)
+          && (wasRenamed || !DroppedRecords.hasDroppedTable(catalog, topic))
           && snapshot.getTables().stream()
               .noneMatch(
                   table -> SourceTopics.getTopicName(table.getDefinition()).equals(topic.name()))

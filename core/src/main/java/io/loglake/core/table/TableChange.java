@@ -26,6 +26,16 @@ public record TableChange(
     /** It does not list the files that it removes. */
     TRUNCATE;
 
+    /** Returns whether a statement made the commit, rather than a background service. */
+    public boolean isStatement() {
+      return this != APPEND && this != COMPACT && this != RETENTION;
+    }
+
+    /** Returns whether the added files may hold rows of earlier commits. */
+    public boolean rewritesFiles() {
+      return this == COMPACT || this == RETENTION || this == DELETE;
+    }
+
     /** Returns whether the commit removes rows that must also leave caches and topics. */
     public boolean erasesRows() {
       return this == DELETE || this == TRUNCATE;

@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * What a transaction changes in the rows of one table.
  *
- * @param table has no id yet if {@code createsTable}
+ * @param table has its final id, also if the transaction creates it
  * @param truncates whether all stored rows are removed first
  * @param insertedRows batches with every column of {@code table}. Their source offsets are negative
  *     until the commit assigns them.
@@ -14,10 +14,7 @@ import java.util.List;
  *     insertedRows}
  */
 public record TableWrite(
-    TableDefinition table,
-    boolean createsTable,
-    boolean truncates,
-    List<Batch> insertedRows,
-    List<Batch> deletedRowIds) {
+    TableDefinition table, boolean truncates, List<Batch> insertedRows, List<Batch> deletedRowIds) {
+
   public static final int MAX_INSERTED_ROW_COUNT = 5_000_000;
 }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** The columns whose {@link FieldPath} ends at, or passes through, one value of a record. */
 final class PathTree {
   private final List<ColumnBuffer> columns = new ArrayList<>();
+  private final List<ColumnBuffer> subtreeColumns = new ArrayList<>();
   private final List<Child> fields = new ArrayList<>();
   private final Map<Integer, PathTree> elements = new HashMap<>();
 
@@ -31,20 +32,23 @@ final class PathTree {
         PathTree tree =
             trees.computeIfAbsent(((FieldPath.Key) steps.getFirst()).name(), _ -> new PathTree());
         for (FieldPath.Step step : steps.subList(1, steps.size())) {
+          tree.subtreeColumns.add(column);
           tree = tree.addChild(step);
         }
-        tree.columns.add(column);
-        trees.computeIfAbsent(path, _ -> new PathTree()).columns.add(column);
+        tree.addColumn(column);
+        trees.computeIfAbsent(path, _ -> new PathTree()).addColumn(column);
       }
     }
     return trees;
   }
 
   Stream<ColumnBuffer> streamColumns() {
-    return Stream.concat(
-        columns.stream(),
-        Stream.concat(fields.stream().map(Child::tree), elements.values().stream())
-            .flatMap(PathTree::streamColumns));
+    return subtreeColumns.stream();
+  }
+
+  private void addColumn(ColumnBuffer column) {
+    columns.add(column);
+    subtreeColumns.add(column);
   }
 
   /**
@@ -53,9 +57,11 @@ final class PathTree {
   int readValue(JsonScanner scanner, ValueReader reader, int row, int position) {
     int start = scanner.skipWhitespace(position);
     int end = start;
-    for (ColumnBuffer column : columns) {
-      // The last duplicate wins.
+    // The last duplicate of a key wins, also for the descendants that it lacks.
+    for (ColumnBuffer column : subtreeColumns) {
       column.clearRows(row, row + 1);
+    }
+    for (ColumnBuffer column : columns) {
       end = reader.readValue(column, row, scanner.bytes, start);
     }
     if (scanner.bytes[start] == '{' && !fields.isEmpty()) {

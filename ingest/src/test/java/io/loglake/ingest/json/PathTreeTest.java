@@ -57,7 +57,7 @@ class PathTreeTest {
         Stream.generate(
                 () ->
                     (random.nextInt(200) == 0
-                            ? "{\"b\":%s,\"c.d\":%s,\"a\":%s}"
+                            ? "{\"b\":%s,\"c.d\":%s,\"a\":%s,\"b\":%2$s}"
                             : "{\"a\": %s,\"b\":%s,\"c.d\":%s}")
                         .formatted(
                             drawValue(random, 3), drawValue(random, 3), drawValue(random, 1)))
@@ -138,7 +138,7 @@ class PathTreeTest {
               .limit(random.nextInt(3))
               .collect(Collectors.joining(" , ", "[ ", "]"));
       default ->
-          Stream.of(KEYS.get(random.nextInt(2) * 2), KEYS.get(1), KEYS.get(3))
+          Stream.concat(KEYS.stream(), Stream.of("b"))
               .filter(_ -> random.nextInt(4) > 0)
               .map(key -> "\"" + key + "\" : " + drawValue(random, depth - 1))
               .collect(Collectors.joining(",", "{", " }"));
