@@ -52,6 +52,11 @@ record SqlIngestControl(IngestAdmin admin, TopicLifecycle lifecycle) implements 
   }
 
   @Override
+  public void prepareRename(TableDefinition table, String newName, DefinitionBatch batch) {
+    lifecycle.prepareRename(table, newName, batch);
+  }
+
+  @Override
   public void prepareDrop(TableSnapshot table) {
     lifecycle.prepareDrop(table);
   }

@@ -41,9 +41,10 @@ final class HistoryChecker {
       Set.of("58030", "57P01", "57P03", "57014", "53000", "53100", "72000");
 
   /** A fault can also outlast the upload timeout of rewritten files. */
-  private static final Set<String> DELETION_FAULT_STATES = Sets.union(FAULT_STATES, Set.of("40001"));
+  private static final Set<String> DELETION_FAULT_STATES =
+      Sets.union(FAULT_STATES, Set.of("40001"));
 
-/** How long all query nodes together may answer nothing during the fault of a minority. */
+  /** How long all query nodes together may answer nothing during the fault of a minority. */
   private static final Duration MAX_OUTAGE = Duration.ofSeconds(60);
 
   private final History history;
@@ -296,12 +297,21 @@ final class HistoryChecker {
     return errorCounts;
   }
 
-  private boolean isExpectedError(String sqlState, Set<String> faultStates, long startMicros, long endMicros) {
- boolean isDuringFault = !knowsAllFaults || history.faults().stream().anyMatch(fault -> endMicros >= fault.startMicros() && startMicros <= fault.endMicros() + TimeUnit.MICROSECONDS.convert(RECOVERY_TIMEOUT));
- return isDuringFault && (isFaultState(sqlState) || faultStates.contains(sqlState));
-}
+  private boolean isExpectedError(
+      String sqlState, Set<String> faultStates, long startMicros, long endMicros) {
+    boolean isDuringFault =
+        !knowsAllFaults
+            || history.faults().stream()
+                .anyMatch(
+                    fault ->
+                        endMicros >= fault.startMicros()
+                            && startMicros
+                                <= fault.endMicros()
+                                    + TimeUnit.MICROSECONDS.convert(RECOVERY_TIMEOUT));
+    return isDuringFault && (isFaultState(sqlState) || faultStates.contains(sqlState));
+  }
 
-static boolean isFaultState(String sqlState) {
+  static boolean isFaultState(String sqlState) {
     return sqlState.startsWith("08") || FAULT_STATES.contains(sqlState);
   }
 

@@ -197,11 +197,11 @@ class HistoryCheckerTest {
     assertThat(checkHistory().violations())
         .extracting(Violation::kind)
         .isEqualTo(isOutage ? List.of(Kind.QUERY_OUTAGE) : List.of());
-}
+  }
 
   @Test
   void acceptsAFailedDeletionWhetherItCommittedOrNot() {
-faults.add(new History.Fault(FaultKind.KILL, "", 0, 7 * SECOND));
+    faults.add(new History.Fault(FaultKind.KILL, "", 0, 7 * SECOND));
     deletions.add(new History.Deletion(2, List.of(200), 0, SECOND, "53000", ""));
     commitDeletion("53000");
     rows.remove(100);
