@@ -141,7 +141,7 @@ final class StatementMemoryTest {
             .collect(Collectors.joining(","));
     SqlFixture.assertErrorCode(
         session,
-        "SELECT count(f) FROM (SELECT first_value(m) OVER (ORDER BY n) f FROM (SELECT 0 n, '{%s}'::jsonb m UNION ALL SELECT n, NULL FROM generate_series(1, 3000) n) t) s"
+        "SELECT count(f) FROM (SELECT first_value(m) OVER (ORDER BY n) f FROM (SELECT 0 n, '{%s}'::map<varchar, varchar> m UNION ALL SELECT n, NULL FROM generate_series(1, 3000) n) t) s"
             .formatted(entries),
         ErrorCode.OUT_OF_MEMORY);
   }

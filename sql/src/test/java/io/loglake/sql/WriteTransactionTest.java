@@ -1,5 +1,8 @@
 package io.loglake.sql;
 
+import io.loglake.core.table.TableWrite;
+import io.loglake.catalog.Catalog;
+import io.loglake.core.table.TableChange;
 import static io.loglake.sql.SqlFixture.assertErrorCode;
 import static io.loglake.sql.SqlFixture.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -27,10 +30,13 @@ final class WriteTransactionTest {
 
   WriteTransactionTest() {
     fixture.service.setMemory(memory);
-    fixture.service.attachWriteCommitter(
-        (_, definitions, _) ->
-            fixture.catalog.changeDefinitions(
-                definitions.andThen(_ -> preCommitHook.getAndSet(() -> {}).run())));
+    fixture.service.attachWriteCommitter((writes, definitions, _) -> fixture.catalog.changeDefinitions(batch -> {
+ definitions.accept(batch);
+ for (TableWrite write : writes) {
+   batch.changeFiles(new Catalog.FileChange(write.table(), TableChange.Operation.TRUNCATE, List.of(), List.of(), List.of(), List.of()));
+ }
+ preCommitHook.getAndSet(() -> {}).run();
+}));
   }
 
   @ParameterizedTest
