@@ -11,9 +11,11 @@ import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.config.Settings;
 import io.loglake.core.storage.ObjectStore.ObjectInfo;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -24,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +37,8 @@ public final class BlobDisk {
 
   private final ReplicaStore store;
   private final Path stateFile;
+  private final Path lostPathsFile;
+  private final Settings settings;
   private final String previousNodeId;
   private volatile DiskState state;
   private boolean isSaved = true;
@@ -47,15 +52,11 @@ public final class BlobDisk {
             context.settings().get(BlobService.MIN_FREE_SPACE));
     // The file is among the replicas, so that it cannot outlive them.
     stateFile = store.getObjectDirectory().resolve(".disk-state");
+    lostPathsFile = stateFile.resolveSibling(".lost-objects");
+    settings = context.settings();
     state = readState(context.nodeId());
     previousNodeId = state.nodeId();
-    state =
-        new DiskState(
-            state.diskId(),
-            context.nodeId(),
-            state.isCaughtUp() && previousNodeId.equals(context.nodeId()),
-            state.hasMarkers() && previousNodeId.equals(context.nodeId()),
-            state.members());
+    state = state.withNodeId(context.nodeId());
     saveState();
   }
 
@@ -71,7 +72,24 @@ public final class BlobDisk {
     }
   }
 
-  public String getDiskId() {
+  /**
+   * Returns the attributes with which the node registers. The only disk of a store that is older
+   * than {@code blob.min_replicas} omits that setting's default, so the store keeps one replica.
+   */
+  public Map<String, String> getNodeAttributes() {
+    String key = BlobService.MIN_REPLICAS.key();
+    return state.declaresMinReplicas()
+            || state.getMemberIds().size() > 1
+            || settings.values().containsKey(key)
+        ? Map.of(
+            NodeInfo.BLOB_DISK_ID,
+            getDiskId(),
+            key,
+            settings.get(BlobService.MIN_REPLICAS).toString())
+        : Map.of(NodeInfo.BLOB_DISK_ID, getDiskId());
+  }
+
+  String getDiskId() {
     return state.diskId();
   }
 
@@ -141,12 +159,27 @@ public final class BlobDisk {
   }
 
   synchronized void markCaughtUp() {
-    updateState(new DiskState(state.diskId(), state.nodeId(), true, true, state.members()));
+    updateState(state.withProgress(true, true, false));
   }
 
   synchronized void recordMarkersCopied() {
-    updateState(
-        new DiskState(state.diskId(), state.nodeId(), state.isCaughtUp(), true, state.members()));
+    updateState(state.withProgress(state.isCaughtUp(), true, state.hasLostReplicas()));
+  }
+
+  synchronized void recordLostReplicas() {
+    updateState(state.withProgress(false, false, true));
+  }
+
+  /** Returns the objects that {@code blob.accept_data_loss} has declared lost. */
+  Set<String> readLostPaths() throws IOException {
+    return Files.exists(lostPathsFile)
+        ? Set.copyOf(Files.readAllLines(lostPathsFile, StandardCharsets.ISO_8859_1))
+        : Set.of();
+  }
+
+  /** Needs no atomic write: a damaged line only makes the node wait for that object again. */
+  void writeLostPaths(Set<String> paths) throws IOException {
+    ReplicaStore.forceFile(Files.write(lostPathsFile, paths));
   }
 
   private void updateState(DiskState updated) {
@@ -199,6 +232,7 @@ public final class BlobDisk {
     } catch (IOException exception) {
       LOGGER.warn("Cannot read {}: {}", stateFile, exception.toString());
     }
-    return new DiskState(UUID.randomUUID().toString(), nodeId, isCaughtUp, false, Map.of());
+    return new DiskState(
+        UUID.randomUUID().toString(), nodeId, isCaughtUp, false, false, !isCaughtUp, Map.of());
   }
 }

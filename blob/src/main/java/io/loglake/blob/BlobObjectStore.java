@@ -3,8 +3,6 @@ package io.loglake.blob;
 import com.google.common.collect.Iterables;
 import io.loglake.blob.BlobProtocol.ReadRequest;
 import io.loglake.blob.BlobProtocol.ReplicaState;
-import io.loglake.blob.BlobProtocol.StatRequest;
-import io.loglake.blob.BlobProtocol.StatResponse;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
@@ -18,7 +16,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,7 +28,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Gatherers;
 
 /**
@@ -50,7 +47,6 @@ public final class BlobObjectStore implements ObjectStore {
 
   private final RpcClient client;
   private final Placement placement;
-  private final BooleanSupplier mayLackNode;
   private final PeerTracker peers;
   private final ReadQueue readQueue;
   private final StoreListing listing;
@@ -62,31 +58,16 @@ public final class BlobObjectStore implements ObjectStore {
    */
   public BlobObjectStore(
       Membership membership, RpcClient client, String localAddress, MeterRegistry meterRegistry) {
-    this(membership, () -> false, client, localAddress, meterRegistry);
-  }
-
-  /**
-   * {@code mayLackNode} returns whether the cluster may have a blob node that has not registered
-   * yet. A write then needs two replicas, even if {@code membership} has only one blob node.
-   */
-  public BlobObjectStore(
-      Membership membership,
-      BooleanSupplier mayLackNode,
-      RpcClient client,
-      String localAddress,
-      MeterRegistry meterRegistry) {
-    this(membership, mayLackNode, client, localAddress, meterRegistry, "read");
+    this(membership, client, localAddress, meterRegistry, "read");
   }
 
   BlobObjectStore(
       Membership membership,
-      BooleanSupplier mayLackNode,
       RpcClient client,
       String localAddress,
       MeterRegistry meterRegistry,
       String readHop) {
     this.client = client;
-    this.mayLackNode = mayLackNode;
     placement = new Placement(membership);
     peers = new PeerTracker(client, localAddress, meterRegistry, readHop);
     readQueue = new ReadQueue(new ReplicaLocator(placement, peers, client), peers);
@@ -96,6 +77,11 @@ public final class BlobObjectStore implements ObjectStore {
   /** Returns the nodes that hold the replicas of {@code path} while all nodes are up. */
   public List<NodeInfo> listTargetNodes(String path) {
     return placement.selectNodes(path, Placement.REPLICA_COUNT, _ -> true);
+  }
+
+  /** Returns the cause and the remedy if too few blob nodes are registered for any write. */
+  public Optional<String> findNodeShortage() {
+    return placement.findNodeShortage();
   }
 
   @Override
@@ -120,9 +106,7 @@ public final class BlobObjectStore implements ObjectStore {
               }
               uploadPermits.acquire();
               try {
-                new ObjectUpload(
-                        placement, mayLackNode.getAsBoolean(), peers, method, path, content)
-                    .writeReplicas();
+                new ObjectUpload(placement, peers, method, path, content).writeReplicas();
               } finally {
                 uploadPermits.release();
               }
@@ -337,8 +321,9 @@ public final class BlobObjectStore implements ObjectStore {
     return runBlocking(
         () -> {
           Set<String> unavailablePaths = new TreeSet<>(paths);
+          var census = new ReplicaCensus(placement, client);
           for (List<String> batch : Iterables.partition(paths, STAT_BATCH_SIZE)) {
-            findHolders(batch).entrySet().stream()
+            census.findHolders(batch, Placement.REPLICA_COUNT).asMap().entrySet().stream()
                 .gather(
                     Gatherers.mapConcurrent(
                         MAX_CONCURRENT_VERIFICATIONS,
@@ -352,31 +337,7 @@ public final class BlobObjectStore implements ObjectStore {
         });
   }
 
-  /** Returns by path the live nodes with a replica that is not known to be corrupt. */
-  private Map<String, List<NodeInfo>> findHolders(List<String> paths) throws InterruptedException {
-    var request = new StatRequest(paths, false);
-    List<NodeInfo> nodes = placement.getLiveNodes();
-    Map<String, StatResponse> responses =
-        NodeResponses.collect(
-                nodes,
-                node ->
-                    BlobProtocol.callJson(
-                        client, node, BlobProtocol.STAT, request, StatResponse.class))
-            .values();
-    Map<String, List<NodeInfo>> holdersByPath = new HashMap<>();
-    for (NodeInfo node : nodes) {
-      StatResponse response = responses.get(node.nodeId());
-      for (int index = 0; response != null && index < paths.size(); index++) {
-        ReplicaState state = response.states().get(index);
-        if (state.hasBytes() && state != ReplicaState.CORRUPT) {
-          holdersByPath.computeIfAbsent(paths.get(index), _ -> new ArrayList<>()).add(node);
-        }
-      }
-    }
-    return holdersByPath;
-  }
-
-  private boolean isAvailable(String path, List<NodeInfo> holders) {
+  private boolean isAvailable(String path, Collection<NodeInfo> holders) {
     return holders.size() >= Placement.REPLICA_COUNT
         || holders.stream()
             .anyMatch(node -> !checkNodes(path, List.of(node)).intactNodeIds().isEmpty());

@@ -92,17 +92,7 @@ final class BlobProtocol {
       List<ReplicaState> states, long availableBytes, long reservedBytes, @Nullable String nodeId)
       implements NodeResponse {}
 
-  /**
-   * Only {@link #LIST_SHARE} returns {@code handoffObjects}: those outside the caller's share that
-   * its disk may have stored in place of a target node. Nodes of an earlier version send null.
-   */
-  record ObjectList(
-      List<ObjectInfo> objects, @Nullable DiskState disk, @Nullable List<ObjectInfo> handoffObjects)
-      implements NodeResponse {
-    List<ObjectInfo> getHandoffObjects() {
-      return handoffObjects == null ? List.of() : handoffObjects;
-    }
-
+  record ObjectList(List<ObjectInfo> objects, @Nullable DiskState disk) implements NodeResponse {
     @Override
     public @Nullable String nodeId() {
       return disk == null ? null : disk.nodeId();
@@ -110,15 +100,21 @@ final class BlobProtocol {
 
     /** A node of an earlier version counts as caught up, and records no members. */
     DiskState getDiskState() {
-      return disk == null ? new DiskState("", "", true, true, Map.of()) : disk;
+      return disk == null ? DiskState.createAnonymous() : disk;
     }
   }
 
-  /** {@code memberCount} is the number of blob nodes that the sender's disk knows. */
-  record WriteResponse(String nodeId, int memberCount) implements NodeResponse {
+  /**
+   * The acknowledgment of a part.
+   *
+   * @param memberCount the number of blob nodes that the sender's disk knows
+   * @param isUnverified whether {@link CatchUp} has yet to admit that disk
+   */
+  record WriteResponse(String nodeId, int memberCount, boolean isUnverified)
+      implements NodeResponse {
     static WriteResponse decode(NodeInfo node, byte[] bytes) {
       return bytes.length == 0
-          ? new WriteResponse(node.nodeId(), 0)
+          ? new WriteResponse(node.nodeId(), 0, false)
           : decodeResponse(node, bytes, WriteResponse.class);
     }
   }

@@ -1,5 +1,6 @@
 package io.loglake.blob;
 
+import com.google.common.util.concurrent.SimpleTimeLimiter;
 import io.loglake.blob.BlobProtocol.ObjectList;
 import io.loglake.blob.BlobProtocol.ReadRequest;
 import io.loglake.blob.BlobProtocol.ReplicaState;
@@ -15,6 +16,7 @@ import io.loglake.core.cluster.Membership;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.config.Setting;
+import io.loglake.core.config.SingleStartOverride;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.rpc.RpcClient;
@@ -31,15 +33,29 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.PriorityBlockingQueue;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The blob role: serves one node's replicas and keeps them repaired. */
 public final class BlobService implements AutoCloseable {
+  public static final Setting<Integer> MIN_REPLICAS =
+      Setting.ofInteger(
+              "blob.min_replicas",
+              Integer.toString(Placement.DEFAULT_MIN_REPLICA_COUNT),
+              "Replicas that a write needs, from 1 to 3. The highest value among the registered blob nodes applies. A cluster with one blob node needs 1, which `cluster start` sets.")
+          .requireRange("1", Integer.toString(Placement.REPLICA_COUNT));
+  public static final Setting<Boolean> ACCEPT_DATA_LOSS =
+      SingleStartOverride.createSetting(
+          "blob.accept_data_loss",
+          "For one start: admit this node's disk although no live blob node has some files. Statements that need those files keep failing.");
   public static final Setting<Long> MAX_SIZE =
       Setting.ofBytes(
           "blob.max_size",
@@ -78,6 +94,8 @@ public final class BlobService implements AutoCloseable {
           .requirePositive();
   public static final List<Setting<?>> SETTINGS =
       List.of(
+          MIN_REPLICAS,
+          ACCEPT_DATA_LOSS,
           MAX_SIZE,
           MIN_FREE_SPACE,
           REPAIR_INTERVAL,
@@ -86,13 +104,23 @@ public final class BlobService implements AutoCloseable {
           SCRUB_INTERVAL,
           SCRUB_RATE);
 
+  /** The wait reason of a node that only an operator can make ready. */
+  public static final String DATA_LOSS_REASON =
+      "no blob node has some files of the catalog; restart the blob nodes on their original disks, or once with blob.accept_data_loss=true if those are lost";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(BlobService.class);
+
+  /** How long a readiness probe waits for the disk, which may hang. */
+  private static final Duration DISK_CHECK_TIMEOUT = Duration.ofSeconds(1);
+
   /** How long this node's view of the membership may lag behind that of a caller. */
   private static final Duration MEMBERSHIP_TIMEOUT = Duration.ofSeconds(10);
 
   private final RpcServer server;
   private final BlobDisk disk;
   private final Placement placement;
-  private final CatchUp catchUp;
+  private final DiskAdmission admission;
+  private final Supplier<CatchUp> catchUpFactory;
   private final QuorumSynchronizer quorumSynchronizer;
   private final ReplicaStore store;
   private final ReplicaFetcher fetcher;
@@ -104,13 +132,15 @@ public final class BlobService implements AutoCloseable {
   private final ExecutorService readPool;
   private final ExecutorService writePool;
   private final ExecutorService maintenancePool = createPool("maintenance", 2);
-  private final ScheduledExecutorService diskCheckExecutor =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().daemon().name("blob-disk-check").factory());
+  private final ScheduledThreadPoolExecutor diskCheckExecutor =
+      new ScheduledThreadPoolExecutor(
+          1, Thread.ofPlatform().daemon().name("blob-disk-check").factory());
+  private volatile CatchUp catchUp;
 
   private BlobService(
       NodeContext context,
       BlobDisk disk,
+      DiskCatalog catalog,
       Membership membership,
       RpcServer server,
       RpcClient client) {
@@ -129,15 +159,20 @@ public final class BlobService implements AutoCloseable {
             placement,
             store,
             new BlobObjectStore(
-                membership,
-                () -> false,
-                client,
-                server.getAddress(),
-                context.meterRegistry(),
-                "repair"));
+                membership, client, server.getAddress(), context.meterRegistry(), "repair"));
     repair = new RepairCoordinator(context, placement, disk, fetcher, client);
     quorumSynchronizer = new QuorumSynchronizer(disk, placement, client);
-    catchUp = new CatchUp(disk, server.getAddress(), placement, fetcher, client);
+    admission =
+        new DiskAdmission(
+            disk,
+            catalog,
+            placement,
+            client,
+            SingleStartOverride.findToken(context.settings(), ACCEPT_DATA_LOSS).orElse(null));
+    catchUpFactory =
+        () -> new CatchUp(disk, admission, server.getAddress(), placement, fetcher, client);
+    catchUp = catchUpFactory.get();
+    diskCheckExecutor.setRemoveOnCancelPolicy(true);
     context.meterRegistry().gauge("loglake.blob.objects", store, ReplicaStore::getObjectCount);
     context.meterRegistry().gauge("loglake.blob.stored.bytes", store, ReplicaStore::getUsedBytes);
     context
@@ -149,26 +184,29 @@ public final class BlobService implements AutoCloseable {
             "loglake.blob.corrupt.objects", store, replicas -> replicas.getCorruptPaths().size());
   }
 
-  public static BlobService start(
-      NodeContext context, Membership membership, RpcServer server, RpcClient client) {
-    return start(context, BlobDisk.open(context), membership, server, client);
-  }
-
   /** The node starts to catch up once it is registered. */
   public static BlobService start(
       NodeContext context,
       BlobDisk disk,
+      DiskCatalog catalog,
       Membership membership,
       RpcServer server,
       RpcClient client) {
-    BlobService service = new BlobService(context, disk, membership, server, client);
+    BlobService service = new BlobService(context, disk, catalog, membership, server, client);
     service.registerHandlers();
     service.repair.start();
     service.catchUp.start();
     service.quorumSynchronizer.start(() -> service.catchUp.findRegistration().isPresent());
     var _ =
         service.diskCheckExecutor.scheduleWithFixedDelay(
-            BackgroundThreads.reportFailures(service::requireSameDisk), 1, 1, TimeUnit.SECONDS);
+            BackgroundThreads.reportFailures(
+                () -> {
+                  service.requireSameDisk();
+                  service.restartCatchUpAfterLoss();
+                }),
+            1,
+            1,
+            TimeUnit.SECONDS);
     return service;
   }
 
@@ -184,12 +222,38 @@ public final class BlobService implements AutoCloseable {
     }
   }
 
+  /** Runs on {@code diskCheckExecutor}. */
+  private void restartCatchUpAfterLoss() {
+    store.checkSampledFilesExist();
+    if (catchUp.isOutdated()) {
+      catchUp.close();
+      disk.recordLostReplicas();
+      store.checkAllFilesExist();
+      LOGGER.warn(
+          "Files were deleted from the blob directory: directory={}, lostFileCount={}",
+          store.getObjectDirectory(),
+          store.getLostFileCount());
+      catchUp = catchUpFactory.get();
+      catchUp.start();
+    }
+  }
+
   /**
-   * Returns why this node may still lack replicas after its start, or empty if it is ready. Node
-   * ids and paths follow a colon.
+   * Checks a sample of the files. Returns why this node may lack replicas, or empty if it is ready.
+   * Node ids and paths follow a colon.
    */
   public Optional<String> findWaitReason() {
+    try {
+      SimpleTimeLimiter.create(diskCheckExecutor)
+          .runUninterruptiblyWithTimeout(store::checkSampledFilesExist, DISK_CHECK_TIMEOUT);
+    } catch (TimeoutException | RejectedExecutionException _) {
+      // The result of the last check applies.
+    }
     return catchUp.findWaitReason();
+  }
+
+  boolean isDiskAdmitted() {
+    return admission.isAdmitted();
   }
 
   /** Returns the number of replicas on this node. A draining node can be removed once it is 0. */
@@ -268,12 +332,7 @@ public final class BlobService implements AutoCloseable {
     if (placement.isLargeCluster()) {
       placement.getNodes().forEach(node -> members.remove(node.nodeId()));
     }
-    return Json.encode(
-        new ObjectList(
-            store.listObjects(prefix),
-            new DiskState(
-                state.diskId(), state.nodeId(), state.isCaughtUp(), state.hasMarkers(), members),
-            null));
+    return Json.encode(new ObjectList(store.listObjects(prefix), state.withMembers(members)));
   }
 
   private byte[] handleListShare(NodeInfo caller) throws IOException {
@@ -323,7 +382,9 @@ public final class BlobService implements AutoCloseable {
               try {
                 store.writePart(WritePart.decode(bytes), isReplacement);
                 DiskState state = disk.getState();
-                return Json.encode(new WriteResponse(state.nodeId(), state.getMemberIds().size()));
+                return Json.encode(
+                    new WriteResponse(
+                        state.nodeId(), state.getMemberIds().size(), !isDiskAdmitted()));
               } finally {
                 queuedWriteBytes.addAndGet(-bytes.length);
               }
@@ -356,7 +417,7 @@ public final class BlobService implements AutoCloseable {
         new Task(priority, taskSequence.incrementAndGet(), action, new CompletableFuture<>());
     try {
       pool.execute(task);
-    } catch (java.util.concurrent.RejectedExecutionException exception) {
+    } catch (RejectedExecutionException exception) {
       throw new LogLakeException(ErrorCode.UNAVAILABLE, "The blob service is stopping", exception);
     }
     return task.result();
@@ -408,6 +469,7 @@ public final class BlobService implements AutoCloseable {
   @Override
   public void close() {
     diskCheckExecutor.shutdownNow();
+    diskCheckExecutor.close();
     quorumSynchronizer.close();
     catchUp.close();
     repair.close();

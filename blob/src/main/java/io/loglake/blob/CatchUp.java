@@ -1,10 +1,7 @@
 package io.loglake.blob;
 
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Multiset;
 import io.loglake.blob.BlobProtocol.ObjectList;
-import io.loglake.blob.BlobProtocol.ReplicaState;
 import io.loglake.core.BackgroundThreads;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
@@ -14,7 +11,6 @@ import io.loglake.core.storage.ObjectStore.ObjectInfo;
 import io.loglake.rpc.RpcClient;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +18,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +28,9 @@ import org.slf4j.LoggerFactory;
  * Copies the replicas that a starting node lacks, and keeps the node from being ready until then.
  * An operator who waits for readiness between two disk replacements thus never removes a last copy.
  * The node serves reads and writes meanwhile.
+ *
+ * <p>First it admits the disk, by the objects that the catalog needs. Then it copies the rest of
+ * its share, by the listings of its peers, which also cover what an emptied catalog does not know.
  */
 final class CatchUp implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(CatchUp.class);
@@ -39,10 +40,12 @@ final class CatchUp implements AutoCloseable {
   /** How long a disk that has lost nothing waits for each further peer, which may hang. */
   private static final Duration PEER_TIMEOUT = Duration.ofSeconds(10);
 
-  /** In a large cluster, a new disk asks this many peers whether it replaces another. */
+  /** A new disk asks this many peers whether it replaces another. */
   private static final int SAMPLED_PEER_COUNT = 16;
 
   private final BlobDisk disk;
+  private final DiskAdmission admission;
+  private final long initialLostFileCount;
   private final String nodeId;
   private final String address;
   private final Placement placement;
@@ -51,14 +54,21 @@ final class CatchUp implements AutoCloseable {
   private final ExecutorService executor =
       Executors.newSingleThreadExecutor(BackgroundThreads.createFactory("blob-catch-up-"));
   private volatile @Nullable String waitReason = "the node is not registered";
+  private volatile boolean lacksUnavailableObject;
+
+  /** False if the catalog named no object, as before a restore. */
+  private boolean isVerifiedByCatalog;
 
   CatchUp(
       BlobDisk disk,
+      DiskAdmission admission,
       String address,
       Placement placement,
       ReplicaFetcher fetcher,
       RpcClient client) {
     this.disk = disk;
+    this.admission = admission;
+    initialLostFileCount = disk.getStore().getLostFileCount();
     this.nodeId = disk.getState().nodeId();
     this.address = address;
     this.placement = placement;
@@ -72,12 +82,17 @@ final class CatchUp implements AutoCloseable {
 
   /** Returns why the node is not ready, or empty once it is. */
   Optional<String> findWaitReason() {
-    return Optional.ofNullable(waitReason);
+    return Optional.ofNullable(isOutdated() ? "files were deleted from its disk" : waitReason);
+  }
+
+  /** Returns whether the disk has lost files since this object was created. */
+  boolean isOutdated() {
+    return disk.getStore().getLostFileCount() != initialLostFileCount;
   }
 
   /** Returns whether this class, and not the repair of peers, selects the copies for the disk. */
   boolean isFillingNewDisk() {
-    return waitReason != null && !disk.getState().isCaughtUp();
+    return waitReason != null && !lacksUnavailableObject && !disk.getState().isCaughtUp();
   }
 
   private void runRounds() {
@@ -86,15 +101,15 @@ final class CatchUp implements AutoCloseable {
       while (findRegistration().isEmpty()) {
         Thread.sleep(MIN_RETRY_DELAY);
       }
+      waitReason = "it checks its replicas";
       while (!executor.isShutdown()) {
         long startNanos = System.nanoTime();
         try {
-          runRound();
+          if (runRound()) {
+            return;
+          }
         } catch (IOException | RuntimeException failure) {
-          reportWaitReason("a replica cannot be copied: " + failure.getMessage());
-        }
-        if (waitReason == null && disk.getState().isCaughtUp()) {
-          return;
+          reportWaitReason("its replicas cannot be checked or copied: " + failure.getMessage());
         }
         delayNanos =
             Math.min(2 * delayNanos + System.nanoTime() - startNanos, MAX_RETRY_DELAY.toNanos());
@@ -119,46 +134,105 @@ final class CatchUp implements AutoCloseable {
         .findFirst();
   }
 
-  private void runRound() throws IOException, InterruptedException {
+  /** Returns whether nothing is left to do. */
+  private boolean runRound() throws IOException, InterruptedException {
+    disk.addMembers(placement);
+    if (waitReason != null && !isVerifiedByCatalog && !admitDisk()) {
+      return false;
+    }
+    boolean isRecorded = admission.recordDisk();
+    if (waitReason != null || !disk.getState().isCaughtUp()) {
+      copyShare();
+    }
+    return isRecorded && waitReason == null && disk.getState().isCaughtUp();
+  }
+
+  /** Copies the under-replicated objects, and returns whether no required one is unavailable. */
+  private boolean admitDisk() throws IOException, InterruptedException {
+    boolean isPending = isDiskPending();
+    MissingReplicas missing = admission.findMissingReplicas(isPending);
+    lacksUnavailableObject = !missing.unavailablePaths().isEmpty();
+    if (!isPending && !lacksUnavailableObject) {
+      // Writes need not wait for the copies of a disk that the catalog already records.
+      admission.markAdmitted();
+    }
+    if (!missing.underReplicatedPaths().isEmpty()) {
+      reportWaitReason(
+          "it copies under-replicated files: objectCount=" + missing.underReplicatedPaths().size());
+      fetchAll(missing.underReplicatedPaths(), path -> fetcher.fetchReplica(path, true));
+    }
+    if (lacksUnavailableObject) {
+      reportUnavailableObjects(missing.unavailablePaths());
+      return false;
+    }
+    admission.markAdmitted();
+    isVerifiedByCatalog = missing.requiredCount() > 0;
+    return true;
+  }
+
+  private void reportUnavailableObjects(Set<String> paths) {
+    Set<String> liveNodeIds =
+        placement.getLiveNodes().stream().map(NodeInfo::nodeId).collect(Collectors.toSet());
+    Set<String> downNodeIds = disk.getState().findMissingPeerIds(liveNodeIds);
+    reportWaitReason(
+        "%s: downNodeIds=%s, objectCount=%d, paths=%s"
+            .formatted(
+                downNodeIds.isEmpty()
+                    ? BlobService.DATA_LOSS_REASON
+                    : "no live blob node has some files of the catalog; start the other blob nodes, or restart once with blob.accept_data_loss=true if their disks are lost",
+                Iterables.limit(downNodeIds, 10),
+                paths.size(),
+                Iterables.limit(paths, 3)));
+  }
+
+  /**
+   * Returns whether the disk may lack replicas outside its share that its node has acknowledged.
+   */
+  private boolean isDiskPending() throws InterruptedException {
+    DiskState state = disk.getState();
+    Optional<String> admittedDiskId = admission.findAdmittedDiskId();
+    if (admittedDiskId.isPresent()) {
+      return state.hasLostReplicas() || !admittedDiskId.get().equals(state.diskId());
+    }
+    // After an upgrade or a restore, only the other disks tell an added node from a replaced disk.
+    return !state.isCaughtUp()
+        && !state.isFirstDiskOfNode(
+            fetchSampledStates().stream().filter(DiskState::isCaughtUp).toList());
+  }
+
+  private void copyShare() throws IOException, InterruptedException {
     boolean wasCaughtUp = disk.getState().isCaughtUp();
     if (waitReason != null
         && placement.isLargeCluster()
-        && (wasCaughtUp || isFirstDiskInSample())) {
+        && (wasCaughtUp || disk.getState().isFirstDiskOfNode(fetchSampledStates()))) {
       waitReason = null;
       return;
     }
-    disk.addMembers(placement);
     Map<String, ObjectList> lists = fetchShares(Integer.MAX_VALUE).values();
     List<DiskState> peerStates = getDiskStates(lists);
     peerStates.forEach(state -> disk.mergeMembers(state.members()));
     Set<String> silentNodeIds = disk.getState().findMissingPeerIds(lists.keySet());
     List<DiskState> caughtUpPeers = peerStates.stream().filter(DiskState::isCaughtUp).toList();
     boolean hasLostNothing = wasCaughtUp || disk.getState().isFirstDiskOfNode(caughtUpPeers);
-    // A write needs only two replicas: one on the lost disk and one on any silent node.
-    boolean isShareKnown = silentNodeIds.isEmpty();
+    boolean mayLackLastReplica = !hasLostNothing && !isVerifiedByCatalog;
     try {
-      if (!hasLostNothing) {
-        copyReplicas(listLastReplicas(lists.values()));
-      }
       copyReplicas(disk.listMissingObjects(lists.values(), false));
       if (!wasCaughtUp) {
         disk.copyMarkers(lists.values());
       }
     } catch (LogLakeException failure) {
       // Repair places the replicas of a full node elsewhere.
-      if (wasCaughtUp
-          || (failure.getErrorCode() == ErrorCode.DISK_FULL
-              && (hasLostNothing
-                  || (isShareKnown && listLastReplicas(lists.values()).isEmpty())))) {
+      if (wasCaughtUp || (failure.getErrorCode() == ErrorCode.DISK_FULL && !mayLackLastReplica)) {
         waitReason = null;
       }
       throw failure;
     }
     // Half of the nodes have every marker, because a majority stored it.
-    if (isShareKnown || (hasLostNothing && caughtUpPeers.size() >= silentNodeIds.size())) {
+    if (silentNodeIds.isEmpty()
+        || (hasLostNothing && caughtUpPeers.size() >= silentNodeIds.size())) {
       disk.markCaughtUp();
     }
-    if (hasLostNothing || isShareKnown) {
+    if (silentNodeIds.isEmpty() || !mayLackLastReplica) {
       waitReason = null;
     }
     reportWaitReason(
@@ -177,7 +251,7 @@ final class CatchUp implements AutoCloseable {
             maxPeerCount,
             node -> node.state() != NodeInfo.State.DOWN && !node.nodeId().equals(nodeId)),
         node -> fetchShare(node, self),
-        _ -> disk.getState().isCaughtUp(),
+        _ -> isVerifiedByCatalog || disk.getState().isCaughtUp(),
         PEER_TIMEOUT);
   }
 
@@ -190,36 +264,21 @@ final class CatchUp implements AutoCloseable {
         .thenApply(
             list ->
                 new ObjectList(
-                    list.objects().stream().filter(this::isInShare).toList(), list.disk(), null));
+                    list.objects().stream().filter(this::isInShare).toList(), list.disk()));
   }
 
   private boolean isInShare(ObjectInfo object) {
     return BlobProtocol.isMarker(object.path()) || placement.isPrimaryTarget(object.path(), nodeId);
   }
 
-  private boolean isFirstDiskInSample() throws InterruptedException {
-    return disk.getState()
-        .isFirstDiskOfNode(getDiskStates(fetchShares(SAMPLED_PEER_COUNT).values()));
+  private List<DiskState> fetchSampledStates() throws InterruptedException {
+    return getDiskStates(fetchShares(SAMPLED_PEER_COUNT).values());
   }
 
   private static List<DiskState> getDiskStates(Map<String, ObjectList> lists) {
     return lists.values().stream().map(ObjectList::getDiskState).toList();
   }
 
-  /** Returns the objects that this disk lacks and only one of {@code lists} has. */
-  private List<ObjectInfo> listLastReplicas(Collection<ObjectList> lists) {
-    Multiset<ObjectInfo> replicas = HashMultiset.create();
-    lists.forEach(list -> replicas.addAll(list.objects()));
-    if (!disk.getState().isFirstDiskOfNode(lists.stream().map(ObjectList::getDiskState).toList())) {
-      lists.forEach(list -> replicas.addAll(list.getHandoffObjects()));
-    }
-    return replicas.elementSet().stream()
-        .filter(object -> replicas.count(object) == 1 && !BlobProtocol.isMarker(object.path()))
-        .filter(object -> disk.getStore().getState(object.path()) == ReplicaState.MISSING)
-        .toList();
-  }
-
-  /** Tries every replica, and then throws the last failure. */
   private void copyReplicas(List<ObjectInfo> missingObjects) {
     if (!missingObjects.isEmpty()) {
       reportWaitReason(
@@ -228,12 +287,17 @@ final class CatchUp implements AutoCloseable {
                   missingObjects.size(),
                   missingObjects.stream().mapToLong(ObjectInfo::sizeBytes).sum()));
     }
+    fetchAll(missingObjects, this::fetchReplica);
+  }
+
+  /** Tries every object, and then throws the last failure. */
+  private static <T> void fetchAll(List<T> objects, Function<T, CompletableFuture<Void>> fetch) {
     LogLakeException lastFailure = null;
-    for (List<ObjectInfo> batch : Iterables.partition(missingObjects, 16)) {
+    for (List<T> batch : Iterables.partition(objects, 16)) {
       try {
         Futures.await(
             CompletableFuture.allOf(
-                batch.stream().map(this::fetchReplica).toArray(CompletableFuture<?>[]::new)));
+                batch.stream().map(fetch).toArray(CompletableFuture<?>[]::new)));
       } catch (LogLakeException failure) {
         lastFailure = failure;
       }

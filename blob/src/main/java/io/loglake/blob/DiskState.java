@@ -13,6 +13,8 @@ import java.util.TreeMap;
  *
  * @param isCaughtUp whether the disk has copied its share of the objects that are older than it
  * @param hasMarkers whether it has copied the markers that are older than it, which takes less time
+ * @param hasLostReplicas whether files were deleted from it since it last caught up
+ * @param declaresMinReplicas false for a disk that is older than {@code blob.min_replicas}
  * @param members every node that the disk has seen in the store, by node id
  */
 record DiskState(
@@ -20,6 +22,8 @@ record DiskState(
     String nodeId,
     boolean isCaughtUp,
     boolean hasMarkers,
+    boolean hasLostReplicas,
+    boolean declaresMinReplicas,
     Map<String, Member> members) {
   DiskState {
     hasMarkers |= isCaughtUp;
@@ -33,14 +37,40 @@ record DiskState(
    */
   record Member(String firstDiskId, boolean isRemoved, int version) {}
 
+  /** Returns a state without ids or members. */
+  static DiskState createAnonymous() {
+    return new DiskState("", "", true, true, false, false, Map.of());
+  }
+
+  DiskState withProgress(boolean isCaughtUp, boolean hasMarkers, boolean hasLostReplicas) {
+    return new DiskState(
+        diskId, nodeId, isCaughtUp, hasMarkers, hasLostReplicas, declaresMinReplicas, members);
+  }
+
+  DiskState withMembers(Map<String, Member> members) {
+    return new DiskState(
+        diskId, nodeId, isCaughtUp, hasMarkers, hasLostReplicas, declaresMinReplicas, members);
+  }
+
+  /** Under another id, a disk has another share. */
+  DiskState withNodeId(String newNodeId) {
+    return newNodeId.equals(nodeId)
+        ? this
+        : new DiskState(
+            diskId, newNodeId, false, false, hasLostReplicas, declaresMinReplicas, members);
+  }
+
   /** Returns the ids of the members that are not removed. */
   Set<String> getMemberIds() {
     return Maps.filterValues(members, member -> !member.isRemoved()).keySet();
   }
 
-  /** Returns whether {@code peerStates} agree that this disk replaces no other. */
+  /**
+   * Returns whether {@code peerStates} agree that this disk replaces no other, and it is intact.
+   */
   boolean isFirstDiskOfNode(List<DiskState> peerStates) {
-    return !peerStates.isEmpty()
+    return !hasLostReplicas
+        && !peerStates.isEmpty()
         && peerStates.stream()
             .map(state -> state.members().get(nodeId))
             .allMatch(member -> member != null && member.firstDiskId().equals(diskId));
@@ -58,6 +88,6 @@ record DiskState(
         (memberId, member) ->
             merged.merge(
                 memberId, member, (own, other) -> other.version() > own.version() ? other : own));
-    return new DiskState(diskId, nodeId, isCaughtUp, hasMarkers, merged);
+    return withMembers(merged);
   }
 }

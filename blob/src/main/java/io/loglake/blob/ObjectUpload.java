@@ -25,8 +25,6 @@ import org.jspecify.annotations.Nullable;
  * when a node fails or stalls.
  */
 final class ObjectUpload {
-  private static final int MIN_REPLICA_COUNT = 2;
-
   /** The most nodes to try. Full nodes count only against trying recently failed ones again. */
   private static final int MAX_NODE_COUNT = 24;
 
@@ -52,30 +50,25 @@ final class ObjectUpload {
   private final Map<String, LogLakeException> failuresByNodeId = new TreeMap<>();
   private final Set<Transfer> pendingTransfers = new HashSet<>();
   private final BlockingQueue<Transfer> endedTransfers = new LinkedBlockingQueue<>();
-  private int memberCount;
+  private boolean isOnAdmittedDisk;
   private int writtenCount;
   private long slowestPartNanos;
 
-  /** {@code mayLackNode} states that the store may have a node that has not registered yet. */
   ObjectUpload(
-      Placement placement,
-      boolean mayLackNode,
-      PeerTracker peers,
-      RpcMethod method,
-      String path,
-      byte[] content) {
+      Placement placement, PeerTracker peers, RpcMethod method, String path, byte[] content) {
+
     // With one view of the nodes, a disk that changes its node id meanwhile is not counted twice.
     this.placement = placement.createSnapshot();
     this.peers = peers;
     this.method = method;
     this.path = path;
     this.content = content;
-    memberCount = this.placement.getNodes().size() + (mayLackNode ? 1 : 0);
   }
 
   /**
-   * Blocks until the object is durable on three nodes, or on two if no third healthy node accepts
-   * it. Repair adds the third replica then.
+   * Blocks until the object is durable on three nodes, or on {@code blob.min_replicas} if no
+   * further healthy node accepts it. Repair adds the others then. One replica is on an admitted
+   * disk.
    */
   void writeReplicas() throws InterruptedException {
     try {
@@ -92,21 +85,32 @@ final class ObjectUpload {
     }
     if (writtenCount < getRequiredCount()) {
       throw BlobProtocol.createCallError(
-          "Too few blob nodes stored the object: path=%s, writtenCount=%d, requiredCount=%d"
-              .formatted(path, writtenCount, getRequiredCount()),
+          "Too few blob nodes stored the object%s: path=%s, writtenCount=%d, requiredCount=%d"
+              .formatted(
+                  placement.findNodeShortage().map(" (%s)"::formatted).orElse(""),
+                  path,
+                  writtenCount,
+                  getRequiredCount()),
+          failuresByNodeId);
+    }
+    if (!isOnAdmittedDisk) {
+      throw BlobProtocol.createCallError(
+          "No admitted blob disk stored the object; /ready of the blob nodes has the cause: path=%s, writtenCount=%d"
+              .formatted(path, writtenCount),
           failuresByNodeId);
     }
   }
 
-  /** One replica suffices only if neither this client nor that node counts a second node. */
   private int getRequiredCount() {
-    return Math.clamp(memberCount, 1, MIN_REPLICA_COUNT);
+    return placement.getMinReplicaCount();
+  }
+
+  private boolean isDurable() {
+    return writtenCount >= getRequiredCount() && isOnAdmittedDisk;
   }
 
   private boolean hasAwaitedTransfers() {
-    return writtenCount < getRequiredCount()
-        ? !pendingTransfers.isEmpty()
-        : countExpectedReplicas() > writtenCount;
+    return !isDurable() ? !pendingTransfers.isEmpty() : countExpectedReplicas() > writtenCount;
   }
 
   private long countExpectedReplicas() {
@@ -136,7 +140,7 @@ final class ObjectUpload {
     LogLakeException failure = transfer.failure;
     if (failure == null) {
       writtenCount++;
-      memberCount = Math.max(memberCount, transfer.reportedMemberCount);
+      isOnAdmittedDisk |= transfer.isDiskAdmitted;
       slowestPartNanos = Math.max(slowestPartNanos, transfer.maxPartNanos);
       stalledNodeIds.remove(transfer.node.nodeId());
       peers.getPeer(transfer.node).recordWriteSuccess();
@@ -155,7 +159,7 @@ final class ObjectUpload {
 
   private void startTransfers() {
     // A durable object waits for a bounded number of stalls, however many nodes are cut off.
-    if (writtenCount >= getRequiredCount() && stalledNodeIds.size() >= Placement.REPLICA_COUNT) {
+    if (isDurable() && stalledNodeIds.size() >= Placement.REPLICA_COUNT) {
       return;
     }
     long fullNodeCount =
@@ -175,6 +179,9 @@ final class ObjectUpload {
         Placement.REPLICA_COUNT, isWithinLimit.and(node -> node.state() != NodeInfo.State.DOWN));
     // The membership may be stale, so nodes marked down are the last resort.
     startTransfers(getRequiredCount(), isWithinLimit);
+    if (!isOnAdmittedDisk && writtenCount < BlobObjectStore.NEARBY_NODE_COUNT) {
+      startTransfers(writtenCount + 1, isHealthy);
+    }
   }
 
   /** Starts transfers to the most preferred eligible nodes until {@code replicaCount} are due. */
@@ -184,7 +191,7 @@ final class ObjectUpload {
           placement
               .selectNodes(
                   path,
-                  Placement.REPLICA_COUNT,
+                  Math.max(replicaCount, Placement.REPLICA_COUNT),
                   node ->
                       !failuresByNodeId.containsKey(node.nodeId())
                           && !stalledNodeIds.contains(node.nodeId())
@@ -209,7 +216,7 @@ final class ObjectUpload {
     final Thread thread = Thread.ofVirtual().unstarted(this::sendParts);
     volatile long partStartNanos = System.nanoTime();
     long maxPartNanos;
-    int reportedMemberCount;
+    boolean isDiskAdmitted;
     @Nullable LogLakeException failure;
 
     Transfer(NodeInfo node) {
@@ -230,7 +237,7 @@ final class ObjectUpload {
           partStartNanos = System.nanoTime();
           byte[] response =
               sendPart(WritePart.create(uploadId, path, content.length, offset, data).encode());
-          reportedMemberCount = WriteResponse.decode(node, response).memberCount();
+          isDiskAdmitted = !WriteResponse.decode(node, response).isUnverified();
           maxPartNanos = Math.max(maxPartNanos, System.nanoTime() - partStartNanos);
         }
       } catch (Throwable throwable) {

@@ -7,6 +7,7 @@ import io.loglake.core.cluster.Role;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
@@ -16,6 +17,7 @@ import java.util.function.Predicate;
  */
 final class Placement {
   static final int REPLICA_COUNT = 3;
+  static final int DEFAULT_MIN_REPLICA_COUNT = 2;
 
   private final Membership membership;
   private volatile NodeTable table = new NodeTable(List.of());
@@ -29,6 +31,7 @@ final class Placement {
     final List<NodeInfo> nodes;
     final long[] nodeHashes;
     final int[] zoneIndexes;
+    final int minReplicaCount;
 
     NodeTable(List<NodeInfo> source) {
       this.source = source;
@@ -36,6 +39,16 @@ final class Placement {
       nodeHashes = nodes.stream().mapToLong(node -> hashText(node.nodeId())).toArray();
       List<String> zones = nodes.stream().map(NodeInfo::zone).distinct().toList();
       zoneIndexes = nodes.stream().mapToInt(node -> zones.indexOf(node.zone())).toArray();
+      minReplicaCount =
+          nodes.stream().mapToInt(this::getDeclaredCount).max().orElse(DEFAULT_MIN_REPLICA_COUNT);
+    }
+
+    /** A node that is older than the setting may declare no count. */
+    private int getDeclaredCount(NodeInfo node) {
+      String count = node.attributes().get(BlobService.MIN_REPLICAS.key());
+      return count == null
+          ? Math.min(DEFAULT_MIN_REPLICA_COUNT, nodes.size())
+          : Integer.parseInt(count);
     }
   }
 
@@ -79,7 +92,22 @@ final class Placement {
 
   /** Returns the number of replicas that every object should have. */
   int getReplicaCount() {
-    return Math.min(REPLICA_COUNT, getNodes().size());
+    return Math.clamp(getNodes().size(), getMinReplicaCount(), REPLICA_COUNT);
+  }
+
+  /** Returns the highest {@code blob.min_replicas} of the registered nodes, in any state. */
+  int getMinReplicaCount() {
+    return getTable().minReplicaCount;
+  }
+
+  /** Returns the cause and the remedy if too few nodes are registered for any write. */
+  Optional<String> findNodeShortage() {
+    NodeTable current = getTable();
+    return current.nodes.size() >= current.minReplicaCount
+        ? Optional.empty()
+        : Optional.of(
+            "blob.min_replicas is %d, but the number of registered blob nodes is %d; start another with its own node.id, or restart the blob nodes with a lower value"
+                .formatted(current.minReplicaCount, current.nodes.size()));
   }
 
   /** Returns up to {@code count} eligible nodes for {@code path}, most preferred first. */

@@ -111,17 +111,13 @@ final class RepairCoordinator implements AutoCloseable {
     isPassRequested.set(true);
   }
 
-  /**
-   * Returns this node's markers, and those of its objects for which {@code node} is a target or a
-   * handoff node.
-   */
+  /** Returns this node's markers, and those of its objects for which {@code node} is a target. */
   ObjectList listShare(NodeInfo node) throws IOException {
     // A disk that catches up during the listing must not vouch for it, so the state is read first.
     DiskState state = disk.getState();
     Placement current = placement.withNode(node);
     Set<String> corruptPaths = store.getCorruptPaths();
     List<ObjectInfo> share = new ArrayList<>();
-    List<ObjectInfo> handoffObjects = new ArrayList<>();
     for (ObjectInfo object : store.listObjects("")) {
       Set<String> skippedIds =
           Sets.union(excludedNodeIds, fullNodeIdsByPath.getOrDefault(object.path(), Set.of()));
@@ -136,14 +132,9 @@ final class RepairCoordinator implements AutoCloseable {
       if (BlobProtocol.isMarker(object.path())
           || (targets.contains(node) && !corruptPaths.contains(object.path()))) {
         share.add(object);
-      } else if (!corruptPaths.contains(object.path())
-          && current
-              .selectNodes(object.path(), BlobObjectStore.NEARBY_NODE_COUNT, _ -> true)
-              .contains(node)) {
-        handoffObjects.add(object);
       }
     }
-    return new ObjectList(share, state, handoffObjects);
+    return new ObjectList(share, state);
   }
 
   private interface DiskTask {
@@ -203,6 +194,9 @@ final class RepairCoordinator implements AutoCloseable {
         && changedNodeIds.isEmpty()
         && (unsettledPaths.isEmpty() || startNanos - nextRetryNanos < 0)) {
       return;
+    }
+    if (isFullPass) {
+      store.checkAllFilesExist();
     }
     knownCorruptPaths = corruptPaths;
     corruptPaths.forEach(fetcher::enqueueFetch);

@@ -5,7 +5,8 @@ import java.util.List;
 /**
  * The result of verifying every checksum of an object's replicas.
  *
- * @param expectedCount three, or the number of registered blob nodes if that is lower
+ * @param expectedCount three, or the number of registered blob nodes if that is lower, but at least
+ *     {@code blob.min_replicas}
  */
 public record ReplicaReport(
     String path,

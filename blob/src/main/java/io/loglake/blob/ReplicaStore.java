@@ -3,6 +3,7 @@ package io.loglake.blob;
 import static java.nio.file.StandardOpenOption.APPEND;
 
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Iterators;
 import com.google.common.util.concurrent.Striped;
 import io.loglake.blob.BlobProtocol.ReadRequest;
 import io.loglake.blob.BlobProtocol.ReplicaState;
@@ -26,6 +27,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,6 +48,7 @@ final class ReplicaStore {
   private static final double RESERVE_SHARE = 0.15;
 
   private static final Duration WRITE_ERROR_TIMEOUT = Duration.ofMinutes(1);
+  private static final int SAMPLED_FILE_COUNT = 256;
 
   private final Path objectDirectory;
   private final Path uploadDirectory;
@@ -60,6 +63,12 @@ final class ReplicaStore {
   private final Set<String> deletedPaths =
       Collections.newSetFromMap(
           CacheBuilder.newBuilder().maximumSize(100_000).<String, Boolean>build().asMap());
+
+  /** The replicas and markers that should be on the disk. Changes under the lock of the path. */
+  private final Map<String, Long> sizesByPath = new ConcurrentHashMap<>();
+
+  private Iterator<String> sampledPaths = Collections.emptyIterator();
+  private final AtomicLong lostFileCount = new AtomicLong();
 
   private volatile long writeErrorUntilNanos = System.nanoTime();
 
@@ -81,9 +90,56 @@ final class ReplicaStore {
     // A crashed process may have left renames that are visible but not yet durable.
     forceFile(directory);
     forceFile(directory.resolve(".."));
-    for (ObjectInfo object : listReplicas()) {
-      usedBytes.addAndGet(object.sizeBytes());
-      objectCount.incrementAndGet();
+    listObjects("").forEach(object -> addFile(object.path(), object.sizeBytes()));
+  }
+
+  private void addFile(String path, long sizeBytes) {
+    Long previousBytes = sizesByPath.put(path, sizeBytes);
+    usedBytes.addAndGet(sizeBytes - (previousBytes == null ? 0 : previousBytes));
+    objectCount.addAndGet(previousBytes != null || BlobProtocol.isMarker(path) ? 0 : 1);
+  }
+
+  /** Returns whether {@code path} was known. */
+  private boolean forgetFile(String path) {
+    Long sizeBytes = sizesByPath.remove(path);
+    if (sizeBytes != null) {
+      usedBytes.addAndGet(-sizeBytes);
+      objectCount.addAndGet(BlobProtocol.isMarker(path) ? 0 : -1);
+    }
+    corruptPaths.remove(path);
+    return sizeBytes != null;
+  }
+
+  /** Returns how many files were found missing that this store did not delete. */
+  long getLostFileCount() {
+    return lostFileCount.get();
+  }
+
+  void checkAllFilesExist() {
+    sizesByPath.keySet().forEach(this::checkFileExists);
+  }
+
+  /** Each call continues with the next files. Only one thread may call it. */
+  void checkSampledFilesExist() {
+    if (!sampledPaths.hasNext()) {
+      sampledPaths = sizesByPath.keySet().iterator();
+    }
+    Iterators.limit(sampledPaths, SAMPLED_FILE_COUNT).forEachRemaining(this::checkFileExists);
+  }
+
+  private void checkFileExists(String path) {
+    Path file = objectDirectory.resolve(path);
+    if (Files.exists(file)) {
+      return;
+    }
+    Lock lock = pathLocks.get(path);
+    lock.lock();
+    try {
+      if (Files.notExists(file) && forgetFile(path)) {
+        lostFileCount.incrementAndGet();
+      }
+    } finally {
+      lock.unlock();
     }
   }
 
@@ -219,8 +275,7 @@ final class ReplicaStore {
             ErrorCode.DUPLICATE_OBJECT,
             "A deleted object cannot be written again: path=" + part.path());
       }
-      boolean exists = Files.exists(target);
-      if (exists
+      if (Files.exists(target)
           && verifyReplica(part.path(), _ -> {}).hasBytes()
           && !corruptPaths.contains(part.path())
           && Files.mismatch(uploadChecksums, targetChecksums) >= 0) {
@@ -228,17 +283,17 @@ final class ReplicaStore {
             ErrorCode.DUPLICATE_OBJECT,
             "The object exists with different content: path=" + part.path());
       }
-      long previousBytes = exists ? Files.size(target) : 0;
+      // Otherwise repair could refill a sampled file and so hide the loss of others.
+      checkFileExists(part.path());
       Files.createDirectories(target.resolveSibling(""));
       Files.move(uploadChecksums, targetChecksums, StandardCopyOption.ATOMIC_MOVE);
       Files.move(uploadFile, target, StandardCopyOption.ATOMIC_MOVE);
       corruptPaths.remove(part.path());
       evictingPaths.remove(part.path());
       synchronized (uploads) {
-        usedBytes.addAndGet(part.sizeBytes() - previousBytes);
+        addFile(part.path(), part.sizeBytes());
         pendingBytesByPath.remove(part.path());
       }
-      objectCount.addAndGet(exists || BlobProtocol.isMarker(part.path()) ? 0 : 1);
     } finally {
       lock.unlock();
     }
@@ -393,11 +448,9 @@ final class ReplicaStore {
     lock.lock();
     try {
       if (precondition.getAsBoolean() && Files.isRegularFile(file)) {
-        long sizeBytes = Files.size(file);
-        deleteFiles(file);
-        corruptPaths.remove(path);
-        usedBytes.addAndGet(-sizeBytes);
-        objectCount.addAndGet(BlobProtocol.isMarker(path) ? 0 : -1);
+        Files.deleteIfExists(file);
+        forgetFile(path);
+        Files.deleteIfExists(ReplicaFile.getChecksumFile(file));
       }
     } finally {
       lock.unlock();

@@ -32,10 +32,10 @@ import java.util.stream.IntStream;
 /**
  * Lists the objects of all blob nodes, and decides whether a listing is complete.
  *
- * <p>An object is on at least two disks, so a listing may lack one node. A catalog object also has
- * an empty marker on a majority of the nodes, so a listing of those may lack any minority. A disk
- * that has not yet copied the markers, or for other objects its replicas, counts as lacking, unless
- * every node answers.
+ * <p>Unless {@code blob.min_replicas} is 1, an object is on two disks, so a listing may lack one
+ * node. A catalog object also has an empty marker on a majority of the nodes, so a listing of those
+ * may lack any minority. A disk that has not yet copied the markers, or for other objects its
+ * replicas, counts as lacking, unless every node answers.
  */
 final class StoreListing {
   /** A further response can still name members that the earlier ones do not know. */
@@ -219,7 +219,7 @@ final class StoreListing {
         });
     boolean isComplete =
         lists.keySet().containsAll(nodeIds)
-            || lackingNodeIds.size() <= 1
+            || (lackingNodeIds.size() <= 1 && (usesMarkers || placement.getMinReplicaCount() > 1))
             || (2 * lackingNodeIds.size() < nodeIds.size() && usesMarkers);
     return isComplete && !lists.isEmpty() ? Set.of() : lackingNodeIds;
   }
@@ -232,7 +232,7 @@ final class StoreListing {
 
   private static Set<String> mergeMemberIds(
       Set<String> expectedNodeIds, Map<String, ObjectList> lists) {
-    DiskState merged = new DiskState("", "", false, false, Map.of());
+    DiskState merged = DiskState.createAnonymous();
     for (ObjectList list : lists.values()) {
       merged = merged.mergeMembers(list.getDiskState().members());
     }

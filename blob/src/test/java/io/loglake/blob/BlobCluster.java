@@ -2,6 +2,9 @@ package io.loglake.blob;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.loglake.core.Futures;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
@@ -11,9 +14,11 @@ import io.loglake.rpc.NettyRpcServer;
 import io.loglake.rpc.RpcOptions;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +42,7 @@ final class BlobCluster implements AutoCloseable {
   private final Map<Integer, RunningNode> runningNodes = new HashMap<>();
   private final Map<Integer, NodeInfo> registeredNodes = new TreeMap<>();
   private final Map<Integer, BlobDisk> disks = new HashMap<>();
+  private final Map<Integer, Map<String, String>> attributesByIndex = new HashMap<>();
   private volatile List<NodeInfo> nodes = List.of();
   final Map<String, String> settings =
       new HashMap<>(
@@ -51,6 +57,7 @@ final class BlobCluster implements AutoCloseable {
               "1GiB",
               "blob.min_free_space",
               "0"));
+  final MemoryDiskCatalog catalog = new MemoryDiskCatalog();
   final MeterRegistry meterRegistry = new SimpleMeterRegistry();
   final BlobObjectStore store = new BlobObjectStore(() -> nodes, client, "", meterRegistry);
 
@@ -58,8 +65,11 @@ final class BlobCluster implements AutoCloseable {
     this.directory = directory;
   }
 
+  /** Returns once the disks of the nodes are admitted. */
   void startNodes(int count) {
     IntStream.range(0, count).forEach(this::startNode);
+    waitUntil(
+        () -> IntStream.range(0, count).allMatch(index -> getService(index).isDiskAdmitted()));
   }
 
   void startNode(int index) {
@@ -80,9 +90,11 @@ final class BlobCluster implements AutoCloseable {
             new SimpleMeterRegistry());
     BlobDisk disk = BlobDisk.open(context);
     disks.put(index, disk);
+    attributesByIndex.put(index, disk.getNodeAttributes());
     runningNodes.put(
         index,
-        new RunningNode(server, BlobService.start(context, disk, () -> nodes, server, client)));
+        new RunningNode(
+            server, BlobService.start(context, disk, catalog, () -> nodes, server, client)));
     registerNode(index, server.getAddress(), NodeInfo.State.UP);
   }
 
@@ -91,6 +103,42 @@ final class BlobCluster implements AutoCloseable {
     RunningNode node = runningNodes.remove(index);
     node.server().close();
     node.service().close();
+  }
+
+  /** Stops nodes and registers them as down. */
+  void stopNodes(int... indexes) {
+    for (int index : indexes) {
+      stopNode(index);
+      setState(index, NodeInfo.State.DOWN);
+    }
+  }
+
+  void replaceDisk(int index) throws IOException {
+    stopNode(index);
+    MoreFiles.deleteRecursively(getDirectory(index));
+    startNode(index);
+  }
+
+  /** Writes an object of 10,000 bytes, which the catalog then requires. */
+  void commitObject(String path) {
+    Futures.await(store.writeObject(path, new byte[10_000]));
+    catalog.requiredPaths.add(path);
+  }
+
+  void emptyCatalog() {
+    List.copyOf(registeredNodes.keySet()).forEach(this::deregisterNode);
+    catalog.requiredPaths.clear();
+    catalog.properties.clear();
+  }
+
+  /** Returns the indexes of all nodes in the placement order of {@code path}. */
+  int[] rankNodes(String path) {
+    return new Placement(() -> nodes)
+        .selectNodes(path, nodes.size(), _ -> true).stream().mapToInt(nodes::indexOf).toArray();
+  }
+
+  void waitForReason(int index, String expectedText) {
+    waitUntil(() -> getService(index).findWaitReason().orElse("").contains(expectedText));
   }
 
   NettyRpcServer getServer(int index) {
@@ -111,7 +159,7 @@ final class BlobCluster implements AutoCloseable {
     nodes = List.copyOf(registeredNodes.values());
   }
 
-  void waitUntilCaughtUp() throws InterruptedException {
+  void waitUntilCaughtUp() {
     waitUntil(() -> disks.values().stream().allMatch(BlobCluster::isCaughtUp));
   }
 
@@ -122,24 +170,23 @@ final class BlobCluster implements AutoCloseable {
     }
   }
 
-  void waitUntilReady() throws InterruptedException {
+  void waitUntilReady() {
     waitUntil(
         () ->
             runningNodes.values().stream()
                 .allMatch(node -> node.service().findWaitReason().isEmpty()));
   }
 
-  static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+  static void waitUntil(BooleanSupplier condition) {
     long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(40);
     while (!condition.getAsBoolean()) {
       assertThat(System.nanoTime() - deadline).as("nanoseconds past the deadline").isNegative();
-      Thread.sleep(20);
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
     }
   }
 
   void registerNode(int index, String address, NodeInfo.State state) {
-    registerNode(
-        index, address, state, Map.of(NodeInfo.BLOB_DISK_ID, disks.get(index).getDiskId()));
+    registerNode(index, address, state, attributesByIndex.get(index));
   }
 
   void registerNode(

@@ -48,31 +48,14 @@ class BlobRecoveryTest {
     cluster.close();
   }
 
-  private void startNodes(int count) throws InterruptedException {
+  private void startNodes(int count) {
     cluster.startNodes(count);
     cluster.waitUntilCaughtUp();
   }
 
-  private void stopNodes(int... indexes) {
-    for (int index : indexes) {
-      cluster.stopNode(index);
-      cluster.setState(index, NodeInfo.State.DOWN);
-    }
-  }
-
-  private void replaceDisk(int index) throws IOException {
-    cluster.stopNode(index);
-    MoreFiles.deleteRecursively(cluster.getDirectory(index));
-    cluster.startNode(index);
-  }
-
-  private void writeObject(String path) {
-    Futures.await(cluster.store.writeObject(path, new byte[10_000]));
-  }
-
   private List<String> writeObjects(int count) {
     List<String> paths = IntStream.range(0, count).mapToObj(index -> "t/" + index).toList();
-    paths.forEach(this::writeObject);
+    paths.forEach(cluster::commitObject);
     return paths;
   }
 
@@ -82,11 +65,7 @@ class BlobRecoveryTest {
         .toList();
   }
 
-  private void waitForReason(int index, String expectedText) throws InterruptedException {
-    waitUntil(() -> cluster.getService(index).findWaitReason().orElse("").contains(expectedText));
-  }
-
-  private void waitUntilReplicated(String path) throws InterruptedException {
+  private void waitUntilReplicated(String path) {
     waitUntil(() -> Futures.await(cluster.store.checkReplicas(path)).isFullyReplicated());
   }
 
@@ -96,7 +75,7 @@ class BlobRecoveryTest {
     startNodes(3);
     List<String> paths = writeObjects(20);
     for (int node = 0; node < 3; node++) {
-      replaceDisk(node);
+      cluster.replaceDisk(node);
       cluster.waitUntilReady();
       for (String path : paths) {
         assertThat(cluster.listHolders(path)).contains(node);
@@ -107,16 +86,18 @@ class BlobRecoveryTest {
   @Test
   void replacedDiskWaitsForItsPeersAlsoAfterARestart() throws Exception {
     startNodes(3);
-    writeObject("a");
-    stopNodes(1, 2);
-    replaceDisk(0);
-    waitForReason(0, "[blob-1, blob-2]");
+    cluster.commitObject("a");
+    // As before a restore, only the peers know the object.
+    cluster.catalog.requiredPaths.clear();
+    cluster.stopNodes(1, 2);
+    cluster.replaceDisk(0);
+    cluster.waitForReason(0, "[blob-1, blob-2]");
     cluster.stopNode(0);
     cluster.startNode(0);
-    waitForReason(0, "[blob-1, blob-2]");
+    cluster.waitForReason(0, "[blob-1, blob-2]");
 
     cluster.startNode(1);
-    waitForReason(0, "[blob-2]");
+    cluster.waitForReason(0, "[blob-2]");
     assertThat(cluster.listHolders("a")).containsExactly(0, 1);
     // An object with two replicas could have been on the old disk and on the third node.
     assertThatThrownBy(() -> listFromQuorum("")).hasMessageContaining("[blob-0, blob-2]");
@@ -129,61 +110,17 @@ class BlobRecoveryTest {
   @Test
   void replacedDiskWaitsForTheOnlyOtherHolderOfAnObject() throws Exception {
     startNodes(3);
-    stopNodes(2);
-    writeObject("a");
-    stopNodes(0, 1);
+    cluster.stopNodes(2);
+    cluster.commitObject("a");
+    cluster.stopNodes(0, 1);
     MoreFiles.deleteRecursively(cluster.getDirectory(0));
     cluster.startNode(2);
     cluster.startNode(0);
-    waitForReason(0, "[blob-1]");
+    cluster.waitForReason(0, "[blob-1]");
 
     cluster.startNode(1);
     cluster.waitUntilReady();
     assertThat(cluster.listHolders("a")).contains(0);
-  }
-
-  @Test
-  void replacedDiskCopiesTheLastReplicaOfAnObjectThatItHeldByHandoff() throws Exception {
-    cluster.settings.put("blob.repair_delay", "1h");
-    startNodes(4);
-    String path =
-        IntStream.range(0, 100)
-            .mapToObj(index -> "t/" + index)
-            .filter(
-                candidate ->
-                    cluster.store.listTargetNodes(candidate).stream()
-                        .noneMatch(node -> node.nodeId().equals("blob-0")))
-            .findFirst()
-            .orElseThrow();
-    stopNodes(1, 2);
-    writeObject(path);
-    stopNodes(0, 3);
-    MoreFiles.deleteRecursively(cluster.getDirectory(0));
-    for (int node : new int[] {1, 2}) {
-      cluster.startNode(node);
-      // The target nodes have not reached the object in their repair queues.
-      cluster
-          .getServer(node)
-          .registerHandler(BlobProtocol.REPLICATE, _ -> new CompletableFuture<>());
-    }
-    cluster.waitUntilReady();
-
-    cluster.startNode(3);
-    cluster.startNode(0);
-
-    cluster.waitUntilReady();
-    assertThat(cluster.listHolders(path)).containsExactly(0, 3);
-  }
-
-  @Test
-  @ExpectedFailure("N48")
-  void refusesWritesUntilSecondNodeOfNewClusterStarts() throws Exception {
-    startNodes(1);
-
-    assertThatThrownBy(() -> writeObject("a")).hasMessageContaining("requiredCount=2");
-    cluster.startNode(1);
-    writeObject("a");
-    assertThat(cluster.listHolders("a")).containsExactly(0, 1);
   }
 
   @Test
@@ -198,11 +135,11 @@ class BlobRecoveryTest {
     cluster.stopNode(1);
     Files.delete(cluster.getReplicaFile(1, paths.getLast()));
     cluster.startNode(1);
-    replaceDisk(0);
-    waitForReason(0, "disk is full");
+    cluster.replaceDisk(0);
+    cluster.waitForReason(0, "disk is full");
 
     cluster.settings.put("blob.max_size", "50000");
-    replaceDisk(0);
+    cluster.replaceDisk(0);
 
     cluster.waitUntilReady();
     assertThat(cluster.listHolders(paths.getLast())).containsExactly(0, 2);
@@ -224,7 +161,7 @@ class BlobRecoveryTest {
   void addedNodeIsReadyWhileOthersAreDown() throws Exception {
     startNodes(5);
     List<String> paths = writeObjects(10);
-    stopNodes(1, 2);
+    cluster.stopNodes(1, 2);
     cluster.startNode(5);
     cluster.waitUntilReady();
     assertThat(Futures.await(cluster.store.findUnavailableObjects(Set.copyOf(paths)))).isEmpty();
@@ -233,7 +170,7 @@ class BlobRecoveryTest {
   @Test
   void startsWithDamagedDiskState() throws Exception {
     startNodes(3);
-    writeObject("a");
+    cluster.commitObject("a");
     cluster.stopNode(0);
     Files.writeString(cluster.getReplicaFile(0, ".disk-state"), "damaged");
     cluster.startNode(0);
@@ -244,17 +181,17 @@ class BlobRecoveryTest {
   @Test
   void remembersItsPeersAfterTheCatalogIsLost() throws Exception {
     startNodes(3);
-    writeObject("catalog-backups/1");
-    stopNodes(0);
-    writeObject("catalog-backups/2");
-    stopNodes(1, 2);
-    IntStream.range(0, 3).forEach(cluster::deregisterNode);
+    cluster.commitObject("catalog-backups/1");
+    cluster.stopNodes(0);
+    cluster.commitObject("catalog-backups/2");
+    cluster.stopNodes(1, 2);
+    cluster.emptyCatalog();
 
     cluster.startNode(0);
     cluster.waitUntilReady();
     assertThatThrownBy(() -> listFromQuorum("catalog-backups/"))
         .hasMessageContaining("[blob-1, blob-2]");
-    assertThatThrownBy(() -> writeObject("a")).hasMessageContaining("requiredCount=2");
+    assertThatThrownBy(() -> cluster.commitObject("a")).hasMessageContaining("requiredCount=2");
 
     cluster.startNode(1);
     assertThat(listFromQuorum("catalog-backups/"))
@@ -264,9 +201,9 @@ class BlobRecoveryTest {
   @Test
   void listsCatalogObjectWhileAllItsReplicasAreInADownMinority() throws Exception {
     startNodes(7);
-    writeObject("catalog-backups/1");
-    writeObject("catalog-backups/2");
-    stopNodes(
+    cluster.commitObject("catalog-backups/1");
+    cluster.commitObject("catalog-backups/2");
+    cluster.stopNodes(
         cluster.listHolders("catalog-backups/2").stream()
             .mapToInt(node -> node)
             .limit(3)
@@ -282,17 +219,17 @@ class BlobRecoveryTest {
     cluster.settings.put("blob.repair_interval", "1h");
     startNodes(3);
     String prefix = "catalog-seals/";
-    writeObject(prefix + "deleted");
+    cluster.commitObject(prefix + "deleted");
     waitUntil(() -> cluster.listHolders(prefix + "deleted.marker").size() == 3);
-    stopNodes(2);
+    cluster.stopNodes(2);
     Futures.await(cluster.store.deleteObject(prefix + "deleted"));
-    writeObject(prefix + "kept");
+    cluster.commitObject(prefix + "kept");
     cluster.startNode(2);
 
     // A listing need not wait for the last node.
     waitUntil(() -> listFromQuorum(prefix).size() == 2);
     waitUntil(() -> listUndeleted(prefix).equals(List.of(prefix + "kept")));
-    stopNodes(0);
+    cluster.stopNodes(0);
     assertThat(listUndeleted(prefix)).containsExactly(prefix + "deleted", prefix + "kept");
   }
 
@@ -325,16 +262,17 @@ class BlobRecoveryTest {
   @Test
   void refusesCatalogObjectWithoutAMajority() throws Exception {
     startNodes(5);
-    stopNodes(0, 1, 2);
-    writeObject("a");
-    assertThatThrownBy(() -> writeObject("catalog-backups/1")).hasMessageContaining("majority");
+    cluster.stopNodes(0, 1, 2);
+    cluster.commitObject("a");
+    assertThatThrownBy(() -> cluster.commitObject("catalog-backups/1"))
+        .hasMessageContaining("majority");
   }
 
   @Test
   void nodeThatWasDownLearnsOfRemovedMembers() throws Exception {
     startNodes(5);
-    writeObject("a");
-    stopNodes(2, 3, 4);
+    cluster.commitObject("a");
+    cluster.stopNodes(2, 3, 4);
     for (int node : new int[] {3, 4}) {
       assertThat(Futures.await(cluster.store.removeMember("blob-" + node))).isTrue();
       cluster.deregisterNode(node);
@@ -356,15 +294,15 @@ class BlobRecoveryTest {
                         .noneMatch(node -> Set.of("blob-0", "blob-1").contains(node.nodeId())))
             .findFirst()
             .orElseThrow();
-    stopNodes(0, 1);
-    writeObject(path);
-    stopNodes(3, 4);
+    cluster.stopNodes(0, 1);
+    cluster.commitObject(path);
+    cluster.stopNodes(3, 4);
     cluster.startNode(0);
     cluster.startNode(1);
     for (int node : new int[] {3, 4}) {
       Futures.await(cluster.store.removeMember("blob-" + node));
     }
-    stopNodes(2);
+    cluster.stopNodes(2);
     cluster.deregisterNode(3);
     cluster.deregisterNode(4);
     assertThat(listFromQuorum("catalog-backups/")).containsExactly(path);
@@ -373,15 +311,15 @@ class BlobRecoveryTest {
   @Test
   void countsExpectedNodesThatNoDiskRecords() throws Exception {
     startNodes(3);
-    writeObject("catalog-backups/1");
+    cluster.commitObject("catalog-backups/1");
     waitUntilReplicated("catalog-backups/1");
-    stopNodes(0);
-    writeObject("catalog-backups/2");
-    stopNodes(1, 2);
+    cluster.stopNodes(0);
+    cluster.commitObject("catalog-backups/2");
+    cluster.stopNodes(1, 2);
     for (int node = 0; node < 3; node++) {
-      cluster.deregisterNode(node);
       Files.delete(cluster.getReplicaFile(node, ".disk-state"));
     }
+    cluster.emptyCatalog();
     Set<String> nodeIds = Set.of("blob-0", "blob-1", "blob-2");
 
     cluster.startNode(0);
@@ -395,34 +333,11 @@ class BlobRecoveryTest {
   }
 
   @Test
-  @ExpectedFailure("N42")
-  void countsAddedNodesThatNeitherDiskNorBackupRecords() throws Exception {
-    startNodes(2);
-    writeObject("catalog-backups/1");
-    stopNodes(0, 1);
-    IntStream.range(2, 5).forEach(cluster::startNode);
-    writeObject("catalog-backups/2");
-    stopNodes(2, 3, 4);
-    for (int node = 0; node < 5; node++) {
-      cluster.deregisterNode(node);
-      Files.delete(cluster.getReplicaFile(node, ".disk-state"));
-    }
-    cluster.startNodes(2);
-
-    assertThatThrownBy(
-            () ->
-                Futures.await(
-                    cluster.store.listObjectsFromQuorum(
-                        "catalog-backups/", Set.of("blob-0", "blob-1"))))
-        .hasMessageContaining("Too few blob nodes");
-  }
-
-  @Test
   void addedNodeCountsForCatalogObjectsBeforeItHasItsReplicas() throws Exception {
     startNodes(3);
     writeObjects(20);
-    writeObject("catalog-backups/1");
-    stopNodes(2);
+    cluster.commitObject("catalog-backups/1");
+    cluster.stopNodes(2);
     cluster.settings.put("blob.max_size", "1");
     cluster.startNode(3);
 
@@ -437,13 +352,13 @@ class BlobRecoveryTest {
     startNodes(5);
     cluster.waitUntilReady();
     cluster.setState(0, NodeInfo.State.DOWN);
-    stopNodes(3, 4);
+    cluster.stopNodes(3, 4);
     for (int node : new int[] {3, 4}) {
       Futures.await(cluster.store.removeMember("blob-" + node));
       cluster.deregisterNode(node);
     }
     cluster.setState(0, NodeInfo.State.UP);
-    stopNodes(2);
+    cluster.stopNodes(2);
 
     waitUntil(() -> isSuccessful(cluster.store.writeObject("catalog-backups/1", new byte[1])));
     assertThat(listFromQuorum("catalog-backups/")).containsExactly("catalog-backups/1");
@@ -453,7 +368,7 @@ class BlobRecoveryTest {
   void emptyDiskCatchesUpFromNodesOfTheEarlierVersion() throws Exception {
     cluster.settings.put("blob.repair_interval", "1h");
     startNodes(2);
-    writeObject("a");
+    cluster.commitObject("a");
     byte[] listing = Json.encode(Map.of("objects", List.of(new ObjectInfo("a", 10_000))));
     for (int node = 0; node < 2; node++) {
       var server = cluster.getServer(node);
@@ -476,13 +391,13 @@ class BlobRecoveryTest {
   @Test
   void countsRenamedNodeOnce() throws Exception {
     startNodes(3);
-    writeObject("a");
+    cluster.commitObject("a");
     waitUntilReplicated("a");
-    stopNodes(0, 1, 2);
+    cluster.stopNodes(0, 1, 2);
     cluster.startNode(3, cluster.getDirectory(0));
     cluster.registerNode(0, cluster.getServer(3).getAddress(), NodeInfo.State.UP);
 
-    assertThatThrownBy(() -> writeObject("b")).hasMessageContaining("writtenCount=1");
+    assertThatThrownBy(() -> cluster.commitObject("b")).hasMessageContaining("writtenCount=1");
     assertThat(Futures.await(cluster.store.checkReplicas("a")).intactNodeIds())
         .containsExactly("blob-3");
   }
@@ -524,7 +439,7 @@ class BlobRecoveryTest {
   @Test
   void repairsReplicaThatFailsWithAnIoError() throws Exception {
     startNodes(3);
-    writeObject("a");
+    cluster.commitObject("a");
     waitUntilReplicated("a");
     // Opening a link to itself fails with ELOOP.
     Path checksumFile = cluster.getReplicaFile(0, ".a.crc32c");
@@ -539,7 +454,7 @@ class BlobRecoveryTest {
   @Test
   void repairsCorruptReplicaOnFullNode() throws Exception {
     startNodes(3);
-    writeObject("a");
+    cluster.commitObject("a");
     waitUntilReplicated("a");
     cluster.stopNode(0);
     Files.write(cluster.getReplicaFile(0, "a"), new byte[9_999]);
@@ -553,7 +468,7 @@ class BlobRecoveryTest {
   void repairsAroundDiskThatFailsWrites() throws Exception {
     startNodes(4);
     Files.delete(cluster.getDirectory(1).resolve("uploads"));
-    stopNodes(3);
+    cluster.stopNodes(3);
     List<String> paths = writeObjects(10);
     cluster.startNode(3);
     waitUntil(() -> paths.stream().allMatch(path -> cluster.listHolders(path).size() == 3));
@@ -565,7 +480,7 @@ class BlobRecoveryTest {
     // Nodes 0 and 3 share a zone, so each is a primary target of half of the objects.
     startNodes(4);
     List<String> paths = writeObjects(95);
-    stopNodes(1);
+    cluster.stopNodes(1);
     waitUntil(
         () ->
             cluster.getService(0).getObjectCount() >= 84
@@ -575,7 +490,7 @@ class BlobRecoveryTest {
     Futures.await(cluster.store.writeObject("new", new byte[100_000]));
     Futures.await(cluster.store.deleteObject("new"));
 
-    stopNodes(2);
+    cluster.stopNodes(2);
     waitUntil(() -> paths.stream().allMatch(path -> cluster.listHolders(path).size() == 2));
   }
 
@@ -588,7 +503,7 @@ class BlobRecoveryTest {
       waitUntilReplicated(path);
     }
     // A repair that is still in flight must not replace the corrupt files.
-    stopNodes(0, 1, 2);
+    cluster.stopNodes(0, 1, 2);
     byte[] corruptContent = new byte[10_000];
     corruptContent[5000] = 1;
     Files.write(cluster.getReplicaFile(1, "t/0"), corruptContent);
@@ -626,19 +541,20 @@ class BlobRecoveryTest {
   @ValueSource(ints = {1, 3})
   void acceptsWhatFreesSpaceOnFullNodes(int nodeCount) throws Exception {
     cluster.settings.putAll(Map.of("blob.max_size", "10000", "blob.min_free_space", "20000"));
+    cluster.settings.put("blob.min_replicas", nodeCount == 1 ? "1" : "2");
     startNodes(nodeCount);
-    writeObject("a");
-    assertThatThrownBy(() -> writeObject("b")).hasMessageContaining("disk is full");
+    cluster.commitObject("a");
+    assertThatThrownBy(() -> cluster.commitObject("b")).hasMessageContaining("disk is full");
     Futures.await(cluster.store.writeReplacement("b", new byte[9000]));
     assertThatThrownBy(() -> Futures.await(cluster.store.writeReplacement("c", new byte[9000])))
         .hasMessageContaining("disk is full");
-    writeObject("catalog-backups/1");
+    cluster.commitObject("catalog-backups/1");
   }
 
   @Test
   void readsReachableObjectWhileOtherReadsWaitForASilentNode() throws Exception {
     startNodes(4);
-    writeObject("a");
+    cluster.commitObject("a");
     cluster.getServer(0).registerHandler(BlobProtocol.STAT, _ -> new CompletableFuture<>());
     var searches =
         IntStream.range(0, 40)
@@ -653,8 +569,8 @@ class BlobRecoveryTest {
   void readsEveryObjectWhileAMinorityIsDown() throws Exception {
     cluster.settings.put("blob.repair_delay", "1h");
     startNodes(7);
-    writeObject("a");
-    stopNodes(cluster.listHolders("a").stream().mapToInt(node -> node).toArray());
+    cluster.commitObject("a");
+    cluster.stopNodes(cluster.listHolders("a").stream().mapToInt(node -> node).toArray());
     assertThat(cluster.store.readObject("a")).succeedsWithin(OPERATION_TIMEOUT);
   }
 

@@ -126,6 +126,7 @@ class BlobServiceTest {
 
   @Test
   void rejectsInvalidRequests() {
+    cluster.settings.put("blob.min_replicas", "1");
     cluster.startNodes(1);
     byte[] content = writeObject("a", 10);
     Futures.await(cluster.store.writeObject("a", content));
@@ -255,6 +256,7 @@ class BlobServiceTest {
   @Test
   void failsReadWhenEveryReplicaIsCorruptInTheSameBlock() throws Exception {
     cluster.settings.put("blob.repair_interval", "1h");
+    cluster.settings.put("blob.min_replicas", "1");
     cluster.startNodes(1);
     writeObject("a", 100);
     flipBit(0, "a", 5);
@@ -307,6 +309,7 @@ class BlobServiceTest {
     cluster.settings.remove("blob.max_size");
     cluster.startNode(1);
     cluster.startNode(2);
+    cluster.waitUntilReady();
     writeObjects("t", 10);
     cluster.startNode(4);
     waitUntil(() -> hasReplicaCount(3));

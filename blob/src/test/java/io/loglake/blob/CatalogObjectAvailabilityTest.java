@@ -12,7 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 class CatalogObjectAvailabilityTest {
   @Test
   @ExpectedFailure("N9")
-  void storesBackupWhileHalfOfTheNodesAreDown(@TempDir Path directory) throws InterruptedException {
+  void storesBackupWhileHalfOfTheNodesAreDown(@TempDir Path directory) {
     try (var cluster = new BlobCluster(directory)) {
       cluster.startNodes(6);
       cluster.waitUntilCaughtUp();

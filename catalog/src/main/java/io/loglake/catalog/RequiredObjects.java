@@ -1,10 +1,15 @@
 package io.loglake.catalog;
 
+import io.loglake.core.LogLakeException;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** Lists the objects that a query or a restore of a catalog can still need. */
 public final class RequiredObjects {
+  private static final String REPLACED_FILES_NAME = "the file list of the retained snapshots";
+
   private RequiredObjects() {}
 
   /** Returns the objects of {@code latest}, of the retained snapshots and of the newest backup. */
@@ -18,5 +23,38 @@ public final class RequiredObjects {
         .map(path -> backups.listObjectPaths(path, catalog.state.getManifestStore()))
         .ifPresent(paths::addAll);
     return paths;
+  }
+
+  /**
+   * Visits the newest backup and the objects of the latest snapshot, also while the catalog is
+   * suspended or some metadata is unreadable. A catalog that needs a restore knows none.
+   *
+   * @param includesReplacedFiles whether to visit the objects of the retained snapshots too
+   * @return the names of the unreadable metadata objects
+   */
+  public static Set<String> visitKnownPaths(
+      CatalogClient catalog, boolean includesReplacedFiles, Consumer<String> visitor) {
+    catalog.synchronizeReplica();
+    if (catalog.needsRestore()) {
+      return Set.of();
+    }
+    catalog.findBackupPath().ifPresent(visitor);
+    Set<String> unreadableNames = new HashSet<>();
+    try (CatalogSnapshot latest = catalog.openLocalSnapshot()) {
+      for (var table : latest.getTables()) {
+        unreadableNames.addAll(((TableState) table).visitReadableObjectPaths(visitor));
+      }
+    }
+    if (includesReplacedFiles && !catalog.isSuspended()) {
+      List<String> replacedPaths = List.of();
+      try {
+        replacedPaths = catalog.listReplacedPaths();
+      } catch (LogLakeException _) {
+        // The leader reads the manifests of dropped tables for it.
+        unreadableNames.add(REPLACED_FILES_NAME);
+      }
+      replacedPaths.forEach(visitor);
+    }
+    return unreadableNames;
   }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import io.loglake.catalog.TableUpdate.RemovedFile;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.SourcePosition;
@@ -23,6 +24,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
@@ -306,10 +308,32 @@ final class TableState implements TableSnapshot {
 
   /** Passes the path of every live file and manifest to {@code consumer}. Reads all manifests. */
   void visitObjectPaths(Consumer<String> consumer) {
+    visitDirectPaths(consumer);
+    visitSettledFiles(BucketRange.ALL, TimeRange.ALL, file -> consumer.accept(file.path()));
+  }
+
+  /** As {@link #visitObjectPaths}, but skips the unreadable manifests and returns their paths. */
+  List<String> visitReadableObjectPaths(Consumer<String> consumer) {
+    visitDirectPaths(consumer);
+    List<String> unreadablePaths = new ArrayList<>();
+    for (ManifestReference manifest : manifests.values()) {
+      List<DataFile> files = new ArrayList<>();
+      try {
+        manifestStore.readManifests(List.of(manifest), (_, entries) -> files.addAll(entries));
+      } catch (LogLakeException _) {
+        unreadablePaths.add(manifest.path());
+      }
+      IntStream.range(0, files.size())
+          .filter(manifest::isLive)
+          .forEach(index -> consumer.accept(files.get(index).path()));
+    }
+    return unreadablePaths;
+  }
+
+  private void visitDirectPaths(Consumer<String> consumer) {
     inlineFiles.listFiles().forEach(file -> consumer.accept(file.path()));
     rejectedFiles.listFiles().forEach(file -> consumer.accept(file.path()));
     manifests.keySet().forEach(consumer);
-    visitSettledFiles(BucketRange.ALL, TimeRange.ALL, file -> consumer.accept(file.path()));
   }
 
   FileTree getInlineFiles() {

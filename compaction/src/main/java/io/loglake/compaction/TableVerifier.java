@@ -112,6 +112,11 @@ public final class TableVerifier {
       }
       List<String> problems =
           new ArrayList<>(checks.stream().flatMap(check -> Futures.await(check).stream()).toList());
+      if (store instanceof BlobObjectStore blobs) {
+        blobs
+            .findNodeShortage()
+            .ifPresent(shortage -> problems.add("No file can be saved: " + shortage));
+      }
       long rowCount = files.stream().mapToLong(DataFile::rowCount).sum();
       if (rowCount != table.getRowCount()) {
         problems.add(

@@ -89,6 +89,35 @@ class BlobOperationsTest {
   }
 
   @Test
+  void savesNothingOnEmptyDisksUntilTheirLossIsAccepted() throws Exception {
+    cluster.execute("CREATE TABLE later (id VARCHAR) WITH (kafka_partitions = '1')");
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .ignoreExceptions()
+        .untilAsserted(
+            () ->
+                assertThat(getBlobDirectory("blob-1"))
+                    .isDirectoryRecursivelyContaining("glob:**.manifest"));
+    List<String> nodeIds = List.of("blob-1", "blob-2", "blob-3");
+    nodes.stopNodes(nodeIds);
+    for (String nodeId : nodeIds) {
+      MoreFiles.deleteRecursively(getBlobDirectory(nodeId), RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+    cluster.produce("later", List.of("{\"id\": \"a\"}"));
+
+    assertThatThrownBy(() -> nodes.start(ClusterOptions.DEFAULTS))
+        .hasMessageContaining("blob.accept_data_loss");
+    assertThat(cluster.queryRows("SELECT count(*) FROM later")).containsExactly("0");
+
+    nodes.start(ClusterOptions.DEFAULTS.withSetting("blob.accept_data_loss", "true"));
+    cluster.waitForRowCount("later", 1);
+
+    nodes.stopNodes(nodeIds);
+    nodes.start(ClusterOptions.DEFAULTS);
+    assertThat(cluster.queryRows("SELECT id FROM later")).containsExactly("a");
+  }
+
+  @Test
   void replacesEveryDiskRenamesANodeAndVerifiesManifests() throws Exception {
     for (String nodeId : List.of("blob-1", "blob-2", "blob-3")) {
       nodes.stopNodes(List.of(nodeId));
@@ -175,11 +204,23 @@ class BlobOperationsTest {
 
   private void deleteReplicas(List<String> nodeIds, String path) throws IOException {
     // Repair must not copy the file while its replicas are deleted.
-    nodes.stopNodes(nodeIds);
+    try (ClusterConnection connection = cluster.connectAsTool()) {
+      nodeIds.forEach(nodeId -> stopNode(connection, nodeId));
+    }
     for (String nodeId : nodeIds) {
       Files.deleteIfExists(getBlobDirectory(nodeId).resolve("objects", path));
     }
-    nodes.startNodes(nodeIds);
+    // A node that lacks a required file registers, but is not ready.
+    nodes.launchNodes(nodeIds);
+    try (ClusterConnection connection = cluster.connectAsTool()) {
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(
+              () ->
+                  nodeIds.stream()
+                      .flatMap(nodeId -> findNode(connection, nodeId))
+                      .allMatch(node -> node.state() == NodeInfo.State.UP));
+    }
   }
 
   private void stopNode(ClusterConnection connection, String nodeId) {

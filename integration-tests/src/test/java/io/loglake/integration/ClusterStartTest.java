@@ -68,10 +68,12 @@ class ClusterStartTest {
     try (TestCluster cluster = TestCluster.start(TestCluster.SMALL, customizer)) {
       LocalCluster nodes = cluster.getLocalCluster();
       cluster.execute("CREATE TABLE events (id BIGINT) WITH (kafka_partitions = '1')");
-      nodes.stopNodes(List.of("writer-1"));
+      // A blob node declares the replica count of the layout with which it starts.
+      nodes.stopNodes(List.of("blob-1"));
       assertThatThrownBy(() -> nodes.start(ClusterOptions.DEFAULTS.withNodeCount(Role.BLOB, 2)))
           .hasMessageContaining("blob-2 exited");
-      nodes.startNodes(List.of("writer-1"));
+      nodes.killNodes(List.of("blob-1"));
+      nodes.startNodes(List.of("blob-1"));
 
       cluster.produce("events", List.of("{\"id\":1}"));
       Path logFile = Path.of(cluster.getStatus().getNode("writer-1").logFile());
@@ -83,6 +85,11 @@ class ClusterStartTest {
                   Files.readString(logFile).contains("requiredCount=2")
                       || !cluster.queryRows(pathQuery).isEmpty());
       assertThat(cluster.queryRows(pathQuery)).isEmpty();
+      Programs.Outcome verification =
+          Programs.runLogLake(
+              "verify", "--dir", cluster.getDirectory().toString(), "--table", "events");
+      assertThat(verification.exitCode()).isNotZero();
+      assertThat(verification.toString()).contains("blob.min_replicas is 2");
 
       isStartFailing.set(false);
       nodes.startNodes(List.of("blob-2"));

@@ -60,6 +60,7 @@ class SecureServerTest {
                 "--set=tls.key_file=" + key,
                 "--set=tls.ca_file=" + certificate,
                 "--set=kafka.controller_count=1",
+                "--set=blob.min_replicas=1",
                 "--set=writer.checkpoint_interval=500ms"));
     List<String> portKeys =
         List.of("rpc.port", "http.port", "sql.port", "kafka.port", "kafka.controller_port");

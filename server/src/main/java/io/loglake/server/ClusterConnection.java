@@ -27,7 +27,6 @@ public final class ClusterConnection implements AutoCloseable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(30);
 
   private final NodeContext context;
-  private final ExpectedNodes expectedNodes;
   private final NettyRpcClient rpcClient;
   private final CatalogClient catalog;
 
@@ -35,16 +34,13 @@ public final class ClusterConnection implements AutoCloseable {
    * Does not wait for the catalog.
    *
    * @param self null for a tool, which does not register
-   * @param blobNodeCount see {@link ExpectedNodes}
    */
-  ClusterConnection(NodeContext context, @Nullable NodeInfo self, int blobNodeCount) {
+  ClusterConnection(NodeContext context, @Nullable NodeInfo self) {
     if (context.settings().get(CatalogSettings.ADDRESSES).isEmpty()) {
       throw new LogLakeException(
           ErrorCode.INVALID_CONFIGURATION, "The setting catalog.addresses is required");
     }
     this.context = context;
-    this.expectedNodes =
-        new ExpectedNodes(context.settings().get(CatalogSettings.ADDRESSES).size(), blobNodeCount);
     this.rpcClient = new NettyRpcClient(createRpcOptions(context));
     this.catalog =
         CatalogClient.start(
@@ -67,7 +63,7 @@ public final class ClusterConnection implements AutoCloseable {
             0,
             Clock.systemUTC(),
             new SimpleMeterRegistry());
-    ClusterConnection connection = new ClusterConnection(context, null, 0);
+    ClusterConnection connection = new ClusterConnection(context, null);
     try {
       connection.catalog.awaitReady(CONNECT_TIMEOUT);
       return connection;
@@ -99,12 +95,7 @@ public final class ClusterConnection implements AutoCloseable {
   private ObjectStore createObjectStore(Membership membership, String localAddress) {
     return S3ObjectStore.isConfigured(context.settings())
         ? new S3ObjectStore(context.settings())
-        : new BlobObjectStore(
-            membership,
-            () -> expectedNodes.mayLackBlobNode(membership.getNodes()),
-            rpcClient,
-            localAddress,
-            context.meterRegistry());
+        : new BlobObjectStore(membership, rpcClient, localAddress, context.meterRegistry());
   }
 
   public Settings getSettings() {

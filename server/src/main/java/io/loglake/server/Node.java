@@ -87,7 +87,6 @@ public final class Node implements AutoCloseable {
 
   private final Set<Role> roles;
   private final Settings settings;
-  private final int blobNodeCount;
   private final String nodeId;
   private final ResourcePlan resources;
   private final Path dataDirectory;
@@ -103,11 +102,9 @@ public final class Node implements AutoCloseable {
   private volatile @Nullable KafkaService kafka;
   private volatile boolean isServing;
 
-  /** {@code blobNodeCount} is that of a local cluster's layout, or 0 if it is unknown. */
-  public Node(Set<Role> roles, Settings settings, int blobNodeCount) {
+  public Node(Set<Role> roles, Settings settings) {
     this.roles = Set.copyOf(roles);
     this.settings = settings;
-    this.blobNodeCount = blobNodeCount;
     this.nodeId = getNodeId(settings);
     this.resources = ResourcePlan.create(this.roles, settings);
     this.dataDirectory = Path.of(settings.get(ServerSettings.DATA_DIRECTORY)).toAbsolutePath();
@@ -174,7 +171,7 @@ public final class Node implements AutoCloseable {
                 NodeSettings.getAdvertisedHost(settings)));
     BlobDisk blobDisk = roles.contains(Role.BLOB) ? BlobDisk.open(createContext(Role.BLOB)) : null;
     NodeInfo self = createNodeInfo(rpcServer.getAddress(), blobDisk);
-    ClusterConnection connection = new ClusterConnection(processContext, self, blobNodeCount);
+    ClusterConnection connection = new ClusterConnection(processContext, self);
     CatalogClient catalogClient = connection.getCatalog();
     catalog = catalogClient;
     catalogClient.startRelay(rpcServer);
@@ -197,7 +194,12 @@ public final class Node implements AutoCloseable {
             ? null
             : addService(
                 BlobService.start(
-                    createContext(Role.BLOB), blobDisk, catalogClient, rpcServer, rpcClient));
+                    createContext(Role.BLOB),
+                    blobDisk,
+                    new BlobDiskCatalog(catalogClient),
+                    catalogClient,
+                    rpcServer,
+                    rpcClient));
     blobService = blob;
     PeerClocks.registerHandler(rpcServer, processContext.clock());
     Decommissioner.registerHandlers(rpcServer, () -> blob == null ? 0 : blob.getObjectCount());
@@ -327,7 +329,7 @@ public final class Node implements AutoCloseable {
       attributes.put(port.key(), settings.get(port).toString());
     }
     if (blobDisk != null) {
-      attributes.put(NodeInfo.BLOB_DISK_ID, blobDisk.getDiskId());
+      attributes.putAll(blobDisk.getNodeAttributes());
     }
     return new NodeInfo(
         nodeId,

@@ -22,9 +22,6 @@ public final class NodeProcess {
   /** Starts the line with which a process reports why it failed. */
   public static final String FAILURE_PREFIX = "loglake: ";
 
-  /** The system property in which a local cluster's launcher passes its number of blob nodes. */
-  public static final String BLOB_NODE_COUNT_PROPERTY = "loglake.blob_node_count";
-
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
 
   private NodeProcess() {}
@@ -49,7 +46,7 @@ public final class NodeProcess {
     if (roles.contains(Role.QUERY)) {
       BackgroundThreads.lowerCompilerPriority();
     }
-    Node node = new Node(roles, settings, Integer.getInteger(BLOB_NODE_COUNT_PROPERTY, 0));
+    Node node = new Node(roles, settings);
     Thread.setDefaultUncaughtExceptionHandler(NodeProcess::handleUncaughtFailure);
     Duration exitTimeout = settings.get(ServerSettings.SHUTDOWN_TIMEOUT).plusSeconds(30);
     Runtime.getRuntime()

@@ -1,8 +1,10 @@
 package io.loglake.bench.fresh;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.loglake.blob.BlobDisk;
 import io.loglake.blob.BlobObjectStore;
 import io.loglake.blob.BlobService;
+import io.loglake.blob.DiskCatalog;
 import io.loglake.core.Futures;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.cluster.NodeInfo;
@@ -37,6 +39,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -44,7 +47,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Three blob nodes, one writer and many readers, each with its own connections. */
 final class ReaderCluster implements AutoCloseable {
@@ -85,8 +90,21 @@ final class ReaderCluster implements AutoCloseable {
     }
     Endpoint writer = addNode(Role.WRITER, directory);
     List<NodeInfo> senders = List.copyOf(nodes);
+    List<BlobService> services = new ArrayList<>();
     for (Endpoint blob : blobs) {
-      closers.add(BlobService.start(blob.context, () -> senders, blob.server, blob.client)::close);
+      BlobService service =
+          BlobService.start(
+              blob.context,
+              BlobDisk.open(blob.context),
+              new EmptyDiskCatalog(),
+              () -> senders,
+              blob.server,
+              blob.client);
+      services.add(service);
+      closers.add(service::close);
+    }
+    while (services.stream().anyMatch(service -> service.findWaitReason().isPresent())) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
     }
     writerStore =
         new BlobObjectStore(() -> senders, writer.client, "", writer.context.meterRegistry());
@@ -219,5 +237,23 @@ final class ReaderCluster implements AutoCloseable {
   public void close() {
     decoders.close();
     closers.reversed().parallelStream().forEach(Runnable::run);
+  }
+
+  /** The cluster has no catalog, and its disks are used for one start. */
+  private static final class EmptyDiskCatalog implements DiskCatalog {
+    @Override
+    public Set<String> visitRequiredPaths(boolean includesReplacedFiles, Consumer<String> visitor) {
+      return Set.of();
+    }
+
+    @Override
+    public Optional<String> findProperty(String key) {
+      return Optional.empty();
+    }
+
+    @Override
+    public boolean trySetProperty(String key, @Nullable String value) {
+      return true;
+    }
   }
 }

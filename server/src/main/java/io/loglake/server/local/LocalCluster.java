@@ -2,7 +2,10 @@ package io.loglake.server.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.loglake.blob.BlobService;
+import io.loglake.catalog.CatalogSettings;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.Json;
@@ -57,6 +60,10 @@ import java.util.stream.Collectors;
 public final class LocalCluster {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
   private static final long MIN_PROGRESS_BYTES = 16 << 20;
+
+  /** A blob node reports a loss also while the catalog has yet to notice that a peer is down. */
+  private static final int NODE_TIMEOUTS_PER_DATA_LOSS = 3;
+
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -175,7 +182,7 @@ public final class LocalCluster {
    */
   public void checkRollingRestart(int compatibilityVersion) {
     Settings settings = getSettings();
-    Predicate<HttpResponse<Void>> isIncompatible =
+    Predicate<HttpResponse<String>> isIncompatible =
         response ->
             !response
                 .headers()
@@ -364,6 +371,9 @@ public final class LocalCluster {
             if (isSelected.test(node.id()) && launcher.findProcess().isEmpty()) {
               Map<String, String> values = new HashMap<>(layout.getResourceSettings(node));
               values.put(NodeSettings.BIND_HOST.key(), node.host());
+              if (layout.getNodes(Role.BLOB).equals(List.of(node))) {
+                values.put(BlobService.MIN_REPLICAS.key(), "1");
+              }
               values.putAll(readSavedSettings().values());
               values.putAll(LocalSettings.createNodeSettings(node, launcher.getDataDirectory()));
               values.putAll(customizer.getSettings(node.id()));
@@ -372,7 +382,6 @@ public final class LocalCluster {
                   launcher.launch(
                       new Settings(values),
                       LocalSettings.createOverrides(node.role(), options),
-                      layout.getNodes(Role.BLOB).size(),
                       customizer));
             }
           }
@@ -423,6 +432,9 @@ public final class LocalCluster {
     Set<LocalNode> pendingNodes = new LinkedHashSet<>(processes.keySet());
     Instant deadline = Instant.now().plus(START_TIMEOUT);
     Map<LocalNode, Long> dataBytes = new HashMap<>();
+    Duration dataLossTimeout =
+        settings.get(CatalogSettings.NODE_TIMEOUT).multipliedBy(NODE_TIMEOUTS_PER_DATA_LOSS);
+    Stopwatch dataLossStopwatch = Stopwatch.createStarted();
     try (HttpClient client = createHttpClient(settings)) {
       while (!pendingNodes.isEmpty()) {
         Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
@@ -466,6 +478,18 @@ public final class LocalCluster {
               ErrorCode.UNAVAILABLE,
               "The catalog is suspended (logs: %s). The nodes keep running; continue with loglake catalog restore --dir %s"
                   .formatted(directory.resolve("logs"), directory));
+        }
+        if (pendingNodes.isEmpty()
+            || !reportsDataLoss(client, getHttpUrl(settings, pendingNodes.iterator().next()))) {
+          dataLossStopwatch.reset().start();
+        } else if (dataLossStopwatch.elapsed().compareTo(dataLossTimeout) > 0) {
+          throw new LogLakeException(
+              ErrorCode.UNAVAILABLE,
+              "Node %s is not ready: %s (logs: %s). The nodes keep running"
+                  .formatted(
+                      pendingNodes.iterator().next().id(),
+                      BlobService.DATA_LOSS_REASON,
+                      directory.resolve("logs")));
         }
       }
       client.shutdownNow();
@@ -546,6 +570,14 @@ public final class LocalCluster {
                     .isPresent()));
   }
 
+  private static boolean reportsDataLoss(HttpClient client, String httpUrl) {
+    return Futures.await(
+        matchResponse(
+            client,
+            httpUrl + "/ready",
+            response -> response.body().contains(BlobService.DATA_LOSS_REASON)));
+  }
+
   private static CompletableFuture<Boolean> sendProbe(
       HttpClient client, String url, Predicate<HttpHeaders> areHeadersExpected) {
     return matchResponse(
@@ -555,11 +587,11 @@ public final class LocalCluster {
   }
 
   private static CompletableFuture<Boolean> matchResponse(
-      HttpClient client, String url, Predicate<HttpResponse<Void>> isExpected) {
+      HttpClient client, String url, Predicate<HttpResponse<String>> isExpected) {
     return client
         .sendAsync(
             HttpRequest.newBuilder(URI.create(url)).timeout(PROBE_TIMEOUT).build(),
-            HttpResponse.BodyHandlers.discarding())
+            HttpResponse.BodyHandlers.ofString())
         .handle((response, failure) -> failure == null && isExpected.test(response));
   }
 

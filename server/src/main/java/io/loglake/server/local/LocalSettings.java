@@ -1,6 +1,7 @@
 package io.loglake.server.local;
 
 import com.google.common.collect.Maps;
+import io.loglake.blob.BlobService;
 import io.loglake.catalog.CatalogSettings;
 import io.loglake.core.cluster.Role;
 import io.loglake.core.config.NodeSettings;
@@ -22,6 +23,8 @@ final class LocalSettings {
       Map.of(
           Role.CATALOG,
           CatalogSettings.TRUST_LOCAL_STATE,
+          Role.BLOB,
+          BlobService.ACCEPT_DATA_LOSS,
           Role.KAFKA,
           IngestSettings.ACCEPT_DATA_LOSS);
 

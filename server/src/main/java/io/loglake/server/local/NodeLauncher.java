@@ -84,11 +84,7 @@ final class NodeLauncher {
    * Starts the node in its own session, so that it outlives the caller's terminal. {@code
    * overrides} are written to no file.
    */
-  Process launch(
-      Settings settings,
-      Map<String, String> overrides,
-      int blobNodeCount,
-      LaunchCustomizer customizer)
+  Process launch(Settings settings, Map<String, String> overrides, LaunchCustomizer customizer)
       throws IOException {
     PrivateFiles.writeFile(getRunFile(".properties"), Configuration.formatFile(settings.values()));
     if (NodeSettings.isTlsEnabled(settings)) {
@@ -100,7 +96,6 @@ final class NodeLauncher {
     command.addAll(customizer.getCommandPrefix(node.id()));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(ResourcePlan.create(Set.of(node.role()), settings).getJvmOptions());
-    command.add("-D" + NodeProcess.BLOB_NODE_COUNT_PROPERTY + "=" + blobNodeCount);
     Splitter.on(' ')
         .omitEmptyStrings()
         .split(System.getenv().getOrDefault("LOGLAKE_JAVA_OPTS", ""))

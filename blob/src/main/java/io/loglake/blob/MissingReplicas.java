@@ -1,0 +1,75 @@
+package io.loglake.blob;
+
+import com.google.common.collect.SetMultimap;
+import io.loglake.blob.BlobProtocol.ReplicaState;
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.rpc.RpcClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * The objects that the catalog needs, one disk lacks and too few live nodes hold.
+ *
+ * @param underReplicatedPaths those with fewer replicas than {@code blob.min_replicas}, but one
+ * @param unavailablePaths those without a live, intact replica
+ * @param requiredCount the number of objects that the catalog needs, missing or not
+ */
+record MissingReplicas(
+    List<String> underReplicatedPaths, Set<String> unavailablePaths, long requiredCount) {
+  /** Checks the paths in batches, because all of a large store's would not fit in the heap. */
+  static final class Finder {
+    private final BlobDisk disk;
+    private final Placement placement;
+    private final ReplicaCensus census;
+    private final List<String> batch = new ArrayList<>();
+    private final List<String> underReplicatedPaths = new ArrayList<>();
+    private final Set<String> unavailablePaths = new TreeSet<>();
+    private long requiredCount;
+
+    Finder(BlobDisk disk, Placement placement, RpcClient client) {
+      this.disk = disk;
+      this.placement = placement.createSnapshot();
+      census = new ReplicaCensus(this.placement, client);
+    }
+
+    /** Without {@code checksAllPaths}, it checks those for which the disk's node is a target. */
+    MissingReplicas findMissingReplicas(DiskCatalog catalog, boolean checksAllPaths) {
+      String nodeId = disk.getState().nodeId();
+      unavailablePaths.addAll(
+          catalog.visitRequiredPaths(
+              checksAllPaths,
+              path -> {
+                requiredCount++;
+                if (checksAllPaths || placement.isPrimaryTarget(path, nodeId)) {
+                  addIfMissing(path);
+                }
+              }));
+      checkBatch();
+      return new MissingReplicas(underReplicatedPaths, unavailablePaths, requiredCount);
+    }
+
+    private void addIfMissing(String path) {
+      if (disk.getStore().getState(path) == ReplicaState.MISSING) {
+        batch.add(path);
+        if (batch.size() == BlobObjectStore.STAT_BATCH_SIZE) {
+          checkBatch();
+        }
+      }
+    }
+
+    private void checkBatch() {
+      int minCount = placement.getMinReplicaCount();
+      SetMultimap<String, NodeInfo> holders = census.findHolders(batch, minCount);
+      for (String path : batch) {
+        if (!holders.containsKey(path)) {
+          unavailablePaths.add(path);
+        } else if (holders.get(path).size() < minCount) {
+          underReplicatedPaths.add(path);
+        }
+      }
+      batch.clear();
+    }
+  }
+}

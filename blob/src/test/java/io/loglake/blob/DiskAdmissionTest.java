@@ -1,0 +1,307 @@
+package io.loglake.blob;
+
+import static io.loglake.blob.BlobCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import io.loglake.core.Futures;
+import io.loglake.core.Json;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The declared replica count, and disks that lack what the catalog needs. */
+class DiskAdmissionTest {
+  private BlobCluster cluster;
+
+  @BeforeEach
+  void createCluster(@TempDir Path directory) {
+    cluster = new BlobCluster(directory);
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void refusesWritesUntilSecondNodeOfNewClusterStarts() {
+    cluster.startNodes(1);
+
+    assertThatThrownBy(() -> cluster.commitObject("a"))
+        .hasMessageContainingAll("requiredCount=2", "blob.min_replicas");
+    assertThat(Futures.await(cluster.store.checkReplicas("a")).isFullyReplicated()).isFalse();
+    cluster.startNode(1);
+    cluster.commitObject("a");
+    assertThat(cluster.listHolders("a")).containsExactly(0, 1);
+  }
+
+  @Test
+  void requiresTheHighestDeclaredCountAlsoOfADownNode() {
+    cluster.settings.put("blob.min_replicas", "1");
+    cluster.startNodes(1);
+    cluster.commitObject("a");
+
+    cluster.settings.put("blob.min_replicas", "3");
+    cluster.startNode(1);
+    cluster.stopNodes(1);
+
+    assertThatThrownBy(() -> cluster.commitObject("b")).hasMessageContaining("requiredCount=3");
+  }
+
+  @Test
+  void upgradedOnlyNodeKeepsOneReplicaUntilASecondRegisters() throws IOException {
+    writePreviousDiskState(1);
+    cluster.startNodes(1);
+    cluster.stopNodes(0);
+    cluster.startNodes(1);
+    cluster.commitObject("a");
+
+    cluster.startNode(1);
+    cluster.stopNodes(1);
+
+    assertThatThrownBy(() -> cluster.commitObject("b")).hasMessageContaining("requiredCount=2");
+  }
+
+  @Test
+  void upgradedNodeWithUnregisteredPeersRequiresTwoReplicas() throws IOException {
+    writePreviousDiskState(3);
+    cluster.startNodes(1);
+
+    assertThatThrownBy(() -> cluster.commitObject("a")).hasMessageContaining("requiredCount=2");
+  }
+
+  /** Without recorded disks, the start on empty directories is the first after an upgrade. */
+  @ParameterizedTest(name = "areDisksRecorded={0}")
+  @ValueSource(booleans = {true, false})
+  void refusesWritesWhileAllMountsAreMissing(boolean areDisksRecorded, @TempDir Path emptyDirectory)
+      throws Exception {
+    startWithObject(3);
+    cluster.stopNodes(0, 1, 2);
+    if (!areDisksRecorded) {
+      cluster.catalog.properties.clear();
+    }
+
+    for (int startCount = 0; startCount < 2; startCount++) {
+      IntStream.range(0, 3)
+          .forEach(index -> cluster.startNode(index, emptyDirectory.resolve("node-" + index)));
+      for (int index = 0; index < 3; index++) {
+        cluster.waitForReason(index, "blob.accept_data_loss");
+      }
+      assertThatThrownBy(() -> cluster.commitObject("b")).hasMessageContaining("No admitted");
+      cluster.stopNodes(0, 1, 2);
+    }
+
+    cluster.startNodes(3);
+    cluster.waitUntilReady();
+    cluster.commitObject("b");
+  }
+
+  @Test
+  void acceptsOnlyTheLossThatOneStartFinds() throws Exception {
+    cluster.settings.put("blob.min_replicas", "1");
+    startWithObject(1);
+    cluster.settings.put("blob.accept_data_loss", "true");
+    cluster.replaceDisk(0);
+    cluster.waitUntilReady();
+    cluster.commitObject("b");
+    cluster.stopNodes(0);
+    cluster.startNode(0);
+    cluster.waitUntilReady();
+
+    cluster.replaceDisk(0);
+    cluster.waitForReason(0, BlobService.DATA_LOSS_REASON);
+
+    cluster.stopNodes(0);
+    cluster.settings.put("blob.accept_data_loss", "true:second");
+    cluster.startNode(0);
+    cluster.waitUntilReady();
+  }
+
+  @Test
+  void replacedDiskIsReadyWithoutADownNodeIfEveryObjectHasTwoReplicas() throws Exception {
+    startWithObject(3);
+    cluster.stopNodes(2);
+
+    cluster.replaceDisk(0);
+
+    cluster.waitUntilReady();
+    assertThat(cluster.listHolders("a")).containsExactly(0, 1);
+  }
+
+  @Test
+  void rolledBackDiskWaitsForTheOnlyOtherHolderOfAnObject() throws Exception {
+    startWithObject(3);
+    cluster.stopNodes(2);
+    cluster.commitObject("b");
+    cluster.stopNodes(0, 1);
+    Files.delete(cluster.getReplicaFile(0, "b"));
+
+    cluster.startNode(2);
+    cluster.startNode(0);
+
+    cluster.waitForReason(0, "downNodeIds=[blob-1], objectCount=1, paths=[b]");
+    assertThatThrownBy(() -> cluster.commitObject("c")).hasMessageContaining("No admitted");
+    cluster.startNode(1);
+    cluster.waitUntilReady();
+    assertThat(cluster.listHolders("b")).contains(0);
+  }
+
+  @Test
+  void replacedDiskCopiesAnObjectThatItHeldBeyondItsSixthNode() throws Exception {
+    cluster.settings.put("blob.repair_delay", "1h");
+    startWithObject(8);
+    int[] ranking = cluster.rankNodes("b");
+    for (int index : ranking) {
+      // Repair has not reached the object.
+      cluster
+          .getServer(index)
+          .registerHandler(BlobProtocol.REPLICATE, _ -> new CompletableFuture<>());
+    }
+    for (int rank = 0; rank < 6; rank++) {
+      cluster
+          .getServer(ranking[rank])
+          .registerHandler(
+              BlobProtocol.WRITE,
+              _ -> CompletableFuture.failedFuture(new IOException("Write error")));
+    }
+    cluster.commitObject("b");
+
+    cluster.replaceDisk(ranking[7]);
+
+    cluster.waitUntilReady();
+    assertThat(cluster.listHolders("b")).containsExactlyInAnyOrder(ranking[6], ranking[7]);
+  }
+
+  @Test
+  void addsAReplicaIfNoTargetDiskIsAdmitted() throws Exception {
+    cluster.settings.put("blob.repair_interval", "1h");
+    startWithObject(4);
+    int[] ranking = cluster.rankNodes("b");
+    for (int rank = 0; rank < 3; rank++) {
+      byte[] response =
+          Json.encode(new BlobProtocol.WriteResponse("blob-" + ranking[rank], 4, true));
+      var server = cluster.getServer(ranking[rank]);
+      server.registerHandler(BlobProtocol.WRITE, _ -> CompletableFuture.completedFuture(response));
+      server.registerHandler(BlobProtocol.REPLICATE, _ -> new CompletableFuture<>());
+    }
+
+    cluster.commitObject("b");
+
+    assertThat(cluster.listHolders("b")).contains(ranking[3]);
+  }
+
+  @Test
+  void runningNodeIsNotReadyUntilItsDeletedFilesAreRefilled() throws Exception {
+    cluster.settings.put("blob.repair_interval", "1h");
+    startWithObject(3);
+
+    for (int index = 0; index < 3; index++) {
+      Files.delete(cluster.getReplicaFile(index, "a"));
+
+      cluster.waitUntilReady();
+      assertThat(cluster.listHolders("a")).containsExactly(0, 1, 2);
+      BlobService service = cluster.getService(index);
+      waitUntil(() -> service.getObjectCount() == 1);
+    }
+  }
+
+  @Test
+  void runningNodeThatLostTheLastReplicaIsNotReadyButTakesWrites() throws Exception {
+    cluster.settings.put("blob.min_replicas", "1");
+    startWithObject(1);
+
+    Files.delete(cluster.getReplicaFile(0, "a"));
+
+    cluster.waitForReason(0, BlobService.DATA_LOSS_REASON);
+    cluster.commitObject("b");
+    assertThat(cluster.getService(0).findWaitReason()).isPresent();
+  }
+
+  @Test
+  void countsOnlyFilesThatTheStoreDidNotDelete(@TempDir Path directory) throws IOException {
+    var store = new ReplicaStore(directory, 0, 0);
+    for (String path : List.of("deleted", "evicted", "lost", "rewritten")) {
+      store.writePart(BlobProtocol.WritePart.createEmpty(path));
+    }
+
+    store.deleteObject("deleted");
+    store.evictReplica("evicted", () -> true);
+    Files.delete(directory.resolve("objects/lost"));
+    Files.delete(directory.resolve("objects/rewritten"));
+    store.writePart(BlobProtocol.WritePart.createEmpty("rewritten"));
+    store.checkAllFilesExist();
+
+    assertThat(store.getLostFileCount()).isEqualTo(2);
+    assertThat(store.getObjectCount()).isEqualTo(1);
+  }
+
+  /** This is why disks record each member's first disk id, which an emptied catalog lacks. */
+  @Test
+  void replacedDiskBesideAnEmptiedCatalogDoesNotCountForAListing() throws Exception {
+    startWithObject(3);
+    cluster.commitObject("catalog-backups/1");
+    cluster.stopNodes(2);
+    cluster.commitObject("catalog-backups/2");
+    cluster.stopNodes(0, 1);
+    cluster.emptyCatalog();
+    MoreFiles.deleteRecursively(cluster.getDirectory(0));
+
+    cluster.startNode(2);
+    cluster.startNode(0);
+
+    cluster.waitForReason(0, "[blob-1]");
+    assertThatThrownBy(() -> Futures.await(cluster.store.listObjectsFromQuorum("catalog-backups/")))
+        .hasMessageContaining("[blob-0, blob-1]");
+  }
+
+  private void startWithObject(int nodeCount) {
+    cluster.startNodes(nodeCount);
+    cluster.waitUntilCaughtUp();
+    cluster.waitUntilReady();
+    cluster.commitObject("a");
+  }
+
+  /** Writes the state of node 0 as the version before {@code blob.min_replicas} did. */
+  private void writePreviousDiskState(int memberCount) throws IOException {
+    Map<String, Object> members = new HashMap<>();
+    for (int index = 0; index < memberCount; index++) {
+      members.put(
+          "blob-" + index,
+          Map.of("firstDiskId", "disk-" + index, "isRemoved", false, "version", 0));
+    }
+    byte[] json =
+        Json.encode(
+            Map.of(
+                "diskId",
+                "disk-0",
+                "nodeId",
+                "blob-0",
+                "isCaughtUp",
+                true,
+                "hasMarkers",
+                true,
+                "members",
+                members));
+    Path file = cluster.getReplicaFile(0, ".disk-state");
+    MoreFiles.createParentDirectories(file);
+    Files.write(
+        file,
+        Bytes.concat(json, Ints.toByteArray(BlobProtocol.computeChecksum(ByteBuffer.wrap(json)))));
+  }
+}

@@ -1,0 +1,31 @@
+package io.loglake.blob;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A catalog whose required objects the test controls. */
+final class MemoryDiskCatalog implements DiskCatalog {
+  final Set<String> requiredPaths = ConcurrentHashMap.newKeySet();
+  final Map<String, String> properties = new ConcurrentHashMap<>();
+
+  @Override
+  public Set<String> visitRequiredPaths(boolean includesReplacedFiles, Consumer<String> visitor) {
+    requiredPaths.forEach(visitor);
+    return Set.of();
+  }
+
+  @Override
+  public Optional<String> findProperty(String key) {
+    return Optional.ofNullable(properties.get(key));
+  }
+
+  @Override
+  public boolean trySetProperty(String key, @Nullable String value) {
+    properties.compute(key, (_, _) -> value);
+    return true;
+  }
+}

@@ -1,0 +1,38 @@
+package io.loglake.server;
+
+import io.loglake.blob.BlobObjectStore;
+import io.loglake.blob.DiskCatalog;
+import io.loglake.catalog.Catalog.Property;
+import io.loglake.catalog.CatalogClient;
+import io.loglake.catalog.RequiredObjects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Connects the blob role to the catalog, on which its module does not depend. */
+record BlobDiskCatalog(CatalogClient catalog) implements DiskCatalog {
+  /** The blob nodes of a cluster that stores its data in S3 hold nothing. */
+  @Override
+  public Set<String> visitRequiredPaths(boolean includesReplacedFiles, Consumer<String> visitor) {
+    return catalog.getObjectStore() instanceof BlobObjectStore
+        ? RequiredObjects.visitKnownPaths(catalog, includesReplacedFiles, visitor)
+        : Set.of();
+  }
+
+  @Override
+  public Optional<String> findProperty(String key) {
+    return findVersionedProperty(key).map(Property::value);
+  }
+
+  @Override
+  public boolean trySetProperty(String key, @Nullable String value) {
+    return !catalog.isSuspended()
+        && catalog.compareAndSetProperty(
+            key, findVersionedProperty(key).map(Property::version).orElse(0L), value);
+  }
+
+  private Optional<Property> findVersionedProperty(String key) {
+    return Optional.ofNullable(catalog.getProperties(key).get(key));
+  }
+}
