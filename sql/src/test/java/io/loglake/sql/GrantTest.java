@@ -75,7 +75,7 @@ class GrantTest {
 
   @Test
   void appliesRevokeToPreparedStatementsAndTransactionSnapshots() {
- queryAsAnn("BEGIN ISOLATION LEVEL REPEATABLE READ");
+    queryAsAnn("BEGIN ISOLATION LEVEL REPEATABLE READ");
     SqlSession.Statement statement = ann.prepareStatement("SELECT count(*) FROM buys", List.of());
     assertThat(SqlFixture.executeStatement(statement, List.of())).containsExactly(List.of("5"));
 
@@ -103,8 +103,11 @@ class GrantTest {
     assertThat(queryAsAnn("SELECT count(*) FROM events, buys")).containsExactly("10");
     fixture.queryRows("DROP USER ann");
     fixture.queryRows("CREATE USER ann PASSWORD 'secret' ROLE restricted");
-SqlFixture.assertErrorCode(ann, "TABLE events", ErrorCode.INVALID_AUTHORIZATION);
-SqlFixture.assertErrorCode(fixture.service.openSession("ann", Map.of()), "TABLE events", ErrorCode.INSUFFICIENT_PRIVILEGE);
+    SqlFixture.assertErrorCode(ann, "TABLE events", ErrorCode.INVALID_AUTHORIZATION);
+    SqlFixture.assertErrorCode(
+        fixture.service.openSession("ann", Map.of()),
+        "TABLE events",
+        ErrorCode.INSUFFICIENT_PRIVILEGE);
   }
 
   @Test

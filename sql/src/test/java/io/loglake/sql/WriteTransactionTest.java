@@ -1,15 +1,15 @@
 package io.loglake.sql;
 
-import io.loglake.core.table.TableWrite;
-import io.loglake.catalog.Catalog;
-import io.loglake.core.table.TableChange;
 import static io.loglake.sql.SqlFixture.assertErrorCode;
 import static io.loglake.sql.SqlFixture.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.loglake.catalog.Catalog;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Settings;
+import io.loglake.core.table.TableChange;
+import io.loglake.core.table.TableWrite;
 import io.loglake.engine.memory.MemoryPool;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,13 +30,23 @@ final class WriteTransactionTest {
 
   WriteTransactionTest() {
     fixture.service.setMemory(memory);
-    fixture.service.attachWriteCommitter((writes, definitions, _) -> fixture.catalog.changeDefinitions(batch -> {
- definitions.accept(batch);
- for (TableWrite write : writes) {
-   batch.changeFiles(new Catalog.FileChange(write.table(), TableChange.Operation.TRUNCATE, List.of(), List.of(), List.of(), List.of()));
- }
- preCommitHook.getAndSet(() -> {}).run();
-}));
+    fixture.service.attachWriteCommitter(
+        (writes, definitions, _) ->
+            fixture.catalog.changeDefinitions(
+                batch -> {
+                  definitions.accept(batch);
+                  for (TableWrite write : writes) {
+                    batch.changeFiles(
+                        new Catalog.FileChange(
+                            write.table(),
+                            TableChange.Operation.TRUNCATE,
+                            List.of(),
+                            List.of(),
+                            List.of(),
+                            List.of()));
+                  }
+                  preCommitHook.getAndSet(() -> {}).run();
+                }));
   }
 
   @ParameterizedTest
