@@ -1,6 +1,5 @@
 package io.loglake.sql;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.ErrorCode;
@@ -129,7 +128,7 @@ final class ViewSchema {
     Set<ViewDefinition> dependents = new LinkedHashSet<>();
     collectDependents(false, table.tableId(), dependents, new HashSet<>());
     if (!cascades && !dependents.isEmpty()) {
-      throw createDependencyError(Iterables.getLast(dependents), "the table");
+      throw createDependencyError(List.copyOf(dependents).getLast(), "the table");
     }
     dependents.forEach(view -> ViewDirectory.deleteView(batch, view));
   }
