@@ -23,7 +23,7 @@ record WriteSize(long insertedRowCount, long insertedBytes, long deletedRowCount
   private static final int WRITE_OVERHEAD_BYTES = 256;
 
   /** The hash index over the row ids, and the positions of the rows in their files. */
-  private static final int COMMIT_BYTES_PER_DELETED_ROW = 16;
+  private static final int COMMIT_BYTES_PER_DELETED_ROW = 20;
 
   /** Inserted rows are copied, sorted and encoded one file at a time. */
   private static final int ENCODING_FACTOR = 4;
