@@ -1,11 +1,11 @@
 package io.loglake.compaction;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TimeRange;
 import io.loglake.format.EncodedFile;
-import java.util.Base64;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param mainTimes rows with a time outside this range go to separate files
  * @param returnsOutliers whether a small file of such rows is returned instead of stored
  * @param freesSpace whether the output alone replaces a larger file, and so may use reserved space
- * @param deletedRows the Base64 of a {@link BitSet} of the rows to drop from the only input, or
- *     null
+ * @param deletedRows the rows to drop from the only input, or null
  */
 record MergeTask(
     long tableId,
@@ -33,14 +32,14 @@ record MergeTask(
     TimeRange mainTimes,
     boolean returnsOutliers,
     boolean freesSpace,
-    @Nullable String deletedRows) {
+    @Nullable RowPositions deletedRows) {
 
   /** The least target size of a deletion, which sets the sizes of its fetches and chunks. */
   private static final long MIN_DELETION_TARGET_BYTES = 8 << 20;
 
   /** Returns a task that copies {@code file} without the rows at {@code positions}. */
   static MergeTask createDeletion(
-      long tableId, TableSchema schema, DataFile file, BitSet positions) {
+      long tableId, TableSchema schema, DataFile file, RowPositions positions) {
     return new MergeTask(
         tableId,
         schema,
@@ -52,19 +51,17 @@ record MergeTask(
         TimeRange.ALL,
         false,
         false,
-        Base64.getEncoder().encodeToString(positions.toByteArray()));
+        positions);
   }
 
   BitSet decodeDeletedRows() {
-    return deletedRows == null
-        ? new BitSet()
-        : BitSet.valueOf(Base64.getDecoder().decode(deletedRows));
+    return deletedRows == null ? new BitSet() : deletedRows.decompressBitmap();
   }
 
   /** The stored files, the returned ones, and the count and checksum of the dropped rows. */
   record Result(
       List<DataFile> storedFiles,
       List<EncodedFile> returnedFiles,
-      long droppedRowCount,
-      long droppedChecksum) {}
+      @JsonProperty("expiredRowCount") long droppedRowCount,
+      @JsonProperty("expiredChecksum") long droppedChecksum) {}
 }

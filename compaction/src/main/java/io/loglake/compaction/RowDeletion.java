@@ -1,5 +1,6 @@
 package io.loglake.compaction;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.Json;
@@ -27,6 +28,7 @@ import java.util.Objects;
 import java.util.PrimitiveIterator;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
@@ -40,7 +42,11 @@ final class RowDeletion {
   private static final int MAX_FILE_COUNT = 4096;
 
   private static final int CONCURRENT_SEARCH_COUNT = 4;
-  private static final long FETCH_BYTES = 8 << 20;
+  private static final long FETCH_BYTES = 2 << 20;
+
+  /** Bounds the read buffers of all statements of this process, which no query accounts for. */
+  private static final Semaphore SEARCH_PERMITS = new Semaphore(CONCURRENT_SEARCH_COUNT, true);
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
   /** After this time, the statement races a running merge instead of waiting for it. */
@@ -54,7 +60,7 @@ final class RowDeletion {
   private final Set<DataFile> searchedFiles = new HashSet<>();
 
   /** Has only the files with a row to delete. */
-  private final Map<DataFile, BitSet> positionsByFile = new HashMap<>();
+  private final Map<DataFile, RowPositions> positionsByFile = new HashMap<>();
 
   private final Map<DataFile, List<DataFile>> outputsByFile = new HashMap<>();
 
@@ -121,8 +127,8 @@ final class RowDeletion {
         .gather(
             Gatherers.mapConcurrent(
                 CONCURRENT_SEARCH_COUNT,
-                file -> Map.entry(file, findPositions(getSchema(table.getDefinition()), file))))
-        .filter(entry -> !entry.getValue().isEmpty())
+                file -> Map.entry(file, searchFile(getSchema(table.getDefinition()), file))))
+        .filter(entry -> entry.getValue().rowCount() > 0)
         .forEach(
             entry -> {
               if (positionsByFile.size() == MAX_FILE_COUNT) {
@@ -133,12 +139,23 @@ final class RowDeletion {
               }
               positionsByFile.put(entry.getKey(), entry.getValue());
             });
-    long foundRowCount = positionsByFile.values().stream().mapToLong(BitSet::cardinality).sum();
+    long foundRowCount = positionsByFile.values().stream().mapToLong(RowPositions::rowCount).sum();
     if (foundRowCount > rowIds.getRowCount()) {
       throw new LogLakeException(
           ErrorCode.CARDINALITY_VIOLATION,
           "DELETE must select all or none of the rows that have the same source offset, arrival time, time and bucket: selectedRowCount=%d, foundRowCount=%d"
               .formatted(rowIds.getRowCount(), foundRowCount));
+    }
+  }
+
+  private RowPositions searchFile(TableSchema schema, DataFile file) {
+    while (!Uninterruptibles.tryAcquireUninterruptibly(SEARCH_PERMITS, POLL_INTERVAL)) {
+      cancellationCheck.run();
+    }
+    try {
+      return RowPositions.compressBitmap(findPositions(schema, file));
+    } finally {
+      SEARCH_PERMITS.release();
     }
   }
 
@@ -193,8 +210,8 @@ final class RowDeletion {
     Map<DataFile, CompletableFuture<byte[]>> responses = new HashMap<>();
     try {
       for (DataFile file : files) {
-        BitSet positions = Objects.requireNonNull(positionsByFile.get(file));
-        if (positions.cardinality() == file.rowCount()) {
+        RowPositions positions = Objects.requireNonNull(positionsByFile.get(file));
+        if (positions.rowCount() == file.rowCount()) {
           outputsByFile.put(file, List.of());
         } else {
           responses.put(
@@ -221,7 +238,7 @@ final class RowDeletion {
   private void verifyResult(TableDefinition table, DataFile file, MergeTask.Result result) {
     CompactionJob.verifyRewrite(
         table.tableId(), List.of(file), result.storedFiles(), List.of(result));
-    int expectedCount = Objects.requireNonNull(positionsByFile.get(file)).cardinality();
+    int expectedCount = Objects.requireNonNull(positionsByFile.get(file)).rowCount();
     if (result.droppedRowCount() != expectedCount) {
       throw new LogLakeException(
           ErrorCode.DATA_CORRUPTED,

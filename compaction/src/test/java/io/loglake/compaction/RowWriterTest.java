@@ -16,15 +16,20 @@ import io.loglake.core.vector.DictionaryVector;
 import io.loglake.core.vector.Vectors;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RowWriterTest {
   private static final Duration MINUTE = Duration.ofMinutes(1);
@@ -181,6 +186,79 @@ class RowWriterTest {
     harness.runUntilIdle();
     assertThat(harness.listFiles()).allMatch(file -> file.level() > 0);
     assertOffsets(6000, _ -> true);
+  }
+
+  @Test
+  void bringsNoRowBackThatExpiresDuringTheRewrite() {
+    Random random = new Random(1);
+    harness.appendRows(
+        3000,
+        random::nextLong,
+        () -> NOW_MILLIS - random.nextInt(2) * 9 * CompactionHarness.DAY_MILLIS);
+    List<List<Object>> expected =
+        readRows(offset -> offset % 3 != 0).stream()
+            .filter(row -> row.get(1).equals(NOW_MILLIS))
+            .toList();
+    Runnable retention =
+        () -> {
+          harness.catalog.setTableOptions("events", Map.of("retention", "3d"));
+          harness.runUntilIdle();
+        };
+
+    harness
+        .createRowWriter(false, runOnce(retention))
+        .commitWrites(List.of(selectRows(offset -> offset % 3 == 0)), _ -> {}, NO_ACTION);
+
+    assertThat(harness.readRows()).isEqualTo(expected);
+  }
+
+  /** Compaction runs after the selection, during the rewrite or just before the command. */
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2, 3})
+  void deletesExactlyTheSelectedRowsAmongNullsHotKeysAndLateRows(long seed) {
+    Random random = new Random(seed);
+    Set<Long> deletedOffsets = new HashSet<>();
+    for (int round = 1; round <= 12; round++) {
+      harness.appendRows(
+          2000,
+          () ->
+              switch (random.nextInt(4)) {
+                case 0 -> null;
+                case 1 -> 7L;
+                default -> random.nextLong();
+              },
+          () ->
+              switch (random.nextInt(50)) {
+                case 0 -> null;
+                case 1 -> random.nextLong(NOW_MILLIS);
+                default -> NOW_MILLIS + random.nextInt(1000);
+              });
+      random.longs(1L << random.nextInt(11), 0, 2000L * round).forEach(deletedOffsets::add);
+      TableWrite deletion = selectRows(deletedOffsets::contains);
+      Runnable compaction = runOnce(() -> harness.runJobs(MINUTE));
+      int phase = round % 3;
+      if (phase == 0) {
+        compaction.run();
+      }
+
+      harness
+          .createRowWriter(false, phase == 1 ? compaction : NO_ACTION)
+          .commitWrites(List.of(deletion), _ -> compaction.run(), NO_ACTION);
+
+      assertOffsets(2000L * round, offset -> !deletedOffsets.contains(offset));
+    }
+  }
+
+  @ParameterizedTest(name = "rowCount={0}")
+  @ValueSource(ints = {1, 100, 10_000, 1_000_000})
+  void holdsPositionsInEightBytesForEachDeletedRow(int rowCount) {
+    BitSet expected = new BitSet();
+    new Random(1).ints(rowCount, 0, 8_000_000).forEach(expected::set);
+
+    RowPositions positions = RowPositions.compressBitmap(expected);
+
+    assertThat(positions.compressedBitmap().length).isLessThan(8 * rowCount + 256);
+    assertThat(positions.decompressBitmap()).isEqualTo(expected);
   }
 
   private void appendFiles(int fileCount) {

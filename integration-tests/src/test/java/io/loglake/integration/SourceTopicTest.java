@@ -192,6 +192,34 @@ class SourceTopicTest {
     cluster.waitForRowCount("shortened_jdbc", 1);
   }
 
+  @Test
+  void startsAtAnOffsetATimeOrTheEnd() throws SQLException {
+    createTopic("history", Map.of("retention.ms", "-1"));
+    try (var producer = cluster.createProducer()) {
+      for (long id = 0; id < 4; id++) {
+        Futures.await(
+            producer.send(
+                new ProducerRecord<>("history", 0, id * 1000, null, "{\"id\":" + id + "}")));
+      }
+    }
+    String create =
+        "CREATE TABLE from_%d (id BIGINT) WITH (kafka_topic = 'history', kafka_start = '%s')";
+    assertRefused(create.formatted(0, "0:5"), "endOffset=4");
+    assertRefused(create.formatted(0, "1:0"), "partitionCount=1");
+    assertRefused(create.formatted(0, "yesterday"), "offsets by partition");
+    Map<Integer, String> startsByFirstId =
+        Map.of(1, "0:1", 2, "1970-01-01T00:00:01.5Z", 4, "latest");
+    for (var start : startsByFirstId.entrySet()) {
+      cluster.execute(create.formatted(start.getKey(), start.getValue()));
+    }
+    cluster.produce("history", List.of("{\"id\":4}"));
+    for (int firstId : startsByFirstId.keySet()) {
+      cluster.waitForRowCount("from_" + firstId, 5 - firstId);
+      assertThat(cluster.queryRows("SELECT min(id) FROM from_" + firstId))
+          .containsExactly(Integer.toString(firstId));
+    }
+  }
+
   private static void assertRefused(String sql, String expectedMessage) {
     assertThatThrownBy(() -> cluster.execute(sql)).hasMessageContaining(expectedMessage);
   }
