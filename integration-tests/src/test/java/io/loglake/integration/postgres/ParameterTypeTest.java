@@ -49,6 +49,7 @@ final class ParameterTypeTest {
       SELECT unnest($1) / $1[2] | 1021 | {0.1,0.3}
       SELECT 255 & ($1 << 3) | 21 | 1
       SELECT ARRAY[$1 ->> 'a', $1::jsonb ->> 'a'] | 114 | {"a": 1e2}
+      SELECT $1::jsonb | 0 | {"a": 1}
       SELECT $1::jsonb ->> 'a' | 0 | {"a": 1e2}
       """)
   void convertsAsPostgresDoes(String sql, String oid, String value) {
@@ -72,7 +73,6 @@ final class ParameterTypeTest {
       SELECT $1 IN (0.1, 0.2) | 700 | 0.1
       SELECT $1 << 20 | 21 | 1
       SELECT $1 = 'JP ' | 1042 | JP
-      SELECT $1::jsonb | 0 | {"a": 1}
       """)
   void refusesValueThatWouldDiffer(String sql, String oid, String value) {
     assertThat(executeQuery(TestCluster.getShared().getSqlUrl(), sql, oid, value))

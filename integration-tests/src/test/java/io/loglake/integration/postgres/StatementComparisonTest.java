@@ -118,16 +118,19 @@ RETURNING row_to_json(day_sales)""")
     }
   }
 
-  @ParameterizedTest
+  @Test
   @ExpectedFailure("N102")
-  @ValueSource(
-      strings = {
-        "SELECT count(*) FROM day_sales WHERE 'a'::char = ANY (string_to_array(note, ','))",
-        "SELECT NULL::json[]",
-        "WITH p AS (SELECT ('{\"k\":' || day || '}')::jsonb j FROM day_sales) SELECT max(j ->> 'k') FROM p"
-      })
-  void supportsCharAndJsonInArraysAndSubqueries(String sql) {
-    comparison.assertSameResults(sql);
+  void comparesCharWithATextArray() {
+    comparison.assertSameResults(
+        "SELECT count(*) FROM day_sales WHERE 'a'::char = ANY (string_to_array(note, ','))");
+  }
+
+  @Test
+  void keepsDeclaredTypesThroughAView() {
+    comparison.assertSameResults(
+        "CREATE VIEW narrow_values AS SELECT 200::smallint AS n",
+        "SELECT n * n FROM narrow_values",
+        "DROP VIEW narrow_values");
   }
 
   @Test
@@ -184,7 +187,6 @@ RETURNING row_to_json(day_sales)""")
   }
 
   @ParameterizedTest
-  @ExpectedFailure("N52")
   @ValueSource(
       strings = {
         "SELECT set_config('jit', 'off', false)",

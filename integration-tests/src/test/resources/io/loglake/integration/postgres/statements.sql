@@ -113,7 +113,7 @@ SELECT x::int << 15, y << 15 FROM (SELECT 1::smallint, 1) t (x, y)
 SELECT x = 'a ' FROM (SELECT 'a'::char) t (x) -- refused
 SELECT x IN ('a ', 'b') FROM (VALUES ('a'::char)) t (x) -- refused
 SELECT x::text = 'a ', x = 'a', y = 'a ' FROM (SELECT 'a'::char, 'a') t (x, y)
-SELECT x::text FROM (SELECT '{"a": "b"}'::jsonb) t (x) -- refused
+SELECT x::text FROM (SELECT '{"a": "b"}'::jsonb) t (x)
 SELECT (x ->> 'a')::text FROM (SELECT '{"a": "b"}'::jsonb) t (x)
 SELECT (SELECT max(x) FROM (SELECT 1::smallint) t (x)) << 15 -- refused
 SELECT abs(x) << 15 FROM (SELECT 1::smallint) t (x) GROUP BY abs(x) -- refused
@@ -124,11 +124,11 @@ SELECT (SELECT 'a'::char) = 'a '::varchar -- refused
 SELECT 'a'::char UNION SELECT 'a ' -- refused
 SELECT CASE 'a'::char WHEN 'a ' THEN 1 END -- refused
 SELECT max(x) = 'a', lower(max(x)) = 'a ' FROM (SELECT 'a'::char) t (x)
-SELECT concat((SELECT '{"a": "b"}'::jsonb)) -- refused
-SELECT x['a'] FROM (SELECT '{"a": "b"}'::jsonb) t (x) -- refused
+SELECT concat((SELECT '{"a": "b"}'::jsonb))
+SELECT x['a'] FROM (SELECT '{"a": "b"}'::jsonb) t (x)
 SELECT x ->> 'b' FROM (VALUES ('{"b": "1"}'::jsonb), ('{"a": "1", "b": "2"}')) t (x) ORDER BY x -- refused
-SELECT coalesce(NULL::jsonb, '{"a": 1}') -- refused
-SELECT * FROM json_each_text('{"a": "1", "a": "2"}') -- refused
+SELECT coalesce(NULL::jsonb, '{"a": 1}')
+SELECT * FROM json_each_text('{"a": "1", "a": "2"}')
 SELECT * FROM jsonb_each_text('{"bb": 1e2, "c": "x"}')
 SELECT pg_typeof(1::smallint) -- refused
 SELECT pg_typeof(code) FROM status_codes -- refused
@@ -156,10 +156,10 @@ SELECT nullif(DATE '2024-01-01', TIMESTAMP '2024-01-02'), nullif(TIMESTAMP '2024
 SELECT j::json ->> k, j::jsonb ->> k, j::jsonb ? k FROM (VALUES ('{"a": 1.10, "b": 12345678901234567890.5, "c": {"zz":1e2, "y" : [true,"\n", null]}, "d": "x", "e": null, "f": [ ]}')) t (j), unnest('{a,b,c,d,e,f,g}'::text[]) k
 SELECT * FROM jsonb_each_text('{"bb": 1, "c": "x", "bb": 2.0}'::jsonb)
 SELECT json_object_keys('{"bb": 1, "c": "x"}'::json)
-SELECT '{"a": 1}'::jsonb -- refused
-SELECT '[1]'::json -- refused
-SELECT '{"a": "b"}'::jsonb::text -- refused
-SELECT ('{"a": "b"}'::jsonb)['a'] -- refused
+SELECT '{"a": 1}'::jsonb
+SELECT '[1]'::json
+SELECT '{"a": "b"}'::jsonb::text
+SELECT ('{"a": "b"}'::jsonb)['a']
 SELECT '{"a": "b"}'::jsonb || '{"c": "d"}' -- refused
 SELECT '{"a": 1} x'::json ->> 'a' -- error
 SELECT '{"a": [1'::jsonb ->> 'a' -- error
@@ -228,3 +228,9 @@ SELECT day IN (amount, 2, 3), count(*) FROM day_sales GROUP BY day IN (amount, 2
 SELECT (SELECT d IN ('2024-11-03 10:00', t) FROM (VALUES (date '2024-11-03')) v (d)) FROM (VALUES (timestamp '2020-01-01')) o (t)
 SELECT count(*) FROM day_sales WHERE day IN ('2.5', (SELECT max(amount) FROM day_sales))
 SELECT 2 IN ('2.5', count(*) * 1.5) FROM day_sales
+SELECT NULL::json[]
+WITH p AS (SELECT ('{"k":' || day || '}')::jsonb j FROM day_sales) SELECT max(j ->> 'k') FROM p
+-- Declared types through recursive queries
+WITH RECURSIVE r (c, n) AS (SELECT 'a'::char, 1 UNION ALL SELECT c, n + 1 FROM r WHERE n < 2) SELECT c = 'a ' FROM r -- refused
+WITH RECURSIVE r (n) AS (SELECT 200::smallint UNION ALL SELECT n * n FROM r WHERE n < 300) SELECT n FROM r -- error
+WITH RECURSIVE r (n) AS (SELECT 1::smallint UNION ALL SELECT n + 1 FROM r WHERE n < 3) SELECT n FROM r -- error

@@ -219,6 +219,13 @@ record ExpressionBinder(
             : List.of(call.<SqlNode>operand(1));
     List<Expression> arguments = new ArrayList<>(List.of(bindExpression(call.operand(0))));
 
+    DataType type = arguments.getFirst().type();
+    if (call.operand(0).getKind() == SqlKind.ITEM
+        && type.elementType() == null
+        && !type.equals(DataType.JSONB)
+        && !type.equals(DataType.MAP)) {
+      throw BindErrors.createUnsupportedError(call, "a subscript of several dimensions");
+    }
     for (Expression index : bindExpressions(indexes)) {
       arguments.add(
           TypeRules.isNumber(index.type())

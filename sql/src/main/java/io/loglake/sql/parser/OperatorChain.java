@@ -94,7 +94,9 @@ public final class OperatorChain {
             item.getPos().getColumnNum(),
             "Put the cast in parentheses.");
       }
-      if (operator.getKind() == SqlKind.ITEM && acceptOperator(SqlKind.ITEM)) {
+      if (operand instanceof SqlCall slice
+          && slice.getOperator().getName().equals(":")
+          && acceptOperator(SqlKind.ITEM)) {
         throw new SqlException(
             ErrorCode.FEATURE_NOT_SUPPORTED,
             "a subscript of several dimensions is not supported",
