@@ -66,7 +66,7 @@ record SnapshotState(
       TableState table =
           update.operation() == Operation.CREATE
               ? TableState.createEmpty(Objects.requireNonNull(update.definition()), manifestStore)
-              : getTable(update.tableId());
+              : Objects.requireNonNull(newTables.get(update.tableId()), update::toString);
       newTables = newTables.plus(update.tableId(), table.applyCommit(next, update));
     }
     Delta.Settlement settlement = next.settlement();

@@ -104,8 +104,8 @@ class ModificationTest {
     cluster.execute(
         "SET snapshot_id = %s; INSERT INTO restored TABLE restored".formatted(snapshotId));
     cluster.produce("restored", List.of("{\"id\": 4}"));
-    cluster.waitForRowCount("restored", 3);
-    assertIds("restored", List.of("1", "2", "4"));
+    cluster.waitForRowCount("restored", 4);
+    assertIds("restored", List.of("1", "2", "3", "4"));
     assertFails("ALTER TABLE restored RESTORE TO SNAPSHOT " + snapshotId, "0A000");
   }
 
