@@ -100,7 +100,11 @@ final class ImportCommand implements Callable<Integer> {
     try (ClusterConnection connection = location.connect();
         SourceTopics topics = new SourceTopics(connection.getSettings(), connection.getCatalog())) {
       FileImporter.Result result =
-          new FileImporter(connection.getCatalog(), topics, command.commandLine().getErr()::println)
+          new FileImporter(
+                  connection.getCatalog(),
+                  connection.getObjectStore(),
+                  topics,
+                  command.commandLine().getErr()::println)
               .importFiles(tableName, files, options);
       command
           .commandLine()

@@ -13,7 +13,6 @@ import io.loglake.core.cluster.Role;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
-import io.loglake.ingest.importer.UnconfirmedImports;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -135,7 +134,7 @@ public final class IngestAdmin {
       }
       new ReusedOffsets(reusedRanges).storeRanges(catalog, tableId, snapshot.getSnapshotId());
       if (!expected.isEmpty()) {
-        UnconfirmedImports.updateStates(catalog, table, replacements.keySet());
+        TableProperties.recordResume(catalog, tableId);
       }
       if (!expected.isEmpty()
           && catalog.resetSourcePositions(tableId, expected, replacements, precondition)

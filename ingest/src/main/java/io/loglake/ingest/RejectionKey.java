@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The Kafka key of a record that an import into {@code tableId} counted as rejected, and that a
  * later import may send again. Each table of the topic must save at most one copy: {@code tableId}
  * rejects the first, even if ALTER TABLE has made it valid since, and the others reject the second.
+ * Only earlier versions imported through a topic, but topics still hold their records.
  */
 public record RejectionKey(long tableId, boolean isSecondCopy) {
   private static final byte[] PREFIX = "loglake-import-rejected:".getBytes(StandardCharsets.UTF_8);
@@ -20,14 +21,6 @@ public record RejectionKey(long tableId, boolean isSecondCopy) {
         ? new RejectionKey(
             ByteBuffer.wrap(bytes).getLong(start + PREFIX.length), bytes[start + LENGTH - 1] != 0)
         : null;
-  }
-
-  public byte[] encodeKey() {
-    return ByteBuffer.allocate(LENGTH)
-        .put(PREFIX)
-        .putLong(tableId)
-        .put((byte) (isSecondCopy ? 1 : 0))
-        .array();
   }
 
   /** Returns null if the table {@code readingTableId} may save this copy. */

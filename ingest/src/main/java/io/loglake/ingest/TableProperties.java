@@ -14,6 +14,27 @@ public final class TableProperties {
     return KEY_PREFIX + tableId + "/";
   }
 
+  /** Records that RESUME INGEST is about to move source positions, which may skip records. */
+  static void recordResume(Catalog catalog, long tableId) {
+    boolean isRecorded = false;
+    while (!isRecorded) {
+      isRecorded =
+          catalog.compareAndSetProperty(
+              getResumeKey(tableId), getResumeVersion(catalog, tableId), "");
+    }
+  }
+
+  /** Returns the property version of the last {@link #recordResume}, or 0. */
+  public static long getResumeVersion(Catalog catalog, long tableId) {
+    String key = getResumeKey(tableId);
+    Catalog.Property property = catalog.getProperties(key).get(key);
+    return property == null ? 0 : property.version();
+  }
+
+  private static String getResumeKey(long tableId) {
+    return getKeyPrefix(tableId) + "last_resume";
+  }
+
   /** Deletes the properties of dropped tables. */
   public static void deleteOrphans(Catalog catalog) {
     // Properties are read first, so the snapshot has every table that they can refer to.

@@ -59,7 +59,7 @@ public final class VersionedProperty<T> {
     return Json.MAPPER.convertValue(envelope.value(), type);
   }
 
-  static String encode(Object value) {
+  public static String encode(Object value) {
     return new String(
         Json.encode(new Envelope(FORMAT_VERSION, Json.MAPPER.valueToTree(value))),
         StandardCharsets.UTF_8);

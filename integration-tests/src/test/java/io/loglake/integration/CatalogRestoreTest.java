@@ -19,11 +19,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Follows the restore procedure of docs/catalog.md. */
 class CatalogRestoreTest {
   @Test
-  void restoresEveryRowAfterCatalogLosesItsDiskAndAfterItsLogIsDamaged()
+  void restoresEveryRowAfterCatalogLosesItsDiskAndAfterItsLogIsDamaged(@TempDir Path directory)
       throws IOException, SQLException {
     try (TestCluster cluster =
         TestCluster.start(
@@ -48,6 +49,10 @@ class CatalogRestoreTest {
           Programs.runLogLake("catalog", "restore", "--dir", cluster.getDirectory().toString());
 
       assertThat(outcome.exitCode()).as(outcome.toString()).isZero();
+      cluster.execute(
+          "CREATE TABLE imported (id BIGINT, clicks BIGINT) WITH (kafka_partitions = '1')");
+      assertThat(importText(cluster, directory, "id,clicks\n1,5\n2,NA\n", ""))
+          .startsWith("Saved 1 records, rejected 1");
       cluster.produce("events", createRecords(2000, 3000));
       cluster.waitForRowCount("events", 3000);
       assertThat(cluster.queryRows("SELECT count(DISTINCT id), min(id), max(id) FROM events"))
@@ -72,12 +77,29 @@ class CatalogRestoreTest {
       cluster.waitForRowCount("events", 4000);
       assertThat(cluster.queryRows("SELECT count(DISTINCT id) FROM events"))
           .containsExactly("4000");
+      assertThat(importText(cluster, directory, "id,clicks\n1,5\n2,NA\n3,7\n", "NA"))
+          .startsWith("Saved 2 records, rejected 0; 1 were already loaded");
+      assertThat(cluster.queryRows("SELECT id FROM imported ORDER BY _source_offset"))
+          .containsExactly("1", "2", "3");
     }
   }
 
   @Test
   void restoresDefinitionsWithoutReusingCachedColumns() throws IOException, SQLException {
     RestoreScenario.assertRestoresDefinitionsAndRows(TestCluster.SMALL);
+  }
+
+  private static String importText(
+      TestCluster cluster, Path directory, String text, String nullText) throws IOException {
+    Path file = Files.writeString(directory.resolve("clicks.csv"), text);
+    return Programs.runLogLake(
+            "import",
+            "--dir=" + cluster.getDirectory(),
+            "--table=imported",
+            "--null",
+            nullText,
+            file.toString())
+        .output();
   }
 
   private static void waitForReadiness(TestCluster cluster, String nodeId, int expectedStatus) {

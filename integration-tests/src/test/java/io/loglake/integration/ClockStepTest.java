@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.loglake.bench.faults.AgentTransformer;
 import io.loglake.bench.faults.ClockAgent;
+import io.loglake.server.ClusterConnection;
 import io.loglake.server.local.LaunchCustomizer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -82,15 +83,17 @@ class ClockStepTest {
               .redirectErrorStream(true)
               .redirectOutput(log.toFile())
               .start();
-      try {
-        String sql = "SELECT 1 FROM system.ingest_partitions WHERE end_offset > 0";
-        await().atMost(TestCluster.TIMEOUT).until(() -> !cluster.queryRows(sql).isEmpty());
+      try (ClusterConnection connection = cluster.connectAsTool()) {
+        await("the import's state")
+            .atMost(TestCluster.TIMEOUT)
+            .until(
+                () ->
+                    connection.getCatalog().getProperties("ingest/table/").keySet().stream()
+                        .anyMatch(key -> key.contains("/import/")));
 
-        cluster.getLocalCluster().killNodes(List.of("kafka-1"));
         stepClockBack(offsetFile);
-        cluster.getLocalCluster().startNodes(List.of("kafka-1"));
+        cluster.getLocalCluster().killNodes(List.of("kafka-1"));
 
-        // An attempt that Kafka's delivery timeout of 2 minutes ends is followed by another.
         assertThat(process.waitFor(Duration.ofMinutes(3))).as(Files.readString(log)).isTrue();
         assertThat(process.exitValue()).as(Files.readString(log)).isZero();
       } finally {

@@ -3,6 +3,7 @@ package io.loglake.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.Futures;
 import io.loglake.ingest.SourceTopics;
 import io.loglake.server.ClusterConnection;
@@ -14,12 +15,9 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -79,19 +77,14 @@ class IngestCommandsTest {
                     file.toString()))
             .start();
     try (ClusterConnection connection = cluster.connectAsTool();
-        SourceTopics topics = new SourceTopics(connection.getSettings(), connection.getCatalog())) {
-      TopicPartition partition = new TopicPartition("killed_import", 0);
-      await("sent records")
+        CatalogSnapshot snapshot = connection.getCatalog().openLatestSnapshot()) {
+      long tableId = snapshot.findTable("killed_import").orElseThrow().getDefinition().tableId();
+      await("an uploaded file")
           .atMost(TestCluster.TIMEOUT)
           .until(
               () ->
-                  Futures.await(
-                              topics
-                                  .getAdmin()
-                                  .listOffsets(Map.of(partition, OffsetSpec.latest()))
-                                  .partitionResult(partition))
-                          .offset()
-                      > 0);
+                  Futures.await(connection.getObjectStore().listObjects("")).stream()
+                      .anyMatch(object -> object.path().contains("/" + tableId + "/")));
     } finally {
       process.destroyForcibly().waitFor();
     }
@@ -150,10 +143,7 @@ class IngestCommandsTest {
 
     assertThat(outcome.exitCode()).isOne();
     assertThat(outcome.errorOutput()).contains("bad.csv: line 3 has 2 cells").hasLineCount(1);
-    assertThat(
-            cluster.queryRows(
-                "SELECT end_offset FROM system.ingest_partitions WHERE table_name = 'not_imported'"))
-        .containsExactly("0");
+    assertThat(cluster.queryRows("SELECT count(*) FROM not_imported")).containsExactly("0");
   }
 
   @Test

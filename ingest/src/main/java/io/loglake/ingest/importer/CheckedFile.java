@@ -11,7 +11,6 @@ import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.LongVector;
 import io.loglake.ingest.json.RecordConverter;
 import java.util.BitSet;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** A file whose records were counted and checked with the writers' own converter. */
@@ -28,8 +27,7 @@ final class CheckedFile {
     this.input = input;
   }
 
-  static CheckedFile checkFile(
-      InputFile input, TableDefinition table, RecordSizeLimit sizeLimit, ImportReporter reporter) {
+  static CheckedFile checkFile(InputFile input, TableDefinition table, ImportReporter reporter) {
     CheckedFile file = new CheckedFile(input);
     RecordConverter converter = new RecordConverter(table);
     Hasher hasher = LINE_NUMBER_HASH.newHasher();
@@ -38,11 +36,6 @@ final class CheckedFile {
         (record, lineNumber) -> {
           if (file.recordCount == Integer.MAX_VALUE) {
             throw input.createError("more than %d records; split it".formatted(file.recordCount));
-          }
-          if (!sizeLimit.acceptsRecord(record)) {
-            throw input.createError(
-                "line %d is too long for the Kafka topic: recordBytes=%d, max.message.bytes=%d"
-                    .formatted(lineNumber, record.length, sizeLimit.maxBatchBytes()));
           }
           hasher.putLong(lineNumber);
           file.prefixHasher.addRecord(record);
@@ -91,9 +84,9 @@ final class CheckedFile {
    * Hashes prefixes of the records from {@code startIndex} on, with all that precedes them. May
    * read the file again.
    */
-  List<Long> hashRecordPrefixes(TableDefinition table, int startIndex) {
+  RecordPrefixHasher hashRecordPrefixes(TableDefinition table, int startIndex) {
     if (startIndex == 0) {
-      return prefixHasher.getPrefixHashes();
+      return prefixHasher;
     }
     RecordPrefixHasher hasher = new RecordPrefixHasher();
     AtomicInteger nextIndex = new AtomicInteger();
@@ -108,7 +101,7 @@ final class CheckedFile {
         },
         _ -> {},
         hasher::addSourceTexts);
-    return hasher.getPrefixHashes();
+    return hasher;
   }
 
   boolean isRejected(int recordIndex) {

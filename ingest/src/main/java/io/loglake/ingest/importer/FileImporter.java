@@ -1,17 +1,15 @@
 package io.loglake.ingest.importer;
 
-import com.google.common.base.Throwables;
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
-import io.loglake.catalog.Checkpoint;
 import io.loglake.core.ErrorCode;
-import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
-import io.loglake.core.table.SourcePosition;
+import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.ingest.CheckpointWriter;
-import io.loglake.ingest.IngestAdmin;
 import io.loglake.ingest.SourceTopics;
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,39 +20,24 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.ConcurrentModificationException;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.errors.InvalidConfigurationException;
-import org.apache.kafka.common.errors.RecordTooLargeException;
 
 /**
- * Sends files through a table's topic, each record exactly once, and waits for the commit. It reads
- * every file before it sends anything, so a file that cannot be read imports nothing.
+ * Loads files into a table, each record exactly once, and returns once a catalog backup holds them.
+ * It reads every file before it commits anything, so a file that cannot be read imports nothing.
  */
 public final class FileImporter {
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration PART_DURATION = Duration.ofSeconds(5);
   private static final Duration MAX_STALL = Duration.ofMinutes(5);
-
-  /** The transactions of a small file mostly wait for round trips. */
-  private static final int MAX_CONCURRENT_FILES = 8;
-
-  /** How long a state must be unchanged before a failed or fenced attempt is repeated. */
-  private static final Duration RETRY_DELAY = Duration.ofSeconds(4);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   private final Catalog catalog;
-  private final SourceTopics topics;
+  private final ObjectStore store;
+  private final KafkaImportMigration migration;
   private final ImportReporter reporter;
-  private final AtomicLong savedCount = new AtomicLong();
+  private final Duration maxPartDuration;
 
   /**
    * The counts of the files' records, all of which are committed.
@@ -65,38 +48,39 @@ public final class FileImporter {
    */
   public record Result(long savedCount, long rejectedCount, long alreadyLoadedCount) {}
 
-  /** {@code messageConsumer} receives progress, warnings and the first reasons for rejection. */
-  public FileImporter(Catalog catalog, SourceTopics topics, Consumer<String> messageConsumer) {
+  /**
+   * {@code messageConsumer} receives progress, warnings and the first reasons for rejection. {@code
+   * topics} is used only for the unfinished imports of earlier versions.
+   */
+  public FileImporter(
+      Catalog catalog, ObjectStore store, SourceTopics topics, Consumer<String> messageConsumer) {
+    this(catalog, store, topics, messageConsumer, PART_DURATION);
+  }
+
+  /** Each commit holds the records that were read within {@code maxPartDuration}. */
+  FileImporter(
+      Catalog catalog,
+      ObjectStore store,
+      SourceTopics topics,
+      Consumer<String> messageConsumer,
+      Duration maxPartDuration) {
     this.catalog = catalog;
-    this.topics = topics;
+    this.store = store;
+    this.maxPartDuration = maxPartDuration;
+    migration = new KafkaImportMigration(catalog, topics);
     reporter = new ImportReporter(messageConsumer);
   }
 
   public Result importFiles(String tableName, List<Path> paths, ImportOptions options)
       throws IOException, InterruptedException {
     TableDefinition table = findTable(tableName).getDefinition();
-    topics.createTopicIfMissing(table);
-    RecordSizeLimit sizeLimit = RecordSizeLimit.readLimit(topics, SourceTopics.getTopicName(table));
     List<Path> temporaryFiles = new ArrayList<>();
     try {
-      List<CheckedFile> files = new ArrayList<>();
+      List<InputFile> inputs = new ArrayList<>();
       for (Path path : paths) {
-        InputFile input =
-            new InputFile(path.toString(), makeRereadable(path, temporaryFiles), options);
-        files.add(CheckedFile.checkFile(input, table, sizeLimit, reporter));
+        inputs.add(new InputFile(path.toString(), makeRereadable(path, temporaryFiles), options));
       }
-      // A file is compared exactly only with the shorter files that are registered before it.
-      files.sort(Comparator.comparingInt(CheckedFile::getRecordCount));
-
-      requireNoStoppedPartition(table);
-      Result result =
-          loadFiles(files, table, new ImportHistory(catalog, table, options.importId()));
-      if (Checkpoint.computeParsingFingerprint(readTable(table).getDefinition())
-          != Checkpoint.computeParsingFingerprint(table)) {
-        reporter.reportMessage(
-            "The table was altered during the import; system.rejected_records has the exact rejections");
-      }
-      return result;
+      return importWithRetries(table, inputs, options.importId());
     } finally {
       for (Path file : temporaryFiles) {
         Files.delete(file);
@@ -120,239 +104,119 @@ public final class FileImporter {
     return temporaryFiles.getLast();
   }
 
-  private Result loadFiles(List<CheckedFile> files, TableDefinition table, ImportHistory history)
+  private Result importWithRetries(
+      TableDefinition initialTable, List<InputFile> inputs, String importId)
       throws InterruptedException {
-    SourceTopics.Topic topic = getTopic(table);
-    savedCount.set(0);
-    List<String> keys = new ArrayList<>();
-    Map<String, CheckedFile> filesByKey = new LinkedHashMap<>();
-    boolean hasNewState = false;
-    for (CheckedFile file : files) {
-      List<ImportState> states = new ArrayList<>();
-      for (String key : history.registerFile(file, reporter)) {
-        keys.add(key);
-        states.add(revalidateOffsets(file, table, topic, history, key).state());
-        hasNewState |= states.getLast().committed().transactionCount() == 0;
-        if (filesByKey.putIfAbsent(key, file) instanceof CheckedFile original) {
-          reporter.reportMessage(
-              "%s: repeats the content of %s, which is loaded once"
-                  .formatted(file.getInput().getName(), original.getInput().getName()));
-        }
-      }
-      reportEarlierImports(file, states);
-    }
-    if (hasNewState) {
-      history.waitForBackup();
-    }
-    Map<String, Future<ImportHistory.Entry>> entriesByKey = new HashMap<>();
-    try (ExecutorService executor = Executors.newFixedThreadPool(MAX_CONCURRENT_FILES)) {
-      filesByKey.forEach(
-          (key, file) ->
-              entriesByKey.put(
-                  key, executor.submit(() -> sendRecords(file, table, topic, history, key))));
+    TableDefinition table = initialTable;
+    List<CheckedFile> files = checkFiles(table, inputs);
+    SavedRowCounter savedRows = new SavedRowCounter(reporter);
+    Duration partDuration = maxPartDuration;
+    long stallCommitCount = -1;
+    long stallStartNanos = 0;
+    while (true) {
       try {
-        long rejectedCount = 0;
-        for (String key : keys) {
-          ImportHistory.Entry entry = Futures.await(Objects.requireNonNull(entriesByKey.get(key)));
-          if (!entry.state().committed().endOffsets().isEmpty()) {
-            waitUntilSaved(Objects.requireNonNull(filesByKey.get(key)), table, history, key);
-          }
-          rejectedCount += entry.state().committed().rejectedCount();
+        ImportHistory history = new ImportHistory(catalog, table, importId);
+        if (!ImportPart.hasSameConversion(table, history.getTable().getDefinition())) {
+          table = history.getTable().getDefinition();
+          files = checkFiles(table, inputs);
         }
-        long recordCount = files.stream().mapToLong(CheckedFile::getRecordCount).sum();
-        return new Result(
-            savedCount.get(), rejectedCount, recordCount - savedCount.get() - rejectedCount);
-      } finally {
-        entriesByKey.values().forEach(entry -> entry.cancel(false));
+        return loadFiles(files, history, partDuration, savedRows);
+      } catch (ConcurrentModificationException conflict) {
+        reporter.reportOnce(conflict.getMessage() + "; reading the files again");
+      } catch (LogLakeException failure) {
+        switch (failure.getErrorCode()) {
+          // A file of the part has outlasted catalog.upload_timeout.
+          case SERIALIZATION_FAILURE -> partDuration = partDuration.dividedBy(2);
+          case UNAVAILABLE, OVERLOADED -> {}
+          case DISK_FULL -> throw createResumableError(failure);
+          default -> throw failure;
+        }
+        if (stallCommitCount != savedRows.getCommitCount()) {
+          stallCommitCount = savedRows.getCommitCount();
+          stallStartNanos = System.nanoTime();
+        } else if (System.nanoTime() - stallStartNanos > MAX_STALL.toNanos()) {
+          throw createResumableError(failure);
+        }
+        reporter.reportProgress(() -> "Retrying: " + failure.getMessage());
+        Thread.sleep(RETRY_DELAY);
       }
     }
   }
 
-  private SourceTopics.Topic getTopic(TableDefinition table) {
-    String topicName = SourceTopics.getTopicName(table);
-    return topics
-        .findTopic(topicName)
-        .orElseThrow(
-            () ->
-                new LogLakeException(ErrorCode.UNAVAILABLE, "Topic does not exist: " + topicName));
+  private static LogLakeException createResumableError(LogLakeException cause) {
+    return new LogLakeException(
+        cause.getErrorCode(),
+        "The import is unfinished; repeat the command to resume it: " + cause.getMessage(),
+        cause);
+  }
+
+  /** A file is compared exactly only with the shorter files that precede it in the result. */
+  private List<CheckedFile> checkFiles(TableDefinition table, List<InputFile> inputs) {
+    return inputs.stream()
+        .map(input -> CheckedFile.checkFile(input, table, reporter))
+        .sorted(Comparator.comparingInt(CheckedFile::getRecordCount))
+        .toList();
+  }
+
+  private Result loadFiles(
+      List<CheckedFile> files,
+      ImportHistory history,
+      Duration partDuration,
+      SavedRowCounter savedRows) {
+    ListMultimap<String, CheckedFile> filesByKey = LinkedListMultimap.create();
+    for (CheckedFile file : files) {
+      List<ImportHistory.Entry> entries = history.registerFile(file, reporter);
+      for (ImportHistory.Entry entry : entries) {
+        migration.migrateState(history.getTable(), file, entry);
+        if (filesByKey.containsKey(entry.key())) {
+          reporter.reportOnce(
+              "%s: repeats the content of %s, which is loaded once"
+                  .formatted(
+                      file.getInput().getName(),
+                      filesByKey.get(entry.key()).getFirst().getInput().getName()));
+        }
+        filesByKey.put(entry.key(), file);
+      }
+      if (!savedRows.hasStartedCommit()) {
+        reportEarlierImports(file, entries.stream().map(ImportHistory.Entry::state).toList());
+      }
+    }
+    ImportAttempt attempt =
+        new ImportAttempt(
+            catalog,
+            store,
+            history.getTable().getDefinition(),
+            history.getSnapshotId(),
+            partDuration,
+            savedRows);
+    long rejectedCount = 0;
+    for (String key : filesByKey.keySet()) {
+      List<CheckedFile> copies = filesByKey.get(key);
+      rejectedCount +=
+          (long) copies.size() * attempt.loadRecords(copies.getFirst(), history.readEntry(key));
+    }
+    attempt.commitPart();
+    long rowCount = files.stream().mapToLong(CheckedFile::getRecordCount).sum() - rejectedCount;
+    // A row is committed twice if a restore of an older backup removed it in between.
+    long savedCount = Math.min(savedRows.getRowCount(), rowCount);
+    return new Result(savedCount, rejectedCount, rowCount - savedCount);
   }
 
   private void reportEarlierImports(CheckedFile file, List<ImportState> states) {
     String name = file.getInput().getName();
-    long sentCount =
+    long committedCount =
         states.stream()
             .mapToLong(state -> state.committed().nextIndex() - state.content().startIndex())
             .sum();
-    if (sentCount == 0) {
+    if (committedCount == 0) {
       return;
     }
-    reporter.reportMessage(
-        states.stream().anyMatch(state -> state.hasRecordsToSend(file))
-            ? "%s: resuming; an earlier import sent %,d of its %,d records"
-                .formatted(name, sentCount, file.getRecordCount())
+    reporter.reportOnce(
+        states.stream().anyMatch(state -> state.hasRecordsToLoad(file))
+            ? "%s: resuming; an earlier import committed %,d of its %,d records"
+                .formatted(name, committedCount, file.getRecordCount())
             : "%s: already loaded, from %s; %s"
                 .formatted(name, states.getLast().content().fileName(), ImportHistory.NEW_ID_HINT));
-  }
-
-  /**
-   * Returns the entry of {@code key}, with end offsets that are valid in {@code topic}. Offsets
-   * that were invalidated, or have another topic id, are valid only if the topic has every sent
-   * record.
-   */
-  private ImportHistory.Entry revalidateOffsets(
-      CheckedFile file,
-      TableDefinition table,
-      SourceTopics.Topic topic,
-      ImportHistory history,
-      String key) {
-    while (true) {
-      ImportHistory.Entry entry = history.readEntry(key);
-      ImportState state = entry.state();
-      ImportState.Progress progress = state.committed();
-      if (progress.endOffsets().isEmpty() || progress.topicId().equals(topic.topicId())) {
-        return entry;
-      }
-      reporter.reportMessage(
-          "%s: checking that Kafka still has the sent records"
-              .formatted(file.getInput().getName()));
-      if (!SentRecordVerifier.containsAllRecords(topics, topic, file, table, state)) {
-        throw file.getInput()
-            .createError(
-                "%d records were sent to a topic that was replaced or has lost records, or with other flags or columns, so not all may be saved; a query shows which the table has; %s"
-                    .formatted(progress.nextIndex(), ImportHistory.NEW_ID_HINT));
-      }
-      history.compareAndSet(
-          entry,
-          new ImportState(state.content(), progress.withTopicId(topic.topicId()), state.pending()));
-    }
-  }
-
-  /** Returns the entry after this import, or a concurrent one, has sent all of its records. */
-  private ImportHistory.Entry sendRecords(
-      CheckedFile file,
-      TableDefinition table,
-      SourceTopics.Topic topic,
-      ImportHistory history,
-      String key)
-      throws InterruptedException {
-    ImportHistory.Entry entry = history.readEntry(key);
-    // The delay doubles, so that two imports that are slow to start stop fencing each other.
-    Duration retryDelay = RETRY_DELAY;
-    long progressNanos = System.nanoTime();
-    while (entry.state().hasRecordsToSend(file)) {
-      try (ImportProducer producer = new ImportProducer(topics, topic, entry.key())) {
-        new ImportAttempt(history, entry, producer, file, topic.topicId(), this::addSavedCount)
-            .sendRecords(table);
-        entry = history.readEntry(entry.key());
-      } catch (KafkaException | ConcurrentModificationException exception) {
-        if (!history.readEntry(entry.key()).state().committed().equals(entry.state().committed())) {
-          progressNanos = System.nanoTime();
-          retryDelay = RETRY_DELAY;
-        }
-        Throwable cause = Throwables.getRootCause(exception);
-        if (cause instanceof InvalidConfigurationException
-            || cause instanceof RecordTooLargeException
-            || System.nanoTime() - progressNanos > MAX_STALL.toNanos()) {
-          throw new LogLakeException(
-              ErrorCode.UNAVAILABLE,
-              "Kafka failed; repeat the command to resume: " + cause.getMessage(),
-              exception);
-        }
-        reporter.reportMessage(
-            "%s: waiting to resume after a concurrent import or a Kafka failure: %s"
-                .formatted(file.getInput().getName(), cause.getMessage()));
-        entry = waitUntilIdle(file, history, entry, retryDelay);
-        retryDelay = retryDelay.multipliedBy(2);
-      }
-    }
-    return entry;
-  }
-
-  private void addSavedCount(int count) {
-    savedCount.addAndGet(count);
-    reporter.reportProgress(() -> "Sent %,d records".formatted(savedCount.get()));
-  }
-
-  /** Waits until the entry has no records to send, or is unchanged for {@code idleDuration}. */
-  private static ImportHistory.Entry waitUntilIdle(
-      CheckedFile file,
-      ImportHistory history,
-      ImportHistory.Entry initialEntry,
-      Duration idleDuration)
-      throws InterruptedException {
-    ImportHistory.Entry entry = initialEntry;
-    long changeNanos = System.nanoTime();
-    while (entry.state().hasRecordsToSend(file)
-        && System.nanoTime() - changeNanos < idleDuration.toNanos()) {
-      Thread.sleep(POLL_INTERVAL);
-      ImportHistory.Entry latest = history.readEntry(entry.key());
-      changeNanos = latest.version() == entry.version() ? changeNanos : System.nanoTime();
-      entry = latest;
-    }
-    return entry;
-  }
-
-  private void waitUntilSaved(
-      CheckedFile file, TableDefinition table, ImportHistory history, String key)
-      throws InterruptedException {
-    long previousRemaining = -1;
-    long deadlineNanos = 0;
-    while (true) {
-      // RESUME INGEST updates the entry before the positions, so they are read in reverse order.
-      Map<Integer, SourcePosition> positions = readTable(table).getSourcePositions();
-      ImportHistory.Entry entry = history.readEntry(key);
-      if (entry.state().committed().endOffsets().isEmpty()) {
-        return;
-      }
-      String topicId = entry.state().committed().topicId();
-      if (topicId.isEmpty()
-          || positions.values().stream().anyMatch(other -> !other.topicId().equals(topicId))) {
-        entry = revalidateOffsets(file, table, getTopic(table), history, key);
-      }
-      ImportState.Progress progress = entry.state().committed();
-      long remaining =
-          progress.countRemainingOffsets(positions).values().stream().reduce(0L, Long::sum);
-      if (remaining == 0) {
-        // A pending transaction belongs to a concurrent import, which confirms the entry itself.
-        if (entry.state().pending() == null) {
-          history.compareAndSet(entry, entry.state().withCommitted(progress.withoutEndOffsets()));
-        }
-        return;
-      }
-      if (remaining != previousRemaining) {
-        previousRemaining = remaining;
-        deadlineNanos = System.nanoTime() + MAX_STALL.toNanos();
-      } else if (System.nanoTime() - deadlineNanos > 0) {
-        throw new LogLakeException(
-            ErrorCode.UNAVAILABLE,
-            "No writer committed for %d minutes. The records are in Kafka and will be saved; repeat the command to wait for them"
-                .formatted(MAX_STALL.toMinutes()));
-      }
-      reporter.reportProgress(() -> "Waiting for the commit of %,d offsets".formatted(remaining));
-      Thread.sleep(POLL_INTERVAL);
-    }
-  }
-
-  private void requireNoStoppedPartition(TableDefinition table) {
-    for (IngestAdmin.PartitionStatus status :
-        new IngestAdmin(catalog, topics).listPartitions(readTable(table))) {
-      if (status.state().equals("stopped")) {
-        throw new LogLakeException(
-            ErrorCode.UNAVAILABLE,
-            "Partition %d of table %s is stopped, so nothing was imported: %s"
-                .formatted(status.partition(), table.name(), status.error()));
-      }
-    }
-  }
-
-  /** Looks {@code table} up by id, because a re-created table has the same name. */
-  private TableSnapshot readTable(TableDefinition table) {
-    try (CatalogSnapshot snapshot =
-        CheckpointWriter.retryWhileUnavailable("catalog read", catalog::openLatestSnapshot)) {
-      return snapshot
-          .findTable(table.tableId())
-          .orElseThrow(() -> ImportHistory.createDroppedTableError(table));
-    }
   }
 
   private TableSnapshot findTable(String name) {

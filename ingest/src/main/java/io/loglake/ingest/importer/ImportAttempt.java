@@ -1,171 +1,130 @@
 package io.loglake.ingest.importer;
 
+import io.loglake.catalog.Catalog;
+import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.TableDefinition;
-import io.loglake.ingest.RejectionKey;
 import io.loglake.ingest.importer.ImportState.Progress;
 import java.time.Duration;
 import java.util.BitSet;
-import java.util.ConcurrentModificationException;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the missing records of one {@link ImportState} exactly once. Each Kafka transaction is
- * recorded in the catalog as pending before it commits, and as committed afterwards. See
- * journal/import.md.
+ * Loads the records that {@link ImportState}s lack, as a sequence of {@link ImportPart}s. After any
+ * exception, a new attempt must read the states again.
  */
 final class ImportAttempt {
-  private static final Duration COMMIT_INTERVAL = Duration.ofSeconds(1);
+  private final Catalog catalog;
+  private final ObjectStore store;
+  private final TableDefinition table;
+  private final long snapshotId;
+  private final Duration partDuration;
+  private final SavedRowCounter savedRows;
+  private ImportPart part;
 
-  private final ImportHistory history;
-  private final ImportProducer producer;
-  private final CheckedFile file;
-  private final String topicId;
-  private final IntConsumer validCountConsumer;
-  private final BitSet rejectedIndexes = new BitSet();
-  private ImportHistory.Entry entry;
-  private int readCount;
-  private int nextIndex;
-  private int rejectedCount;
-  private int uncommittedCount;
-  private int uncommittedValidCount;
-  private long commitDeadlineNanos;
-
-  /** {@code validCountConsumer} receives the number of valid records of each commit. */
   ImportAttempt(
-      ImportHistory history,
-      ImportHistory.Entry entry,
-      ImportProducer producer,
-      CheckedFile file,
-      String topicId,
-      IntConsumer validCountConsumer) {
-    this.history = history;
-    this.entry = entry;
-    this.producer = producer;
-    this.file = file;
-    this.topicId = topicId;
-    this.validCountConsumer = validCountConsumer;
+      Catalog catalog,
+      ObjectStore store,
+      TableDefinition table,
+      long snapshotId,
+      Duration partDuration,
+      SavedRowCounter savedRows) {
+    this.catalog = catalog;
+    this.store = store;
+    this.table = table;
+    this.snapshotId = snapshotId;
+    this.partDuration = partDuration;
+    this.savedRows = savedRows;
+    part = new ImportPart(catalog, store, table);
   }
 
-  /** Throws {@link ConcurrentModificationException} if another attempt changes the state. */
-  void sendRecords(TableDefinition table) {
-    Marker marker = producer.fenceProducers();
-    entry = history.readEntry(entry.key());
-    // This fails if a newer attempt exists, whose state the marker would not describe.
-    Progress known = entry.state().committed();
-    producer.prepareCommit(marker == null ? new Marker(known) : marker);
-    Progress progress = recoverProgress(marker);
-    // From here on a missing marker has expired: it cannot mean that no transaction committed.
-    producer.commitTransaction();
-    if (!entry.state().equals(entry.state().withCommitted(progress))) {
-      writeState(entry.state().withCommitted(progress));
-    }
-    nextIndex = progress.nextIndex();
-    rejectedCount = progress.rejectedCount();
-    rejectedIndexes.or(progress.decodeRejectedIndexes());
-    file.getInput()
-        .readRecords(
-            table, (record, _) -> sendIfMissing(record, readCount++, table.tableId()), _ -> {});
-    if (uncommittedCount > 0) {
-      commitRecords();
-    }
-    if (nextIndex < entry.state().content().recordCount()) {
-      throw file.getInput().createError("it was truncated during the import");
-    }
+  /**
+   * Returns the number of rejected records of {@code entry}. The last records are committed by the
+   * next {@link #commitPart}.
+   */
+  int loadRecords(CheckedFile file, ImportHistory.Entry entry) {
+    savedRows.confirmCommit(entry.state().committed().commitId());
+    return entry.state().hasRecordsToLoad(file)
+        ? new StateLoader(file, entry).loadRecords()
+        : entry.state().committed().rejectedCount();
   }
 
-  private Progress recoverProgress(@Nullable Marker marker) {
-    Progress committed = entry.state().committed();
-    Progress pending = entry.state().pending();
-    if (marker == null && pending == null) {
-      return committed;
-    }
-    if (marker == null || marker.transactionCount() < committed.transactionCount()) {
-      throw file.getInput()
-          .createError(
-              "an earlier import sent %d records, and Kafka has lost the outcome of its last transaction; %s"
-                  .formatted(committed.nextIndex(), ImportHistory.NEW_ID_HINT));
-    }
-    if (marker.matchesProgress(committed)) {
-      return committed;
-    }
-    if (pending != null && marker.matchesProgress(pending)) {
-      return pending;
-    }
-    // The catalog was restored from a backup, and writers read the later transactions again.
-    long sentRejectedCount =
-        marker.rejectedCount() != null
-            ? marker.rejectedCount()
-            : IntStream.range(entry.state().content().startIndex(), marker.nextIndex())
-                .filter(file::isRejected)
-                .count();
-    return new Progress(
-        marker.transactionCount(),
-        marker.nextIndex(),
-        (int) sentRejectedCount,
-        marker.rejectedBitmap(),
-        topicId,
-        Map.of());
+  /** An empty part still waits for the backup, which an interrupted import may not have seen. */
+  void commitPart() {
+    savedRows.expectCommit(part.getCommitId(), part.countRows());
+    part.commitRecords(snapshotId);
+    savedRows.confirmCommit(part.getCommitId());
+    part = new ImportPart(catalog, store, table);
   }
 
-  private void sendIfMissing(byte[] record, int index, long tableId) {
-    boolean isRejected = file.isRejected(index);
-    if (index == nextIndex && index < entry.state().content().recordCount()) {
-      nextIndex++;
-      rejectedCount += isRejected ? 1 : 0;
-    } else if (rejectedIndexes.get(index) && !isRejected) {
-      rejectedCount--;
-    } else {
-      commitIfDue();
-      return;
-    }
-    boolean needsKey = isRejected || rejectedIndexes.get(index);
-    rejectedIndexes.set(index, isRejected);
-    producer.sendRecord(
-        needsKey ? new RejectionKey(tableId, !isRejected).encodeKey() : null, record);
-    uncommittedValidCount += isRejected ? 0 : 1;
-    if (uncommittedCount++ == 0) {
-      commitDeadlineNanos = System.nanoTime() + COMMIT_INTERVAL.toNanos();
-    }
-    commitIfDue();
-  }
+  /** One pass over a file, and the progress of one of its states. */
+  private final class StateLoader {
+    private final CheckedFile file;
+    private final String key;
+    private final ImportState.Content content;
+    private final BitSet rejectedIndexes;
+    private String expectedValue;
+    private int nextIndex;
+    private int rejectedCount;
+    private int readCount;
+    private boolean hasNewProgress;
 
-  private void commitIfDue() {
-    if (uncommittedCount > 0 && System.nanoTime() - commitDeadlineNanos >= 0) {
-      commitRecords();
+    StateLoader(CheckedFile file, ImportHistory.Entry entry) {
+      this.file = file;
+      key = entry.key();
+      expectedValue = entry.value();
+      content = entry.state().content();
+      Progress progress = entry.state().committed();
+      rejectedIndexes = progress.decodeRejectedIndexes();
+      nextIndex = progress.nextIndex();
+      rejectedCount = progress.rejectedCount();
     }
-  }
 
-  private void commitRecords() {
-    file.getInput().requireUnchanged();
-    Progress committed = entry.state().committed();
-    long transactionCount = committed.transactionCount() + 1;
-    Map<Integer, Long> endOffsets = new HashMap<>(committed.endOffsets());
-    String rejectedBitmap = Progress.encodeBitmap(rejectedIndexes);
-    endOffsets.putAll(
-        producer.prepareCommit(
-            new Marker(transactionCount, nextIndex, rejectedCount, rejectedBitmap)));
-    // Offsets that RESUME INGEST has invalidated stay invalid.
-    String offsetTopicId = committed.endOffsets().isEmpty() ? topicId : committed.topicId();
-    Progress progress =
-        new Progress(
-            transactionCount, nextIndex, rejectedCount, rejectedBitmap, offsetTopicId, endOffsets);
-    writeState(entry.state().withPending(progress));
-    producer.commitTransaction();
-    validCountConsumer.accept(uncommittedValidCount);
-    uncommittedCount = 0;
-    uncommittedValidCount = 0;
-    writeState(entry.state().withCommitted(progress));
-  }
+    int loadRecords() {
+      file.getInput()
+          .readRecords(
+              table,
+              (record, _) -> {
+                if (part.isFull(partDuration)) {
+                  addProgress();
+                  commitPart();
+                }
+                addRecordIfMissing(record, readCount++);
+              },
+              _ -> {});
+      file.getInput().requireUnchanged();
+      if (nextIndex < content.recordCount()) {
+        throw file.getInput().createError("it was truncated during the import");
+      }
+      addProgress();
+      return rejectedCount;
+    }
 
-  private void writeState(ImportState state) {
-    boolean isWritten = history.compareAndSet(entry, state);
-    entry = history.readEntry(entry.key());
-    if (!isWritten || !entry.state().equals(state)) {
-      throw new ConcurrentModificationException("another import of the same file is running");
+    private void addRecordIfMissing(byte[] record, int index) {
+      boolean isRejected = file.isRejected(index);
+      if (index == nextIndex && index < content.recordCount()) {
+        nextIndex++;
+        rejectedCount += isRejected ? 1 : 0;
+      } else if (rejectedIndexes.get(index) && !isRejected) {
+        rejectedCount--;
+      } else {
+        return;
+      }
+      rejectedIndexes.set(index, isRejected);
+      hasNewProgress = true;
+      part.addRecord(record);
+    }
+
+    private void addProgress() {
+      if (hasNewProgress) {
+        file.getInput().requireUnchanged();
+        Progress progress =
+            new Progress(
+                part.getCommitId(),
+                nextIndex,
+                rejectedCount,
+                Progress.encodeBitmap(rejectedIndexes));
+        expectedValue = part.setState(key, expectedValue, new ImportState(content, progress));
+        hasNewProgress = false;
+      }
     }
   }
 }

@@ -3,17 +3,17 @@ package io.loglake.ingest.importer;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import io.loglake.catalog.Catalog;
+import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.TableDefinition;
-import io.loglake.ingest.CheckpointWriter;
+import io.loglake.core.table.TableSnapshot;
 import io.loglake.ingest.TableProperties;
 import io.loglake.ingest.VersionedProperty;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -27,9 +27,12 @@ final class ImportHistory {
   private static final int MAX_LINE_BREAK_BYTES = 4;
 
   private final Catalog catalog;
+  private final String incarnationId;
+  private final long snapshotId;
+  private final TableSnapshot tableSnapshot;
   private final TableDefinition table;
   private final String keyPrefix;
-  private final NavigableMap<Long, List<ImportState>> statesByByteCount = new TreeMap<>();
+  private final NavigableMap<Long, List<Entry>> entriesByByteCount = new TreeMap<>();
   private final Set<String> knownKeys = new HashSet<>();
   private final VersionedProperty<Registration> lastRegistration;
   private long registrationVersion;
@@ -40,16 +43,33 @@ final class ImportHistory {
    */
   record Registration(String key, ImportState state) {}
 
-  /** A state with the key and version of its catalog property. */
-  record Entry(String key, long version, ImportState state) {}
+  /** A catalog property and the state that its {@code value} encodes. */
+  record Entry(String key, long version, String value, ImportState state) {
+    Entry(String key, Catalog.Property property) {
+      this(
+          key,
+          property.version(),
+          property.value(),
+          VersionedProperty.decode(property.value(), ImportState.class));
+    }
+  }
 
-  ImportHistory(Catalog catalog, TableDefinition table, String importId) {
+  /** Looks {@code knownTable} up by id, because a re-created table has the same name. */
+  ImportHistory(Catalog catalog, TableDefinition knownTable, String importId) {
     this.catalog = catalog;
-    this.table = table;
+    incarnationId = catalog.getIncarnationId();
+    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
+      snapshotId = snapshot.getSnapshotId();
+      tableSnapshot =
+          snapshot
+              .findTable(knownTable.tableId())
+              .orElseThrow(() -> createDroppedTableError(knownTable));
+    }
+    table = tableSnapshot.getDefinition();
     keyPrefix =
-        "%s%016x/"
+        "%simport/%016x/"
             .formatted(
-                getKeyPrefix(table),
+                TableProperties.getKeyPrefix(table.tableId()),
                 Hashing.sha256().hashString(importId, StandardCharsets.UTF_8).asLong());
     lastRegistration =
         new VersionedProperty<>(
@@ -59,21 +79,26 @@ final class ImportHistory {
     readNewStates();
   }
 
-  /** Returns the key prefix of the states of all import ids. */
-  static String getKeyPrefix(TableDefinition table) {
-    return TableProperties.getKeyPrefix(table.tableId()) + "import/";
+  /** Returns the table at {@link #getSnapshotId}. */
+  TableSnapshot getTable() {
+    return tableSnapshot;
+  }
+
+  /** Returns a snapshot from before any state was read. */
+  long getSnapshotId() {
+    return snapshotId;
   }
 
   /**
-   * Returns the keys of the states that cover the records of {@code file}, in order: those of its
-   * imported prefixes, if lines were appended since, and its own, which is created if missing.
-   * Records that a longer file has saved need no state.
+   * Returns the states that cover the records of {@code file}, in order: those of its imported
+   * prefixes, if lines were appended since, and its own, which is created if missing. Records that
+   * a longer file has saved need no state.
    */
-  List<String> registerFile(CheckedFile file, ImportReporter reporter) {
+  List<Entry> registerFile(CheckedFile file, ImportReporter reporter) {
     InputFile input = file.getInput();
-    List<InputFile.Prefix> prefixes = input.digestPrefixes(statesByByteCount.navigableKeySet());
+    List<InputFile.Prefix> prefixes = input.digestPrefixes(entriesByByteCount.navigableKeySet());
     input.requireUnchanged();
-    List<String> keys = new ArrayList<>();
+    List<Entry> entries = new ArrayList<>();
     ImportState.Content longestContent = null;
     for (InputFile.Prefix prefix : prefixes) {
       String key = keyPrefix + prefix.digest();
@@ -84,21 +109,21 @@ final class ImportHistory {
           continue;
         }
         requireSameLineNumbers(file, longestContent);
-        List<Long> prefixHashes = file.hashRecordPrefixes(table, startIndex);
+        RecordPrefixHasher hasher = file.hashRecordPrefixes(table, startIndex);
+        List<Long> prefixHashes = hasher.getPrefixHashes();
         ImportState state =
-            new ImportState(
+            ImportState.createInitial(
                 new ImportState.Content(
                     input.getName(),
                     prefix.byteCount(),
                     startIndex,
                     file.getRecordCount(),
                     file.hashLineNumbers(table, file.getRecordCount()),
-                    prefixHashes),
-                new ImportState.Progress(0, startIndex, 0, "", "", Map.of()),
-                null);
+                    prefixHashes,
+                    hasher.getFirstRecord()));
         if (findLongerCopy(input, state.content(), prefixHashes, prefix.endsLine())
             instanceof String fileName) {
-          reporter.reportMessage(
+          reporter.reportOnce(
               "%s: already loaded, as the start of %s; %s"
                   .formatted(input.getName(), fileName, NEW_ID_HINT));
           break;
@@ -107,7 +132,8 @@ final class ImportHistory {
           return registerFile(file, reporter);
         }
       }
-      ImportState.Content content = readEntry(key).state().content();
+      Entry entry = readEntry(key);
+      ImportState.Content content = entry.state().content();
       if (!isWholeFile && !prefix.endsLine()) {
         throw input.createError(
             "it continues the last line of the imported file %s; put that line, if it was rejected, and the later ones in a file of their own, or, %s"
@@ -119,37 +145,18 @@ final class ImportHistory {
             "it has %d records, but had %d when it was imported with other options; %s"
                 .formatted(file.getRecordCount(), content.recordCount(), NEW_ID_HINT));
       }
-      keys.add(key);
+      entries.add(entry);
       longestContent = content;
     }
     requireSameLineNumbers(file, longestContent);
-    return keys;
-  }
-
-  /**
-   * Returns once a catalog backup holds every registered state. After a restore, Kafka has the
-   * progress of a state, but only the state leads a longer file to it.
-   */
-  void waitForBackup() {
-    try {
-      // Only a change of a definition is backed up at once.
-      catalog.changeDefinitions(
-          batch ->
-              batch.setProperty(
-                  TableProperties.getKeyPrefix(table.tableId()) + "import_backup", ""));
-    } catch (LogLakeException exception) {
-      throw new LogLakeException(
-          exception.getErrorCode(),
-          "Nothing was sent, because registering the files failed: " + exception.getMessage(),
-          exception);
-    }
+    return entries;
   }
 
   /** Returns false if a concurrent import has registered a state that may share its records. */
   private boolean tryCreateState(String key, ImportState state) {
     while (!lastRegistration.compareAndSet(registrationVersion, new Registration(key, state))) {
       if (readNewStates().stream()
-              .anyMatch(other -> other.content().hasSameFirstRecord(state.content()))
+              .anyMatch(other -> other.content().mayShareFirstRecord(state.content()))
           || knownKeys.contains(key)) {
         return false;
       }
@@ -165,7 +172,7 @@ final class ImportHistory {
     registrationVersion = last.version();
     if (last.value() instanceof Registration(String key, ImportState state)
         && openProperty(key).read().value() == null) {
-      openProperty(key).compareAndSet(0, state);
+      openProperty(key).compareAndSet(0, ImportState.createInitial(state.content()));
       synchronizeCatalog();
     }
     List<ImportState> newStates = new ArrayList<>();
@@ -174,18 +181,23 @@ final class ImportHistory {
         .forEach(
             (key, property) -> {
               if (knownKeys.add(key)) {
-                ImportState state = VersionedProperty.decode(property.value(), ImportState.class);
-                statesByByteCount
-                    .computeIfAbsent(state.content().byteCount(), _ -> new ArrayList<>())
-                    .add(state);
-                newStates.add(state);
+                Entry entry = new Entry(key, property);
+                entriesByByteCount
+                    .computeIfAbsent(entry.state().content().byteCount(), _ -> new ArrayList<>())
+                    .add(entry);
+                newStates.add(entry.state());
               }
             });
     return newStates;
   }
 
   private void synchronizeCatalog() {
-    CheckpointWriter.retryWhileUnavailable("catalog read", catalog::openLatestSnapshot).close();
+    catalog.openLatestSnapshot().close();
+    // A state must not be derived from a prefix whose own state a restore has removed.
+    if (!catalog.getIncarnationId().equals(incarnationId)) {
+      throw new LogLakeException(
+          ErrorCode.UNAVAILABLE, "The catalog was restored during the import");
+    }
   }
 
   /**
@@ -196,8 +208,9 @@ final class ImportHistory {
       InputFile input, ImportState.Content content, List<Long> prefixHashes, boolean endsLine) {
     int recordCount = content.recordCount() - content.startIndex();
     String problem = null;
-    for (ImportState longer :
-        Iterables.concat(statesByByteCount.tailMap(content.byteCount(), false).values())) {
+    for (Entry entry :
+        Iterables.concat(entriesByByteCount.tailMap(content.byteCount(), false).values())) {
+      ImportState longer = entry.state();
       List<Long> longerHashes = longer.content().prefixHashes();
       // As many other records in fewer bytes are another export, unless the last line is
       // incomplete.
@@ -213,7 +226,9 @@ final class ImportHistory {
       }
       int equalCount =
           RecordPrefixHasher.countEqualRecords(prefixHashes, recordCount, longerHashes);
-      if (equalCount == recordCount && longer.areAllRecordsSaved()) {
+      if (equalCount == recordCount
+          && longer.areAllRecordsSaved()
+          && !KafkaImportMigration.isUnconfirmed(entry)) {
         return longer.content().fileName();
       }
       // At exactly half, the hash of all records differs, which a truncated last line can explain.
@@ -222,6 +237,10 @@ final class ImportHistory {
             "it may be an earlier, shorter copy of the imported file %s, whose first %d records are the same; put any new lines in a file of their own, or, %s"
                 .formatted(
                     longer.content().fileName(), content.startIndex() + equalCount, NEW_ID_HINT);
+      } else if (!endsLine && content.mayEndInFirstRecordOf(longer.content())) {
+        problem =
+            "it may be a shorter copy of the imported file %s that ends within record %d; if that record is complete, end it with a line break, or, %s"
+                .formatted(longer.content().fileName(), content.recordCount(), NEW_ID_HINT);
       }
     }
     if (problem != null) {
@@ -244,21 +263,17 @@ final class ImportHistory {
   /** Reads a state that is at least as new as every acknowledged change. */
   Entry readEntry(String key) {
     synchronizeCatalog();
-    VersionedProperty.Entry<ImportState> entry = openProperty(key).read();
-    if (entry.value() == null) {
+    Catalog.Property property = catalog.getProperties(key).get(key);
+    if (property == null) {
       throw createDroppedTableError(table);
     }
-    return new Entry(key, entry.version(), entry.value());
+    return new Entry(key, property);
   }
 
-  static LogLakeException createDroppedTableError(TableDefinition table) {
+  private static LogLakeException createDroppedTableError(TableDefinition table) {
     return new LogLakeException(
         ErrorCode.UNDEFINED_TABLE,
         "Table %s was dropped or restored during the import".formatted(table.name()));
-  }
-
-  boolean compareAndSet(Entry expected, ImportState state) {
-    return openProperty(expected.key()).compareAndSet(expected.version(), state);
   }
 
   private VersionedProperty<ImportState> openProperty(String key) {

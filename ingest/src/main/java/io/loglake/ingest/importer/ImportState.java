@@ -1,28 +1,21 @@
 package io.loglake.ingest.importer;
 
 import com.github.luben.zstd.Zstd;
-import io.loglake.core.table.SourcePosition;
 import java.util.Base64;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What the catalog keeps about the import of one file content into one table.
- *
- * @param committed the progress after the last Kafka transaction that is known to have committed
- * @param pending the progress after the next transaction, while its outcome is unknown
- */
-record ImportState(Content content, Progress committed, @Nullable Progress pending) {
+/** What the catalog keeps about the import of one file content into one table. */
+record ImportState(Content content, Progress committed) {
   /**
    * The imported bytes, after decompression.
    *
    * @param startIndex the records before it belong to the import of a prefix of these bytes
    * @param lineNumberHash {@link CheckedFile#hashLineNumbers} of {@code recordCount}
-   * @param prefixHashes {@link CheckedFile#hashRecordPrefixes} of {@code startIndex}; null if an
-   *     earlier version stored the state
+   * @param prefixHashes {@link RecordPrefixHasher#getPrefixHashes} from {@code startIndex}; null if
+   *     an earlier version stored the state
+   * @param firstRecord {@link RecordPrefixHasher#getFirstRecord}; null likewise
    */
   record Content(
       String fileName,
@@ -30,30 +23,38 @@ record ImportState(Content content, Progress committed, @Nullable Progress pendi
       int startIndex,
       int recordCount,
       long lineNumberHash,
-      @Nullable List<Long> prefixHashes) {
-    boolean hasSameFirstRecord(Content other) {
-      return prefixHashes != null
-          && other.prefixHashes != null
-          && RecordPrefixHasher.countEqualRecords(prefixHashes, 1, other.prefixHashes) > 0;
+      @Nullable List<Long> prefixHashes,
+      @Nullable String firstRecord) {
+    /** Returns whether the first records are equal, or one is the start of the other. */
+    boolean mayShareFirstRecord(Content other) {
+      return mayEndInFirstRecordOf(other)
+          || other.mayEndInFirstRecordOf(this)
+          || (prefixHashes != null
+              && other.prefixHashes != null
+              && RecordPrefixHasher.countEqualRecords(prefixHashes, 1, other.prefixHashes) > 0);
+    }
+
+    /**
+     * Returns whether this content's only record is the start of the first one of {@code other}.
+     */
+    boolean mayEndInFirstRecordOf(Content other) {
+      return recordCount == startIndex + 1
+          && firstRecord != null
+          && other.firstRecord != null
+          && other.firstRecord.startsWith(firstRecord);
     }
   }
 
   /**
-   * The records that are in Kafka.
+   * The records that are in the table.
    *
-   * @param nextIndex every record before it was sent
-   * @param rejectedBitmap the indexes of sent records that were rejected, and so may be sent again
-   * @param topicId empty if RESUME INGEST may have skipped records below {@code endOffsets}
-   * @param endOffsets by partition of {@code topicId}, the offset that writers must reach; empty
-   *     once they have
+   * @param commitId identifies the commit that stored this progress; empty before the first one,
+   *     and null in a state that {@link KafkaImportMigration} must convert
+   * @param nextIndex every record before it is a row or a rejected record
+   * @param rejectedBitmap the indexes of the rejected records, which a later import may load
    */
   record Progress(
-      long transactionCount,
-      int nextIndex,
-      int rejectedCount,
-      String rejectedBitmap,
-      String topicId,
-      Map<Integer, Long> endOffsets) {
+      @Nullable String commitId, int nextIndex, int rejectedCount, String rejectedBitmap) {
     private static final int MAX_BITMAP_BYTES = 128 << 10;
 
     /** Returns the empty bitmap if {@code indexes} are too many for the catalog. */
@@ -72,51 +73,20 @@ record ImportState(Content content, Progress committed, @Nullable Progress pendi
       return BitSet.valueOf(
           Zstd.decompress(compressed, (int) Zstd.getFrameContentSize(compressed)));
     }
-
-    /** Returns, for each partition below its end offset, the number of offsets left to commit. */
-    Map<Integer, Long> countRemainingOffsets(Map<Integer, SourcePosition> positions) {
-      Map<Integer, Long> counts = new HashMap<>();
-      endOffsets.forEach(
-          (partition, endOffset) -> {
-            SourcePosition position = positions.get(partition);
-            long nextOffset =
-                position != null && position.topicId().equals(topicId) ? position.nextOffset() : 0;
-            if (nextOffset < endOffset) {
-              counts.put(partition, endOffset - nextOffset);
-            }
-          });
-      return counts;
-    }
-
-    Progress withTopicId(String newTopicId) {
-      return new Progress(
-          transactionCount, nextIndex, rejectedCount, rejectedBitmap, newTopicId, endOffsets);
-    }
-
-    Progress withoutEndOffsets() {
-      return new Progress(transactionCount, nextIndex, rejectedCount, rejectedBitmap, "", Map.of());
-    }
   }
 
-  ImportState withCommitted(Progress progress) {
-    return new ImportState(content, progress, null);
+  /** Returns the state of {@code content} before its first commit. */
+  static ImportState createInitial(Content content) {
+    return new ImportState(content, new Progress("", content.startIndex(), 0, ""));
   }
 
-  ImportState withPending(Progress progress) {
-    return new ImportState(content, committed, progress);
-  }
-
-  /** Returns whether writers have committed every record as a row. */
   boolean areAllRecordsSaved() {
-    return committed.nextIndex() == content.recordCount()
-        && committed.rejectedCount() == 0
-        && committed.endOffsets().isEmpty();
+    return committed.nextIndex() == content.recordCount() && committed.rejectedCount() == 0;
   }
 
-  /** Returns whether a record may be unsent, or was rejected and is valid in {@code file}. */
-  boolean hasRecordsToSend(CheckedFile file) {
-    return pending != null
-        || committed.nextIndex() < content.recordCount()
+  /** Returns whether a record is uncommitted, or was rejected and is valid in {@code file}. */
+  boolean hasRecordsToLoad(CheckedFile file) {
+    return committed.nextIndex() < content.recordCount()
         || !committed.decodeRejectedIndexes().stream().allMatch(file::isRejected);
   }
 }

@@ -1,4 +1,5 @@
 /**
- * {@code loglake import}: reads CSV and JSON files, and produces their records to a table's topic.
+ * {@code loglake import}: reads JSON, CSV and text files, and commits their rows together with the
+ * import's progress.
  */
 package io.loglake.ingest.importer;

@@ -6,34 +6,40 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.base.Splitter;
 import com.google.common.reflect.Reflection;
 import io.loglake.catalog.Catalog;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.storage.ForwardingObjectStore;
+import io.loglake.core.storage.ObjectStore;
+import io.loglake.core.table.Column;
+import io.loglake.core.table.TableSchema;
+import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.type.DataType;
-import io.loglake.ingest.TableProperties;
 import io.loglake.ingest.TestCluster;
 import io.loglake.ingest.importer.FileImporter.Result;
-import io.loglake.testing.ExpectedFailure;
+import java.lang.reflect.InvocationTargetException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
-import java.util.concurrent.Callable;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Repeated, interrupted and concurrent imports against a real Kafka node. */
+/** Repeated, interrupted and concurrent imports, without Kafka or writers. */
 class FileImporterTest {
   private static final AtomicInteger TABLE_SEQUENCE = new AtomicInteger();
   private static TestCluster cluster;
@@ -43,9 +49,8 @@ class FileImporterTest {
   private Path file;
 
   @BeforeAll
-  static void startCluster(@TempDir Path directory) {
-    cluster = new TestCluster(directory, Map.of());
-    cluster.startWriter("writer");
+  static void startCluster() {
+    cluster = new TestCluster(Map.of());
   }
 
   @AfterAll
@@ -55,7 +60,7 @@ class FileImporterTest {
 
   @BeforeEach
   void createTableAndFile(@TempDir Path directory) throws Exception {
-    cluster.createTable(tableName, 1);
+    createTable();
     file = Files.writeString(directory.resolve("ids.csv"), "id\n0\n1\n2\n");
   }
 
@@ -72,30 +77,131 @@ class FileImporterTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {2, 3, 4, 5, 6, 7})
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
   void resumesAfterAFailureAroundEachCatalogWrite(int eventNumber) throws Exception {
     failImport(eventNumber);
 
     Result result = importFile(cluster.catalog);
 
-    assertThat(result).isEqualTo(eventNumber < 5 ? new Result(3, 0, 0) : new Result(0, 0, 3));
+    int loadedCount = Math.max(0, eventNumber / 2 - 1);
+    assertThat(result).isEqualTo(new Result(3 - loadedCount, 0, loadedCount));
     cluster.assertIds(tableName, LongStream.range(0, 3));
   }
 
-  /**
-   * The first import keeps its transaction open while the second runs, as a paused process does.
-   */
+  /** The first import is paused while the second runs. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 3, 4, 5})
+  @ValueSource(ints = {1, 2, 3, 4, 5, 7})
   void concurrentImportsSaveEachRecordOnce(int eventNumber) throws Exception {
     List<Result> results = new ArrayList<>();
 
     results.add(
         importFile(interceptWrites(eventNumber, () -> results.add(importFile(cluster.catalog)))));
 
-    assertThat(results).containsExactlyInAnyOrder(new Result(3, 0, 0), new Result(0, 0, 3));
-    cluster.produceIds(tableName, 1, 3, 4);
-    cluster.assertIds(tableName, LongStream.range(0, 4));
+    int firstCount = Math.max(0, eventNumber / 2 - 1);
+    assertThat(results)
+        .containsExactly(
+            new Result(3 - firstCount, 0, firstCount), new Result(firstCount, 0, 3 - firstCount));
+    cluster.assertIds(tableName, LongStream.range(0, 3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 8})
+  void retriesACommitWhoseOutcomeIsUnknown(int eventNumber) throws Exception {
+    Catalog catalog =
+        interceptWrites(
+            eventNumber,
+            () -> {
+              throw new LogLakeException(ErrorCode.UNAVAILABLE, "No response");
+            });
+
+    assertThat(importFile(catalog)).isEqualTo(new Result(3, 0, 0));
+    cluster.assertIds(tableName, LongStream.range(0, 3));
+  }
+
+  @Test
+  void reportsALoadedFileOnlyAfterWaitingForABackup() throws Exception {
+    importFile(cluster.catalog);
+
+    failImport(1);
+  }
+
+  @Test
+  void commitsNoProgressWithoutItsFile() throws Exception {
+    ObjectStore fullStore =
+        new ForwardingObjectStore(cluster.store) {
+          @Override
+          public CompletableFuture<Void> writeObject(String path, byte[] content) {
+            return CompletableFuture.failedFuture(
+                new LogLakeException(ErrorCode.DISK_FULL, "The store is full"));
+          }
+        };
+
+    assertThatThrownBy(
+            () ->
+                new FileImporter(cluster.catalog, fullStore, cluster.topics, messages::add)
+                    .importFiles(tableName, List.of(file), ImportOptions.DEFAULTS))
+        .hasMessageContainingAll("repeat the command", "The store is full");
+
+    assertThat(importFile(cluster.catalog)).isEqualTo(new Result(3, 0, 0));
+  }
+
+  @Test
+  void assignsUniqueOffsetsInFileOrderAndStoresRejectedRecords() throws Exception {
+    Files.writeString(file, "id\n9\nx\n7\n8\n");
+
+    assertThat(importFile(cluster.catalog)).isEqualTo(new Result(3, 1, 0));
+
+    TableSnapshot table = cluster.getTable(tableName);
+    Column id = table.getDefinition().schema().columns().getFirst();
+    Map<Object, List<Object>> rowsByOffset = new TreeMap<>();
+    cluster
+        .readRows(
+            cluster.getFiles(tableName), List.of(id, Column.SOURCE_PARTITION, Column.SOURCE_OFFSET))
+        .forEach(row -> rowsByOffset.put(row.getLast(), row.subList(0, 2)));
+    assertThat(rowsByOffset.values()).hasToString("[[9, -1], [7, -1], [8, -1]]");
+    assertThat(
+            cluster.readRows(
+                table.getRejectedFiles(), TableSchema.REJECTED_RECORDS.columns().subList(0, 1)))
+        .singleElement()
+        .asString()
+        .contains("is not a number");
+    assertThat(messages).anyMatch(message -> message.contains("line 3 is rejected: Column id"));
+    assertThat(table.getSourcePositions()).isEmpty();
+  }
+
+  @Test
+  void commitsManySmallFilesTogether() throws Exception {
+    List<Path> paths = new ArrayList<>();
+    for (int id = 0; id < 100; id++) {
+      paths.add(Files.writeString(file.resolveSibling(id + ".csv"), "id\n" + id + "\n"));
+    }
+
+    assertThat(
+            new FileImporter(
+                    cluster.catalog,
+                    cluster.store,
+                    cluster.topics,
+                    messages::add,
+                    Duration.ofDays(1))
+                .importFiles(tableName, paths, ImportOptions.DEFAULTS))
+        .isEqualTo(new Result(100, 0, 0));
+
+    cluster.assertIds(tableName, LongStream.range(0, 100));
+    assertThat(cluster.getFiles(tableName)).hasSize(2);
+  }
+
+  @Test
+  void failsIfTheTableIsRecreatedDuringTheImport() {
+    Catalog catalog =
+        interceptWrites(
+            5,
+            () -> {
+              cluster.catalog.dropTable(tableName);
+              createTable();
+            });
+
+    assertThatThrownBy(() -> importFile(catalog)).hasMessageContaining("was dropped");
+    assertThat(cluster.getTable(tableName).getRowCount()).isZero();
   }
 
   /** The other import runs after this one has read the states, and before its first write. */
@@ -122,7 +228,7 @@ class FileImporterTest {
   }
 
   @Test
-  void sendsNothingForACopyThatLacksOnlyLinesWithoutRecords() throws Exception {
+  void loadsNothingForACopyThatLacksOnlyLinesWithoutRecords() throws Exception {
     Files.writeString(file, "\n\n\nid\n", StandardOpenOption.APPEND);
     importFile(cluster.catalog);
     Files.writeString(file, "id\n0\n1\n2\n");
@@ -131,7 +237,7 @@ class FileImporterTest {
   }
 
   @Test
-  void sendsNothingForAnEarlierCopyAfterAColumnIsAdded() throws Exception {
+  void loadsNothingForAnEarlierCopyAfterAColumnIsAdded() throws Exception {
     Files.writeString(file, "id,city\n0,Lyon\n1,Osaka\n2,Lima\n");
     importFile(cluster.catalog);
     cluster.catalog.addColumn(
@@ -145,7 +251,7 @@ class FileImporterTest {
   void loadsOnlyTheMissingLinesOfAnAppendedFile() throws Exception {
     importFile(cluster.catalog);
     Files.writeString(file, "3\n", StandardOpenOption.APPEND);
-    failImport(4);
+    failImport(3);
     Files.writeString(file, "4", StandardOpenOption.APPEND);
 
     assertThat(importFile(cluster.catalog)).isEqualTo(new Result(2, 0, 3));
@@ -195,7 +301,7 @@ class FileImporterTest {
   }
 
   @Test
-  void sendsNothingForAnEarlierCopyOfALoadedFile() throws Exception {
+  void loadsNothingForAnEarlierCopyOfALoadedFile() throws Exception {
     importFile(cluster.catalog);
     Files.writeString(file, "id\n0\n1\n");
 
@@ -233,9 +339,19 @@ class FileImporterTest {
   }
 
   @Test
-  @ExpectedFailure("N30")
   void refusesACopyThatIsTruncatedWithinTheFirstRecord() throws Exception {
     refusesACopyThatIsTruncatedWithinTheLastRecord("id\n1");
+    refusesACopyThatIsTruncatedWithinTheLastRecord("id,note\n2," + "é".repeat(5000));
+
+    Files.writeString(file, "id\n2");
+    assertThat(importFile(cluster.catalog)).isEqualTo(new Result(1, 0, 0));
+  }
+
+  @Test
+  void refusesACopyThatIsTruncatedWithinTheFirstAppendedRecord() throws Exception {
+    importFile(cluster.catalog);
+
+    refusesACopyThatIsTruncatedWithinTheLastRecord("id\n0\n1\n2\n3");
   }
 
   /** Files are separated by a space, and lines end with a slash. */
@@ -268,102 +384,20 @@ class FileImporterTest {
     Path longer = Files.writeString(file.resolveSibling("longer.csv"), "id\n0\n1\n2\n3\n");
 
     assertThat(
-            new FileImporter(cluster.catalog, cluster.topics, messages::add)
+            new FileImporter(cluster.catalog, cluster.store, cluster.topics, messages::add)
                 .importFiles(tableName, List.of(longer, file), ImportOptions.DEFAULTS))
         .isEqualTo(new Result(4, 0, 3));
     cluster.assertIds(tableName, LongStream.range(0, 4));
   }
 
   @Test
-  void savesAResentRecordOnceInAnotherTableOfTheTopic() throws Exception {
-    String otherName = tableName + "_other";
-    cluster.catalog.createTable(
-        otherName,
-        List.of(new Catalog.ColumnDefinition("id", DataType.BIGINT, false)),
-        Map.of("kafka_topic", tableName));
-    cluster.catalog.addColumn(
-        tableName, new Catalog.ColumnDefinition("at", DataType.TIMESTAMP, true));
-    Files.writeString(file, "id,at\n0,1700000000\n");
-    assertThat(importFile(cluster.catalog)).isEqualTo(new Result(0, 1, 0));
-    cluster.catalog.setTableOptions(tableName, Map.of("epoch_unit", "s"));
-
-    assertThat(importFile(cluster.catalog)).isEqualTo(new Result(1, 0, 0));
-
-    cluster.produceIds(tableName, 1, 1, 2);
-    cluster.assertIds(tableName, LongStream.range(0, 2));
-    cluster.assertIds(otherName, LongStream.range(0, 2));
-  }
-
-  @Test
-  void sendsRejectedRecordsAgainOnceTheyAreValid() throws Exception {
+  void loadsRejectedRecordsAgainOnceTheyAreValid() throws Exception {
     Files.writeString(file, "id\n0\n\"1,0\"\nx\n2\n");
 
     assertThat(importFile(cluster.catalog)).isEqualTo(new Result(2, 2, 0));
     assertThat(importFile(cluster.catalog)).isEqualTo(new Result(0, 2, 2));
     assertThat(importFile(cluster.catalog, createOptions(true, ""))).isEqualTo(new Result(1, 1, 2));
     cluster.assertIds(tableName, LongStream.range(0, 3));
-  }
-
-  @Test
-  void sendsNothingAgainAfterTheCatalogLostTheProgress() throws Exception {
-    importFile(cluster.catalog);
-    long tableId = cluster.getTable(tableName).getDefinition().tableId();
-    var properties =
-        cluster.catalog.getProperties(TableProperties.getKeyPrefix(tableId) + "import/");
-    assertThat(properties).hasSize(1);
-    properties.forEach(
-        (key, property) -> cluster.catalog.compareAndSetProperty(key, property.version(), null));
-
-    assertThat(importFile(cluster.catalog)).isEqualTo(new Result(0, 0, 3));
-  }
-
-  @Test
-  void loadsOnlyTheAppendedLinesAfterARestore() throws Exception {
-    importFileAndRestoreBackup();
-    Files.writeString(file, "3\n", StandardOpenOption.APPEND);
-
-    assertThat(importFile(cluster.catalog)).isEqualTo(new Result(1, 0, 3));
-  }
-
-  @Test
-  void sendsRejectedRecordsThatAreNowValidAfterARestore() throws Exception {
-    cluster.catalog.addColumn(
-        tableName, new Catalog.ColumnDefinition("clicks", DataType.BIGINT, true));
-    Files.writeString(file, "id,clicks\n0,5\n1,NA\n2,7\n");
-    importFileAndRestoreBackup();
-
-    assertThat(
-            importFile(
-                cluster.catalog,
-                new ImportOptions(
-                    null, StandardCharsets.UTF_8, "NA", null, null, List.of(), null, null, "")))
-        .isEqualTo(new Result(1, 0, 2));
-    cluster.assertIds(tableName, LongStream.range(0, 3));
-  }
-
-  /** Resets the states to the backup that the import waited for. */
-  private void importFileAndRestoreBackup() throws Exception {
-    long tableId = cluster.getTable(tableName).getDefinition().tableId();
-    String keyPrefix = TableProperties.getKeyPrefix(tableId) + "import/";
-    Map<String, String> backup = new HashMap<>();
-    importFile(
-        Reflection.newProxy(
-            Catalog.class,
-            (_, method, arguments) -> {
-              if (method.getName().equals("changeDefinitions")) {
-                cluster
-                    .catalog
-                    .getProperties(keyPrefix)
-                    .forEach((key, property) -> backup.put(key, property.value()));
-              }
-              return method.invoke(cluster.catalog, arguments);
-            }));
-    cluster
-        .catalog
-        .getProperties(keyPrefix)
-        .forEach(
-            (key, property) ->
-                cluster.catalog.compareAndSetProperty(key, property.version(), backup.get(key)));
   }
 
   @Test
@@ -377,43 +411,36 @@ class FileImporterTest {
   }
 
   @Test
-  void sendsNothingIfALineExceedsTheTopicsLimit() throws Exception {
-    cluster.createForeignTopic("limited", Map.of("max.message.bytes", "100000"));
-    cluster.createTable("limited", 1);
-    FileImporter importer = new FileImporter(cluster.catalog, cluster.topics, messages::add);
-    byte[] noise = new byte[120_000];
-    new Random(1).nextBytes(noise);
-    String lines = "{\"id\":%d}\n{\"id\":1,\"note\":\"%s\"}\n";
-    Path json =
+  void rejectsOnlyTheLineThatExceedsTheRecordLimit() throws Exception {
+    file =
         Files.writeString(
-            file.resolveSibling("long.jsonl"), lines.formatted(7, HexFormat.of().formatHex(noise)));
+            file.resolveSibling("long.jsonl"),
+            "{\"id\":0}\n{\"id\":1,\"note\":\"%s\"}\n".formatted("a".repeat(17 << 20)));
 
-    assertThatThrownBy(
-            () -> importer.importFiles("limited", List.of(file, json), ImportOptions.DEFAULTS))
-        .hasMessageContaining("line 2 is too long")
-        .hasMessageContaining("max.message.bytes=100000");
-
-    Files.writeString(json, lines.formatted(0, "compressible".repeat(20_000)));
-    importer.importFiles("limited", List.of(json), ImportOptions.DEFAULTS);
-    cluster.assertIds("limited", LongStream.range(0, 2));
+    assertThat(importFile(cluster.catalog)).isEqualTo(new Result(1, 1, 0));
+    cluster.assertIds(tableName, LongStream.of(0));
   }
 
-  @Test
-  void savesARecordOnceIfTheTableIsAlteredBeforeItsRejectionIsCommitted() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void savesARecordOnceIfTheTableIsAlteredAroundTheCommitOfItsRejection(int eventNumber)
+      throws Exception {
     cluster.catalog.addColumn(
         tableName, new Catalog.ColumnDefinition("at", DataType.TIMESTAMP, true));
     Files.writeString(file, "id,at\n0,1700000000\n1,\n2,1700000000\n");
-    cluster.stopWriter("writer");
-    try {
-      failImport(6);
-      cluster.catalog.setTableOptions(tableName, Map.of("epoch_unit", "s"));
-    } finally {
-      cluster.startWriter("writer");
-    }
+    Catalog catalog =
+        interceptWrites(
+            eventNumber,
+            () -> cluster.catalog.setTableOptions(tableName, Map.of("epoch_unit", "s")));
 
-    assertThat(importFile(cluster.catalog)).isEqualTo(new Result(2, 0, 1));
+    assertThat(importFile(catalog)).isEqualTo(new Result(3, 0, 0));
 
     cluster.assertIds(tableName, LongStream.range(0, 3));
+  }
+
+  private void createTable() {
+    cluster.catalog.createTable(
+        tableName, List.of(new Catalog.ColumnDefinition("id", DataType.BIGINT, false)), Map.of());
   }
 
   private void failImport(int eventNumber) {
@@ -427,23 +454,29 @@ class FileImporterTest {
   }
 
   /**
-   * Runs {@code action} before (odd {@code eventNumber}) or after (even) a property write. The
-   * writes mark the import as created, pending, committed and saved.
+   * Runs {@code action} before (odd {@code eventNumber}) or after (even) a catalog write. The first
+   * write creates the state, and each later one commits a record.
    */
-  private static Catalog interceptWrites(int eventNumber, Callable<?> action) {
+  private static Catalog interceptWrites(int eventNumber, Executable action) {
     AtomicInteger eventCount = new AtomicInteger();
     return Reflection.newProxy(
         Catalog.class,
         (_, method, arguments) -> {
           boolean isWrite =
-              method.getName().equals("compareAndSetProperty")
-                  && arguments[0].toString().contains("/import/");
+              method.getName().equals("changeDefinitions")
+                  || (method.getName().equals("compareAndSetProperty")
+                      && arguments[0].toString().contains("/import/"));
           if (isWrite && eventCount.incrementAndGet() == eventNumber) {
-            action.call();
+            action.execute();
           }
-          Object result = method.invoke(cluster.catalog, arguments);
+          Object result;
+          try {
+            result = method.invoke(cluster.catalog, arguments);
+          } catch (InvocationTargetException exception) {
+            throw exception.getCause();
+          }
           if (isWrite && eventCount.incrementAndGet() == eventNumber) {
-            action.call();
+            action.execute();
           }
           return result;
         });
@@ -467,7 +500,7 @@ class FileImporterTest {
   }
 
   private Result importFile(Catalog catalog, ImportOptions options) throws Exception {
-    return new FileImporter(catalog, cluster.topics, messages::add)
+    return new FileImporter(catalog, cluster.store, cluster.topics, messages::add, Duration.ZERO)
         .importFiles(tableName, List.of(file), options);
   }
 }

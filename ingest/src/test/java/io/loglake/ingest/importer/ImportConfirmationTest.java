@@ -1,245 +1,307 @@
 package io.loglake.ingest.importer;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.hash.Hashing;
 import com.google.common.reflect.Reflection;
 import io.loglake.catalog.Catalog;
 import io.loglake.core.Futures;
+import io.loglake.core.type.DataType;
+import io.loglake.ingest.TableProperties;
 import io.loglake.ingest.TestCluster;
 import io.loglake.ingest.importer.FileImporter.Result;
-import io.loglake.testing.ExpectedFailure;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.apache.commons.io.FileUtils;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * What an import reports if Kafka loses records before it has seen their commit. Each test starts
- * without a writer, with id 0 saved and id 1 unsaved; the file's ids 2 to 4 equal their offsets.
+ * What an import reports if Kafka loses records, and how it continues the imports that earlier
+ * versions sent through Kafka. Each test starts without a writer, with id 0 saved and id 1 unsaved.
  */
 class ImportConfirmationTest {
-  @TempDir private Path directory;
-  private TestCluster cluster;
+  /** The key and the state that the last such version stores for {@link #file}. */
+  private static final String STATE_KEY =
+      "import/141cfc9842c4b0e3/30c90a295b3743f1479622559eaadc6b389cf66603d5f7143503f83d36fb4be9";
+
+  private static final String STATE_TEMPLATE =
+      """
+      {"content":{"fileName":"../data/ids.csv","byteCount":9,"startIndex":0,"recordCount":3,"lineNumberHash":2665156120843992057,"prefixHashes":[-5758387447963722834,-497838328086940389,-906133783387891516]},"committed":%s,"pending":%s}""";
+  private static final String PROGRESS_TEMPLATE =
+      """
+      {"transactionCount":%d,"nextIndex":%<d,"rejectedCount":0,"rejectedBitmap":"","topicId":"%s","endOffsets":%s}""";
+  private static final AtomicInteger TABLE_SEQUENCE = new AtomicInteger();
+  @TempDir private static Path clusterDirectory;
+  private static TestCluster cluster;
+
+  private final String tableName = "events_" + TABLE_SEQUENCE.incrementAndGet();
   private Path file;
 
+  @BeforeAll
+  static void startCluster() {
+    cluster = new TestCluster(clusterDirectory, Map.of());
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
   @BeforeEach
-  void createTableAndFile() throws Exception {
-    cluster = new TestCluster(directory, Map.of());
-    cluster.createTable("events", 1);
-    cluster.produceIds("events", 1, 0, 1);
+  void createTableAndFile(@TempDir Path directory) throws Exception {
+    cluster.createTable(tableName, 1);
+    cluster.produceIds(tableName, 1, 0, 1);
     cluster.startWriter("writer");
-    cluster.assertIds("events", LongStream.of(0));
+    cluster.assertIds(tableName, LongStream.of(0));
     cluster.stopWriter("writer");
-    cluster.produceIds("events", 1, 1, 2);
+    cluster.produceIds(tableName, 1, 1, 2);
     file = Files.writeString(directory.resolve("ids.csv"), "id\n2\n3\n4\n");
   }
 
   @AfterEach
-  void stopCluster() {
-    cluster.close();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"true,5", "false,3"})
-  void refusesAnInterruptedImportWhoseRecordsExpired(boolean isPending, long logStartOffset) {
-    interruptImport(isPending);
-    expireAndResume(logStartOffset);
-
-    assertRefused(() -> importFile(cluster.catalog));
-    assertRefused(() -> importFile(cluster.catalog));
+  void resetCluster() {
+    cluster.reset();
   }
 
   @Test
-  void failsAWaitingImportWhoseRecordsExpired() {
-    assertRefused(() -> importFile(interceptCommittedWrite(false, () -> expireAndResume(5))));
+  void keepsItsRowsIfKafkaIsRolledBackAndReusesOffsets(@TempDir Path directory) throws Exception {
+    try (TestCluster other = new TestCluster(directory, Map.of())) {
+      other.createTable("events", 1);
+      other.stopKafka();
+      FileUtils.copyDirectory(
+          directory.resolve("kafka").toFile(), directory.resolve("copy").toFile());
+      other.startKafka();
+      FileImporter importer = new FileImporter(other.catalog, other.store, other.topics, _ -> {});
+      importer.importFiles("events", List.of(file), ImportOptions.DEFAULTS);
+
+      other.stopKafka();
+      FileUtils.deleteDirectory(directory.resolve("kafka").toFile());
+      Files.move(directory.resolve("copy"), directory.resolve("kafka"));
+      other.startKafka();
+      other.produceIds("events", 1, 5, 15);
+      other.startWriter("writer");
+
+      assertThat(importer.importFiles("events", List.of(file), ImportOptions.DEFAULTS))
+          .isEqualTo(new Result(0, 0, 3));
+      other.assertIds("events", LongStream.range(2, 15));
+    }
   }
 
   @Test
-  void confirmsAnImportIfOnlyEarlierRecordsExpired() throws Exception {
-    Files.writeString(file, "id\n2\n2\n4\n");
-    interruptImport(false);
+  void confirmsAnImportAfterRecordsExpiredAndAColumnWasAdded() throws Exception {
+    assertThat(importFile()).isEqualTo(new Result(3, 0, 0));
+    expireAndResume(2);
+    cluster.catalog.addColumn(
+        tableName, new Catalog.ColumnDefinition("note", DataType.VARCHAR, true));
+
+    assertThat(importFile()).isEqualTo(new Result(0, 0, 3));
+    cluster.assertIds(tableName, LongStream.of(0, 2, 3, 4));
+  }
+
+  @Test
+  void recognizesAFinishedKafkaImport() throws Exception {
+    storeState(PROGRESS_TEMPLATE.formatted(3, "", "{}"), "null");
     expireAndResume(2);
 
-    assertThat(importFile(cluster.catalog)).isEqualTo(new Result(0, 0, 3));
-    cluster.assertIds("events", LongStream.of(0, 2, 2, 4));
+    assertThat(importFile(createRestoredCatalog(), _ -> {})).isEqualTo(new Result(0, 0, 3));
+    Files.writeString(file, "5\n", StandardOpenOption.APPEND);
+    assertThat(importFile()).isEqualTo(new Result(1, 0, 3));
+    Files.writeString(file, "id\n2\n3\n");
+    assertThat(importFile()).isEqualTo(new Result(0, 0, 2));
   }
 
   @Test
-  @ExpectedFailure("N205")
-  void confirmsSuchAnImportAfterItsSavedRecordsExpiredToo() {
-    interruptImport(false);
-    expireAndResume(2);
-    cluster.assertIds("events", LongStream.of(0, 2, 3, 4));
-    deleteRecords(5);
+  void continuesAnUnfinishedKafkaImportOnceWritersHaveSavedItsRecords() throws Exception {
+    storeState(sendRecords(2), "null");
+    AtomicBoolean hasWaited = new AtomicBoolean();
 
-    assertThatCode(() -> importFile(cluster.catalog)).doesNotThrowAnyException();
-  }
-
-  @Test
-  void failsAWaitingImportWhoseTopicIsReplaced() {
-    Catalog catalog =
-        interceptCommittedWrite(
-            false,
-            () -> {
-              replaceTopic();
-              cluster.produceIds("events", 1, 10, 20);
-              resumeIngest();
-            });
-
-    assertRefused(() -> importFile(catalog));
-    assertRefused(() -> importFile(cluster.catalog));
-  }
-
-  @Test
-  void confirmsRecordsThatWereSavedBeforeTheTopicWasReplaced() throws Exception {
-    interruptImport(false);
-    cluster.startWriter("writer");
-    cluster.assertIds("events", LongStream.range(0, 5));
-    cluster.stopWriter("writer");
-    replaceTopic();
-    resumeIngest();
-
-    assertThat(importFile(cluster.catalog)).isEqualTo(new Result(0, 0, 3));
-  }
-
-  @Test
-  void refusesAnImportWhoseRecordsWereTruncated() throws Exception {
-    copyKafkaDisk();
-    cluster.produceIds("events", 1, 9, 10);
-    cluster.startWriter("writer");
-    cluster.assertIds("events", LongStream.of(0, 1, 9));
-    cluster.stopWriter("writer");
-    interruptImport(false);
-    rollBackKafkaAndReuseOffsets();
-    resumeIngest();
-
-    assertRefused(() -> importFile(cluster.catalog));
-  }
-
-  @Test
-  @ExpectedFailure("N205")
-  void refusesSuchAnImportIfTheTruncationStopsNoPartition() throws Exception {
-    copyKafkaDisk();
-    interruptImport(false);
-    rollBackKafkaAndReuseOffsets();
-    cluster.startWriter("writer");
-
-    assertRefused(() -> importFile(cluster.catalog));
-  }
-
-  @Test
-  void failsIfTheTableIsRecreatedDuringTheImport() {
-    FileImporter importer =
-        new FileImporter(
+    Result result =
+        importFile(
             cluster.catalog,
-            cluster.topics,
             message -> {
-              if (message.startsWith("Waiting") && cluster.getTable("events").getRowCount() == 1) {
-                cluster.catalog.dropTable("events");
-                replaceTopic();
-                cluster.createTable("events", 1);
-                cluster.produceIds("events", 1, 10, 20);
+              if (message.contains("not yet saved") && !hasWaited.getAndSet(true)) {
                 cluster.startWriter("writer");
               }
             });
 
-    assertThatThrownBy(() -> importer.importFiles("events", List.of(file), ImportOptions.DEFAULTS))
-        .hasMessageContaining("was dropped");
+    assertThat(hasWaited).isTrue();
+    assertThat(result).isEqualTo(new Result(1, 0, 2));
+    cluster.assertIds(tableName, LongStream.range(0, 5));
   }
 
-  private static void assertRefused(ThrowingCallable importCall) {
-    assertThatThrownBy(importCall).hasMessageContainingAll("not all may be saved", "--import-id");
+  @Test
+  void continuesAKafkaImportThatWasOnlyRegistered() throws Exception {
+    String state = STATE_TEMPLATE.formatted(PROGRESS_TEMPLATE.formatted(0, "", "{}"), "null");
+    storeProperty(
+        "import_registration",
+        "{\"key\":\"%s\",\"state\":%s}"
+            .formatted(TableProperties.getKeyPrefix(getTableId()) + STATE_KEY, state));
+
+    assertThat(importFile()).isEqualTo(new Result(3, 0, 0));
   }
 
-  private void copyKafkaDisk() throws Exception {
-    cluster.stopKafka();
-    FileUtils.copyDirectory(
-        directory.resolve("kafka").toFile(), directory.resolve("copy").toFile());
-    cluster.startKafka();
+  @Test
+  void refusesAKafkaImportWhoseRecordsExpired() throws Exception {
+    storeState(sendRecords(3), "null");
+    expireAndResume(3);
+    cluster.assertIds(tableName, LongStream.of(0, 3, 4));
+
+    assertThatThrownBy(this::importFile).hasMessageContainingAll("lost records", "--import-id");
+    Files.writeString(file, "id\n2\n3\n");
+    assertThatThrownBy(this::importFile).hasMessageContaining("shorter copy");
   }
 
-  private void rollBackKafkaAndReuseOffsets() throws Exception {
-    cluster.stopKafka();
-    FileUtils.deleteDirectory(directory.resolve("kafka").toFile());
-    Files.move(directory.resolve("copy"), directory.resolve("kafka"));
-    cluster.startKafka();
-    cluster.produceIds("events", 1, 10, 20);
+  @ParameterizedTest
+  @ValueSource(strings = {"", "another-topic"})
+  void refusesAKafkaImportWithInvalidOffsets(String topicId) {
+    storeState(PROGRESS_TEMPLATE.formatted(1, topicId, "{\"0\":1}"), "null");
+
+    assertThatThrownBy(this::importFile).hasMessageContainingAll("was replaced", "--import-id");
   }
 
-  private void replaceTopic() {
-    Futures.await(cluster.topics.getAdmin().deleteTopics(List.of("events")).all());
-    TestCluster.waitUntil("topic deletion", () -> cluster.topics.findTopic("events").isEmpty());
-    cluster.createForeignTopic("events", Map.of());
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void continuesAKafkaImportByTheOutcomeOfItsPendingTransaction(boolean isCommitted)
+      throws Exception {
+    storeState(formatProgress(1), formatProgress(2));
+    int sentCount = isCommitted ? 2 : 1;
+    sendRecords(sentCount);
+    cluster.startWriter("writer");
+
+    assertThat(importFile()).isEqualTo(new Result(3 - sentCount, 0, sentCount));
+    cluster.assertIds(tableName, LongStream.range(0, 5));
   }
 
-  private void deleteRecords(long logStartOffset) {
-    var offsets =
-        Map.of(new TopicPartition("events", 0), RecordsToDelete.beforeOffset(logStartOffset));
-    Futures.await(cluster.topics.getAdmin().deleteRecords(offsets).all());
+  @Test
+  void refusesAKafkaImportWhosePendingTransactionHasExpired() {
+    storeState(formatProgress(1), formatProgress(2));
+
+    assertThatThrownBy(this::importFile)
+        .hasMessageContainingAll("first 1 records", "is unknown", "--import-id");
+  }
+
+  @Test
+  void refusesAKafkaImportWhoseProgressARestoreHasLost() {
+    storeState(formatProgress(1), "null");
+    sendRecords(3);
+
+    assertThatThrownBy(() -> importFile(createRestoredCatalog(), _ -> {}))
+        .hasMessageContainingAll("is unknown", "--import-id");
+  }
+
+  @Test
+  void writersSaveOneCopyOfARecordThatAKafkaImportSentTwice() {
+    cluster.catalog.createTable(
+        "other",
+        List.of(new Catalog.ColumnDefinition("id", DataType.BIGINT, false)),
+        Map.of("kafka_topic", tableName));
+    byte[] prefix = "loglake-import-rejected:".getBytes(StandardCharsets.UTF_8);
+    byte[] value = "{\"id\":2}".getBytes(StandardCharsets.UTF_8);
+    try (var producer = cluster.createProducer(Map.of())) {
+      for (byte copyIndex = 0; copyIndex < 2; copyIndex++) {
+        ByteBuffer key =
+            ByteBuffer.allocate(prefix.length + Long.BYTES + 1)
+                .put(prefix)
+                .putLong(getTableId())
+                .put(copyIndex);
+        Futures.await(producer.send(new ProducerRecord<>(tableName, key.array(), value)));
+      }
+    }
+    cluster.produceIds(tableName, 1, 3, 4);
+
+    cluster.startWriter("writer");
+
+    cluster.assertIds(tableName, LongStream.range(0, 4));
+    cluster.assertIds("other", LongStream.range(0, 4));
+  }
+
+  /** Sends the first {@code count} records of the file, and returns the progress after them. */
+  private String sendRecords(int count) {
+    cluster.produceIds(tableName, 1, 2, 2 + count);
+    String importKey =
+        cluster.topics.findTopic(tableName).orElseThrow().topicId()
+            + TableProperties.getKeyPrefix(getTableId())
+            + STATE_KEY;
+    Futures.await(
+        cluster
+            .topics
+            .getAdmin()
+            .alterConsumerGroupOffsets(
+                "loglake-import-" + Hashing.sha256().hashString(importKey, StandardCharsets.UTF_8),
+                Map.of(
+                    new TopicPartition(tableName, 0), new OffsetAndMetadata(count, count + ",0,")))
+            .all());
+    return formatProgress(count);
+  }
+
+  /** Each of the {@code count} records has a transaction of its own. */
+  private String formatProgress(int count) {
+    String topicId = cluster.topics.findTopic(tableName).orElseThrow().topicId();
+    return PROGRESS_TEMPLATE.formatted(count, topicId, "{\"0\":" + (2 + count) + "}");
+  }
+
+  private void storeState(String committed, String pending) {
+    storeProperty(STATE_KEY, STATE_TEMPLATE.formatted(committed, pending));
+  }
+
+  private void storeProperty(String name, String value) {
+    cluster.catalog.compareAndSetProperty(
+        TableProperties.getKeyPrefix(getTableId()) + name,
+        0,
+        "{\"formatVersion\":1,\"value\":" + value + "}");
+  }
+
+  private long getTableId() {
+    return cluster.getTable(tableName).getDefinition().tableId();
+  }
+
+  private static Catalog createRestoredCatalog() {
+    return Reflection.newProxy(
+        Catalog.class,
+        (_, method, arguments) ->
+            method.getName().equals("isRestored")
+                ? true
+                : method.invoke(cluster.catalog, arguments));
   }
 
   private void expireAndResume(long logStartOffset) {
-    deleteRecords(logStartOffset);
-    resumeIngest();
-  }
-
-  private void resumeIngest() {
+    var offsets =
+        Map.of(new TopicPartition(tableName, 0), RecordsToDelete.beforeOffset(logStartOffset));
+    Futures.await(cluster.topics.getAdmin().deleteRecords(offsets).all());
     cluster.startWriter("writer");
     TestCluster.waitUntil(
         "a stopped partition",
         () -> cluster.admin.listPartitions().getFirst().state().equals("stopped"));
-    assertThat(cluster.admin.resumePartitions("events", _ -> {})).isEqualTo(1);
+    assertThat(cluster.admin.resumePartitions(tableName, _ -> {})).isEqualTo(1);
   }
 
-  private void interruptImport(boolean isPending) {
-    Executable failure =
-        () -> {
-          throw new IllegalStateException("Injected failure");
-        };
-    Catalog catalog = interceptCommittedWrite(isPending, failure);
-    assertThatThrownBy(() -> importFile(catalog)).hasMessageEndingWith("Injected failure");
+  private Result importFile() throws Exception {
+    return importFile(cluster.catalog, _ -> {});
   }
 
-  /**
-   * Runs {@code action} before or after the third write of the state, which follows Kafka's commit.
-   */
-  private Catalog interceptCommittedWrite(boolean isBeforeWrite, Executable action) {
-    AtomicInteger writeCount = new AtomicInteger();
-    return Reflection.newProxy(
-        Catalog.class,
-        (_, method, arguments) -> {
-          boolean isCommittedWrite =
-              method.getName().equals("compareAndSetProperty")
-                  && arguments[0].toString().contains("/import/")
-                  && writeCount.incrementAndGet() == 3;
-          if (isCommittedWrite && isBeforeWrite) {
-            action.execute();
-          }
-          Object result = method.invoke(cluster.catalog, arguments);
-          if (isCommittedWrite && !isBeforeWrite) {
-            action.execute();
-          }
-          return result;
-        });
-  }
-
-  private Result importFile(Catalog catalog) throws Exception {
-    return new FileImporter(catalog, cluster.topics, _ -> {})
-        .importFiles("events", List.of(file), ImportOptions.DEFAULTS);
+  private Result importFile(Catalog catalog, Consumer<String> messageConsumer) throws Exception {
+    return new FileImporter(catalog, cluster.store, cluster.topics, messageConsumer)
+        .importFiles(tableName, List.of(file), ImportOptions.DEFAULTS);
   }
 }
