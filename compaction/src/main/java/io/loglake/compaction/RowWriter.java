@@ -11,14 +11,19 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.DataFile;
+import io.loglake.core.table.RowIds;
 import io.loglake.core.table.TableChange.Operation;
+import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TableWrite;
+import io.loglake.core.vector.Batch;
+import io.loglake.format.RowInsertion;
 import io.loglake.rpc.RpcClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -112,10 +117,33 @@ public final class RowWriter {
     RowIdSet deletedRowIds = new RowIdSet(write.deletedRowIds());
     return new PreparedWrite(
         write,
-        RowInsertion.storeRows(
-            services, write.table(), write.insertedRows(), deletedRowIds, cancellationCheck),
+        storeInsertedRows(write, deletedRowIds, cancellationCheck),
         new RowDeletion(services, deletedRowIds, false, cancellationCheck),
         new RowDeletion(services, deletedRowIds, true, cancellationCheck));
+  }
+
+  /** Omits the rows that the transaction has deleted again. */
+  private List<DataFile> storeInsertedRows(
+      TableWrite write, RowIdSet deletedRowIds, Runnable cancellationCheck) {
+    TableSchema schema = write.table().schema();
+    RowInsertion insertion =
+        new RowInsertion(
+            schema,
+            services.store(),
+            catalog::reserveId,
+            () -> catalog.allocateFilePath(write.table().tableId()));
+    for (Batch batch : write.insertedRows()) {
+      cancellationCheck.run();
+      Batch ids = RowIds.computeIds(schema, schema.columns(), batch);
+      int[] positions =
+          IntStream.range(0, batch.rowCount())
+              .filter(row -> !deletedRowIds.containsId(ids, row))
+              .toArray();
+      if (positions.length > 0) {
+        insertion.addRows(batch.gather(positions, positions.length));
+      }
+    }
+    return insertion.finishFiles().dataFiles();
   }
 
   /** The open snapshot keeps the input files from garbage collection. */
