@@ -17,3 +17,5 @@
 
 **Retest** (independent model tester, clients and connectors). Counts named in WHERE, CASE and ORDER BY were drawn correctly, but a name first in a
 column list, a name last in a function's arguments and a join that fills empty levels gave wrong steps (N129).
+
+**Closed** by [funnel-chart-roles.md](funnel-chart-roles.md), which deletes the analysis of SQL text.

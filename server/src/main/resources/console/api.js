@@ -1,7 +1,8 @@
 // Calls to the HTTP API. The credentials live in this page's memory only.
 
 /** @typedef {{name: string, type: string}} Column */
-/** @typedef {{columns: Column[], rows: (string|null)[][], command: string, truncated: boolean, elapsed_ms: number}} Result */
+/** @typedef {{level_column: number, step_count: number, count_columns: number[], group_columns: number[]}} FunnelLayout */
+/** @typedef {{columns: Column[], rows: (string|null)[][], command: string, truncated: boolean, elapsed_ms: number, funnel?: FunnelLayout}} Result */
 
 const CANCEL_RETRY_MILLIS = 250;
 

@@ -1,12 +1,13 @@
 // SVG charts of a result. The first column is the x axis; numeric columns are the values.
 import { isNumeric } from "./api.js";
 import { createElement, createNote } from "./elements.js";
-import { canAccumulate, extractFunnels, findLevelColumn } from "./funnels.js";
+import { extractFunnels, getPlannerRoles } from "./funnels.js";
 
 const MAX_SERIES_COUNT = 8;
 const MAX_BAR_COUNT = 200;
 const FUNNEL_TITLE_HEIGHT = 28;
-const FUNNEL_OPTION_HEIGHT = 28;
+const FUNNEL_OPTION_HEIGHT = 40;
+const FUNNEL_ROLE_LABELS = { ignored: "Not drawn", level: "Level (accumulate)", step: "Step (as it is)", count: "Count", group: "Group" };
 /** A line breaks where x advances by more than this many times its smallest increment. Months differ in length. */
 const GAP_FACTOR = 1.5;
 const MARGIN = { top: 36, right: 32, bottom: 28, left: 60 };
@@ -224,35 +225,45 @@ function createFunnelSvg(funnels, width, height) {
   return chart;
 }
 
-/** Numbered steps have two readings, so a checkbox shows which one is drawn. */
-function createFunnelChart(result, width, height) {
-  const levelColumn = findLevelColumn(result.columns, result.sql);
-  const checkbox = createElement("input", { id: "accumulate", type: "checkbox", checked: levelColumn?.isHistogram ?? false });
-  const createContent = () => createFunnelSvg(extractFunnels(result, levelColumn, checkbox.checked), width, height - FUNNEL_OPTION_HEIGHT);
-  const container = createElement("div", {}, createContent());
-  if (canAccumulate(result, levelColumn)) {
-    checkbox.onchange = () => container.lastChild.replaceWith(createContent());
-    container.prepend(createElement("label", { className: "muted" }, checkbox, " Accumulate: each row counts those who stopped at its step"));
-  }
-  return container;
-}
-
-/**
- * Returns the chart, or a note that says why the result does not fit it.
- * @param {"line"|"bar"|"funnel"} kind @param {import("./api.js").Result & {sql: string}} result
- */
-export function createChart(kind, result, width, height) {
+/** Returns the element of `createContent`, or a note that says why the result does not fit the chart. */
+function createContentOrNote(createContent) {
   try {
-    if (kind === "funnel") {
-      return createFunnelChart(result, width, height);
-    }
-    const chart = createSvg(kind, width, height);
-    ({ line: drawLineChart, bar: drawBarChart })[kind](chart, result, width, height);
-    return chart;
+    return createContent();
   } catch (error) {
     if (error instanceof RangeError) {
       return createNote(error.message);
     }
     throw error;
   }
+}
+
+/** The user's choice of roles is stored in `result`, so that it survives a resize but not another statement. */
+function createFunnelChart(result, width, height) {
+  const roles = (result.funnelRoles ??= getPlannerRoles(result));
+  const createContent = () => createContentOrNote(() => createFunnelSvg(extractFunnels(result, roles), width, height - FUNNEL_OPTION_HEIGHT));
+  const container = createElement("div", {}, createContent());
+  const selectors = result.columns.map((column, index) => {
+    const options = Object.entries(FUNNEL_ROLE_LABELS)
+      .filter(([role]) => isNumeric(column) || !["level", "count"].includes(role))
+      .map(([role, label]) => createElement("option", { value: role, selected: role === roles[index] }, label));
+    const onchange = (event) => {
+      roles[index] = event.target.value;
+      container.lastChild.replaceWith(createContent());
+    };
+    return createElement("label", {}, column.name, createElement("select", { onchange }, ...options));
+  });
+  container.prepend(createElement("div", { id: "funnel-roles", className: "toolbar muted" }, ...selectors));
+  return container;
+}
+
+/** @param {"line"|"bar"|"funnel"} kind @param {import("./api.js").Result} result */
+export function createChart(kind, result, width, height) {
+  if (kind === "funnel") {
+    return createFunnelChart(result, width, height);
+  }
+  return createContentOrNote(() => {
+    const chart = createSvg(kind, width, height);
+    ({ line: drawLineChart, bar: drawBarChart })[kind](chart, result, width, height);
+    return chart;
+  });
 }

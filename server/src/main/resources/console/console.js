@@ -7,6 +7,8 @@ import { clearStatus, refreshStatus } from "./status-page.js";
 
 const STATUS_INTERVAL_MILLIS = 3000;
 
+const signOutChannel = new BroadcastChannel("sign-out");
+
 function showPage() {
   const current = location.hash === "#status" ? "status" : "query";
   for (const page of ["query", "status"]) {
@@ -57,8 +59,7 @@ function signOut() {
   getElement("sign-in-page").hidden = false;
 }
 
-getElement("sign-in-page").onsubmit = signIn;
-getElement("sign-out").onclick = () => {
+function signOutAndDeleteHistory() {
   try {
     deleteHistory();
   } finally {
@@ -66,7 +67,14 @@ getElement("sign-out").onclick = () => {
     // Also discards the undo history and the responses in transit.
     location.reload();
   }
+}
+
+getElement("sign-in-page").onsubmit = signIn;
+getElement("sign-out").onclick = () => {
+  signOutChannel.postMessage(null);
+  signOutAndDeleteHistory();
 };
+signOutChannel.onmessage = signOutAndDeleteHistory;
 // The browser's back/forward cache would restore a signed-in page.
 addEventListener("pagehide", signOut);
 pollStatus();

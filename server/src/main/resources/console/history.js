@@ -27,7 +27,7 @@ function appendStatement(sql) {
   editor.focus();
   editor.setSelectionRange(prefix.length, editor.value.length);
   editor.scrollTop = editor.scrollHeight;
-  saveDraft();
+  editor.dispatchEvent(new Event("input"));
 }
 
 function renderHistory() {
@@ -57,7 +57,8 @@ export function closeHistory() {
 
 export function deleteHistory() {
   localStorage.removeItem(storageKey);
-  sessionStorage.removeItem(storageKey);
+  // A tab that was reloaded has a draft but no user.
+  sessionStorage.clear();
 }
 
 editor.oninput = saveDraft;

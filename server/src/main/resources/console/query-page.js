@@ -14,6 +14,12 @@ let result = null;
 let view = "table";
 /** @type {{id: string, sql: string}|null} */
 let runningRequest = null;
+/** @type {string|null} The editor's text when the last statement started, or null if that was not from the editor. */
+let executedText = null;
+
+function updateOutdatedMark() {
+  getElement("outdated").hidden = executedText === null || executedText.trim() === editor.value.trim();
+}
 
 function createResultView(width, height) {
   if (result.columns.length === 0) {
@@ -65,6 +71,8 @@ function clearResult() {
 /** Removes everything that the user has typed or read. */
 export function clearQueryPage() {
   editor.value = "";
+  executedText = null;
+  updateOutdatedMark();
   getElement("schema").replaceChildren();
   setRunningRequest(null);
   clearResult();
@@ -81,7 +89,7 @@ function executeEditorText() {
   // A selection is invisible while the editor has no focus.
   const selection = document.activeElement === editor ? editor.value.slice(editor.selectionStart, editor.selectionEnd) : "";
   const sql = selection || editor.value;
-  executeStatement(sql);
+  executeStatement(sql, editor.value);
   recordStatement(sql.trim());
 }
 
@@ -112,7 +120,9 @@ function showStatementError(sql, error) {
 }
 
 /** Cancels and replaces the running statement, unless that is `sql` itself. */
-async function executeStatement(sql) {
+async function executeStatement(sql, editorText = null) {
+  executedText = editorText;
+  updateOutdatedMark();
   if (runningRequest?.sql === sql) {
     return;
   }
@@ -179,6 +189,7 @@ getElement("views").onclick = (event) => {
   view = event.target.dataset.view ?? view;
   renderResult();
 };
+editor.addEventListener("input", updateOutdatedMark);
 editor.onkeydown = (event) => {
   if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) {
     event.preventDefault();

@@ -89,6 +89,7 @@ function renderStatus({ tables, nodes }, queries, { rows: [[cacheHitRatio]] }) {
   const tableFields = [
     ["Table", false, (table) => table.name],
     ["Rows", true, (table) => formatCount(table.row_count)],
+    ["Rejected", true, (table) => formatCount(table.rejected_records)],
     ["Files", true, (table) => formatCount(table.file_count)],
     ["Freshness", true, (table) => formatAge(table.freshness_ms)],
     ["Lag", true, (table) => formatCount(table.lag_records)],
@@ -97,6 +98,7 @@ function renderStatus({ tables, nodes }, queries, { rows: [[cacheHitRatio]] }) {
     ["Ingest", false, (table) => table.problem ?? "ok"],
   ];
   renderList("status-tables", tables, tableFields, "No tables yet.");
+  getElement("status-tables").querySelectorAll("tbody tr").forEach((row, index) => row.classList.toggle("down", Boolean(tables[index].problem)));
   const nodeFields = ["id", "roles", "state", "zone", "address", "cores"].map((field) => [
     field === "id" ? "Node" : field[0].toUpperCase() + field.slice(1),
     field === "cores",

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Records from kcat, read by the real clients. */
@@ -190,6 +191,43 @@ class ClientsTest {
         assertThat(client.send(request, HttpResponse.BodyHandlers.ofString()).body())
             .contains("\"rows\":[[0,400,200,1999.00],[1,500,200,1999.00]]");
       }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      $1 > $2, greatest($1, $2)::text            ; [10, 9]                      ; [[true,"10"]]
+      $1 > $2                                    ; ["10", "9"]                  ; [[false]]
+      substring('hello' FROM $1), $1 || ' days'  ; [2]                          ; [["ello","2 days"]]
+      $1, $2, $3                                 ; [9007199254740993, 1.10, 123456789012345678901234] ; [[9007199254740993,1.10,123456789012345678901234]]
+      2 < $1, 5 / $2, $3::float8                 ; [2.5, 2, 1e-7]               ; [[true,2,1.0E-7]]
+      $1::float8::text, $2::float8, $3::int      ; [-0.0, -0, -0]               ; [["-0",-0.0,0]]
+      $1::float8[]                               ; [[-0.0, null, 1]]            ; [[[-0.0,null,1.0]]]
+      $1 > ALL ($2), 9 = ANY ($3)                ; [10, [9, 2], [9, 10]]        ; [[true,true]]
+      $1::text[]::bigint[], $2::jsonb            ; [[10, 9], [10, 9]]           ; [[[10,9],[10, 9]]]
+      $1::int, $2                                ; [null, 1]                    ; [[null,1]]
+      user_id FROM shop WHERE user_id = $1 LIMIT $2 ; [4, 1]                    ; [[4]]
+      $1                                         ; [1, 2]                       ; supplies 2 parameters, but the statement has 1
+      1 FROM shop WHERE event_type > $1          ; [9]                          ; 42883
+      """)
+  void httpBindsJsonNumbersAsNumbers(String sql, String parameters, String expectedText)
+      throws IOException, InterruptedException {
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      HttpRequest request =
+          HttpRequest.newBuilder(
+                  URI.create(cluster.getStatus().httpUrls().getFirst() + "/v1/query"))
+              .header("Authorization", "Bearer admin:" + cluster.getAdminPassword())
+              .POST(
+                  HttpRequest.BodyPublishers.ofString(
+                      "{\"sql\": \"SELECT %s\", \"parameters\": %s}".formatted(sql, parameters)))
+              .build();
+
+      assertThat(client.send(request, HttpResponse.BodyHandlers.ofString()).body())
+          .contains(expectedText);
     }
   }
 

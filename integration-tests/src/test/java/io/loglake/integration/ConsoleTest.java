@@ -3,12 +3,10 @@ package io.loglake.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.loglake.testing.ExpectedFailure;
 import io.loglake.workload.EventGenerator;
 import io.loglake.workload.EventJsonEncoder;
 import io.loglake.workload.EventSchema;
 import io.loglake.workload.EventStream;
-import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -16,7 +14,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -27,14 +24,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
-import org.openqa.selenium.OutputType;
 import org.openqa.selenium.WebDriverException;
-import org.openqa.selenium.WebElement;
-import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.WindowType;
 
-/** The web console in headless Chromium. Screenshots go to {@code target/screenshots}. */
+/** The web console in headless Chromium. */
 class ConsoleTest {
   private static final String FUNNEL_SQL =
       """
@@ -46,19 +39,10 @@ class ConsoleTest {
             WHERE event_time >= now() - INTERVAL '1' HOUR AND user_id IS NOT NULL
             GROUP BY user_id) AS per_user
       GROUP BY funnel_level ORDER BY funnel_level""";
-  private static final String LEVELS_SQL =
-      """
-      WITH levels AS (
-        SELECT site, window_funnel(INTERVAL '1' HOUR, TIMESTAMP '2027-01-01 00:00:00', -- view, cart, buy
-                                   kind IN ('view', 'x'), kind = 'cart', kind = 'buy,)') AS level
-        FROM (VALUES (1, 'a', 'view'), (2, 'a', 'view'), (2, 'a', 'cart'), (3, 'b', 'view'), (3, 'b', 'cart'))
-          AS t (id, site, kind)
-        GROUP BY id, site)
-      """;
 
   @TempDir static Path downloadDirectory;
   private static TestCluster cluster;
-  private static ChromeDriver browser;
+  private static ConsoleBrowser browser;
   private static int recordCount;
 
   @BeforeAll
@@ -75,39 +59,7 @@ class ConsoleTest {
     recordCount = records.size();
     cluster.produce("events", records);
     cluster.waitForRowCount("events", recordCount);
-    ChromeOptions options =
-        new ChromeOptions()
-            .setBinary(findOnPath("chromium"))
-            .setExperimentalOption(
-                "prefs", Map.of("download.default_directory", downloadDirectory.toString()))
-            .addArguments(
-                "--headless",
-                "--window-size=1280,860",
-                "--disable-gpu",
-                "--disable-quic",
-                "--no-first-run",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--disable-sync",
-                "--disable-dev-shm-usage",
-                "--host-resolver-rules=MAP *.test 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
-    if (System.getProperty("user.name").equals("root")) {
-      options.addArguments("--no-sandbox");
-    }
-    browser =
-        new ChromeDriver(
-            new ChromeDriverService.Builder()
-                .usingDriverExecutable(findOnPath("chromedriver"))
-                .build(),
-            options);
-  }
-
-  private static File findOnPath(String name) {
-    return Arrays.stream(System.getenv("PATH").split(":"))
-        .map(directory -> new File(directory, name))
-        .filter(File::canExecute)
-        .findFirst()
-        .orElseThrow();
+    browser = new ConsoleBrowser(downloadDirectory);
   }
 
   @AfterAll
@@ -121,87 +73,45 @@ class ConsoleTest {
   @BeforeEach
   void openConsole() {
     submitPassword(cluster.getAdminPassword());
-    waitForText("#current-user", "admin");
-    findElement("#sql").clear();
+    browser.waitForText("#current-user", "admin");
+    browser.findElement("#sql").clear();
   }
 
   private static void submitPassword(String password) {
     browser.get("about:blank");
     browser.get(cluster.getStatus().httpUrls().getFirst());
-    submitCredentials("admin", password);
-  }
-
-  private static void submitCredentials(String userName, String password) {
-    findElement("#user").clear();
-    findElement("#user").sendKeys(userName);
-    findElement("#password").sendKeys(password);
-    findElement("#sign-in").click();
-  }
-
-  private static WebElement findElement(String selector) {
-    return browser.findElement(By.cssSelector(selector));
-  }
-
-  private static List<String> readTexts(String selector) {
-    return ((List<?>)
-            browser.executeScript(
-                "return [...document.querySelectorAll(arguments[0])].map(element => element.textContent)",
-                selector))
-        .stream().map(String::valueOf).toList();
-  }
-
-  private static void waitForText(String selector, String expectedText) {
-    await()
-        .atMost(TestCluster.TIMEOUT)
-        .untilAsserted(() -> assertThat(readTexts(selector).toString()).contains(expectedText));
-  }
-
-  private static void setEditorText(String sql) {
-    browser.executeScript("document.getElementById('sql').value = arguments[0]", sql);
-  }
-
-  private static void runQuery(String sql, String view) {
-    setEditorText(sql);
-    findElement("#run").click();
-    await().atMost(TestCluster.TIMEOUT).until(() -> findElement("#run").isEnabled());
-    findElement("[data-view=%s]".formatted(view)).click();
-  }
-
-  private static void saveScreenshot(String name) throws IOException {
-    Files.write(
-        Files.createDirectories(Path.of("target", "screenshots")).resolve(name + ".png"),
-        browser.getScreenshotAs(OutputType.BYTES));
+    browser.submitCredentials("admin", password);
   }
 
   @Test
   void refusesAWrongPassword() throws IOException {
     submitPassword("wrong password");
 
-    waitForText("#sign-in-error", "authentication failed");
-    assertThat(findElement("#query-page").isDisplayed()).isFalse();
-    saveScreenshot("sign-in");
+    browser.waitForText("#sign-in-error", "authentication failed");
+    assertThat(browser.findElement("#query-page").isDisplayed()).isFalse();
+    browser.saveScreenshot("sign-in");
   }
 
   @Test
   void previewsATableWithOnlyItsOwnAssets() throws IOException {
-    findElement("#sql").sendKeys("SELECT unfinished");
-    findElement("#schema button").click();
+    browser.findElement("#sql").sendKeys("SELECT unfinished");
+    browser.findElement("#schema button").click();
 
-    waitForText("#summary", "100 rows");
-    assertThat(findElement("#sql").getDomProperty("value")).isEqualTo("SELECT unfinished");
-    assertThat(readTexts("#result th")).startsWith("event_id", "event_time");
+    browser.waitForText("#summary", "100 rows");
+    assertThat(browser.findElement("#sql").getDomProperty("value")).isEqualTo("SELECT unfinished");
+    assertThat(browser.readTexts("#result th")).startsWith("event_id", "event_time");
     assertThat(
             (List<?>)
                 browser.executeScript(
                     "return performance.getEntriesByType('resource').map(entry => entry.name)"))
         .isNotEmpty()
         .allMatch(url -> url.toString().startsWith(cluster.getStatus().httpUrls().getFirst()));
-    saveScreenshot("table");
+    browser.saveScreenshot("table");
   }
 
   @Test
   void funnelChartCountsEveryUserWhoReachedAStep() throws IOException, SQLException {
-    runQuery(FUNNEL_SQL, "funnel");
+    browser.runQuery(FUNNEL_SQL, "funnel");
 
     List<String> expectedCounts = new ArrayList<>();
     for (int step = 1; step <= 4; step++) {
@@ -210,118 +120,75 @@ class ConsoleTest {
               "SELECT sum(user_count) FROM (%s) AS levels WHERE funnel_level >= %d"
                   .formatted(FUNNEL_SQL, step)));
     }
-    assertThat(readTexts(".chart .count"))
+    assertThat(browser.readTexts(".chart .count"))
         .map(text -> text.replace(",", ""))
         .isEqualTo(expectedCounts);
-    saveScreenshot("funnel");
+    browser.saveScreenshot("funnel");
   }
 
   @Test
-  void funnelChartDrawsEveryGroupAndUnreachedSteps() throws IOException {
-    runQuery(
-        LEVELS_SQL + "SELECT site, level, count(*) AS users FROM levels GROUP BY 1, 2", "funnel");
-    assertThat(readTexts(".funnel-title")).containsExactly("users, site = a", "users, site = b");
-    assertThat(readTexts(".chart .count")).containsExactly("2", "1", "0", "1", "1", "0");
-    saveScreenshot("grouped-funnel");
+  void marksTheResultAsOutdatedAfterAnEdit() throws IOException {
+    browser.runQuery("SELECT 1", "table");
+    assertThat(browser.findElement("#outdated").isDisplayed()).isFalse();
 
-    assertFunnelCounts(
-        LEVELS_SQL + "SELECT level AS depth, site, count(*) FROM levels GROUP BY 1, 2",
-        "2 1 0 1 1 0");
-    assertFunnelCounts(
-        LEVELS_SQL + "SELECT level, count(*) FROM levels WHERE site = 'b' GROUP BY 1", "1 1 0");
+    browser.findElement("#sql").sendKeys("0");
+    assertThat(browser.findElement("#outdated").isDisplayed()).isTrue();
+    browser.saveScreenshot("outdated");
+    browser.findElement("#sql").sendKeys(Keys.BACK_SPACE);
+    assertThat(browser.findElement("#outdated").isDisplayed()).isFalse();
+
+    browser.findElement("#sql").sendKeys("2", Keys.chord(Keys.CONTROL, Keys.ENTER));
+    browser.waitForText("#result td", "12");
+    assertThat(browser.findElement("#outdated").isDisplayed()).isFalse();
   }
 
   @Test
-  void funnelChartKeepsCumulativeCounts() {
-    assertFunnelCounts("SELECT 9 AS views, 4 AS carts, 1 AS purchases", "9 4 1");
-    assertFunnelCounts("SELECT * FROM (VALUES ('view', 9), ('cart', 4)) AS t (name, users)", "9 4");
-    assertFunnelCounts(
-        "SELECT * FROM (VALUES (2, 'cart', 4), (1, 'view', 9)) AS t (step, name, users)", "9 4");
-    assertFunnelCounts(
-        LEVELS_SQL
-            + "SELECT level, sum(count(*)) OVER (ORDER BY level DESC) FROM levels GROUP BY 1",
-        "3 2 0");
-    assertFunnelCounts(
-        LEVELS_SQL
-            + "SELECT step, count(*) FROM levels JOIN (VALUES (1), (2)) AS steps (step) ON level >= step GROUP BY 1",
-        "3 2");
-    assertFunnelCounts("SELECT * FROM (VALUES (1, 9), (2, 4)) AS t (step, users)", "9 4");
-
-    findElement("#accumulate").click();
-    assertThat(readTexts(".chart .count")).containsExactly("13", "4");
-  }
-
-  @Test
-  void funnelChartAccumulatesLevelsExactlyOnce() {
-    for (String sql :
-        List.of(
-            "level step, count(*) FROM levels",
-            "levels.level::int AS step, count(*) FROM levels",
-            "CAST(levels.level AS bigint) AS level, count(level) AS users FROM levels",
-            "s.level, count(*) FROM levels f JOIN generate_series(1, 3) s(level) ON f.level >= s.level",
-            "n level, count(*) users FROM levels f JOIN generate_series(1, 3) n ON f.level >= n",
-            "1 level, count(*) users FROM levels WHERE level >= 1 UNION ALL SELECT 2, count(*) FROM levels WHERE level >= 2",
-            "s.level, count(*) FILTER (WHERE coalesce(f.level, 0) >= s.level) users FROM generate_series(1, 3) s(level), levels f",
-            "s.level, count(*) FROM levels f JOIN generate_series(1, 3) s(level) ON s.level BETWEEN 1 AND f.level",
-            "s.level, count(*) FROM levels f JOIN generate_series(1, 3) s(level) ON f.level = s.level")) {
-      assertFunnelCounts(LEVELS_SQL + "SELECT " + sql + " GROUP BY 1", "3 2 0");
+  void signsOutAllTabs() {
+    String firstTab = browser.getWindowHandle();
+    browser
+        .findElement("#sql")
+        .sendKeys("SELECT 'confidential'", Keys.chord(Keys.CONTROL, Keys.ENTER));
+    browser.waitForText("#result td", "confidential");
+    browser.executeScript("window.isOldDocument = true");
+    browser.switchTo().newWindow(WindowType.TAB);
+    try {
+      openConsole();
+      signOut();
+    } finally {
+      browser.close();
+      browser.switchTo().window(firstTab);
     }
-    assertFunnelCounts(
-        LEVELS_SQL
-                .replace("window_funnel", "coalesce(window_funnel")
-                .replace(" AS level", ", 0) AS level")
-            + "SELECT level, count(*) FROM levels GROUP BY 1",
-        "3 2 0");
+
+    waitForReload();
+    assertThat(browser.findElement("body").getText())
+        .contains("Sign in")
+        .doesNotContain("confidential");
+    assertThat(readStorage()).doesNotContain("confidential");
   }
 
   @Test
-  void funnelChartIgnoresWindowsThatDoNotComputeTheCount() {
-    for (String sql :
-        List.of(
-            "count(*) AS users, sum(count(*)) OVER (ORDER BY level DESC) AS reached FROM levels GROUP BY 1",
-            "count(*), count(*) / sum(count(*)) OVER w AS share FROM levels GROUP BY 1 WINDOW w AS ()",
-            "sum(count(*)) OVER (ORDER BY level DESC) AS reached, count(*) AS users FROM levels GROUP BY 1",
-            "count(*) OVER (ORDER BY level DESC) FROM levels WHERE (SELECT count(*) FROM levels) > 0 UNION SELECT 1, 3",
-            "sum(n) OVER (ORDER BY level DESC) * 1 n FROM (SELECT level, count(*) n FROM levels GROUP BY 1) c",
-            "n, sum(n) OVER (ORDER BY level DESC) FROM (SELECT level, count(*) n FROM levels GROUP BY 1) c WHERE n > 0",
-            "n FROM (SELECT level, sum(n) OVER (ORDER BY level DESC) FROM (SELECT level, count(*) n FROM levels GROUP BY 1) c) r (level, n)",
-            "n FROM (SELECT sum(n) OVER (ORDER BY level DESC), level, 1, 2 FROM (SELECT level, count(*) n FROM levels GROUP BY 1) c) r (n, level, \"share of all\", \"2027\")",
-            "n, sum(n) OVER (ORDER BY level DESC) / greatest(1, n) FROM (SELECT level, count(*) n FROM levels GROUP BY 1) c",
-            "sum(users) OVER w users FROM (SELECT level, count(*) users FROM levels GROUP BY 1) c WINDOW w AS (ORDER BY level DESC)",
-            "count(*) FROM (SELECT max(level) AS level FROM (SELECT level, row_number() OVER () AS id FROM levels) s GROUP BY id) b GROUP BY 1")) {
-      assertFunnelCounts(LEVELS_SQL + "SELECT level, " + sql, "3 2 0");
+  void statusPageShowsWhyAllRecordsAreRejected() throws IOException, SQLException {
+    cluster.execute("CREATE TABLE refused (quantity BIGINT) WITH (kafka_partitions = '1')");
+    try {
+      cluster.produce("refused", List.of("{\"quantity\": \"many\"}"));
+      browser.findElement("#status-link").click();
+
+      browser.waitForText("#status-tables tr.down", "all recent records were rejected");
+      browser.waitForText(
+          "#status-tables tr.down",
+          cluster.queryRows("SELECT reason FROM system.rejected_records").getFirst());
+      browser.saveScreenshot("rejected");
+
+      cluster.produce("refused", List.of("{\"quantity\": 1}"));
+      browser.waitForText("#status-tables td:last-child", "[ok, ok]");
+    } finally {
+      cluster.execute("DROP TABLE refused");
     }
-  }
-
-  @Test
-  void funnelChartCallsOnlyItsOwnSumsReached() {
-    runQuery(
-        LEVELS_SQL
-            + "SELECT level, sum(1), lag(level) OVER (ORDER BY level) FROM levels WHERE level = 2 GROUP BY 1",
-        "funnel");
-
-    assertThat(findElement(".chart").getText()).contains("Step 2").doesNotContain("Reached");
-    findElement("#accumulate").click();
-    waitForText(".chart", "Reached step 2");
-  }
-
-  @Test
-  @ExpectedFailure("N110")
-  void funnelChartAccumulatesARenamedCountBesideARunningTotal() {
-    assertFunnelCounts(
-        LEVELS_SQL
-            + "SELECT level, n AS users, sum(n) OVER (ORDER BY level DESC) FROM (SELECT level, count(*) n FROM levels GROUP BY 1) c",
-        "3 2 0");
-  }
-
-  private static void assertFunnelCounts(String sql, String expectedCounts) {
-    runQuery(sql, "funnel");
-    assertThat(readTexts(".chart .count")).as(sql).containsExactly(expectedCounts.split(" "));
   }
 
   @Test
   void lineBreaksAtNullsAndMissingMonths() throws IOException {
-    runQuery(
+    browser.runQuery(
         """
         SELECT x::date, y
         FROM (VALUES ('2027-01-01', 1), ('2027-02-01', 2), ('2027-03-01', 3), ('2027-04-01', NULL),
@@ -331,34 +198,34 @@ class ConsoleTest {
     assertThat(browser.findElements(By.cssSelector(".chart polyline")))
         .map(line -> line.getDomAttribute("points").split(" ").length)
         .containsExactly(3, 1, 2);
-    saveScreenshot("line-gaps");
+    browser.saveScreenshot("line-gaps");
   }
 
   @Test
   void drawsLineAndBarCharts() throws IOException {
-    runQuery(
+    browser.runQuery(
         "SELECT date_trunc('minute', event_time) AS minute, platform, count(*) AS events\nFROM events WHERE event_time >= now() - INTERVAL '18 minutes'\nGROUP BY 1, 2",
         "line");
-    assertThat(readTexts(".chart g")).hasSize(EventSchema.PLATFORMS.size());
-    saveScreenshot("line");
+    assertThat(browser.readTexts(".chart g")).hasSize(EventSchema.PLATFORMS.size());
+    browser.saveScreenshot("line");
 
-    runQuery(
+    browser.runQuery(
         "SELECT channel, count(DISTINCT session_id) AS sessions, count(DISTINCT user_id) AS users\nFROM events GROUP BY channel ORDER BY sessions DESC",
         "bar");
-    assertThat(readTexts(".chart .bar")).hasSize(2 * EventSchema.CHANNELS.size());
-    saveScreenshot("bar");
+    assertThat(browser.readTexts(".chart .bar")).hasSize(2 * EventSchema.CHANNELS.size());
+    browser.saveScreenshot("bar");
 
-    runQuery("SELECT 'text only' AS label", "bar");
-    waitForText("#result", "A chart needs");
+    browser.runQuery("SELECT 'text only' AS label", "bar");
+    browser.waitForText("#result", "A chart needs");
   }
 
   @Test
   void keepsValuesAsTextInThePageAndInCsv() throws IOException {
-    runQuery(
+    browser.runQuery(
         "SELECT '<b>bold</b>' AS \"=name\", '=1+1' AS formula, ' @x, \"y\"' AS padded, -5 AS negative, 9007199254740993 AS large, NULL AS missing",
         "table");
 
-    assertThat(readTexts("#result td"))
+    assertThat(browser.readTexts("#result td"))
         .containsExactly("<b>bold</b>", "=1+1", " @x, \"y\"", "-5", "9007199254740993", "NULL");
     assertThat(exportCsv())
         .isEqualTo(
@@ -371,41 +238,42 @@ class ConsoleTest {
   private static String exportCsv() throws IOException {
     Path file = downloadDirectory.resolve("result.csv");
     Files.deleteIfExists(file);
-    findElement("#export").click();
+    browser.findElement("#export").click();
     await().atMost(TestCluster.TIMEOUT).until(() -> Files.exists(file) && Files.size(file) > 0);
     return Files.readString(file);
   }
 
   @Test
   void exportsNoBlankLineForASingleNull() throws IOException {
-    runQuery("SELECT * FROM (VALUES (1), (NULL)) AS t (x) ORDER BY x", "table");
+    browser.runQuery("SELECT * FROM (VALUES (1), (NULL)) AS t (x) ORDER BY x", "table");
 
     assertThat(exportCsv()).isEqualTo("\uFEFF\"x\"\r\n1\r\n\"\"\r\n");
   }
 
   @Test
   void tooltipsShowTheValuesOfTheTable() {
-    runQuery("SELECT 'a' AS x, 0.000235 AS ratio, 9007199254740993 AS id", "bar");
+    browser.runQuery("SELECT 'a' AS x, 0.000235 AS ratio, 9007199254740993 AS id", "bar");
 
-    assertThat(readTexts(".chart title"))
+    assertThat(browser.readTexts(".chart title"))
         .containsExactly("a\nratio: 0.000235", "a\nid: 9007199254740993");
   }
 
   @Test
   void lineKeepsTheOrderOfXWithANullOrALateSeries() {
     for (String type : List.of("date", "varchar")) {
-      runQuery(
+      browser.runQuery(
           "SELECT x::%s AS x, y FROM (VALUES ('2027-01-02', 1), (NULL, 2), ('2027-01-01', 3)) AS t (x, y) ORDER BY y"
               .formatted(type),
           "line");
-      assertThat(readTexts(".chart title")).containsExactly("2027-01-01\ny: 3", "2027-01-02\ny: 1");
-      assertThat(readTexts(".chart .omitted")).containsExactly("Not drawn: x = NULL");
+      assertThat(browser.readTexts(".chart title"))
+          .containsExactly("2027-01-01\ny: 3", "2027-01-02\ny: 1");
+      assertThat(browser.readTexts(".chart .omitted")).containsExactly("Not drawn: x = NULL");
     }
 
-    runQuery(
+    browser.runQuery(
         "SELECT * FROM (VALUES ('Fri', 'a', 1), ('Thu', 'b', 2), ('Fri', 'b', 3)) AS t (x, name, y) ORDER BY y",
         "line");
-    assertThat(readTexts(".chart text[text-anchor=middle]")).containsExactly("Thu", "Fri");
+    assertThat(browser.readTexts(".chart text[text-anchor=middle]")).containsExactly("Thu", "Fri");
   }
 
   /** Starts a query that runs until it is canceled, and returns its text. */
@@ -413,8 +281,8 @@ class ConsoleTest {
     String sql =
         "SELECT count(*) AS %s FROM events c, events d WHERE md5(c.url || d.url) = c.page"
             .formatted(alias);
-    setEditorText(sql);
-    findElement("#run").click();
+    browser.setEditorText(sql);
+    browser.findElement("#run").click();
     waitForQueryState(sql, "running");
     return sql;
   }
@@ -432,37 +300,37 @@ class ConsoleTest {
   @Test
   void aNewStatementReplacesTheRunningOne() {
     String sql = startLongQuery("replaced_by_editor");
-    setEditorText("SELECT 'second'");
-    findElement("#sql").sendKeys(Keys.chord(Keys.CONTROL, Keys.ENTER));
+    browser.setEditorText("SELECT 'second'");
+    browser.findElement("#sql").sendKeys(Keys.chord(Keys.CONTROL, Keys.ENTER));
     waitForQueryState(sql, "canceled");
-    waitForText("#result td", "second");
-    assertThat(findElement("#query-error").isDisplayed()).isFalse();
+    browser.waitForText("#result td", "second");
+    assertThat(browser.findElement("#query-error").isDisplayed()).isFalse();
 
     sql = startLongQuery("replaced_by_preview");
-    findElement("#schema button").click();
+    browser.findElement("#schema button").click();
     waitForQueryState(sql, "canceled");
-    waitForText("#summary", "100 rows");
-    assertThat(readTexts("#result-statement"))
+    browser.waitForText("#summary", "100 rows");
+    assertThat(browser.readTexts("#result-statement"))
         .containsExactly("SELECT * FROM \"events\" LIMIT 100");
   }
 
   private static void selectEditorSuffix(String prefix, String selection) {
-    setEditorText(prefix + selection);
+    browser.setEditorText(prefix + selection);
     browser.executeScript(
         "arguments[0].focus(); arguments[0].setSelectionRange(arguments[1], arguments[0].value.length)",
-        findElement("#sql"),
+        browser.findElement("#sql"),
         prefix.length());
   }
 
   @Test
   void runsASelectionOnlyWhileItIsVisible() {
     selectEditorSuffix("SELECT 'everything' -- ", "SELECT 'selection'");
-    findElement("#run").click();
-    waitForText("#result td", "selection");
+    browser.findElement("#run").click();
+    browser.waitForText("#result td", "selection");
 
-    findElement("h1").click();
-    findElement("#run").click();
-    waitForText("#result td", "everything");
+    browser.findElement("h1").click();
+    browser.findElement("#run").click();
+    browser.waitForText("#result td", "everything");
   }
 
   @Test
@@ -470,8 +338,8 @@ class ConsoleTest {
     selectEditorSuffix("SELECT 'everything' -- ", "SELECT missing FROM events");
 
     for (int attempt = 0; attempt < 2; attempt++) {
-      findElement("#run").click();
-      waitForText("#query-error", "42703");
+      browser.findElement("#run").click();
+      browser.waitForText("#query-error", "42703");
     }
   }
 
@@ -485,16 +353,17 @@ class ConsoleTest {
           path === "v1/cancel"
             ? sendRequest(path, options).finally(firstCancellation.resolve)
             : firstCancellation.promise.then(() => sendRequest(path, options));""");
-    setEditorText("SELECT count(*) FROM events e, events f WHERE md5(e.url || f.url) = e.page");
-    findElement("#run").click();
-    findElement("#cancel").click();
+    browser.setEditorText(
+        "SELECT count(*) FROM events e, events f WHERE md5(e.url || f.url) = e.page");
+    browser.findElement("#run").click();
+    browser.findElement("#cancel").click();
 
-    waitForText("#query-error", "57014");
+    browser.waitForText("#query-error", "57014");
   }
 
   private static void signOut() {
     browser.executeScript("window.isOldDocument = true");
-    findElement("#sign-out").click();
+    browser.findElement("#sign-out").click();
     waitForReload();
   }
 
@@ -513,20 +382,21 @@ class ConsoleTest {
   void reportsAPasswordChangeAndHidesItFromTheNextUser() throws SQLException {
     cluster.execute("CREATE USER analyst PASSWORD 'first-password'");
     signOut();
-    submitCredentials("analyst", "first-password");
-    waitForText("#current-user", "analyst");
-    findElement("#sql")
+    browser.submitCredentials("analyst", "first-password");
+    browser.waitForText("#current-user", "analyst");
+    browser
+        .findElement("#sql")
         .sendKeys(
             "ALTER USER analyst PASSWORD 'second-password'", Keys.chord(Keys.CONTROL, Keys.ENTER));
-    waitForText("#result", "sign in again");
-    assertThat(findElement("#query-error").isDisplayed()).isFalse();
+    browser.waitForText("#result", "sign in again");
+    assertThat(browser.findElement("#query-error").isDisplayed()).isFalse();
 
-    findElement("#status-link").click();
+    browser.findElement("#status-link").click();
     signOut();
     browser.navigate().back();
-    submitCredentials("admin", cluster.getAdminPassword());
-    waitForText("#current-user", "admin");
-    assertThat(findElement("#sql").getDomProperty("value")).isEmpty();
+    browser.submitCredentials("admin", cluster.getAdminPassword());
+    browser.waitForText("#current-user", "admin");
+    assertThat(browser.findElement("#sql").getDomProperty("value")).isEmpty();
   }
 
   @Test
@@ -535,7 +405,7 @@ class ConsoleTest {
     // The browser caches these credentials, as it does after its password prompt.
     browser.get(
         "http://admin:%s@lake.test:%d/v1/tables".formatted(cluster.getAdminPassword(), port));
-    waitForText("body", "campaign_id");
+    browser.waitForText("body", "campaign_id");
     browser.get("http://other.test:%d/health".formatted(port));
 
     browser.executeScript(
@@ -548,20 +418,20 @@ class ConsoleTest {
         "http://lake.test:%d/v1/query".formatted(port));
 
     waitForReload();
-    waitForText("body", "another origin");
+    browser.waitForText("body", "another origin");
     assertThat(cluster.queryRows("SELECT column_name FROM information_schema.columns"))
         .contains("campaign_id")
         .doesNotContain("forged");
     browser.get("http://console.test:%d/".formatted(port));
-    submitCredentials("admin", cluster.getAdminPassword());
-    waitForText("#current-user", "admin");
-    runQuery("SELECT 'same origin'", "table");
-    waitForText("#result td", "same origin");
+    browser.submitCredentials("admin", cluster.getAdminPassword());
+    browser.waitForText("#current-user", "admin");
+    browser.runQuery("SELECT 'same origin'", "table");
+    browser.waitForText("#result td", "same origin");
   }
 
   @Test
   void signsOutWithoutAResponseFromTheNode() {
-    runQuery("SELECT 'confidential'", "table");
+    browser.runQuery("SELECT 'confidential'", "table");
 
     // As with a hung node, the reload never replaces the document.
     Object visibleText =
@@ -580,22 +450,22 @@ class ConsoleTest {
 
   @Test
   void keepsTheTextAndHistoryWithoutPasswordsUntilSignOut() throws IOException {
-    runQuery("SELECT '<i>first</i>'", "table");
-    runQuery("ALTER USER missing PASSWORD 'hunter2'", "table");
-    findElement("#sql").sendKeys(";");
+    browser.runQuery("SELECT '<i>first</i>'", "table");
+    browser.runQuery("ALTER USER missing PASSWORD 'hunter2'", "table");
+    browser.findElement("#sql").sendKeys(";");
     assertThat(readStorage()).doesNotContain("hunter2");
-    findElement("#sql").clear();
-    findElement("#sql").sendKeys("SELECT draft");
+    browser.findElement("#sql").clear();
+    browser.findElement("#sql").sendKeys("SELECT draft");
 
     submitPassword(cluster.getAdminPassword());
-    waitForText("#history button:first-child", "SELECT '<i>first</i>'");
-    findElement("#history button").click();
-    findElement("#run").click();
+    browser.waitForText("#history button:first-child", "SELECT '<i>first</i>'");
+    browser.findElement("#history button").click();
+    browser.findElement("#run").click();
 
-    waitForText("#result td", "<i>first</i>");
-    assertThat(findElement("#sql").getDomProperty("value"))
+    browser.waitForText("#result td", "<i>first</i>");
+    assertThat(browser.findElement("#sql").getDomProperty("value"))
         .isEqualTo("SELECT draft\n\nSELECT '<i>first</i>'");
-    saveScreenshot("history");
+    browser.saveScreenshot("history");
     signOut();
     assertThat(readStorage()).isEqualTo("[{},{}]");
   }
@@ -606,59 +476,62 @@ class ConsoleTest {
 
   @Test
   void listsAViewAndExplainsErrors() {
-    runQuery(
+    browser.runQuery(
         "CREATE VIEW ratios AS SELECT 1 / (event_id - event_id) AS ratio FROM events", "table");
-    assertThat(readTexts("#schema summary")).containsExactly("events", "ratios view");
+    assertThat(browser.readTexts("#schema summary")).containsExactly("events", "ratios view");
 
-    runQuery("TABLE ratios", "table");
-    assertThat(findElement("#query-error").getText()).contains("22012", "nullif");
+    browser.runQuery("TABLE ratios", "table");
+    assertThat(browser.findElement("#query-error").getText()).contains("22012", "nullif");
   }
 
   @Test
   void statusPageHighlightsANodeThatIsDown() throws IOException {
-    findElement("#status-link").click();
-    Long pid = cluster.getStatus().getNode("writer-1").pid();
+    browser.findElement("#status-link").click();
+    Long pid = cluster.getStatus().getNode("blob-1").pid();
     Programs.run(List.of("bash", "-c", "kill -STOP " + pid), "").requireSuccess();
     try {
-      waitForText("#down-nodes", "writer-1");
-      waitForText("#status-nodes tr.down", "writer-1");
-      saveScreenshot("down-node");
+      browser.waitForText("#down-nodes", "blob-1");
+      browser.waitForText("#status-nodes tr.down", "blob-1");
+      browser.waitForText("#status-tables tr.down", "1 of 1 blob nodes are down: blob-1");
+      browser.saveScreenshot("down-node");
     } finally {
       Programs.run(List.of("bash", "-c", "kill -CONT " + pid), "").requireSuccess();
     }
-    waitForText("#tiles", "5 of 5");
-    waitForText("#status-tables td:last-child", "[ok]");
+    browser.waitForText("#tiles", "5 of 5");
+    browser.waitForText("#status-tables td:last-child", "[ok]");
   }
 
   @Test
   void pointsAtAnError() throws IOException {
-    runQuery("SELECT count(*)\nFROM events WHERE chanel = 'email'", "table");
+    browser.runQuery("SELECT count(*)\nFROM events WHERE chanel = 'email'", "table");
 
-    assertThat(findElement("#query-error").getText()).contains("chanel", "channel", "42703");
-    assertThat(findElement("#sql").getDomProperty("selectionStart")).isEqualTo("34");
-    saveScreenshot("error");
+    assertThat(browser.findElement("#query-error").getText())
+        .contains("chanel", "channel", "42703");
+    assertThat(browser.findElement("#sql").getDomProperty("selectionStart")).isEqualTo("34");
+    browser.saveScreenshot("error");
   }
 
   @Test
   void listsAndCancelsARunningQuery() {
-    findElement("#sql")
+    browser
+        .findElement("#sql")
         .sendKeys(
             "SELECT count(*) FROM events a, events b WHERE md5(a.url || b.url) = a.page",
             Keys.chord(Keys.CONTROL, Keys.ENTER));
-    findElement("#status-link").click();
-    waitForText("#status-queries", "events a, events b");
+    browser.findElement("#status-link").click();
+    browser.waitForText("#status-queries", "events a, events b");
 
-    findElement("#query-link").click();
-    await().atMost(TestCluster.TIMEOUT).until(() -> findElement("#cancel").isDisplayed());
-    findElement("#cancel").click();
+    browser.findElement("#query-link").click();
+    await().atMost(TestCluster.TIMEOUT).until(() -> browser.findElement("#cancel").isDisplayed());
+    browser.findElement("#cancel").click();
 
-    waitForText("#query-error", "57014");
+    browser.waitForText("#query-error", "57014");
   }
 
   @Test
   void cancelsAQueryFromTheStatusPage() {
     startLongQuery("canceled_from_status");
-    findElement("#status-link").click();
+    browser.findElement("#status-link").click();
     await()
         .atMost(TestCluster.TIMEOUT)
         .ignoreExceptionsInstanceOf(WebDriverException.class)
@@ -670,7 +543,7 @@ class ConsoleTest {
                       .find((row) => row.textContent.includes("canceled_from_status"))
                       .querySelector("button").click()"""));
 
-    waitForText("#query-error", "57014");
+    browser.waitForText("#query-error", "57014");
   }
 
   @Test
@@ -687,11 +560,11 @@ class ConsoleTest {
 
   @Test
   void statusPageShowsTablesAndNodes() throws IOException {
-    runQuery(FUNNEL_SQL, "table");
-    findElement("#status-link").click();
+    browser.runQuery(FUNNEL_SQL, "table");
+    browser.findElement("#status-link").click();
 
-    waitForText("#status-tables", String.format(Locale.ROOT, "%,d", recordCount));
-    assertThat(readTexts("#tiles strong"))
+    browser.waitForText("#status-tables", String.format(Locale.ROOT, "%,d", recordCount));
+    assertThat(browser.readTexts("#tiles strong"))
         .satisfiesExactly(
             freshness -> assertThat(freshness).isEqualTo("up to date"),
             lag -> assertThat(lag).isEqualTo("0"),
@@ -699,24 +572,24 @@ class ConsoleTest {
             cacheHits -> assertThat(cacheHits).endsWith("%"),
             runningQueries -> assertThat(runningQueries).isEqualTo("0"),
             nodes -> assertThat(nodes).isEqualTo("5 of 5"));
-    assertThat(readTexts("#status-nodes td")).contains("writer-1", "query-1");
-    saveScreenshot("status");
+    assertThat(browser.readTexts("#status-nodes td")).contains("writer-1", "query-1");
+    browser.saveScreenshot("status");
   }
 
   @Test
   void statusPageShowsNoFiguresWhileRequestsHang() {
-    findElement("#status-link").click();
-    waitForText("#tiles", "5 of 5");
+    browser.findElement("#status-link").click();
+    browser.waitForText("#tiles", "5 of 5");
 
     // The browser holds each intercepted request until interception ends.
     browser.executeCdpCommand(
         "Fetch.enable", Map.of("patterns", List.of(Map.of("urlPattern", "*/v1/status"))));
     try {
-      waitForText("#status-error", "No status within");
-      assertThat(readTexts("#tiles strong, #status-tables td, #status-nodes td")).isEmpty();
+      browser.waitForText("#status-error", "No status within");
+      assertThat(browser.readTexts("#tiles strong, #status-tables td, #status-nodes td")).isEmpty();
     } finally {
       browser.executeCdpCommand("Fetch.disable", Map.of());
     }
-    waitForText("#tiles", "5 of 5");
+    browser.waitForText("#tiles", "5 of 5");
   }
 }

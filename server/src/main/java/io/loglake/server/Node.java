@@ -305,7 +305,7 @@ public final class Node implements AutoCloseable {
 
     sql.warmUp();
     new QueryEndpoint(context, httpAuthenticator, sql::openSession, memory).register(http);
-    new StatusEndpoint(context, connection.getCatalog(), topics, sql)
+    new StatusEndpoint(context, connection.getCatalog(), connection.getObjectStore(), topics, sql)
         .register(http, httpAuthenticator);
     S3Credentials s3Credentials =
         new S3Credentials(

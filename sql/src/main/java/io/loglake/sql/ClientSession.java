@@ -336,6 +336,7 @@ final class ClientSession implements SqlSession {
 
     private final boolean isExplain;
     private final boolean runsPlan;
+    private final @Nullable FunnelLayout funnelLayout;
     private final @Nullable PortalCommand portalCommand;
     private final List<DataType> parameterTypes;
     private final List<ResultColumn> columns;
@@ -362,6 +363,7 @@ final class ClientSession implements SqlSession {
           bound = binder.bindStatement(query.tree());
         }
         columns = listColumns(binder, bound);
+        funnelLayout = isExplain ? null : FunnelAnalyzer.findLayout(bound);
         openQueries.checkPendingCancel();
         pendingDescription =
             new Description(this, environment, binder.isExecutable() && !isExplain ? bound : null);
@@ -380,6 +382,11 @@ final class ClientSession implements SqlSession {
     @Override
     public List<ResultColumn> getColumns() {
       return !isExplain ? columns : EXPLAIN_COLUMNS;
+    }
+
+    @Override
+    public @Nullable FunnelLayout getFunnelLayout() {
+      return funnelLayout;
     }
 
     @Override

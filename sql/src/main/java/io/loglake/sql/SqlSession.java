@@ -89,6 +89,11 @@ public interface SqlSession extends AutoCloseable {
     /** Returns the result's columns, or an empty list for a statement that returns no rows. */
     List<ResultColumn> getColumns();
 
+    /** Returns null unless the result counts units by their funnel level. */
+    default @Nullable FunnelLayout getFunnelLayout() {
+      return null;
+    }
+
     /** Returns whether it affects only later statements of the session, as SET and BEGIN do. */
     default boolean changesSession() {
       return false;

@@ -86,13 +86,19 @@ final class StatementLifecycleTest {
     assertReleased(startQuery(session), "statement timeout");
   }
 
-  @Test
-  void releasesResultsAndSnapshotOfIdleSession() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TABLE events",
+        "DECLARE c CURSOR WITH HOLD FOR TABLE events",
+        "COPY events TO STDOUT"
+      })
+  void releasesResultsAndSnapshotOfIdleSession(String sql) {
     SqlSession idle =
         new SqlService(catalog.proxy, fixture, fixture.store, Settings.DEFAULTS, Duration.ZERO)
             .openSession("admin", Map.of("statement_timeout", "0"));
     queryRows(idle, "BEGIN ISOLATION LEVEL REPEATABLE READ");
-    SqlSession.Result result = startQuery(idle);
+    SqlSession.Result result = idle.prepareStatement(sql, List.of()).execute(List.of());
     idle.finishRequest();
 
     assertReleased(result, "stopped fetching");

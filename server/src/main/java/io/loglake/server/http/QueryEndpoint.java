@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Bytes;
@@ -16,12 +17,11 @@ import io.loglake.core.Futures;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeContext;
-import io.loglake.core.type.DataType;
 import io.loglake.core.vector.BatchStream;
-import io.loglake.engine.ValueText;
 import io.loglake.engine.memory.MemoryPool;
 import io.loglake.server.auth.SessionFactory;
 import io.loglake.server.config.ServerSettings;
+import io.loglake.sql.FunnelLayout;
 import io.loglake.sql.RequestMemory;
 import io.loglake.sql.SqlSession;
 import io.loglake.sql.UserIdentity;
@@ -29,8 +29,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -76,7 +74,8 @@ public final class QueryEndpoint {
   /** The body of a request; docs/clients.md describes the fields. */
   record Request(
       @JsonAlias("query") @Nullable String sql,
-      @JsonAlias("params") @Nullable List<JsonNode> parameters,
+      @JsonAlias("params") @JsonDeserialize(contentUsing = JsonParameters.ValueDeserializer.class)
+          @Nullable List<JsonNode> parameters,
       @JsonProperty("snapshot_id") @Nullable Long snapshotId,
       @JsonProperty("max_rows") @Nullable Long maxRows,
       @JsonProperty("text_values") boolean textValues,
@@ -206,9 +205,12 @@ public final class QueryEndpoint {
       }
       // The leading text stays, so that error positions refer to the client's text.
       String text = statements.getFirst();
+      List<JsonNode> parameters = Objects.requireNonNullElse(request.parameters(), List.of());
       SqlSession.Statement statement =
-          session.prepareStatement(
-              " ".repeat(sql.codePointCount(0, Math.max(0, sql.indexOf(text)))) + text, List.of());
+          JsonParameters.prepareStatement(
+              session,
+              " ".repeat(sql.codePointCount(0, Math.max(0, sql.indexOf(text)))) + text,
+              parameters);
       if (statement.getPortalCommand() != null) {
         throw new LogLakeException(
             ErrorCode.FEATURE_NOT_SUPPORTED,
@@ -220,10 +222,7 @@ public final class QueryEndpoint {
             "Each HTTP request is a separate session: SET and transactions need the PostgreSQL protocol");
       }
       SqlSession.Result result =
-          statement.execute(
-              parseParameters(
-                  Objects.requireNonNullElse(request.parameters(), List.of()),
-                  statement.getParameterTypes()));
+          statement.execute(JsonParameters.parseValues(parameters, statement.getParameterTypes()));
       try (BatchStream rows = result.rows()) {
         json.writeStartObject();
         json.writeStringField("command", result.command());
@@ -232,6 +231,14 @@ public final class QueryEndpoint {
                 rows,
                 Objects.requireNonNullElse(request.maxRows(), Long.MAX_VALUE),
                 response::checkSize);
+      }
+      if (statement.getFunnelLayout() instanceof FunnelLayout funnel) {
+        json.writeObjectFieldStart("funnel");
+        json.writeNumberField("level_column", funnel.levelColumn());
+        json.writeNumberField("step_count", funnel.stepCount());
+        json.writeObjectField("count_columns", funnel.countColumns());
+        json.writeObjectField("group_columns", funnel.groupColumns());
+        json.writeEndObject();
       }
       List<String> notices = session.takeNotices();
       if (!notices.isEmpty()) {
@@ -243,31 +250,6 @@ public final class QueryEndpoint {
       sessionsByUserAndRequestId.remove(key);
     }
     return response.toByteArray();
-  }
-
-  private static List<@Nullable Object> parseParameters(
-      List<JsonNode> values, List<DataType> types) {
-    if (values.size() != types.size()) {
-      throw new LogLakeException(
-          ErrorCode.PROTOCOL_VIOLATION,
-          "The request supplies %d parameters, but the statement has %d"
-              .formatted(values.size(), types.size()));
-    }
-    List<@Nullable Object> parameters = new ArrayList<>();
-    for (int index = 0; index < values.size(); index++) {
-      parameters.add(parseParameter(values.get(index), types.get(index)));
-    }
-    return parameters;
-  }
-
-  private static @Nullable Object parseParameter(JsonNode value, DataType type) {
-    if (value.isArray() && type.elementType() != null) {
-      return parseParameters(
-          value.valueStream().toList(), Collections.nCopies(value.size(), type.elementType()));
-    }
-    return value.isNull()
-        ? null
-        : ValueText.parse(value.isContainerNode() ? value.toString() : value.asText(), type);
   }
 
   /** A response body that counts against the limits of one response and of all responses. */

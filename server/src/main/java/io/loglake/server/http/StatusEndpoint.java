@@ -7,10 +7,12 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.sun.net.httpserver.HttpExchange;
 import io.loglake.catalog.Catalog;
+import io.loglake.catalog.Catalog.SnapshotSummary;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.Json;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.config.Units;
+import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableDefinition;
@@ -20,6 +22,7 @@ import io.loglake.core.type.DataType;
 import io.loglake.ingest.IngestAdmin;
 import io.loglake.ingest.IngestAdmin.PartitionStatus;
 import io.loglake.ingest.SourceTopics;
+import io.loglake.sql.RejectionReasons;
 import io.loglake.sql.SqlService;
 import io.loglake.sql.UserAccount;
 import java.time.Duration;
@@ -49,6 +52,7 @@ public final class StatusEndpoint {
   private final SourceTopics topics;
   private final NodeContext context;
   private final SqlService sql;
+  private final RejectionReasons rejectionReasons;
 
   private record ClusterStatus(List<TableStatus> tables, List<?> nodes) {}
 
@@ -78,6 +82,7 @@ public final class StatusEndpoint {
       @JsonIgnore long tableId,
       String name,
       long rowCount,
+      long rejectedRecords,
       @Nullable Long fileCount,
       @Nullable Long freshnessMs,
       @Nullable Long lagRecords,
@@ -85,7 +90,13 @@ public final class StatusEndpoint {
       @Nullable Double hottestBucketShare,
       @Nullable String problem) {}
 
-  public StatusEndpoint(NodeContext context, Catalog catalog, SourceTopics topics, SqlService sql) {
+  public StatusEndpoint(
+      NodeContext context,
+      Catalog catalog,
+      ObjectStore store,
+      SourceTopics topics,
+      SqlService sql) {
+    rejectionReasons = new RejectionReasons(store);
     this.sql = sql;
     this.context = context;
     this.catalog = catalog;
@@ -154,10 +165,9 @@ public final class StatusEndpoint {
     Map<Long, List<PartitionStatus>> partitionsByTable =
         new IngestAdmin(catalog, topics)
             .listPartitions().stream().collect(Collectors.groupingBy(PartitionStatus::tableId));
-    Map<Long, Long> fileCountsByTable = new HashMap<>();
-    catalog
-        .listSnapshots()
-        .forEach(summary -> fileCountsByTable.put(summary.tableId(), summary.fileCount()));
+    Map<Long, List<SnapshotSummary>> commitsByTable =
+        catalog.listSnapshots().stream().collect(Collectors.groupingBy(SnapshotSummary::tableId));
+    TableProblems problems = new TableProblems(catalog.getNodes(), rejectionReasons);
     List<TableStatus> tables;
     try (CatalogSnapshot snapshot = catalog.openLocalSnapshot()) {
       tables =
@@ -168,7 +178,8 @@ public final class StatusEndpoint {
                           table,
                           partitionsByTable.getOrDefault(
                               table.getDefinition().tableId(), List.of()),
-                          fileCountsByTable.get(table.getDefinition().tableId())))
+                          commitsByTable.getOrDefault(table.getDefinition().tableId(), List.of()),
+                          problems))
               .sorted(Comparator.comparing(TableStatus::name))
               .toList();
     }
@@ -197,33 +208,36 @@ public final class StatusEndpoint {
   }
 
   private TableStatus describeTable(
-      TableSnapshot table, List<PartitionStatus> partitions, @Nullable Long fileCount) {
+      TableSnapshot table,
+      List<PartitionStatus> partitions,
+      List<SnapshotSummary> commits,
+      TableProblems problems) {
     Long lagRecords = SourceTopics.hasTopic(table) ? findTotalLag(partitions) : Long.valueOf(0);
     var endOffsets =
         partitions.stream()
             .mapToLong(partition -> Objects.requireNonNullElse(partition.endOffset(), 0L))
             .summaryStatistics();
+    // Listing files can read manifests, which would make the whole response fail.
+    boolean canListFiles = !problems.hasStorageProblem();
+    Long fileCount = null;
+    if (!commits.isEmpty()) {
+      fileCount = commits.getLast().fileCount();
+    } else if (canListFiles) {
+      fileCount = (long) table.findFiles(BucketRange.ALL, TimeRange.ALL).size();
+    }
     return new TableStatus(
         table.getDefinition().tableId(),
         table.getDefinition().name(),
         table.getRowCount(),
-        fileCount == null
-            ? (Long) (long) table.findFiles(BucketRange.ALL, TimeRange.ALL).size()
-            : fileCount,
+        table.getRejectedFiles().stream().mapToLong(DataFile::rowCount).sum(),
+        fileCount,
         lagRecords != null ? findFreshnessMillis(table.getDefinition(), partitions) : null,
         lagRecords,
         lagRecords != null && endOffsets.getSum() > 0
             ? endOffsets.getMax() / endOffsets.getAverage()
             : null,
-        findHottestBucketShare(table),
-        partitions.stream()
-            .filter(partition -> partition.error() != null)
-            .findFirst()
-            .map(
-                partition ->
-                    "partition %d is %s: %s"
-                        .formatted(partition.partition(), partition.state(), partition.error()))
-            .orElse(null));
+        canListFiles ? findHottestBucketShare(table) : null,
+        problems.findProblem(table, partitions, commits).orElse(null));
   }
 
   /**

@@ -8,6 +8,7 @@ import io.loglake.core.Json;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.config.Settings;
 import io.loglake.core.storage.MemoryObjectStore;
+import io.loglake.core.table.TableChange;
 import io.loglake.core.type.DataType;
 import io.loglake.ingest.IngestAdmin.PartitionStatus;
 import io.loglake.ingest.SourceTopics;
@@ -61,6 +62,7 @@ class StatusEndpointTest {
       new StatusEndpoint(
               context,
               catalog,
+              new MemoryObjectStore(),
               topics,
               new SqlService(catalog, null, new MemoryObjectStore(), settings))
           .register(
@@ -89,6 +91,41 @@ class StatusEndpointTest {
         connections.forEach(HttpURLConnection::disconnect);
       }
     }
+  }
+
+  /** The checkpoints are 10 ms apart, from time 0. */
+  @ParameterizedTest
+  @CsvSource({
+    "0, 5, true",
+    "0 0, 5, true",
+    "0 7, 5, false",
+    "0 7 7, 5, false",
+    "0 7 7, 15, true",
+    "0 7 7 8, 15, false",
+    "0 7, 99, false",
+    "7 7, 5, true",
+    "7 7, -5, false"
+  })
+  void reportsRejectionsOnlyIfNoRowFollows(
+      String rowCounts, long rejectedAtMillis, boolean expected) {
+    List<Catalog.SnapshotSummary> commits = new ArrayList<>();
+    for (String rowCount : rowCounts.split(" ", -1)) {
+      commits.add(
+          new Catalog.SnapshotSummary(
+              1,
+              "events",
+              commits.size(),
+              10L * commits.size(),
+              TableChange.Operation.APPEND,
+              Long.parseLong(rowCount),
+              0,
+              0));
+    }
+
+    assertThat(
+            TableProblems.rejectsAllRecords(
+                commits.getLast().rowCount(), commits, rejectedAtMillis))
+        .isEqualTo(expected);
   }
 
   @ParameterizedTest

@@ -93,6 +93,20 @@ public final class StatementParser {
     }
   }
 
+  /** Returns the highest {@code n} of the parameters {@code $n} in {@code sql}, or 0. */
+  public static int countParameters(String sql) {
+    int count = 0;
+    Lexer lexer = new Lexer(sql);
+    for (Lexeme lexeme = lexer.readLexeme();
+        lexeme.kind() != Kind.END;
+        lexeme = lexer.readLexeme()) {
+      if (lexeme.kind() == Kind.PARAMETER) {
+        count = Math.max(count, Integer.parseInt(lexeme.text()));
+      }
+    }
+    return count;
+  }
+
   /** Parses one statement, which may end with semicolons. */
   public static Command parseStatement(String sql) {
     checkLength(sql);

@@ -1,0 +1,114 @@
+package io.loglake.server.http;
+
+import io.loglake.catalog.Catalog.SnapshotSummary;
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.cluster.Role;
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.TableChange;
+import io.loglake.core.table.TableSnapshot;
+import io.loglake.ingest.IngestAdmin.PartitionStatus;
+import io.loglake.sql.RejectionReasons;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** Computes the field {@code problem} for the tables of one status response. */
+final class TableProblems {
+  /** The fewest replicas of a file in a cluster with several blob nodes. */
+  private static final int MIN_REPLICA_COUNT = 2;
+
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
+  private static final String UNKNOWN_REASON = "the reason could not be read";
+
+  private final RejectionReasons reasons;
+  private final Optional<String> storageProblem;
+  private final long deadlineNanos = System.nanoTime() + READ_TIMEOUT.toNanos();
+
+  TableProblems(List<NodeInfo> nodes, RejectionReasons reasons) {
+    this.reasons = reasons;
+    storageProblem = findStorageProblem(nodes);
+  }
+
+  boolean hasStorageProblem() {
+    return storageProblem.isPresent();
+  }
+
+  /** {@code commits} are the unexpired commits of {@code table}, oldest first. */
+  Optional<String> findProblem(
+      TableSnapshot table, List<PartitionStatus> partitions, List<SnapshotSummary> commits) {
+    return Stream.of(
+            storageProblem,
+            findPartitionProblem(partitions),
+            table.getRejectedFiles().stream()
+                .max(Comparator.comparingLong(file -> file.times().maxMillis()))
+                .filter(
+                    file ->
+                        rejectsAllRecords(table.getRowCount(), commits, file.times().maxMillis()))
+                .map(this::describeRejection))
+        .flatMap(Optional::stream)
+        .reduce((first, second) -> first + "; " + second);
+  }
+
+  private static Optional<String> findStorageProblem(List<NodeInfo> nodes) {
+    List<NodeInfo> blobNodes =
+        nodes.stream().filter(node -> node.roles().contains(Role.BLOB)).toList();
+    List<String> downIds =
+        blobNodes.stream()
+            .filter(node -> node.state() == NodeInfo.State.DOWN)
+            .map(NodeInfo::nodeId)
+            .sorted()
+            .toList();
+    return !downIds.isEmpty()
+            && (downIds.size() >= MIN_REPLICA_COUNT
+                || blobNodes.size() - downIds.size() < MIN_REPLICA_COUNT)
+        ? Optional.of(
+            "ingest and queries can fail, because %d of %d blob nodes are down: %s"
+                .formatted(downIds.size(), blobNodes.size(), String.join(", ", downIds)))
+        : Optional.empty();
+  }
+
+  private static Optional<String> findPartitionProblem(List<PartitionStatus> partitions) {
+    return partitions.stream()
+        .filter(partition -> partition.error() != null)
+        .findFirst()
+        .map(
+            partition ->
+                "partition %d is %s: %s"
+                    .formatted(partition.partition(), partition.state(), partition.error()));
+  }
+
+  /**
+   * Returns whether a table that has rejected records saved no row with or after the last one.
+   *
+   * @param rejectedAtMillis the arrival time of the last rejected record
+   */
+  static boolean rejectsAllRecords(
+      long rowCount, List<SnapshotSummary> commits, long rejectedAtMillis) {
+    boolean hasEmptyCheckpoint = false;
+    for (int index = commits.size() - 1; index > 0; index--) {
+      SnapshotSummary commit = commits.get(index);
+      if (commit.operation() == TableChange.Operation.APPEND) {
+        if (commit.rowCount() > commits.get(index - 1).rowCount()) {
+          // A checkpoint without rows can also cover only transaction markers or aborted records.
+          return hasEmptyCheckpoint && rejectedAtMillis > commit.committedAtMillis();
+        }
+        hasEmptyCheckpoint = true;
+      }
+    }
+    return rowCount == 0
+        || (hasEmptyCheckpoint && rejectedAtMillis > commits.getFirst().committedAtMillis());
+  }
+
+  private String describeRejection(DataFile file) {
+    return "all recent records were rejected (see system.rejected_records): "
+        + reasons
+            .readReason(file)
+            .exceptionally(_ -> UNKNOWN_REASON)
+            .completeOnTimeout(
+                UNKNOWN_REASON, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
+            .join();
+  }
+}
