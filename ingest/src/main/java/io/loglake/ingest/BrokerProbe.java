@@ -57,7 +57,7 @@ public final class BrokerProbe {
             Json.encode(
                 results.getUnchecked(
                     property.read().value() instanceof KafkaRegistry registry
-                        ? registry.brokers()
+                        ? registry.listMemberBrokers(catalog)
                         : List.of()));
     rpcServer.registerHandler(
         PROBE_BROKERS, _ -> CompletableFuture.supplyAsync(response, Thread::startVirtualThread));

@@ -26,8 +26,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.internals.Topic;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +44,7 @@ final class BrokerRegistration {
   private static final RpcMethod GET_IDENTITY = new RpcMethod("kafka.get_identity", false);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final String OBSOLETE_PROPERTY_PREFIX = "ingest/kafka_addresses/";
   private static final int POLLS_PER_LOG_MESSAGE = 100;
 
   private final Catalog catalog;
@@ -51,7 +54,6 @@ final class BrokerRegistration {
   private final Path copyFile;
   private final KafkaRegistry.Broker self;
   private final int configuredControllerCount;
-  private final CloneDetector cloneDetector;
   private volatile LogDirectory.@Nullable Identity diskIdentity;
   private boolean hasRegistered;
 
@@ -69,7 +71,6 @@ final class BrokerRegistration {
     this.rpcClient = rpcClient;
     this.logDirectory = logDirectory;
     property = KafkaRegistry.openProperty(catalog);
-    cloneDetector = new CloneDetector(catalog);
     copyFile = context.dataDirectory().resolve("registry.v1");
     Settings settings = context.settings();
     String host = NodeSettings.getAdvertisedHost(settings);
@@ -90,8 +91,11 @@ final class BrokerRegistration {
 
   /**
    * Returns the registry once it holds this node and every controller. Kafka must not be running.
+   *
+   * @param acceptsDataLoss is called only once the local catalog replica is current
    */
-  KafkaRegistry waitForRegistration() throws IOException, InterruptedException {
+  KafkaRegistry waitForRegistration(Supplier<Boolean> acceptsDataLoss)
+      throws IOException, InterruptedException {
     for (int pollCount = 1; ; pollCount++) {
       try {
         catalog.openLatestSnapshot().close();
@@ -100,6 +104,9 @@ final class BrokerRegistration {
               "Joining the restored catalog's Kafka cluster, because {} has never had a record",
               logDirectory.getPath());
           logDirectory.archiveStorage();
+        }
+        if (acceptsDataLoss.get()) {
+          dropLostCluster();
         }
         return registerNode();
       } catch (LogLakeException exception) {
@@ -111,6 +118,40 @@ final class BrokerRegistration {
         }
       }
       Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  /**
+   * Removes a restored registry whose nodes have not all returned, unless this node or one that
+   * answers has that cluster's metadata. The nodes then register as in a clone.
+   */
+  private synchronized void dropLostCluster() throws IOException {
+    VersionedProperty.Entry<KafkaRegistry> entry = property.read();
+    KafkaRegistry current = entry.value();
+    List<String> nodeIds =
+        catalog.getNodes().stream()
+            .filter(node -> node.roles().contains(Role.KAFKA))
+            .map(NodeInfo::nodeId)
+            .toList();
+    if (current == null
+        || !catalog.isRestored()
+        || current.brokers().stream().allMatch(broker -> nodeIds.contains(broker.nodeId()))
+        || logDirectory.readLogEnd(Topic.CLUSTER_METADATA_TOPIC_PARTITION).nextOffset() > 0
+        || !logDirectory.isUnused()
+        || listPeerClusterIds().contains(current.clusterId())) {
+      return;
+    }
+    LOG.warn(
+        "Replacing the restored Kafka cluster by a new one: lostClusterId={}", current.clusterId());
+    if (readIdentity() != null) {
+      logDirectory.archiveStorage();
+    }
+    writeRegistry(entry.version(), null);
+  }
+
+  private void writeRegistry(long expectedVersion, @Nullable KafkaRegistry registry) {
+    if (!property.compareAndSet(expectedVersion, registry)) {
+      throw new LogLakeException(ErrorCode.UNAVAILABLE, "The Kafka registry changed concurrently");
     }
   }
 
@@ -135,10 +176,7 @@ final class BrokerRegistration {
         // Disks of this cluster exist, so this controller is not new to it.
         DiskGeneration.markAsUsed(catalog, self.nodeId());
       }
-      if (!property.compareAndSet(entry.version(), registry)) {
-        throw new LogLakeException(
-            ErrorCode.UNAVAILABLE, "The Kafka registry changed concurrently");
-      }
+      writeRegistry(entry.version(), registry);
     }
     if (!isComplete(registry)) {
       throw new LogLakeException(
@@ -146,12 +184,15 @@ final class BrokerRegistration {
           "Waiting for more nodes with the kafka role: registered=%d, kafka.controller_count=%d"
               .formatted(registry.brokers().size(), registry.controllerCount()));
     }
+    if (identity == null) {
+      checkControllersRegistered(registry);
+    }
     if (!registry.equals(copy)) {
       DurableFiles.writeFile(copyFile, Json.encode(registry));
     }
-    if (registry.controllerCount() == 1 && registry.brokers().size() > 1) {
-      cloneDetector.recordAddresses(registry);
-    }
+    catalog
+        .getProperties(OBSOLETE_PROPERTY_PREFIX)
+        .forEach((key, value) -> catalog.compareAndSetProperty(key, value.version(), null));
     hasRegistered = true;
     conflictingClusterId = null;
     return registry;
@@ -176,28 +217,23 @@ final class BrokerRegistration {
 
   /**
    * Returns whether this disk has no record, and a restored catalog names another cluster whose
-   * disks may exist. With one controller, an empty node beside an emptied catalog founds a cluster
-   * at once, because it cannot distinguish that from a first start.
+   * disks may exist. Empty nodes beside an emptied catalog found a cluster, because they cannot
+   * distinguish that from a first start.
    */
   boolean isDiskSuperseded() throws IOException {
     return readIdentity() instanceof LogDirectory.Identity identity
         && property.read().value() instanceof KafkaRegistry current
         && !hasClusterId(current, identity.clusterId())
         && catalog.isRestored()
-        && readCopy(identity) instanceof KafkaRegistry copy
-        && haveOneController(current, copy)
         && logDirectory.isUnused()
         && (listPeerClusterIds().contains(current.clusterId()) || mayBrokerReturn(current));
   }
 
-  /** The brokers in a clone's registry belong to the original, and never join the clone. */
   private boolean mayBrokerReturn(KafkaRegistry registry) {
     List<String> reformattedNodeIds = listReformattedNodeIds(registry);
-    return !cloneDetector.isClone(registry)
-        && registry.brokers().stream()
-            .map(KafkaRegistry.Broker::nodeId)
-            .anyMatch(
-                nodeId -> !nodeId.equals(self.nodeId()) && !reformattedNodeIds.contains(nodeId));
+    return registry.brokers().stream()
+        .map(KafkaRegistry.Broker::nodeId)
+        .anyMatch(nodeId -> !nodeId.equals(self.nodeId()) && !reformattedNodeIds.contains(nodeId));
   }
 
   /** Returns the other nodes of {@code registry} that answer with another cluster's id. */
@@ -214,7 +250,7 @@ final class BrokerRegistration {
   }
 
   private KafkaRegistry selectForEmptyDisk(@Nullable KafkaRegistry current) {
-    if (current == null || (isComplete(current) && cloneDetector.isClone(current))) {
+    if (current == null) {
       return new KafkaRegistry(Uuid.randomUuid().toString(), configuredControllerCount, List.of());
     }
     // The controller would otherwise copy the metadata log of a superseded cluster.
@@ -230,6 +266,9 @@ final class BrokerRegistration {
         throw createNodeIdError("address " + self.clientAddress(), other);
       }
     }
+    if (current.findBrokerId(self.nodeId()) == 0 && isComplete(current)) {
+      checkControllersRegistered(current);
+    }
     // An earlier version's disk knows only its own id, which this node must leave to it. And a
     // restored registry may lack the nodes from which this one must copy the metadata log.
     if (fetchPeerIdentities()
@@ -238,6 +277,26 @@ final class BrokerRegistration {
           ErrorCode.UNAVAILABLE, "Waiting for the Kafka nodes that have data");
     }
     return current;
+  }
+
+  /**
+   * Keeps an empty disk out of the Kafka cluster of another deployment, which a restore without
+   * {@code --clone} may name. Kafka itself connects to every controller of the registry.
+   */
+  private void checkControllersRegistered(KafkaRegistry registry) {
+    List<KafkaRegistry.Broker> members = registry.listMemberBrokers(catalog);
+    List<String> missingIds =
+        registry.brokers().stream()
+            .limit(registry.controllerCount())
+            .filter(broker -> !members.contains(broker))
+            .map(KafkaRegistry.Broker::nodeId)
+            .toList();
+    if (!missingIds.isEmpty() && !listPeerClusterIds().contains(registry.clusterId())) {
+      throw new LogLakeException(
+          ErrorCode.UNAVAILABLE,
+          "Start the Kafka controllers %s at any address, or set kafka.accept_data_loss on this node if they are lost"
+              .formatted(missingIds));
+    }
   }
 
   /** {@code copy} is null for a disk that an earlier version formatted. */

@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Objects;
 
 /**
@@ -21,11 +22,18 @@ import java.util.Objects;
 final class DiskGeneration {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
+  private final Catalog catalog;
   private final Path file;
+
+  /** Names the catalog incarnation that last accepted the counter. */
+  private final Path incarnationFile;
+
   private final VersionedProperty<Long> property;
   private long writtenValue;
 
   DiskGeneration(NodeContext context, Catalog catalog) {
+    this.catalog = catalog;
+    incarnationFile = context.dataDirectory().resolve("catalog-incarnation.v1");
     file = context.dataDirectory().resolve("generation.v1");
     property = openProperty(catalog, context.nodeId());
   }
@@ -48,6 +56,22 @@ final class DiskGeneration {
     return readDiskValue() < getValue(property.read());
   }
 
+  /**
+   * Returns whether the catalog was neither emptied nor restored since it accepted this disk's
+   * counter. Otherwise {@link #isDiskOutdated} can miss a rollback of any age.
+   */
+  boolean isRecorded() throws IOException {
+    return Files.exists(incarnationFile)
+        ? hasIncarnation(catalog.getIncarnationId())
+        : !catalog.isRestored() && getValue(property.read()) > 1;
+  }
+
+  private boolean hasIncarnation(String incarnationId) throws IOException {
+    return Files.exists(incarnationFile)
+        && Arrays.equals(
+            Files.readAllBytes(incarnationFile), incarnationId.getBytes(StandardCharsets.UTF_8));
+  }
+
   /** Returns whether the disk was emptied or rolled back since this process last wrote to it. */
   synchronized boolean hasDiskChanged() throws IOException {
     return readDiskValue() < writtenValue;
@@ -67,12 +91,17 @@ final class DiskGeneration {
 
   /** Returns whether the catalog accepted the new value. */
   synchronized boolean advance() {
+    String incarnationId = catalog.getIncarnationId();
     VersionedProperty.Entry<Long> entry = property.read();
     try {
       long generation = Math.max(readDiskValue(), getValue(entry)) + 1;
       DurableFiles.writeFile(file, Long.toString(generation).getBytes(StandardCharsets.UTF_8));
       writtenValue = generation;
-      return property.compareAndSet(entry.version(), generation);
+      boolean isAccepted = property.compareAndSet(entry.version(), generation);
+      if (isAccepted && !hasIncarnation(incarnationId)) {
+        DurableFiles.writeFile(incarnationFile, incarnationId.getBytes(StandardCharsets.UTF_8));
+      }
+      return isAccepted;
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

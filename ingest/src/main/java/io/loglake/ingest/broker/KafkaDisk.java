@@ -47,6 +47,11 @@ class KafkaDisk {
     return getUsableBytes() < getReserveBytes();
   }
 
+  /** Returns whether replication has used half of the reserve. */
+  final boolean isReserveExhausted() {
+    return getUsableBytes() < getReserveBytes() / 2;
+  }
+
   final boolean isNearlyFull() {
     return getUsableBytes() < 2 * getReserveBytes();
   }

@@ -37,7 +37,10 @@ final class KafkaInstance implements AutoCloseable {
   private volatile boolean isBrokerRunning;
   private long endOffsetSum;
 
-  KafkaInstance(KafkaConfig configuration, ValidatingReplicaManager.LogValidator logValidator) {
+  KafkaInstance(
+      KafkaConfig configuration,
+      LogWitness witness,
+      ValidatingReplicaManager.LogValidator logValidator) {
     var storage =
         KafkaRaftServer.initializeLogDirs(
             configuration, LoggerFactory.getLogger(KafkaRaftServer.class), "");
@@ -53,7 +56,7 @@ final class KafkaInstance implements AutoCloseable {
             List.of(),
             new StandardFaultHandlerFactory(),
             ServerSocketFactory.INSTANCE);
-    broker = new MarkerRetainingBroker(sharedServer, logValidator);
+    broker = new MarkerRetainingBroker(sharedServer, witness, logValidator);
     controller =
         configuration.processRoles().contains(ProcessRole.ControllerRole)
             ? new ControllerServer(sharedServer, KafkaRaftServer.configSchema(), storage._2())

@@ -39,6 +39,7 @@ final class KafkaPeers {
   private static final int ECHO_BYTES = 10_000;
 
   private final String nodeId;
+  private final Catalog catalog;
   private final VersionedProperty<KafkaRegistry> registry;
   private final RpcClient rpcClient;
   private final Map<String, Status> statusesByNodeId = new ConcurrentHashMap<>();
@@ -77,6 +78,7 @@ final class KafkaPeers {
 
   KafkaPeers(String nodeId, Catalog catalog, RpcClient rpcClient) {
     this.nodeId = nodeId;
+    this.catalog = catalog;
     this.rpcClient = rpcClient;
     registry = KafkaRegistry.openProperty(catalog);
   }
@@ -117,8 +119,12 @@ final class KafkaPeers {
   /** Starts a poll of each peer that has none in progress. */
   void pollPeers(Supplier<Status> localStatus) {
     KafkaRegistry nodes = registry.read().value();
-    for (KafkaRegistry.Broker peer :
-        nodes == null ? List.<KafkaRegistry.Broker>of() : nodes.brokers()) {
+    List<KafkaRegistry.Broker> members =
+        nodes == null ? List.of() : nodes.listMemberBrokers(catalog);
+    statusesByNodeId
+        .keySet()
+        .retainAll(members.stream().map(KafkaRegistry.Broker::nodeId).toList());
+    for (KafkaRegistry.Broker peer : members) {
       if (!peer.nodeId().equals(nodeId) && pendingNodeIds.add(peer.nodeId())) {
         Thread.ofVirtual().name("kafka-peer-poll").start(() -> pollPeer(peer, localStatus));
       }

@@ -1,5 +1,6 @@
 package io.loglake.ingest.broker;
 
+import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.catalog.Catalog;
 import io.loglake.core.BackgroundThreads;
@@ -50,6 +51,7 @@ public final class KafkaService implements AutoCloseable {
   private static final int TASK_COUNT = 9;
 
   private final NodeContext context;
+  private final Catalog catalog;
   private final Duration checkInterval;
   private final KafkaDisk disk;
   private final SourceTopics topics;
@@ -60,6 +62,8 @@ public final class KafkaService implements AutoCloseable {
   private final DiskGeneration generation;
   private final ReplicaRecovery recovery;
   private final LogTailRecovery tailRecovery;
+  private final LogWitness witness;
+  private final DiskVerification verification;
   private final LogRepair repair;
   private final BrokerHealth health;
   private final ScheduledExecutorService executor =
@@ -94,6 +98,7 @@ public final class KafkaService implements AutoCloseable {
     BrokerProperties.validateSettings(context.settings());
     Files.createDirectories(context.dataDirectory());
     this.context = context;
+    this.catalog = catalog;
     this.disk = disk;
     this.checkInterval = checkInterval;
     topics = new SourceTopics(context.settings(), catalog);
@@ -110,6 +115,9 @@ public final class KafkaService implements AutoCloseable {
     generation = new DiskGeneration(context, catalog);
     recovery = new ReplicaRecovery(context, topics, catalog, logDirectory);
     tailRecovery = new LogTailRecovery(logDirectory, this::isInSync, rpcServer, rpcClient);
+    witness = new LogWitness(context, logDirectory);
+    verification =
+        new DiskVerification(context.nodeId(), disk, logDirectory, witness, recovery, tailRecovery);
     repair = new LogRepair(logDirectory, recovery, this::getOpenLogs, rpcServer, rpcClient);
     KafkaPeers peers = new KafkaPeers(context.nodeId(), catalog, rpcClient);
     WriterReports writers = new WriterReports(catalog, rpcClient);
@@ -215,6 +223,8 @@ public final class KafkaService implements AutoCloseable {
   }
 
   private void superviseKafka() {
+    Supplier<Boolean> override = Suppliers.memoize(recovery::consumeDataLossOverride);
+    Supplier<Boolean> acceptsDataLoss = () -> !firstStart.isDone() && override.get();
     while (!isClosed) {
       try {
         if (firstStart.isDone()) {
@@ -226,7 +236,7 @@ public final class KafkaService implements AutoCloseable {
         health.waitForSpace(
             () -> registryProperty.read().value(),
             () -> runTask(() -> logDirectory.deleteTrimmedSegments(topics)));
-        runKafka(registration.waitForRegistration());
+        runKafka(registration.waitForRegistration(acceptsDataLoss), acceptsDataLoss.get());
       } catch (Exception failure) {
         if (!firstStart.isDone() && !disk.isFull()) {
           isClosed = true;
@@ -244,11 +254,11 @@ public final class KafkaService implements AutoCloseable {
   }
 
   /** Returns when Kafka has stopped again. */
-  private void runKafka(KafkaRegistry registry) throws IOException, InterruptedException {
+  private void runKafka(KafkaRegistry registry, boolean acceptsDataLoss)
+      throws IOException, InterruptedException {
     KafkaConfig configuration =
         KafkaConfig.fromProps(
             BrokerProperties.createProperties(context, registry, logDirectory.getPath()), false);
-    boolean acceptsDataLoss = !firstStart.isDone() && recovery.consumeDataLossOverride();
     if (logDirectory.findIdentity().isEmpty()) {
       generation.deleteDiskValue();
       logDirectory.formatStorage(configuration, registry.clusterId());
@@ -258,19 +268,14 @@ public final class KafkaService implements AutoCloseable {
     for (Path directory : SegmentFiles.listFiles(logDirectory.getPath(), ".+-.+")) {
       TransactionIndexRepair.repairVersions(directory);
     }
-    boolean isOutdated = generation.isDiskOutdated();
+    boolean isOutdated = generation.isDiskOutdated() || !repairDisk(registry, acceptsDataLoss);
     if (isOutdated) {
-      LOG.warn("The Kafka data directory was emptied or rolled back: {}", context.dataDirectory());
+      LOG.warn(
+          "The Kafka data directory was emptied or rolled back, or is unverified: {}",
+          context.dataDirectory());
       catchUp.markAllIncomplete();
       recovery.recoverMetadataLog(registry, acceptsDataLoss);
       logDirectory.requireLogRecovery();
-    } else {
-      Set<KafkaRegistry.Broker> peers = repair.repairBeforeStart(registry, acceptsDataLoss);
-      if (logDirectory.hasCrashed()) {
-        for (KafkaRegistry.Broker peer : peers) {
-          tailRecovery.copyTails(peer, disk::isFull);
-        }
-      }
     }
     // The other nodes elect no leaders without the only controller.
     boolean startsControllerFirst =
@@ -289,6 +294,7 @@ public final class KafkaService implements AutoCloseable {
         recovery.waitForOtherLeaders(registry);
         generation.markAsCurrent();
       }
+      witness.beginRun();
       kafka.startBroker(health::hasSpaceForRecords);
       runTask(disk::createBallast);
       firstStart.complete(null);
@@ -303,11 +309,31 @@ public final class KafkaService implements AutoCloseable {
           failure.toString());
     } finally {
       run = null;
+      witness.endRun();
       if (disk.isFull()) {
         // An append may have failed after Kafka stopped handling disk errors.
         logDirectory.markAsCrashed();
       }
     }
+  }
+
+  /** Returns whether the disk now has every record that this node acknowledged. */
+  private boolean repairDisk(KafkaRegistry registry, boolean acceptsDataLoss)
+      throws IOException, InterruptedException {
+    Set<KafkaRegistry.Broker> peers = repair.repairBeforeStart(registry, acceptsDataLoss);
+    // The brokers would truncate their metadata logs to that of the only controller.
+    boolean isConfirmed =
+        witness.confirmsDisk()
+            && (generation.isRecorded() || !registry.isOnlyController(context.nodeId()));
+    if (!isConfirmed) {
+      return verification.completeDisk(registry, acceptsDataLoss);
+    }
+    if (logDirectory.hasCrashed()) {
+      for (KafkaRegistry.Broker peer : peers) {
+        tailRecovery.copyTails(peer, disk::isFull);
+      }
+    }
+    return true;
   }
 
   private synchronized Run createRun(
@@ -320,6 +346,7 @@ public final class KafkaService implements AutoCloseable {
         new Run(
             new KafkaInstance(
                 configuration,
+                witness,
                 partition -> repair.repairAllSegments(partition, listPeers()) || acceptsDataLoss),
             registry,
             new CountDownLatch(1),
@@ -373,8 +400,8 @@ public final class KafkaService implements AutoCloseable {
   private void updateCatalog() throws IOException {
     Run current = run;
     if (current == null || !current.kafka().isBrokerRunning()) {
-      // A starting broker waits for its controller, which may be waiting for this node.
-      if (current != null && registration.isMissingAfterRestore()) {
+      // A starting node waits for others, which may be waiting for this node.
+      if (registration.isMissingAfterRestore()) {
         registration.registerNode();
       }
       return;
@@ -417,7 +444,7 @@ public final class KafkaService implements AutoCloseable {
 
   private List<KafkaRegistry.Broker> listPeers() {
     return registryProperty.read().value() instanceof KafkaRegistry registry
-        ? registry.brokers().stream()
+        ? registry.listMemberBrokers(catalog).stream()
             .filter(broker -> !broker.nodeId().equals(context.nodeId()))
             .toList()
         : List.of();

@@ -3,8 +3,10 @@ package io.loglake.ingest.broker;
 import com.google.common.collect.Maps;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.Json;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.ingest.KafkaRegistry;
@@ -23,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,11 +39,14 @@ import kafka.server.KafkaConfig;
 import kafka.tools.StorageTool;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.KafkaStorageException;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.metadata.properties.MetaProperties;
+import org.apache.kafka.server.common.TopicIdPartition;
 import org.apache.kafka.storage.internals.checkpoint.OffsetCheckpointFile;
+import org.apache.kafka.storage.internals.checkpoint.PartitionMetadataFile;
 import org.apache.kafka.storage.internals.log.EpochEntry;
 import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
 import org.jspecify.annotations.Nullable;
@@ -108,7 +114,8 @@ final class LogDirectory {
     }
   }
 
-  private record PartitionName(String topic, int partition) {}
+  /** A node whose disk belongs to another cluster than {@code clusterId} refuses the request. */
+  private record LogEndRequest(String topic, int partition, @Nullable String clusterId) {}
 
   private record FileSet(Map<String, byte[]> contentsByName) {}
 
@@ -119,13 +126,31 @@ final class LogDirectory {
     this.rpcClient = rpcClient;
     rpcServer.registerHandler(
         GET_LOG_END,
-        request -> {
-          PartitionName name = Json.decode(request, PartitionName.class);
-          return readAsynchronously(
-              () -> Json.encode(readLogEnd(new TopicPartition(name.topic(), name.partition()))));
-        });
+        request ->
+            readAsynchronously(
+                () -> Json.encode(answerRequest(Json.decode(request, LogEndRequest.class)))));
     rpcServer.registerHandler(
         READ_METADATA_LOG, _ -> readAsynchronously(() -> Json.encode(readMetadataLog())));
+  }
+
+  private LogEnd answerRequest(LogEndRequest request) throws IOException {
+    String clusterId = findClusterId();
+    if (clusterId != null
+        && request.clusterId() != null
+        && !clusterId.equals(request.clusterId())) {
+      throw new LogLakeException(
+          ErrorCode.UNAVAILABLE,
+          "The disk belongs to another Kafka cluster: clusterId=" + clusterId);
+    }
+    return readLogEnd(new TopicPartition(request.topic(), request.partition()));
+  }
+
+  private @Nullable String findClusterId() {
+    try {
+      return findIdentity().map(Identity::clusterId).orElse(null);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   /** Runs the disk access of an RPC handler outside the event loop. */
@@ -203,8 +228,43 @@ final class LogDirectory {
 
   /** Returns whether Kafka left partitions here without a clean shutdown. */
   boolean hasCrashed() throws IOException {
-    return !Files.exists(path.resolve(CLEAN_SHUTDOWN_FILE))
-        && !SegmentFiles.listPartitions(path).isEmpty();
+    return !hasCleanShutdown() && !SegmentFiles.listPartitions(path).isEmpty();
+  }
+
+  boolean hasCleanShutdown() {
+    return Files.exists(path.resolve(CLEAN_SHUTDOWN_FILE));
+  }
+
+  /** The topic id is zero until Kafka has stored it, which precedes the first append. */
+  TopicIdPartition readPartitionId(TopicPartition partition) {
+    PartitionMetadataFile file = openPartitionMetadata(partition);
+    return new TopicIdPartition(
+        file.exists() ? file.read().topicId() : Uuid.ZERO_UUID, partition.partition());
+  }
+
+  /** Creates the missing directories of the partitions that the metadata log gives this broker. */
+  void createAssignedPartitions(int brokerId) throws IOException {
+    Map<Uuid, String> topicNames = new HashMap<>();
+    for (TopicPartition partition : SegmentFiles.listPartitions(path)) {
+      topicNames.put(readPartitionId(partition).topicId(), partition.topic());
+    }
+    for (var partition :
+        MetadataSegments.listAssignedPartitions(
+            path.resolve(METADATA_PARTITION), brokerId, topicNames)) {
+      PartitionMetadataFile file = openPartitionMetadata(partition.topicPartition());
+      if (!file.exists()) {
+        Files.createDirectories(getPartitionPath(partition.topicPartition()));
+        file.record(partition.topicId());
+        file.maybeFlush();
+      }
+    }
+    Utils.flushDir(path);
+  }
+
+  private PartitionMetadataFile openPartitionMetadata(TopicPartition partition) {
+    return new PartitionMetadataFile(
+        PartitionMetadataFile.newFile(getPartitionPath(partition).toFile()),
+        new LogDirFailureChannel(1));
   }
 
   void markAsCrashed() throws IOException {
@@ -217,7 +277,8 @@ final class LogDirectory {
             rpcClient.call(
                 broker.rpcAddress(),
                 GET_LOG_END,
-                Json.encode(new PartitionName(partition.topic(), partition.partition())),
+                Json.encode(
+                    new LogEndRequest(partition.topic(), partition.partition(), findClusterId())),
                 LOG_END_TIMEOUT)),
         LogEnd.class);
   }
@@ -254,11 +315,34 @@ final class LogDirectory {
    * Replaces the local metadata log and vote by those of {@code leader}. Kafka must not be running.
    */
   void copyMetadataLog(KafkaRegistry.Broker leader) throws IOException {
-    FileSet files =
-        Json.decode(
-            Futures.await(
-                rpcClient.call(leader.rpcAddress(), READ_METADATA_LOG, new byte[0], CALL_TIMEOUT)),
-            FileSet.class);
+    replaceMetadataLog(fetchMetadataLog(leader));
+  }
+
+  /** As {@link #copyMetadataLog}, from the peer whose intact batches end last, if any is ahead. */
+  void copyLatestMetadataLog(Map<KafkaRegistry.Broker, LogEnd> peerEnds) throws IOException {
+    for (var peer :
+        peerEnds.entrySet().stream()
+            .sorted(Map.Entry.comparingByValue(LogEnd.ORDER.reversed()))
+            .toList()) {
+      LogEnd localEnd = readLogEnd(Topic.CLUSTER_METADATA_TOPIC_PARTITION);
+      if (LogEnd.ORDER.compare(peer.getValue(), localEnd) > 0) {
+        FileSet files = fetchMetadataLog(peer.getKey());
+        if (LogEnd.ORDER.compare(MetadataSegments.findValidEnd(files.contentsByName()), localEnd)
+            > 0) {
+          replaceMetadataLog(files);
+        }
+      }
+    }
+  }
+
+  private FileSet fetchMetadataLog(KafkaRegistry.Broker peer) {
+    return Json.decode(
+        Futures.await(
+            rpcClient.call(peer.rpcAddress(), READ_METADATA_LOG, new byte[0], CALL_TIMEOUT)),
+        FileSet.class);
+  }
+
+  private void replaceMetadataLog(FileSet files) throws IOException {
     Path directory = path.resolve(METADATA_PARTITION);
     Utils.delete(directory.toFile());
     Files.createDirectories(directory);

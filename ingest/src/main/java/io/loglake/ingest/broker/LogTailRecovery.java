@@ -39,11 +39,22 @@ final class LogTailRecovery {
   private final LogDirectory logDirectory;
   private final RpcClient rpcClient;
 
-  /** {@code partitionMetadata} is the content of the file that holds the topic id. */
+  /**
+   * @param partitionMetadata the content of the file that holds the topic id
+   * @param includesInSync whether a running replica that is in sync sends its records too
+   */
   private record TailRequest(
-      String topic, int partition, String partitionMetadata, int leaderEpoch, long nextOffset) {}
+      String topic,
+      int partition,
+      String partitionMetadata,
+      int leaderEpoch,
+      long nextOffset,
+      boolean includesInSync) {}
 
-  /** Kafka prefers a running replica that is in sync to a crashed one, so it sends no records. */
+  /**
+   * Kafka prefers a running replica that is in sync to a crashed one, so by default it sends no
+   * records.
+   */
   LogTailRecovery(
       LogDirectory logDirectory,
       Predicate<TopicPartition> isInSync,
@@ -59,7 +70,7 @@ final class LogTailRecovery {
                   TailRequest request = Json.decode(bytes, TailRequest.class);
                   TopicPartition partition =
                       new TopicPartition(request.topic(), request.partition());
-                  return isInSync.test(partition)
+                  return !request.includesInSync() && isInSync.test(partition)
                       ? new byte[0]
                       : readTail(logDirectory.getPartitionPath(partition), request);
                 }));
@@ -69,7 +80,7 @@ final class LogTailRecovery {
   void copyTails(KafkaRegistry.Broker peer, BooleanSupplier isDiskFull) throws IOException {
     try {
       for (TopicPartition partition : SegmentFiles.listPartitions(logDirectory.getPath())) {
-        while (!isDiskFull.getAsBoolean() && copyBatches(peer, partition)) {
+        while (!isDiskFull.getAsBoolean() && copyBatches(peer, partition, false)) {
           LOG.info("Extended the log of {} from node {}", partition, peer.nodeId());
         }
       }
@@ -78,8 +89,29 @@ final class LogTailRecovery {
     }
   }
 
+  /**
+   * As {@link #copyTails}, but also from a replica that is in sync, up to its present end. Throws
+   * if {@code peer} fails, and returns false if the disk has no space for a tail.
+   */
+  boolean copyWholeTails(KafkaRegistry.Broker peer, BooleanSupplier isDiskFull) throws IOException {
+    for (TopicPartition partition : SegmentFiles.listPartitions(logDirectory.getPath())) {
+      long endOffset = logDirectory.fetchLogEnd(peer, partition).nextOffset();
+      while (logDirectory.readLogEnd(partition).nextOffset() < endOffset) {
+        if (isDiskFull.getAsBoolean()) {
+          return false;
+        }
+        if (!copyBatches(peer, partition, true)) {
+          break;
+        }
+        LOG.info("Extended the log of {} from node {}", partition, peer.nodeId());
+      }
+    }
+    return true;
+  }
+
   /** Returns whether the log grew. Kafka's recovery validates and indexes the new batches. */
-  private boolean copyBatches(KafkaRegistry.Broker peer, TopicPartition partition)
+  private boolean copyBatches(
+      KafkaRegistry.Broker peer, TopicPartition partition, boolean includesInSync)
       throws IOException {
     Path directory = logDirectory.getPartitionPath(partition);
     List<Path> segments = SegmentFiles.listSegments(directory);
@@ -90,13 +122,15 @@ final class LogTailRecovery {
             partition.partition(),
             SegmentFiles.readPartitionMetadata(directory),
             end.leaderEpoch(),
-            end.nextOffset());
+            end.nextOffset(),
+            includesInSync);
     byte[] batches =
         Futures.await(
             rpcClient.call(peer.rpcAddress(), READ_LOG_TAIL, Json.encode(request), CALL_TIMEOUT));
     if (batches.length == 0) {
       return false;
     }
+    logDirectory.markAsCrashed();
     if (!segments.isEmpty()) {
       // Kafka would discard everything after a batch that was written in part.
       SegmentFiles.truncateLog(segments.getLast(), end.position());

@@ -19,12 +19,16 @@ import org.jspecify.annotations.Nullable;
  * transaction decides whether those records count.
  */
 final class MarkerRetainingBroker extends BrokerServer {
+  private final LogWitness witness;
   private final ValidatingReplicaManager.LogValidator logValidator;
   private volatile @Nullable ValidatingReplicaManager validatingManager;
 
   MarkerRetainingBroker(
-      SharedServer sharedServer, ValidatingReplicaManager.LogValidator logValidator) {
+      SharedServer sharedServer,
+      LogWitness witness,
+      ValidatingReplicaManager.LogValidator logValidator) {
     super(sharedServer);
+    this.witness = witness;
     this.logValidator = logValidator;
   }
 
@@ -41,7 +45,7 @@ final class MarkerRetainingBroker extends BrokerServer {
   public @Nullable ReplicaManager replicaManager() {
     if (validatingManager == null && super.replicaManager() instanceof ReplicaManager original) {
       original.removeMetrics();
-      validatingManager = new ValidatingReplicaManager(this, original, logValidator);
+      validatingManager = new ValidatingReplicaManager(this, original, witness, logValidator);
     }
     return validatingManager;
   }

@@ -88,15 +88,8 @@ final class ReplicaRecovery {
       logDirectory.stopTruncatedPartitions(catalog);
     } else if (acceptsDataLoss || registry.isOnlyController(context.nodeId())) {
       // Brokers that are not controllers replicate the metadata log too.
-      var longest =
-          fetchMetadataLogEnds(registry, acceptsDataLoss ? 0 : peerCount).entrySet().stream()
-              .max(Map.Entry.comparingByValue(LogDirectory.LogEnd.ORDER));
-      LogDirectory.LogEnd localEnd =
-          logDirectory.readLogEnd(Topic.CLUSTER_METADATA_TOPIC_PARTITION);
-      if (longest.isPresent()
-          && LogDirectory.LogEnd.ORDER.compare(longest.get().getValue(), localEnd) > 0) {
-        logDirectory.copyMetadataLog(longest.get().getKey());
-      }
+      logDirectory.copyLatestMetadataLog(
+          fetchMetadataLogEnds(registry, acceptsDataLoss ? 0 : peerCount));
     } else {
       waitForOtherLeaders(registry);
       if (registry.findBrokerId(context.nodeId()) <= registry.controllerCount()) {
@@ -121,27 +114,32 @@ final class ReplicaRecovery {
    * node to a partition only once it has caught up.
    */
   void waitForOtherLeaders(KafkaRegistry registry) throws InterruptedException {
+    while (registry.brokers().size() > 1 && !haveOtherLeaders(registry)) {
+      Thread.sleep(RETRY_DELAY);
+    }
+  }
+
+  /** Returns whether other nodes lead every replicated partition of this node. */
+  boolean haveOtherLeaders(KafkaRegistry registry) {
     int brokerId = registry.findBrokerId(context.nodeId());
-    while (registry.brokers().size() > 1) {
-      try {
-        // Without a controller majority, a broker's metadata may be outdated.
-        fetchQuorumLeaderId();
-        List<TopicPartition> blocking =
-            describePartitions().entrySet().stream()
-                .filter(entry -> dependsOnBroker(entry.getValue(), brokerId))
-                .map(Map.Entry::getKey)
-                .toList();
-        if (blocking.isEmpty()) {
-          return;
-        }
+    try {
+      // Without a controller majority, a broker's metadata may be outdated.
+      fetchQuorumLeaderId();
+      List<TopicPartition> blocking =
+          describePartitions().entrySet().stream()
+              .filter(entry -> dependsOnBroker(entry.getValue(), brokerId))
+              .map(Map.Entry::getKey)
+              .toList();
+      if (!blocking.isEmpty()) {
         LOG.info(
             "Waiting for other nodes to lead {} partitions, such as {}",
             blocking.size(),
             blocking.getFirst());
-      } catch (LogLakeException exception) {
-        logMissingNodes(exception);
       }
-      Thread.sleep(RETRY_DELAY);
+      return blocking.isEmpty();
+    } catch (LogLakeException exception) {
+      logMissingNodes(exception);
+      return false;
     }
   }
 
@@ -152,15 +150,21 @@ final class ReplicaRecovery {
   }
 
   /** Waits for {@code requiredCount} peers, and then up to {@link #PEER_TIMEOUT} for the rest. */
-  private Map<KafkaRegistry.Broker, LogDirectory.LogEnd> fetchMetadataLogEnds(
+  Map<KafkaRegistry.Broker, LogDirectory.LogEnd> fetchMetadataLogEnds(
       KafkaRegistry registry, int requiredCount) throws InterruptedException {
     Stopwatch stopwatch = Stopwatch.createStarted();
     while (true) {
       Map<KafkaRegistry.Broker, LogDirectory.LogEnd> logEnds = new HashMap<>();
-      List<KafkaRegistry.Broker> nodes = readCurrentAddresses(registry).brokers();
+      KafkaRegistry current = readCurrentAddresses(registry);
+      List<KafkaRegistry.Broker> nodes = current.brokers();
+      List<KafkaRegistry.Broker> members = current.listMemberBrokers(catalog);
       for (KafkaRegistry.Broker peer : nodes) {
         try {
-          if (!peer.nodeId().equals(context.nodeId())) {
+          if (!members.contains(peer)) {
+            LOG.info(
+                "Waiting for Kafka node {} to register with this catalog (see kafka.accept_data_loss)",
+                peer.nodeId());
+          } else if (!peer.nodeId().equals(context.nodeId())) {
             logEnds.put(
                 peer, logDirectory.fetchLogEnd(peer, Topic.CLUSTER_METADATA_TOPIC_PARTITION));
           }

@@ -11,14 +11,20 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.StampedLock;
 import kafka.cluster.Partition;
 import kafka.server.BrokerServer;
+import kafka.server.ReplicaFetcherManager;
 import kafka.server.ReplicaManager;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.CorruptRecordException;
+import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchRequest.PartitionData;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.image.MetadataImage;
+import org.apache.kafka.image.TopicsDelta;
 import org.apache.kafka.server.quota.ReplicaQuota;
+import org.apache.kafka.server.quota.ReplicationQuotaManager;
 import org.apache.kafka.server.storage.log.FetchParams;
 import org.apache.kafka.server.transaction.AddPartitionsToTxnManager;
 import org.apache.kafka.storage.internals.log.FetchDataInfo;
@@ -49,6 +55,7 @@ final class ValidatingReplicaManager extends ReplicaManager {
   /** A repair invalidates every concurrent read, whose seek may have used the corrupt header. */
   private final StampedLock repairLock = new StampedLock();
 
+  private final LogWitness witness;
   private final LogValidator logValidator;
   private final CountDownLatch shutdownRequest = new CountDownLatch(1);
 
@@ -59,7 +66,9 @@ final class ValidatingReplicaManager extends ReplicaManager {
 
   /** Takes over the threads of {@code original}, which must not have been used. */
   ValidatingReplicaManager(
-      BrokerServer broker, ReplicaManager original, LogValidator logValidator) {
+      BrokerServer broker, ReplicaManager original, LogWitness witness, LogValidator logValidator) {
+    // The superclass constructor calls createReplicaFetcherManager.
+    this.witness = witness;
     super(
         broker.config(),
         broker.metrics(),
@@ -83,6 +92,21 @@ final class ValidatingReplicaManager extends ReplicaManager {
         original.directoryEventHandler(),
         original.defaultActionQueue());
     this.logValidator = logValidator;
+  }
+
+  @Override
+  public ReplicaFetcherManager createReplicaFetcherManager(
+      Metrics metrics, Time time, ReplicationQuotaManager quota) {
+    return new WitnessFetcherManager(this, metrics, time, quota, witness);
+  }
+
+  @Override
+  public void applyDelta(TopicsDelta delta, MetadataImage image) {
+    witness.recordMetadataEnd(image.provenance());
+    for (TopicPartition deleted : delta.localChanges(localBrokerId()).deletes()) {
+      witness.recordDeletion(delta.image().getTopic(deleted.topic()).id(), deleted.partition());
+    }
+    super.applyDelta(delta, image);
   }
 
   /**
@@ -190,7 +214,8 @@ final class ValidatingReplicaManager extends ReplicaManager {
           && !hasFailed
           && repairLock.validate(stamp)) {
         var replica = partition.getReplica(parameters.replicaId);
-        partition.localLogWithEpochOrThrow(request.currentLeaderEpoch, true);
+        // The new follower state may acknowledge records.
+        witness.recordLogEnd(partition.localLogWithEpochOrThrow(request.currentLeaderEpoch, true));
         if (replica.isDefined()) {
           partition.updateFollowerFetchState(
               replica.get(),

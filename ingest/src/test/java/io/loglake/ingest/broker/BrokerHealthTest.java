@@ -67,10 +67,9 @@ class BrokerHealthTest {
     try (KafkaTestCluster cluster = startThreeNodes();
         NettyRpcServer writer = new NettyRpcServer(RpcOptions.create("secret"))) {
       // Only the writer's registry has a closed port for node 1.
-      LocalCatalog writerCatalog = new LocalCatalog();
       var closedBroker = new KafkaRegistry.Broker("kafka-1", cluster.getBindHost(1) + ":0", "", "");
-      KafkaRegistry.openProperty(writerCatalog)
-          .compareAndSet(0, cluster.getRegistry().withBroker(closedBroker));
+      LocalCatalog writerCatalog =
+          KafkaTestCluster.createCatalog(cluster.getRegistry().withBroker(closedBroker));
       BrokerProbe.registerHandler(writer, writerCatalog);
       cluster.catalog.updateNode(
           new NodeInfo(

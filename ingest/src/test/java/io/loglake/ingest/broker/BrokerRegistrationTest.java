@@ -9,8 +9,6 @@ import io.loglake.catalog.Catalog;
 import io.loglake.catalog.LocalCatalog;
 import io.loglake.core.Futures;
 import io.loglake.core.Json;
-import io.loglake.core.cluster.NodeInfo;
-import io.loglake.core.cluster.Role;
 import io.loglake.core.config.Settings;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.type.DataType;
@@ -20,11 +18,11 @@ import io.loglake.ingest.VersionedProperty;
 import io.loglake.rpc.NettyRpcServer;
 import io.loglake.rpc.RpcMethod;
 import io.loglake.rpc.RpcOptions;
-import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.ByteBuffer;
+import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,6 +32,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -106,7 +105,8 @@ class BrokerRegistrationTest {
       try (SourceTopics topics =
           new SourceTopics(Settings.DEFAULTS, cluster.createCatalogClient())) {
         TableDefinition table = createTable(cluster);
-        cluster.restoreRegistry(backup);
+        // Every running node has a new RPC address.
+        cluster.restoreExactRegistry(backup);
         CompletableFuture<Void> creation =
             CompletableFuture.runAsync(
                 () ->
@@ -132,9 +132,10 @@ class BrokerRegistrationTest {
     }
   }
 
-  @Test
-  @ExpectedFailure("N204")
-  void keepsATopicWhenTheCatalogIsEmptiedAndTheOnlyControllerIsRolledBack() throws IOException {
+  @ParameterizedTest(name = "isRestored={0}")
+  @ValueSource(booleans = {false, true})
+  void keepsATopicWhenTheCatalogIsEmptiedAndTheOnlyControllerIsRolledBack(boolean isRestored)
+      throws IOException {
     try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 1)) {
       Path copy = directory.resolve("copy");
       cluster.startControllers();
@@ -147,7 +148,15 @@ class BrokerRegistrationTest {
       // Without the controller, all three stay in the in-sync replicas.
       cluster.refuseConnections(1);
       cluster.stopNodes(1, 2, 3);
+      KafkaRegistry backup = cluster.getRegistry();
       cluster.catalog = new LocalCatalog();
+      if (isRestored) {
+        // The backup is older than the copy.
+        new VersionedProperty<>(cluster.catalog, "ingest/kafka_generation/kafka-1/", Long.class)
+            .compareAndSet(0, 2L);
+        cluster.restoreExactRegistry(backup);
+      }
+      FileUtils.cleanDirectory(cluster.getWitnessDirectory(1).toFile());
       cluster.emptyDisk(1);
       FileUtils.copyDirectory(copy.toFile(), cluster.getDataDirectory(1).toFile());
 
@@ -206,8 +215,6 @@ class BrokerRegistrationTest {
     try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 1)) {
       cluster.startControllers();
       KafkaRegistry backup = createRegistry("127.0.0.1:1");
-      cluster.catalog.updateNode(createNode("writer", Role.WRITER, "127.0.0.1:2"));
-      new CloneDetector(cluster.catalog).recordAddresses(backup);
 
       cluster.restoreExactRegistry(backup);
 
@@ -217,50 +224,13 @@ class BrokerRegistrationTest {
   }
 
   @Test
-  @ExpectedFailure("N188")
-  void recognizesAMovedControllerInABackupWithoutAddresses() throws IOException {
+  void deletesTheAddressesThatAnEarlierVersionRecorded() throws IOException {
     try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 1)) {
-      KafkaRegistry backup = createRegistry("127.0.0.1:1");
-      cluster.restoreExactRegistry(backup);
+      cluster.catalog.compareAndSetProperty("ingest/kafka_addresses/cluster/", 0, "{}");
 
-      cluster.catalog.updateNode(createNode("kafka-1", Role.KAFKA, "127.0.0.2:1"));
-
-      assertThat(new CloneDetector(cluster.createCatalogClient()).isClone(backup)).isFalse();
-    }
-  }
-
-  @Test
-  void recordsTheAddressesOfAllRolesAtRegistration() throws IOException {
-    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 1)) {
-      cluster.catalog.updateNode(createNode("writer", Role.WRITER, "127.0.0.1:2"));
       cluster.startControllers();
-      cluster.startNodes(2);
-      cluster.stopNodes(2);
-      cluster.stopNodes(1);
-      KafkaRegistry backup = cluster.getRegistry();
-      cluster.restoreExactRegistry(backup);
 
-      cluster.catalog.updateNode(createNode("kafka-1", Role.KAFKA, "127.0.0.2:1"));
-      cluster.catalog.updateNode(createNode("kafka-2", Role.KAFKA, "127.0.0.3:1"));
-
-      assertThat(new CloneDetector(cluster.createCatalogClient()).isClone(backup)).isFalse();
-    }
-  }
-
-  @Test
-  void detectsACloneWithTheSameNodeIds() throws IOException {
-    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 1)) {
-      CloneDetector detector = new CloneDetector(cluster.createCatalogClient());
-      KafkaRegistry backup = createRegistry("127.0.0.1:1");
-      cluster.catalog.updateNode(createNode("kafka-1", Role.KAFKA, "127.0.0.1:1"));
-      cluster.catalog.updateNode(createNode("writer", Role.WRITER, "127.0.0.1:2"));
-      detector.recordAddresses(backup);
-      cluster.restoreExactRegistry(backup);
-
-      cluster.catalog.updateNode(createNode("kafka-1", Role.KAFKA, "127.0.0.2:1"));
-      assertThat(detector.isClone(backup)).isFalse();
-      cluster.catalog.updateNode(createNode("writer", Role.WRITER, "127.0.0.2:2"));
-      assertThat(detector.isClone(backup)).isTrue();
+      assertThat(cluster.catalog.getProperties("ingest/kafka_addresses/")).isEmpty();
     }
   }
 
@@ -275,6 +245,8 @@ class BrokerRegistrationTest {
       cluster.startControllers();
       KafkaRegistry.Broker expected = cluster.getRegistry().getBroker(1);
       KafkaRegistry backup = createRegistry(peers.getAddress());
+      KafkaTestCluster.registerNode(cluster.catalog, "kafka-2", peers.getAddress());
+      KafkaTestCluster.registerNode(cluster.catalog, "kafka-3", peers.getAddress());
 
       cluster.restoreRegistry(backup);
 
@@ -337,7 +309,7 @@ class BrokerRegistrationTest {
       cluster.catalog = new LocalCatalog();
       KafkaRegistry expected = createRegistry(peer.getAddress());
       KafkaRegistry.openProperty(cluster.catalog).compareAndSet(0, expected);
-      cluster.catalog.updateNode(createNode("kafka-1", Role.KAFKA, peer.getAddress()));
+      KafkaTestCluster.registerNode(cluster.catalog, "kafka-1", peer.getAddress());
       byte[] identity = Json.encode(new LogDirectory.Identity(expected.clusterId(), 1));
       AtomicInteger callCount = new AtomicInteger();
       peer.registerHandler(
@@ -560,20 +532,28 @@ class BrokerRegistrationTest {
     }
   }
 
-  @Test
-  void keepsACloneAwayFromTheBrokersInItsRestoredRegistry() throws IOException {
-    try (KafkaTestCluster original = new KafkaTestCluster(directory.resolve("original"), 1);
-        KafkaTestCluster clone = new KafkaTestCluster(directory.resolve("clone"), 1);
-        SourceTopics topics = new SourceTopics(Settings.DEFAULTS, clone.catalog)) {
-      original.startControllers();
-      KafkaRegistry.openProperty(clone.catalog).compareAndSet(0, original.getRegistry());
+  @ParameterizedTest(name = "nodeNumber={0}")
+  @ValueSource(ints = {1, 2, 4})
+  void waitsForRestoredNodesWithoutContactingThemUntilTheyAreDeclaredLost(int nodeNumber)
+      throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 1);
+        ServerSocketChannel original = ServerSocketChannel.open()) {
+      original.bind(new InetSocketAddress("127.0.0.1", 0)).configureBlocking(false);
+      KafkaRegistry backup = createRegistry("127.0.0.1:" + original.socket().getLocalPort());
+      cluster.restoreExactRegistry(backup);
 
-      assertThatThrownBy(topics::getBootstrapServers).hasMessageContaining("No Kafka cluster");
-      clone.startNodes(2);
+      CompletableFuture<Void> start = cluster.launchNode(nodeNumber, Map.of()).start();
 
-      assertThat(clone.getRegistry().clusterId()).isNotEqualTo(original.getRegistry().clusterId());
-      assertThat(topics.getBootstrapServers())
-          .isEqualTo(clone.getRegistry().getBroker(1).clientAddress());
+      assertThatThrownBy(() -> start.get(3, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+      assertThat(cluster.getRegistry().clusterId()).isEqualTo(backup.clusterId());
+
+      cluster.stopNodes(nodeNumber);
+      cluster.launchNode(nodeNumber, Map.of("kafka.accept_data_loss", "true"));
+      cluster.waitUntilReady();
+
+      assertThat(cluster.getRegistry().clusterId()).isNotEqualTo(backup.clusterId());
+      assertThat(cluster.getRegistry().brokers()).hasSize(1);
+      assertThat(original.accept()).isNull();
     }
   }
 
@@ -603,10 +583,6 @@ class BrokerRegistrationTest {
         Stream.of("kafka-1", "kafka-2", "kafka-3")
             .map(nodeId -> new KafkaRegistry.Broker(nodeId, address, address, address))
             .toList());
-  }
-
-  private static NodeInfo createNode(String nodeId, Role role, String rpcAddress) {
-    return new NodeInfo(nodeId, Set.of(role), "zone", rpcAddress, 2, NodeInfo.State.UP, Map.of());
   }
 
   private static TableDefinition createTable(KafkaTestCluster cluster) {

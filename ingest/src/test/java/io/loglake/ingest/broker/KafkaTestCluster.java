@@ -20,6 +20,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
@@ -146,6 +147,9 @@ final class KafkaTestCluster implements AutoCloseable {
                 "kafka.port", "" + CLIENT_PORT,
                 "kafka.controller_port", "" + CONTROLLER_PORT,
                 "kafka.controller_count", "" + controllerCount));
+    settings.put(
+        "catalog.witness_directory",
+        Files.createDirectories(getWitnessDirectory(number)).toString());
     settings.putAll(extraSettings);
     NodeContext context =
         new NodeContext(
@@ -158,21 +162,29 @@ final class KafkaTestCluster implements AutoCloseable {
             Clock.systemUTC(),
             new SimpleMeterRegistry());
     NettyRpcServer rpcServer = new NettyRpcServer(RpcOptions.create("secret"));
-    catalog.updateNode(
-        new NodeInfo(
-            context.nodeId(),
-            Set.of(Role.KAFKA),
-            "zone",
-            rpcServer.getAddress(),
-            2,
-            NodeInfo.State.UP,
-            Map.of()));
+    registerNode(catalog, context.nodeId(), rpcServer.getAddress());
     acceptConnections(number);
     TestDisk disk = new TestDisk(context.dataDirectory());
     KafkaService service =
         new KafkaService(context, createCatalogClient(), rpcServer, rpcClient, disk, checkInterval);
     nodes.put(number, new TestNode(service, service.startSupervisor(), disk, rpcServer));
     return getNode(number);
+  }
+
+  static void registerNode(LocalCatalog catalog, String nodeId, String rpcAddress) {
+    catalog.updateNode(
+        new NodeInfo(
+            nodeId, Set.of(Role.KAFKA), "zone", rpcAddress, 2, NodeInfo.State.UP, Map.of()));
+  }
+
+  /** Returns a catalog with {@code registry}, whose nodes have all registered. */
+  static LocalCatalog createCatalog(KafkaRegistry registry) {
+    LocalCatalog catalog = new LocalCatalog();
+    KafkaRegistry.openProperty(catalog).compareAndSet(0, registry);
+    registry
+        .brokers()
+        .forEach(broker -> registerNode(catalog, broker.nodeId(), broker.rpcAddress()));
+    return catalog;
   }
 
   void stopNodes(int... numbers) {
@@ -206,9 +218,11 @@ final class KafkaTestCluster implements AutoCloseable {
         (_, method, arguments) -> {
           catalogCallHook.run();
           try {
-            return method.getName().equals("isRestored")
-                ? isCatalogRestored
-                : method.invoke(target, arguments);
+            return switch (method.getName()) {
+              case "isRestored" -> isCatalogRestored;
+              case "getIncarnationId" -> target.getIncarnationId() + "/" + isCatalogRestored;
+              default -> method.invoke(target, arguments);
+            };
           } catch (InvocationTargetException exception) {
             throw exception.getCause();
           }
@@ -248,6 +262,18 @@ final class KafkaTestCluster implements AutoCloseable {
 
   Path getFirstSegment(int number, int partition) {
     return getDataDirectory(number).resolve("log/%s-%d/%020d.log".formatted(TOPIC, partition, 0));
+  }
+
+  /** Makes a stopped node's disk look as after a crash of its process, or of its machine. */
+  void simulateCrash(int number, boolean isReboot) throws IOException {
+    Files.deleteIfExists(getDataDirectory(number).resolve("log/.kafka_cleanshutdown"));
+    if (isReboot) {
+      FileUtils.cleanDirectory(getWitnessDirectory(number).toFile());
+    }
+  }
+
+  Path getWitnessDirectory(int number) {
+    return directory.resolve("witness-" + number);
   }
 
   void emptyDisk(int number) throws IOException {

@@ -260,9 +260,7 @@ class PartialCutTest {
   }
 
   private LocalCatalog createCatalog(Set<String> unreachableIds) {
-    LocalCatalog catalog = new LocalCatalog();
-    KafkaRegistry.openProperty(catalog).compareAndSet(0, createRegistry(unreachableIds));
-    return catalog;
+    return KafkaTestCluster.createCatalog(createRegistry(unreachableIds));
   }
 
   /** A node's RPC port also accepts the probes of its client port. */

@@ -5,9 +5,7 @@ import static io.loglake.ingest.broker.KafkaTestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.base.Stopwatch;
 import io.loglake.core.Futures;
-import io.loglake.testing.ExpectedFailure;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -22,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
+import org.apache.commons.io.FileUtils;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -29,6 +28,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Acknowledged records survive an emptied or rolled-back disk. */
 class ReplicaRecoveryTest {
@@ -96,27 +97,62 @@ class ReplicaRecoveryTest {
     }
   }
 
-  @Test
-  @ExpectedFailure(value = "N12", isRace = true)
-  void keepsRecordsAfterSuchARollbackWhileTheirOnlyOtherHolderIsDown() throws IOException {
+  @ParameterizedTest(name = "leaderId={0}")
+  @ValueSource(ints = {1, 2})
+  void keepsRecordsAfterSuchARollbackWhileTheirOnlyOtherHolderIsDown(int leaderId)
+      throws IOException {
     try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
       cluster.startControllers();
-      cluster.createTopic(List.of(List.of(1, 2, 3)));
+      cluster.createTopic(List.of(List.of(leaderId, 3 - leaderId, 3)));
       cluster.stopNodes(3);
       cluster.produceRecords(0, 10, 100);
       cluster.stopNodes(1, 2);
-      Files.delete(cluster.getDataDirectory(2).resolve("log/.kafka_cleanshutdown"));
+      cluster.simulateCrash(2, false);
       Files.write(cluster.getFirstSegment(2, 0), new byte[0]);
 
-      cluster.startNodes(2, 3);
+      assertKeepsRecordsUntilNode1Returns(cluster);
+    }
+  }
 
-      try (var producer = cluster.createProducer()) {
-        var result = producer.send(new ProducerRecord<>(TOPIC, new byte[1]));
-        Stopwatch outage = Stopwatch.createStarted();
-        waitUntil("an election", () -> result.isDone() || outage.elapsed().toMinutes() >= 2);
-        cluster.startNodes(1);
-        assertThat(Futures.await(result).offset()).isEqualTo(10);
-      }
+  @Test
+  void keepsANewTopicAfterSuchARollbackAndAReboot() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
+      File log = cluster.getDataDirectory(2).resolve("log").toFile();
+      File copy = directory.resolve("copy").toFile();
+      cluster.startControllers();
+      cluster.stopNodes(2);
+      FileUtils.copyDirectory(log, copy);
+      cluster.startNodes(2);
+      cluster.stopNodes(3);
+      cluster.createTopic(List.of(List.of(2, 1, 3)));
+      cluster.produceRecords(0, 10, 100);
+      // Node 2 stays the last leader.
+      cluster.stopNodes(1);
+      cluster.stopNodes(2);
+      FileUtils.cleanDirectory(log);
+      FileUtils.copyDirectory(copy, log);
+      cluster.simulateCrash(2, true);
+
+      assertKeepsRecordsUntilNode1Returns(cluster);
+    }
+  }
+
+  @Test
+  void continuesWithTwoNodesAfterACrashAndWithTheOverrideAfterAReboot() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
+      cluster.startControllers();
+      cluster.createTopic(List.of(List.of(1, 2, 3)));
+      cluster.produceRecords(0, 10, 100);
+      cluster.stopNodes(3);
+      cluster.stopNodes(1, 2);
+      cluster.simulateCrash(1, false);
+      cluster.simulateCrash(2, true);
+
+      cluster.launchNode(2, Map.of("kafka.accept_data_loss", "true"));
+      cluster.startNodes(1);
+
+      cluster.produceRecords(0, 1, 100);
+      cluster.waitForRecordCount(0, 11);
     }
   }
 
@@ -180,6 +216,21 @@ class ReplicaRecoveryTest {
       cluster.stopNodes(1);
       cluster.launchNode(1, Map.of("kafka.accept_data_loss", "true:second"));
       cluster.waitUntilReady();
+    }
+  }
+
+  private static void assertKeepsRecordsUntilNode1Returns(KafkaTestCluster cluster)
+      throws IOException {
+    cluster.launchNodes(2, 3);
+    // A node that trusts its disk waits 5 s for an absent peer.
+    assertThatThrownBy(() -> cluster.getNode(2).start().get(15, TimeUnit.SECONDS))
+        .isInstanceOf(TimeoutException.class);
+
+    cluster.startNodes(1);
+
+    try (var producer = cluster.createProducer()) {
+      var result = producer.send(new ProducerRecord<>(TOPIC, new byte[1]));
+      assertThat(Futures.await(result).offset()).isEqualTo(10);
     }
   }
 
