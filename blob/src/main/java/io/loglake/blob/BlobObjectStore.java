@@ -285,11 +285,6 @@ public final class BlobObjectStore implements ObjectStore {
   }
 
   @Override
-  public CompletableFuture<List<ObjectInfo>> listUndeletedObjects(String prefix) {
-    return runBlocking(() -> listing.listUndeletedObjects(prefix));
-  }
-
-  @Override
   public CompletableFuture<Set<String>> findDeletedObjects(Set<String> paths) {
     return runBlocking(() -> listing.findDeletedObjects(paths));
   }

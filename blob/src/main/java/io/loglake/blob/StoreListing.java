@@ -1,10 +1,8 @@
 package io.loglake.blob;
 
 import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import io.loglake.blob.BlobProtocol.ObjectList;
 import io.loglake.blob.BlobProtocol.ReplicaState;
@@ -112,25 +110,6 @@ final class StoreListing {
   List<ObjectInfo> listAllObjects(String prefix, Set<String> expectedNodeIds)
       throws InterruptedException {
     return mergeLists(fetchCompleteLists(prefix, expectedNodeIds), true);
-  }
-
-  /**
-   * As {@link #listAllObjects}, without the catalog objects whose marker half of the nodes lack. A
-   * majority has the marker of a written object until it is deleted.
-   */
-  List<ObjectInfo> listUndeletedObjects(String prefix) throws InterruptedException {
-    Map<String, ObjectList> lists = fetchCompleteLists(prefix, Set.of());
-    int nodeCount = collectNodeIds(Set.of(), lists).size();
-    List<ObjectList> markerLists =
-        lists.values().stream().filter(list -> list.getDiskState().hasMarkers()).toList();
-    Multiset<String> paths = HashMultiset.create();
-    markerLists.forEach(list -> list.objects().forEach(object -> paths.add(object.path())));
-    return mergeLists(lists, true).stream()
-        .filter(
-            object ->
-                2 * (markerLists.size() - paths.count(object.path() + BlobProtocol.MARKER_SUFFIX))
-                    < nodeCount)
-        .toList();
   }
 
   /** Returns those of {@code paths} that a node which receives their deletion reports deleted. */

@@ -215,25 +215,6 @@ class BlobRecoveryTest {
   }
 
   @Test
-  void omitsCatalogObjectOnlyIfHalfOfTheNodesLackItsMarker() throws Exception {
-    cluster.settings.put("blob.repair_interval", "1h");
-    startNodes(3);
-    String prefix = "catalog-seals/";
-    cluster.commitObject(prefix + "deleted");
-    waitUntil(() -> cluster.listHolders(prefix + "deleted.marker").size() == 3);
-    cluster.stopNodes(2);
-    Futures.await(cluster.store.deleteObject(prefix + "deleted"));
-    cluster.commitObject(prefix + "kept");
-    cluster.startNode(2);
-
-    // A listing need not wait for the last node.
-    waitUntil(() -> listFromQuorum(prefix).size() == 2);
-    waitUntil(() -> listUndeleted(prefix).equals(List.of(prefix + "kept")));
-    cluster.stopNodes(0);
-    assertThat(listUndeleted(prefix)).containsExactly(prefix + "deleted", prefix + "kept");
-  }
-
-  @Test
   void findsDeletionThatOtherNodesMissed() throws Exception {
     startNodes(3);
     writeObjects(2);
@@ -251,12 +232,6 @@ class BlobRecoveryTest {
     }
 
     assertThat(Futures.await(cluster.store.findDeletedObjects(paths))).containsExactly("t/0");
-  }
-
-  private List<String> listUndeleted(String prefix) {
-    return Futures.await(cluster.store.listUndeletedObjects(prefix)).stream()
-        .map(ObjectInfo::path)
-        .toList();
   }
 
   @Test

@@ -1,16 +1,12 @@
 package io.loglake.catalog;
 
-import com.google.common.collect.Sets;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
 import io.loglake.core.storage.ObjectStore;
-import io.loglake.core.table.BucketRange;
-import io.loglake.core.table.DataFile;
-import io.loglake.core.table.TableChange;
-import io.loglake.core.table.TimeRange;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -21,8 +17,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -35,9 +29,6 @@ final class CatalogBackups {
       Pattern.compile(ObjectPaths.BACKUP_PREFIX + "(\\w+)/00(\\d{18})-\\w+\\.backup");
 
   private final ObjectStore objectStore;
-
-  /** The catalog id and the table ids for which {@link TableSeals} were last written. */
-  private List<?> sealedTables = List.of();
 
   CatalogBackups(ObjectStore objectStore) {
     this.objectStore = objectStore;
@@ -71,11 +62,6 @@ final class CatalogBackups {
     String prefix = getPrefix(image.header().storageId());
     // A backup of a superseded history must not become the newest one.
     ownership.renewClaim();
-    List<?> tables = List.of(image.header().catalogId(), getTableIds(image));
-    if (!tables.equals(sealedTables)) {
-      new TableSeals(objectStore, image.header().storageId()).writeMissingSeals(getTableIds(image));
-      sealedTables = tables;
-    }
     String backupPath =
         prefix
             + String.format(
@@ -86,17 +72,10 @@ final class CatalogBackups {
     Futures.await(objectStore.writeObject(backupPath, CatalogCodec.encodeWithChecksum(image)));
     List<String> paths = listBackups(prefix);
     ownership.checkOwnership();
-    new BackupSeals(objectStore, image.header().storageId()).writeSealIfMissing();
     // DDL must not wait for a deletion. A failed one is repeated after the next backup.
     var _ = deleteBackups(paths.reversed().stream().skip(RETAINED_BACKUP_COUNT).toList());
     return new Command.RecordBackup(
         image.header().catalogId(), image.baseSnapshot().snapshotId(), backupPath);
-  }
-
-  private static Set<Long> getTableIds(CatalogState.Image image) {
-    return image.baseSnapshot().tables().stream()
-        .map(table -> table.definition().tableId())
-        .collect(Collectors.toSet());
   }
 
   Optional<String> findNewestBackup(String storageId) {
@@ -179,16 +158,36 @@ final class CatalogBackups {
   }
 
   /**
+   * Throws if {@code image}, the content of {@code path}, is from a version without blob disk ids.
+   * Its disks do not record the nodes that were added later, which may have a newer backup.
+   */
+  static void checkDiskIds(String path, CatalogState.Image image) {
+    List<NodeInfo> nodes = listBlobNodes(image);
+    if (!nodes.isEmpty() && nodes.stream().allMatch(node -> node.getBlobDiskId().isEmpty())) {
+      Delta.Commit commit = image.baseSnapshot().commit();
+      throw new LogLakeException(
+          ErrorCode.INVALID_PARAMETER_VALUE,
+          ("The backup is from a version that cannot show whether other blob nodes have a newer one; start all"
+                  + " blob nodes and retry. If it is the newest, add --backup %s (lastCommitTime=%s, blobNodeIds=%s)")
+              .formatted(
+                  path,
+                  commit == null ? "unknown" : Instant.ofEpochMilli(commit.committedAtMillis()),
+                  nodes.stream().map(NodeInfo::nodeId).toList()));
+    }
+  }
+
+  private static List<NodeInfo> listBlobNodes(CatalogState.Image image) {
+    return image.nodes().stream().filter(node -> node.roles().contains(Role.BLOB)).toList();
+  }
+
+  /**
    * Throws {@code UNAVAILABLE} unless the blob nodes in {@code image}, the content of {@code path},
    * confirm that no backup is newer. Neither an empty catalog nor the disks of an earlier version
    * record which blob nodes exist.
    */
   void checkNewestBackup(String path, CatalogState.Image image) {
     Set<String> blobNodeIds =
-        image.nodes().stream()
-            .filter(node -> node.roles().contains(Role.BLOB))
-            .map(NodeInfo::nodeId)
-            .collect(Collectors.toSet());
+        listBlobNodes(image).stream().map(NodeInfo::nodeId).collect(Collectors.toSet());
     if (blobNodeIds.isEmpty()) {
       return;
     }
@@ -228,111 +227,5 @@ final class CatalogBackups {
   CatalogState.Image readBackup(String path) {
     return CatalogCodec.decode(
         Futures.await(objectStore.readObject(path)), CatalogState.Image.class);
-  }
-
-  /**
-   * Returns {@code image} without the dropped tables and the expired files whose deletion has
-   * begun. {@code omissionListener} receives a message for each affected table.
-   */
-  CatalogState.Image omitPurgedFiles(
-      CatalogState.Image image, ManifestStore manifestStore, Consumer<String> omissionListener) {
-    String storageId = image.header().storageId();
-    Set<Long> droppedIds =
-        new TableSeals(objectStore, storageId).findDroppedTableIds(getTableIds(image));
-    boolean mayLackFiles = new BackupSeals(objectStore, storageId).wereSealsDeleted();
-    if (droppedIds.isEmpty() && !mayLackFiles) {
-      return image;
-    }
-    Set<String> storedPaths =
-        findUndeletedPaths(
-            objectStore.listObjectsFromQuorum(ObjectPaths.getTablePrefix(storageId)));
-    List<TableState.Image> tables = new ArrayList<>();
-    for (TableState.Image tableImage : image.baseSnapshot().tables()) {
-      TableState table = TableState.fromImage(tableImage, manifestStore);
-      if (droppedIds.contains(tableImage.definition().tableId())
-          && !isComplete(table, storedPaths)) {
-        omissionListener.accept(
-            "Omitted a table that was dropped after the backup: table="
-                + tableImage.definition().name());
-      } else if (mayLackFiles) {
-        tables.add(omitMissingFiles(table, storedPaths, omissionListener).toImage());
-      } else {
-        tables.add(tableImage);
-      }
-    }
-    return new CatalogState.Image(
-        image.header(),
-        image.sequence(),
-        new SnapshotState.Image(image.baseSnapshot().snapshotId(), tables, null),
-        List.of(),
-        image.nodes(),
-        image.properties(),
-        image.finalPositions());
-  }
-
-  /** Omits the replicas of nodes that missed a deletion, because repair will remove them. */
-  private Set<String> findUndeletedPaths(CompletableFuture<List<ObjectStore.ObjectInfo>> listing) {
-    Set<String> paths =
-        Futures.await(listing).stream()
-            .map(ObjectStore.ObjectInfo::path)
-            .collect(Collectors.toSet());
-    return Sets.difference(paths, Futures.await(objectStore.findDeletedObjects(paths)));
-  }
-
-  private static boolean isComplete(TableState table, Set<String> storedPaths) {
-    if (!storedPaths.containsAll(table.listManifestPaths())) {
-      return false;
-    }
-    List<String> paths = new ArrayList<>();
-    table.visitObjectPaths(paths::add);
-    return storedPaths.containsAll(paths);
-  }
-
-  private static TableState omitMissingFiles(
-      TableState table, Set<String> storedPaths, Consumer<String> omissionListener) {
-    Predicate<DataFile> isMissing = file -> !storedPaths.contains(file.path());
-    List<DataFile> files =
-        table.findFiles(BucketRange.ALL, TimeRange.ALL).stream().filter(isMissing).toList();
-    List<DataFile> rejectedFiles = table.getRejectedFiles().stream().filter(isMissing).toList();
-    if (!files.isEmpty() || !rejectedFiles.isEmpty()) {
-      omissionListener.accept(
-          "Omitted files that were deleted to free the full store: table=%s, rowCount=%d, rejectedRecordCount=%d"
-              .formatted(
-                  table.getDefinition().name(),
-                  files.stream().mapToLong(DataFile::rowCount).sum(),
-                  rejectedFiles.stream().mapToLong(DataFile::rowCount).sum()));
-    }
-    return table.applyUpdate(
-        table.getVersion(),
-        new TableUpdate(
-            table.getDefinition().tableId(),
-            TableChange.Operation.RETENTION,
-            null,
-            List.of(),
-            table.locateFiles(files),
-            List.of(),
-            rejectedFiles,
-            Map.of()));
-  }
-
-  /** Throws {@code UNAVAILABLE} unless every object that {@code image} refers to exists. */
-  void checkObjectsExist(CatalogState.Image image, ManifestStore manifestStore) {
-    Set<String> storedPaths =
-        findUndeletedPaths(
-            objectStore.listObjects(ObjectPaths.getTablePrefix(image.header().storageId())));
-    SnapshotState.fromImage(image.baseSnapshot(), manifestStore)
-        .tables()
-        .values()
-        .forEach(
-            table ->
-                table.visitObjectPaths(
-                    objectPath -> {
-                      if (!storedPaths.contains(objectPath)) {
-                        throw new LogLakeException(
-                            ErrorCode.UNAVAILABLE,
-                            "The backup refers to a missing object; start all blob nodes and retry: snapshotId=%d, path=%s"
-                                .formatted(image.baseSnapshot().snapshotId(), objectPath));
-                      }
-                    }));
   }
 }

@@ -236,22 +236,21 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
    * @param backupPath null selects the newest state
    */
   public Optional<String> restoreBackup(@Nullable String backupPath) {
-    return restoreBackup(backupPath, omission -> LOGGER.warn("{}", omission));
+    return restoreBackup(RestoreOptions.ofBackup(backupPath), notice -> LOGGER.warn("{}", notice));
   }
 
-  /** {@code omissionListener} receives a message for each table that is not restored whole. */
-  public Optional<String> restoreBackup(
-      @Nullable String backupPath, Consumer<String> omissionListener) {
+  /** {@code noticeListener} receives the omitted tables and the absent Kafka nodes as messages. */
+  public Optional<String> restoreBackup(RestoreOptions options, Consumer<String> noticeListener) {
     awaitOwnershipCheck();
     var restorer =
         new CatalogRestorer(state, objectStore.get(), this::submitCommand, new SecureRandom());
     Optional<String> restoredPath =
         restorer.restoreBackup(
-            backupPath,
+            options,
             () ->
                 Uninterruptibles.sleepUninterruptibly(
                     claimInterval.multipliedBy(CLAIM_INTERVALS_PER_RESTORE)));
-    restorer.getOmissions().forEach(omissionListener);
+    restorer.getNotices().forEach(noticeListener);
     confirmDurability(state.getIncarnation(), true);
     return restoredPath;
   }

@@ -3,11 +3,15 @@ package io.loglake.catalog;
 import com.google.common.primitives.Longs;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.cluster.Role;
 import io.loglake.core.storage.ObjectStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +25,7 @@ final class CatalogRestorer {
   private final CatalogBackups backups;
   private final Consumer<Command> submitter;
   private final RandomGenerator random;
-  private final List<String> omissions = new ArrayList<>();
+  private final List<String> notices = new ArrayList<>();
 
   /** {@code state} is a current replica of the catalog that {@code submitter} changes. */
   CatalogRestorer(
@@ -49,10 +53,10 @@ final class CatalogRestorer {
   /**
    * Returns the path of the restored backup, or nothing if the catalog's own state was newer.
    *
-   * @param requestedPath null selects the newest state
    * @param renewalWaiter returns after a running owner would have renewed its claim
    */
-  Optional<String> restoreBackup(@Nullable String requestedPath, Runnable renewalWaiter) {
+  Optional<String> restoreBackup(RestoreOptions options, Runnable renewalWaiter) {
+    String requestedPath = options.backupPath();
     checkRestorable(state);
     Optional<String> path = selectBackup(requestedPath);
     String storageId =
@@ -69,7 +73,7 @@ final class CatalogRestorer {
     List<Claim> earlierClaims = claimStore.listClaims();
     long earlierSequence = backups.findNewestSequence(storageId);
     // An unusable backup must fail before the claim, which suspends the previous owner.
-    CatalogState.Image image = readImage(path);
+    CatalogState.Image image = readImage(path, options);
     renewalWaiter.run();
     List<Claim> claims = claimStore.listClaims();
     if (!earlierClaims.containsAll(claims)
@@ -95,7 +99,7 @@ final class CatalogRestorer {
     List<String> obsoletePaths =
         replacedStorageId.equals(storageId) ? List.of() : listBackupsIfEmpty(replacedStorageId);
     if (requestedPath != null || !finalPath.equals(path)) {
-      image = readImage(finalPath);
+      image = readImage(finalPath, options);
       if (requestedPath == null && finalPath.isPresent()) {
         backups.checkNewestBackup(finalPath.get(), image);
       }
@@ -106,11 +110,9 @@ final class CatalogRestorer {
     return finalPath;
   }
 
-  /**
-   * Returns a message for each table of the backup that the restore omitted in whole or in part.
-   */
-  List<String> getOmissions() {
-    return List.copyOf(omissions);
+  /** Returns messages about what the restore omitted, and about the Kafka nodes that it lacks. */
+  List<String> getNotices() {
+    return List.copyOf(notices);
   }
 
   /**
@@ -154,15 +156,51 @@ final class CatalogRestorer {
     return paths.stream().findFirst();
   }
 
-  private CatalogState.Image readImage(Optional<String> path) {
-    omissions.clear();
+  private CatalogState.Image readImage(Optional<String> path, RestoreOptions options) {
     CatalogState.Image image =
-        path.map(backups::readBackup)
-            .map(
-                backup -> backups.omitPurgedFiles(backup, state.getManifestStore(), omissions::add))
-            .orElseGet(() -> state.createImage(false));
-    backups.checkObjectsExist(image, state.getManifestStore());
-    return image;
+        path.map(backups::readBackup).orElseGet(() -> state.createImage(false));
+    if (options.backupPath() == null && path.isPresent()) {
+      CatalogBackups.checkDiskIds(path.get(), image);
+    }
+    var tables = RestoredTables.selectTables(image, options, objectStore, state.getManifestStore());
+    notices.clear();
+    notices.addAll(tables.getOmissions());
+    if (!options.isClone()) {
+      reportAbsentKafkaNodes(image);
+    }
+    return new CatalogState.Image(
+        image.header(),
+        image.sequence(),
+        new SnapshotState.Image(image.baseSnapshot().snapshotId(), tables.getTables(), null),
+        List.of(),
+        image.nodes(),
+        options.isClone() ? createCloneProperties(image) : image.properties(),
+        image.finalPositions());
+  }
+
+  /** A clone keeps the Kafka cluster that its own nodes have registered. */
+  private Map<String, Catalog.Property> createCloneProperties(CatalogState.Image image) {
+    Map<String, Catalog.Property> properties = new TreeMap<>(image.properties());
+    properties.keySet().removeIf(key -> key.startsWith(RestoreOptions.KAFKA_PROPERTY_PREFIX));
+    if (!image.header().storageId().equals(state.getHeader().storageId())) {
+      properties.putAll(state.getProperties(RestoreOptions.KAFKA_PROPERTY_PREFIX));
+    }
+    return properties;
+  }
+
+  private void reportAbsentKafkaNodes(CatalogState.Image image) {
+    List<String> nodeIds =
+        image.nodes().stream()
+            .filter(
+                node -> node.roles().contains(Role.KAFKA) && state.findNode(node.nodeId()) == null)
+            .map(NodeInfo::nodeId)
+            .toList();
+    if (!nodeIds.isEmpty()) {
+      notices.add(
+          ("Without --clone, Kafka may wait for the backup's nodes %s: start them at any address. If they are lost or"
+                  + " belong to another cluster, restart this cluster's Kafka nodes with kafka.accept_data_loss")
+              .formatted(nodeIds));
+    }
   }
 
   private void submitImage(CatalogState.Image image, Claim claim) {

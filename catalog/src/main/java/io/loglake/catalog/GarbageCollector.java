@@ -31,6 +31,8 @@ import org.slf4j.LoggerFactory;
 final class GarbageCollector {
   private static final Logger LOGGER = LoggerFactory.getLogger(GarbageCollector.class);
   private static final int CONCURRENT_DELETE_COUNT = 32;
+  private static final List<String> OBSOLETE_PREFIXES =
+      List.of("catalog-seals/", "catalog-table-seals/");
 
   private final CatalogState state;
   private final ObjectStore objectStore;
@@ -98,14 +100,10 @@ final class GarbageCollector {
     }
     List<String> paths = new ArrayList<>();
     List<SnapshotState> snapshots = history.snapshots();
-    Set<Long> droppedIds = new TreeSet<>();
     for (int index = 1;
         index < snapshots.size() && snapshots.get(index).snapshotId() <= firstStoredId;
         index++) {
       visitRemovedPaths(snapshots.get(index - 1), snapshots.get(index), paths::add);
-      Objects.requireNonNull(snapshots.get(index).commit()).updates().stream()
-          .filter(update -> update.operation() == TableChange.Operation.DROP)
-          .forEach(update -> droppedIds.add(update.tableId()));
     }
     // Committing first keeps every stored snapshot readable. After a crash here the objects are
     // orphans.
@@ -114,12 +112,18 @@ final class GarbageCollector {
         .isApplied()) {
       return 0;
     }
-    int deletedCount = deleteObjects(paths);
-    if (!droppedIds.isEmpty()) {
-      ownership.checkOwnership();
-      new TableSeals(objectStore, header.storageId()).deleteSeals(droppedIds);
-    }
-    return deletedCount;
+    return deleteObjects(paths);
+  }
+
+  /** Deletes the seal objects that earlier versions wrote, and returns their count. */
+  int collectObsoleteObjects() {
+    String storageId = state.getHeader().storageId();
+    return deleteObjects(
+        OBSOLETE_PREFIXES.stream()
+            .flatMap(
+                prefix -> Futures.await(objectStore.listObjects(prefix + storageId + "/")).stream())
+            .map(ObjectStore.ObjectInfo::path)
+            .toList());
   }
 
   /**
@@ -131,8 +135,6 @@ final class GarbageCollector {
     History history = state.getHistory();
     long lastId = Math.min(history.header().firstRetainedSnapshotId(), usage.oldestReadableId());
     List<DataFile> files = new ArrayList<>();
-    Set<Long> droppedIds = new TreeSet<>();
-    boolean hasExpiredFiles = false;
     List<SnapshotState> snapshots = history.snapshots();
     for (int index = 1; index < snapshots.size(); index++) {
       SnapshotState snapshot = snapshots.get(index);
@@ -144,22 +146,12 @@ final class GarbageCollector {
           TableState table = snapshots.get(index - 1).getTable(update.tableId());
           files.addAll(table.findFiles(BucketRange.ALL, TimeRange.ALL));
           files.addAll(table.getRejectedFiles());
-          droppedIds.add(update.tableId());
         } else if (update.operation() == TableChange.Operation.RETENTION
             && update.addedFiles().isEmpty()
             && update.addedRejectedFiles().isEmpty()) {
           update.removedFiles().forEach(removed -> files.add(removed.file()));
           files.addAll(update.removedRejectedFiles());
-          hasExpiredFiles = true;
         }
-      }
-    }
-    if (!files.isEmpty()) {
-      ownership.checkOwnership();
-      String storageId = history.header().storageId();
-      boolean areDropsRecorded = new TableSeals(objectStore, storageId).deleteSeals(droppedIds);
-      if (hasExpiredFiles || !areDropsRecorded) {
-        new BackupSeals(objectStore, storageId).deleteSeals();
       }
     }
     int deletedCount = deleteObjects(files.stream().map(DataFile::path).toList());

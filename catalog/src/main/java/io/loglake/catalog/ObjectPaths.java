@@ -16,8 +16,6 @@ final class ObjectPaths {
 
   static final String BACKUP_PREFIX = ObjectStore.CATALOG_PREFIX + "backups/";
   static final String CLAIM_PREFIX = ObjectStore.CATALOG_PREFIX + "claims/";
-  static final String SEAL_PREFIX = ObjectStore.CATALOG_PREFIX + "seals/";
-  static final String TABLE_SEAL_PREFIX = ObjectStore.CATALOG_PREFIX + "table-seals/";
   private static final Pattern TABLE_OBJECT =
       Pattern.compile("tables/(\\w+)/(\\d{1,18})/(\\d{1,18})-\\w+\\.(?:parquet|manifest)");
 

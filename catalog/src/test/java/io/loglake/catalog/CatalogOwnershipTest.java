@@ -17,7 +17,6 @@ import io.loglake.core.storage.ObjectStore.ObjectInfo;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableChange.Operation;
-import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -242,12 +241,6 @@ class CatalogOwnershipTest {
       keptFiles = files.subList(1, 3);
       DataFile merged = TestTables.createFile(client.allocateFilePath(tableId), 1, 2);
       store.writeObject(merged.path(), new byte[1]).join();
-      if (hasStaleNode) {
-        store.staleObjects =
-            Stream.of(ObjectPaths.SEAL_PREFIX, ObjectPaths.TABLE_SEAL_PREFIX)
-                .flatMap(prefix -> store.listObjects(prefix).join().stream())
-                .toList();
-      }
       store.isFull = true;
 
       client.replaceFiles(tableId, Operation.COMPACT, keptFiles, List.of(merged));
@@ -264,13 +257,18 @@ class CatalogOwnershipTest {
     }
     store.isFull = false;
     if (hasStaleNode) {
-      store.staleObjects =
-          Stream.concat(store.staleObjects.stream(), tableObjects.stream()).toList();
+      store.staleObjects = tableObjects;
     }
     try (var cluster = startCluster("second", 1)) {
       CatalogClient client = cluster.startClient("tool");
       List<String> omissions = new ArrayList<>();
-      client.restoreBackup(null, omissions::add);
+      assertThatThrownBy(() -> client.restoreBackup(null))
+          .hasMessageContainingAll(
+              "--omit-missing-files events",
+              "--omit-table dropped",
+              "table=events, rowCount=1, tableRowCount=3, minTime=");
+      client.restoreBackup(
+          new RestoreOptions(null, false, Set.of("dropped"), Set.of("events")), omissions::add);
 
       assertThat(TestTables.listFiles(client, getTableId(client)))
           .containsExactlyInAnyOrderElementsOf(keptFiles);
@@ -278,8 +276,8 @@ class CatalogOwnershipTest {
       assertThat(omissions)
           .satisfiesExactly(
               omission -> assertThat(omission).contains("table=events, rowCount=1,"),
-              omission -> assertThat(omission).endsWith("dropped after the backup: table=dropped"));
-      assertThat(listPaths("catalog-seals/")).hasSize(1);
+              omission ->
+                  assertThat(omission).isEqualTo("Omitted a table: table=dropped, rowCount=1"));
     }
   }
 
@@ -308,40 +306,43 @@ class CatalogOwnershipTest {
     store.deleteObject(keptPath).join();
     try (var cluster = startCluster("second", 1)) {
       CatalogClient client = cluster.startClient("tool");
-      assertThatThrownBy(() -> client.restoreBackup(null)).hasMessageContaining(keptPath);
+      var options = new RestoreOptions(null, false, Set.of("events"), Set.of());
+      assertThatThrownBy(() -> client.restoreBackup(options, _ -> {}))
+          .hasMessageContaining(keptPath);
       store.writeObject(keptPath, new byte[1]).join();
-      client.restoreBackup(null);
+      assertThatThrownBy(() -> client.restoreBackup(null))
+          .hasMessageContaining("table=events, rowCount=2,");
+      client.restoreBackup(options, _ -> {});
 
       try (CatalogSnapshot snapshot = client.openLatestSnapshot()) {
         assertThat(snapshot.findTable("events")).isEmpty();
         assertThat(snapshot.listObjectPaths()).containsExactly(keptPath);
       }
-      client.dropTable("kept");
-      waitUntil(() -> listPaths(ObjectPaths.TABLE_SEAL_PREFIX).size() == 1);
     }
   }
 
   @Test
-  void freesFullStoreOnlyAfterTheSealIsGone() {
-    try (var cluster = startCluster("first", 1)) {
-      CatalogClient client = cluster.startClient("writer");
+  void deletesOnlyItsOwnSealsOfAnEarlierVersion() {
+    try (var cluster = new TestCluster(directory, 1, store)) {
+      cluster.settings.put("catalog.upload_timeout", "1s");
+      CatalogClient client = cluster.startAll().startClient("writer");
       createTable(client, "events");
-      saveRows(client, 0, 1);
-      waitUntil(() -> client.getBackupSnapshotId() == 2);
-      store.ignoresSealDeletions = true;
-      store.isFull = true;
+      String storageId = client.state.getHeader().storageId();
 
-      client.dropTable("events");
+      for (String prefix :
+          List.of("seals/other", "seals/" + storageId, "table-seals/" + storageId)) {
+        store.writeObject("catalog-" + prefix + "/0-a.seal", new byte[1]).join();
+      }
 
-      waitUntil(() -> store.ignoredDeletionCount.get() >= 2 || listPaths("tables/").isEmpty());
-      assertThat(listPaths("tables/")).hasSize(1);
-      store.ignoresSealDeletions = false;
-      waitUntil(() -> listPaths("tables/").isEmpty());
+      waitUntil(
+          () ->
+              listPaths("catalog-table-seals/").isEmpty()
+                  && listPaths("catalog-seals/" + storageId).isEmpty());
+      assertThat(listPaths("catalog-seals/")).containsExactly("catalog-seals/other/0-a.seal");
     }
   }
 
   @Test
-  @ExpectedFailure("E11")
   void refusesRestoreWithLostFileAfterRetentionFreesFullStore() {
     String lostPath;
     try (var cluster = startCluster("first", 1)) {
@@ -520,11 +521,6 @@ class CatalogOwnershipTest {
     /** What a blob node that misses deletions adds to a listing. */
     volatile List<ObjectInfo> staleObjects = List.of();
 
-    /** A deletion succeeds even if only one blob node applies it. */
-    volatile boolean ignoresSealDeletions;
-
-    final AtomicInteger ignoredDeletionCount = new AtomicInteger();
-
     FailingStore() {
       super(new MemoryObjectStore());
     }
@@ -558,15 +554,6 @@ class CatalogOwnershipTest {
           .filter(object -> object.path().startsWith(prefix))
           .distinct()
           .toList();
-    }
-
-    @Override
-    public CompletableFuture<Void> deleteObject(String path) {
-      if (!ignoresSealDeletions || !path.endsWith(".seal")) {
-        return super.deleteObject(path);
-      }
-      ignoredDeletionCount.incrementAndGet();
-      return CompletableFuture.completedFuture(null);
     }
   }
 }

@@ -21,6 +21,7 @@ import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.type.DataType;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -235,10 +236,7 @@ class CatalogRestorerTest {
         };
     try (var cluster = startCluster(store)) {
       CatalogClient client = cluster.startClient("client");
-      var blobNode =
-          new NodeInfo(
-              "blob-1", Set.of(Role.BLOB), "zone", "127.0.0.1:1", 1, NodeInfo.State.UP, Map.of());
-      client.submitCommand(new Command.UpdateNodes(List.of(blobNode)));
+      registerNode(client, "blob-1", Role.BLOB, Map.of(NodeInfo.BLOB_DISK_ID, "disk"));
       long tableId = createTable(client, "events");
       String storageId = client.state.getHeader().storageId();
       emptyCatalog(cluster);
@@ -249,6 +247,111 @@ class CatalogRestorerTest {
 
       client.restoreBackup(path);
       assertThat(readTable(client, tableId).getDefinition().name()).isEqualTo("events");
+    }
+  }
+
+  @Test
+  void restoresBackupWithoutBlobDiskIdsOnlyIfItIsNamed() throws IOException {
+    try (var cluster = startCluster()) {
+      CatalogClient client = cluster.startClient("client");
+      registerNode(client, "blob-1", Role.BLOB, Map.of());
+      long tableId = createTable(client, "events");
+      String storageId = client.state.getHeader().storageId();
+      Instant commitTime =
+          Instant.ofEpochMilli(client.state.getLatestSnapshot().commit().committedAtMillis());
+      emptyCatalog(cluster);
+      String path =
+          new CatalogBackups(cluster.objectStore).findNewestBackup(storageId).orElseThrow();
+
+      assertThatThrownBy(() -> client.restoreBackup(null))
+          .hasMessageContainingAll(
+              "--backup " + path, "lastCommitTime=" + commitTime, "blobNodeIds=[blob-1]");
+
+      client.restoreBackup(path);
+      assertThat(readTable(client, tableId).getDefinition().name()).isEqualTo("events");
+    }
+  }
+
+  @ParameterizedTest(name = "isClone={0}")
+  @ValueSource(booleans = {false, true})
+  void restoresKafkaNodesUnlessCloning(boolean isClone) throws IOException {
+    try (var cluster = startCluster()) {
+      CatalogClient client = cluster.startClient("client");
+      registerNode(client, "kafka-1", Role.KAFKA, Map.of());
+      client.compareAndSetProperty("ingest/kafka", 0, "original");
+      client.compareAndSetProperty("ingest/kafka_generation/kafka-1/", 0, "7");
+      createTable(client, "events");
+      emptyCatalog(cluster);
+      CatalogClient tool = cluster.startClient("tool");
+      tool.compareAndSetProperty("ingest/kafka", 0, "clone");
+      List<String> notices = new ArrayList<>();
+
+      tool.restoreBackup(new RestoreOptions(null, isClone, Set.of(), Set.of()), notices::add);
+
+      assertThat(tool.getProperties("ingest/kafka").values())
+          .extracting(Catalog.Property::value)
+          .isEqualTo(isClone ? List.of("clone") : List.of("original", "7"));
+      assertThat(notices).hasSize(isClone ? 0 : 1).allMatch(notice -> notice.contains("[kafka-1]"));
+    }
+  }
+
+  @Test
+  void refusesUnknownOrConflictingTableNamesWithoutAClaim() throws IOException {
+    try (var cluster = startCluster()) {
+      CatalogClient client = cluster.startClient("client");
+      createTable(client, "events");
+      var claims = new ClaimStore(cluster.objectStore, client.state.getHeader().storageId());
+      emptyCatalog(cluster);
+      List<Claim> earlierClaims = claims.listClaims();
+      var unknown = new RestoreOptions(null, false, Set.of("evnets"), Set.of());
+      var conflicting = new RestoreOptions(null, false, Set.of("events"), Set.of("events"));
+
+      assertThatThrownBy(() -> client.restoreBackup(unknown, _ -> {}))
+          .hasMessageContaining("[evnets]: tables=[events]");
+      assertThatThrownBy(() -> client.restoreBackup(conflicting, _ -> {}))
+          .hasMessageContaining("either --omit-table or --omit-missing-files");
+
+      assertThat(claims.listClaims()).isSubsetOf(earlierClaims);
+    }
+  }
+
+  @ParameterizedTest(name = "isManifestMissing={0}")
+  @ValueSource(booleans = {false, true})
+  void omitsFileOfAManifestOnlyIfTheManifestExists(boolean isManifestMissing) throws IOException {
+    try (var cluster = new TestCluster(directory, 1, new MemoryObjectStore())) {
+      cluster.settings.putAll(
+          Map.of("catalog.claim_interval", "200ms", "catalog.inline_file_limit", "2"));
+      CatalogClient client = cluster.startAll().startClient("client");
+      long tableId = createTable(client, "events");
+      for (int offset = 0; offset < 8; offset++) {
+        appendRows(client, tableId, offset, offset + 1);
+      }
+      var files = TestTables.listFiles(client, tableId);
+      TestCluster.waitUntil(
+          () -> !client.state.getLatestSnapshot().getTable(tableId).listManifestPaths().isEmpty());
+      addColumn(client, tableId, "extra");
+      emptyCatalog(cluster);
+      if (isManifestMissing) {
+        cluster
+            .objectStore
+            .listObjects("tables/")
+            .join()
+            .forEach(object -> cluster.objectStore.deleteObject(object.path()).join());
+      }
+      cluster.objectStore.writeObject(files.getFirst().path(), new byte[1]).join();
+      CatalogClient tool = cluster.startClient("tool");
+      var options = new RestoreOptions(null, false, Set.of(), Set.of("events"));
+
+      if (isManifestMissing) {
+        assertThatThrownBy(() -> tool.restoreBackup(options, _ -> {}))
+            .hasMessageContainingAll("--omit-table events", "rowCount=8", ".manifest");
+        tool.restoreBackup(new RestoreOptions(null, false, Set.of("events"), Set.of()), _ -> {});
+        assertThat(tool.state.getLatestSnapshot().tables()).isEmpty();
+      } else {
+        tool.restoreBackup(options, _ -> {});
+        assertThat(TestTables.listFiles(tool, tableId)).containsExactly(files.getFirst());
+        assertThat(readTable(tool, tableId).getRowCount()).isEqualTo(1);
+      }
     }
   }
 
@@ -309,6 +412,13 @@ class CatalogRestorerTest {
       client.synchronizeReplica();
       assertThat(client.getBackupSnapshotId()).isEqualTo(tableCount);
     }
+  }
+
+  private static void registerNode(
+      CatalogClient client, String nodeId, Role role, Map<String, String> attributes) {
+    var node =
+        new NodeInfo(nodeId, Set.of(role), "zone", "127.0.0.1:1", 1, NodeInfo.State.UP, attributes);
+    client.submitCommand(new Command.UpdateNodes(List.of(node)));
   }
 
   private static String findNewestBackup(TestCluster cluster, CatalogClient client) {

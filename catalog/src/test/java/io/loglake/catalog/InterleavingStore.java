@@ -36,11 +36,6 @@ final class InterleavingStore extends ForwardingObjectStore {
     return listObjects(prefix);
   }
 
-  @Override
-  public CompletableFuture<List<ObjectInfo>> listUndeletedObjects(String prefix) {
-    return listObjects(prefix);
-  }
-
   private <T> CompletableFuture<T> runInterleaved(Supplier<CompletableFuture<T>> operation) {
     interleaveSteps.run();
     CompletableFuture<T> result = operation.get();

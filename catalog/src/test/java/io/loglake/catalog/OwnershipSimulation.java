@@ -135,7 +135,7 @@ final class OwnershipSimulation {
         if (random.nextInt(40) == 0) {
           var restorer = new CatalogRestorer(state, faultyStore, this::submitAsLeader, random);
           countEvent(
-              restorer.restoreBackup(null, () -> {}).isPresent()
+              restorer.restoreBackup(RestoreOptions.ofBackup(null), () -> {}).isPresent()
                   ? "restored backup"
                   : "restored own state");
         }

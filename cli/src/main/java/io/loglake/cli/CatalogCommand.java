@@ -1,8 +1,10 @@
 package io.loglake.cli;
 
+import io.loglake.catalog.RestoreOptions;
 import io.loglake.server.ClusterConnection;
 import io.loglake.server.ClusterLocation;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,13 +27,35 @@ final class CatalogCommand {
               names = "--backup",
               paramLabel = "PATH",
               description = "Default: the newest state that exists.")
-          @Nullable String backupPath) {
+          @Nullable String backupPath,
+      @Option(
+              names = "--clone",
+              description =
+                  "Use this cluster's own Kafka nodes instead of waiting for those of the backup.")
+          boolean isClone,
+      @Option(
+              names = "--omit-table",
+              paramLabel = "TABLE",
+              description =
+                  "Do not restore this table, and delete its remaining files. Repeatable.")
+          @Nullable Set<String> omittedTableNames,
+      @Option(
+              names = "--omit-missing-files",
+              paramLabel = "TABLE",
+              description = "Restore this table without the rows of its missing files. Repeatable.")
+          @Nullable Set<String> partialTableNames) {
+    var options =
+        new RestoreOptions(
+            backupPath,
+            isClone,
+            Objects.requireNonNullElse(omittedTableNames, Set.of()),
+            Objects.requireNonNullElse(partialTableNames, Set.of()));
     try (ClusterConnection connection = location.connect()) {
       String source =
           connection
               .getCatalog()
               .restoreBackup(
-                  backupPath, Objects.requireNonNull(specification).commandLine().getOut()::println)
+                  options, Objects.requireNonNull(specification).commandLine().getOut()::println)
               .orElse("the catalog's own state, which no backup is newer than");
       Objects.requireNonNull(specification).commandLine().getOut().println("Restored " + source);
     }

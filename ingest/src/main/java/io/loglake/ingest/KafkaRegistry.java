@@ -1,6 +1,7 @@
 package io.loglake.ingest;
 
 import io.loglake.catalog.Catalog;
+import io.loglake.catalog.RestoreOptions;
 import io.loglake.core.cluster.NodeInfo;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +18,8 @@ public record KafkaRegistry(String clusterId, int controllerCount, List<Broker> 
       String nodeId, String clientAddress, String controllerAddress, String rpcAddress) {}
 
   public static VersionedProperty<KafkaRegistry> openProperty(Catalog catalog) {
-    return new VersionedProperty<>(catalog, "ingest/kafka", KafkaRegistry.class);
+    return new VersionedProperty<>(
+        catalog, RestoreOptions.KAFKA_PROPERTY_PREFIX, KafkaRegistry.class);
   }
 
   /** Returns the Kafka id of a node, or 0 if it is not registered. */

@@ -50,11 +50,6 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
-  public CompletableFuture<List<ObjectInfo>> listUndeletedObjects(String prefix) {
-    return delegate.listUndeletedObjects(prefix);
-  }
-
-  @Override
   public CompletableFuture<Set<String>> findDeletedObjects(Set<String> paths) {
     return delegate.findDeletedObjects(paths);
   }

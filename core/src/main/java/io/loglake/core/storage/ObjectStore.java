@@ -53,15 +53,6 @@ public interface ObjectStore {
   }
 
   /**
-   * As {@link #listObjectsFromQuorum(String)}, for a {@code prefix} within {@link #CATALOG_PREFIX}.
-   * It omits an object if the answering nodes show that only a minority of the store records it, as
-   * after a deletion that some nodes missed.
-   */
-  default CompletableFuture<List<ObjectInfo>> listUndeletedObjects(String prefix) {
-    return listObjectsFromQuorum(prefix);
-  }
-
-  /**
    * Returns those of {@code paths} whose deletion a reachable node remembers. Listings include such
    * an object until the nodes that missed the deletion have removed their replicas.
    */

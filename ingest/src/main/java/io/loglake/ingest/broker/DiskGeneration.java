@@ -1,6 +1,7 @@
 package io.loglake.ingest.broker;
 
 import io.loglake.catalog.Catalog;
+import io.loglake.catalog.RestoreOptions;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeContext;
@@ -108,7 +109,8 @@ final class DiskGeneration {
   }
 
   private static VersionedProperty<Long> openProperty(Catalog catalog, String nodeId) {
-    return new VersionedProperty<>(catalog, "ingest/kafka_generation/" + nodeId + "/", Long.class);
+    return new VersionedProperty<>(
+        catalog, RestoreOptions.KAFKA_PROPERTY_PREFIX + "_generation/" + nodeId + "/", Long.class);
   }
 
   private static long getValue(VersionedProperty.Entry<Long> entry) {

@@ -2,6 +2,7 @@ package io.loglake.ingest.broker;
 
 import com.google.common.base.Stopwatch;
 import io.loglake.catalog.Catalog;
+import io.loglake.catalog.RestoreOptions;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeContext;
@@ -61,7 +62,9 @@ final class ReplicaRecovery {
             .orElse(null);
     VersionedProperty<String> property =
         new VersionedProperty<>(
-            catalog, "ingest/kafka_override/" + context.nodeId() + "/", String.class);
+            catalog,
+            RestoreOptions.KAFKA_PROPERTY_PREFIX + "_override/" + context.nodeId() + "/",
+            String.class);
     boolean isNew = false;
     for (var entry = property.read();
         !Objects.equals(entry.value(), token);
