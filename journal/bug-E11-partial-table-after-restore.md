@@ -30,3 +30,5 @@ Without a lost file, a restore omits only rows that `DROP TABLE` or retention ha
 
 **Retest** (independent model tester, storage). On an S3 store that refused every write, a drop freed the table's files, and a restore omitted and
 named that table and returned the others whole.
+
+**Later.** Closed by [explicit-restore.md](explicit-restore.md), which replaces the open parts and tests above.

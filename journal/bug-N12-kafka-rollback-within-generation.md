@@ -17,3 +17,5 @@ deadlock. After any crash, `LogTailRecovery` appends the batches with which a pe
 **Open.** The records are still lost if their only other holder is absent then, or if the topic was created after the copy. The two
 running nodes then look exactly as if the records had never been written. Waiting for the third would end the promise that two nodes
 of three suffice. `keepsRecordsAfterSuchARollbackWhileTheirOnlyOtherHolderIsDown` is expected to fail.
+
+**Later.** Closed by [kafka-disk-verification.md](kafka-disk-verification.md), which replaces the open parts and tests above.

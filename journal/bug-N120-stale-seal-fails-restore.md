@@ -16,3 +16,5 @@
 **Retest** (independent model tester, storage). After a full store freed expired files while a blob node was down, the restore omitted and reported
 them; if the returning node could not reach its peers until after the restore, the table came back unreadable (N168), and stale backup markers made a
 later restore ambiguous (N169).
+
+**Later.** Closed by [explicit-restore.md](explicit-restore.md), which replaces the open parts and tests above.

@@ -20,3 +20,5 @@ distinguished from a clone, and the intact brokers must start before the restore
 
 **Retest** (independent model tester, Kafka and ingest). With a moved, emptied controller that started before or after the restore, and brokers that
 started last, every acknowledged record returned.
+
+**Later.** Closed by [explicit-restore.md](explicit-restore.md), which replaces the open parts and tests above.

@@ -15,3 +15,5 @@ for fault tests: beside an emptied catalog, an intact controller would not start
 **Test.** `BrokerRegistrationTest.keepsATopicWhenTheCatalogIsEmptiedAndTheOnlyControllerIsRolledBack`, which is expected to fail.
 
 **Cost.** None.
+
+**Later.** Closed by [kafka-disk-verification.md](kafka-disk-verification.md), which replaces the open parts and tests above.

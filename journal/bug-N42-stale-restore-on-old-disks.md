@@ -22,3 +22,5 @@ Suspending the catalog when backup 2 appears was rejected: after `--backup`, or 
 
 **Retest** (independent model tester, operator tools). With only two stale disks of 48cf409 running, out of four or five, the restore was refused, and
 with all running it took the newest backup.
+
+**Later.** Closed by [explicit-restore.md](explicit-restore.md), which replaces the open parts and tests above.

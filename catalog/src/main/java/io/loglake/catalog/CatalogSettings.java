@@ -80,7 +80,7 @@ public final class CatalogSettings {
       Setting.ofString(
           "catalog.witness_directory",
           "/dev/shm",
-          "A directory in a memory file system, where a member keeps the 32 bytes that reveal a rolled-back disk.");
+          "A directory in a memory file system, where each `catalog` and `kafka` node keeps a small file that reveals a rolled-back disk.");
 
   /**
    * Lets a restarted machine vote while another member is unreachable. It is off because a

@@ -31,6 +31,8 @@ import org.slf4j.LoggerFactory;
 final class GarbageCollector {
   private static final Logger LOGGER = LoggerFactory.getLogger(GarbageCollector.class);
   private static final int CONCURRENT_DELETE_COUNT = 32;
+
+  /** Only earlier versions wrote objects below these prefixes. */
   private static final List<String> OBSOLETE_PREFIXES =
       List.of("catalog-seals/", "catalog-table-seals/");
 
@@ -115,17 +117,6 @@ final class GarbageCollector {
     return deleteObjects(paths);
   }
 
-  /** Deletes the seal objects that earlier versions wrote, and returns their count. */
-  int collectObsoleteObjects() {
-    String storageId = state.getHeader().storageId();
-    return deleteObjects(
-        OBSOLETE_PREFIXES.stream()
-            .flatMap(
-                prefix -> Futures.await(objectStore.listObjects(prefix + storageId + "/")).stream())
-            .map(ObjectStore.ObjectInfo::path)
-            .toList());
-  }
-
   /**
    * Makes room in a store that refuses a backup: deletes the dropped and expired files of expired
    * snapshots, although the newest backup lists them. It keeps manifests and the inputs of
@@ -186,6 +177,10 @@ final class GarbageCollector {
                         .filter(object -> object.isFenced(header.uploadEpoch()))
                         .isPresent())
             .collect(Collectors.toCollection(TreeSet::new));
+    for (String prefix : OBSOLETE_PREFIXES) {
+      Futures.await(objectStore.listObjects(prefix + header.storageId() + "/"))
+          .forEach(object -> orphans.add(object.path()));
+    }
     if (orphans.isEmpty()) {
       return 0;
     }

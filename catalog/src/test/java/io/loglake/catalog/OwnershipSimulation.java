@@ -96,7 +96,7 @@ final class OwnershipSimulation {
   }
 
   private void checkImage(CatalogState.Image image) {
-    new CatalogBackups(objects).checkObjectsExist(image, manifestStore);
+    RestoredTables.selectTables(image, RestoreOptions.ofBackup(null), objects, manifestStore);
     assertThat(
             SnapshotState.fromImage(image.baseSnapshot(), manifestStore)
                 .getTable(TABLE_ID)

@@ -56,7 +56,7 @@ public final class IngestSettings {
   public static final Setting<Boolean> ACCEPT_DATA_LOSS =
       SingleStartOverride.createSetting(
           "kafka.accept_data_loss",
-          "For one start only: start a `kafka` node with an emptied or rolled-back disk without waiting for the others. Only for when a majority is gone for good.");
+          "For one start only: start a `kafka` node with an emptied, rolled-back or unverified disk without waiting for the others. Only for when those are gone for good.");
   public static final Setting<Duration> TRIM_DELAY =
       Setting.ofDuration(
               "kafka.trim_delay",

@@ -321,10 +321,11 @@ public final class KafkaService implements AutoCloseable {
   private boolean repairDisk(KafkaRegistry registry, boolean acceptsDataLoss)
       throws IOException, InterruptedException {
     Set<KafkaRegistry.Broker> peers = repair.repairBeforeStart(registry, acceptsDataLoss);
+    boolean isRecorded = generation.isRecorded();
     // The brokers would truncate their metadata logs to that of the only controller.
     boolean isConfirmed =
-        witness.confirmsDisk()
-            && (generation.isRecorded() || !registry.isOnlyController(context.nodeId()));
+        witness.confirmsDisk(isRecorded)
+            && (isRecorded || !registry.isOnlyController(context.nodeId()));
     if (!isConfirmed) {
       return verification.completeDisk(registry, acceptsDataLoss);
     }

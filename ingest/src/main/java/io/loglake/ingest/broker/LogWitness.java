@@ -66,18 +66,23 @@ final class LogWitness {
   }
 
   /**
-   * Returns whether the disk has everything that its last run acknowledged. A clean shutdown shows
-   * that too, because a later run would have advanced the {@link DiskGeneration}.
+   * Returns whether the disk has everything that its last run acknowledged. Without a witness, a
+   * clean shutdown shows that if {@code isGenerationRecorded}, because a later run would have
+   * advanced the generation.
    */
-  boolean confirmsDisk() throws IOException {
+  boolean confirmsDisk(boolean isGenerationRecorded) throws IOException {
     ByteBuffer content = readContent();
-    boolean hasRunId = Files.exists(runIdFile);
-    if (!hasRunId || content.remaining() < RUN_ID_BYTES) {
-      return hasRunId ? logDirectory.hasCleanShutdown() : !logDirectory.hasCrashed();
+    if (content.remaining() < RUN_ID_BYTES) {
+      return logDirectory.hasCleanShutdown() ? isGenerationRecorded : isNewDisk();
     }
     return Arrays.equals(
             Files.readAllBytes(runIdFile), Arrays.copyOf(content.array(), RUN_ID_BYTES))
         && (logDirectory.hasCleanShutdown() || findUnreachedEnds().isEmpty());
+  }
+
+  private boolean isNewDisk() throws IOException {
+    return Files.notExists(runIdFile)
+        && SegmentFiles.listPartitions(logDirectory.getPath()).isEmpty();
   }
 
   /** Returns the recorded ends that the disk's logs do not reach. Kafka must not be running. */
@@ -184,7 +189,10 @@ final class LogWitness {
     }
   }
 
-  /** Returns no bytes if the file is missing, unreadable or another user's. */
+  /**
+   * Returns no bytes if the file is missing, unreadable or another user's, or the disk has no run
+   * id.
+   */
   private ByteBuffer readContent() {
     try {
       return Files.getOwner(path).equals(Files.getOwner(runIdFile))
