@@ -20,3 +20,5 @@ ingest resumes.
 at the committed offset instead would lose the new records at the reused offsets. Comparing content cannot decide
 either: a repeated send and a new event with equal bytes leave the same log, and one needs one row and the other two.
 `TruncatedLogTest.savesARecordOnceIfItIsProducedAgainAfterATruncation` shows the second rows and is expected to fail.
+
+**Later.** The test now asserts both rows; see [source-positions.md](source-positions.md).

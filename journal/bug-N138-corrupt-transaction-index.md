@@ -25,3 +25,5 @@ unchecked, because it needs an uncommitted read.
 
 **Retest** (independent model tester, Kafka and ingest). With interleaved transactions larger than a fetch, flips in four fields of the index gave
 correct rows on one and three Kafka nodes, but a flip in the version field stalled the only node and kept it from starting (N173).
+
+**Later.** Read-ahead and a stop were added by [source-positions.md](source-positions.md).

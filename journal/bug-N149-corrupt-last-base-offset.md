@@ -38,3 +38,5 @@ the partition, and so does a gap unless the table has `kafka_allow_compacted`.
 **Retest** (independent model tester, Kafka and ingest). Flips in the last batch of 42 single-replica partitions skipped or repeated nothing before
 RESUME INGEST and showed only the listed limit after it, and an intact transactional partition striped over three writers saved 1.26 million rows
 exactly through a writer and a broker kill.
+
+**Later.** The trimmed batch is closed, and the lowered one stays open; see [source-positions.md](source-positions.md).

@@ -36,3 +36,5 @@ resumed, re-created or left stopped; all rows were exact.
 **Retest** (independent model tester, Kafka and ingest). With fetches by id, 150 topic deletions or re-creations with RESUME INGEST (two
 tables a topic, broker restarts; bundled and Kafka 3.9.1 with ZooKeeper) gave exact rows, as did fault histories on bundled, 2.8.2, mixed
 2.8.2/3.9.1 and 4.1.0 (message format 2). The disk swap was not rerun; a Kafka upgrade that assigns ids duplicates rows (N202).
+
+**Later.** Closed by [source-positions.md](source-positions.md).

@@ -51,3 +51,5 @@ leader. The former test stays an expected failure.
 **Retest** (independent model tester, import and ingest). A tester's script passes. 371 DROP and CREATE cycles under transactional load with
 7 broker kills, stops and pauses (283 checks), and 100 idle new positions across elections and a crash of all brokers, gave exact rows and
 no stopped partition.
+
+**Later.** Closed by [source-positions.md](source-positions.md).

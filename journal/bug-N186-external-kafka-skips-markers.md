@@ -13,3 +13,5 @@ reader could tell.
 **Test.** N44's covers the bundled Kafka.
 
 **Cost.** None.
+
+**Later.** "No trace" is wrong for a producer whose epoch rises with each transaction; see [source-positions.md](source-positions.md).

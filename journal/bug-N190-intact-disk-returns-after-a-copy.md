@@ -15,3 +15,5 @@ for a silent loss, and was withheld. Telling the disks apart needs their generat
 **Test.** `TruncatedLogTest.resumesAfterTheSavedRecordsIfTheIntactDiskReturns`, which is expected to fail.
 
 **Cost.** None.
+
+**Later.** Closed by [source-positions.md](source-positions.md).

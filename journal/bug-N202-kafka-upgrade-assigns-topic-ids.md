@@ -17,3 +17,5 @@ cluster id, stored before the upgrade. By reading, deleting the records below ea
 
 **Retest** (independent model tester, import and ingest). The finder's script passes for 2.6.3 to 2.8.2 (--protocol not run). A move from
 2.6.3 to a new cluster now skips records that the previous release saved: N227.
+
+**Later.** Closed by [source-positions.md](source-positions.md).

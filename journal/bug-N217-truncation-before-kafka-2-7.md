@@ -12,3 +12,5 @@ committed offset, the partition stalled instead, and `RESUME INGEST` changed not
 **Test.** `BatchFetcherTest.reportsATruncationWithoutFetchVersion12`, which is expected to fail.
 
 **Cost.** None.
+
+**Later.** Closed by [source-positions.md](source-positions.md).

@@ -13,3 +13,5 @@ and a position holds only its last epoch.
 **Test.** `BatchFetcherTest.reportsTheFirstDivergentOffsetAfterTwoUncleanElections`, which is expected to fail.
 
 **Cost.** None.
+
+**Later.** Closed by [source-positions.md](source-positions.md).

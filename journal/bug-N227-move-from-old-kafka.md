@@ -12,3 +12,5 @@ error.
 **Test.** N202's expected failure has the same stored state, so it would pass with that fix, which fails CI.
 
 **Cost.** N202 is open.
+
+**Later.** N202 is closed without this loss by [source-positions.md](source-positions.md).

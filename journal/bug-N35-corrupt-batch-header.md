@@ -41,3 +41,5 @@ transaction log was not repaired and lost a committed record.
 
 **Retest** (independent model tester, Kafka and ingest). Random header flips in 300 partitions of a single external broker only stalled them, but
 after a broker restart a flip in the last batch skipped or repeated records (N149); three external replicas and one bundled node passed that case.
+
+**Later.** Narrowed by [source-positions.md](source-positions.md).

@@ -6,6 +6,7 @@ import io.loglake.core.table.DataFile;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The files that hold exactly the records of the given source ranges.
@@ -26,6 +27,10 @@ public record Checkpoint(
       List<DataFile> dataFiles,
       List<DataFile> rejectedFiles) {
     this(tableId, ranges, dataFiles, rejectedFiles, 0);
+  }
+
+  public Checkpoint withRanges(List<SourceRange> newRanges) {
+    return new Checkpoint(tableId, newRanges, dataFiles, rejectedFiles, parsingFingerprint);
   }
 
   /** Returns a positive value that changes when DDL changes how a record becomes a row. */
@@ -61,11 +66,17 @@ public record Checkpoint(
    * @param requiresPosition whether the range conflicts if its partition has no position. A range
    *     that was read from a topic needs one, or records below it could be skipped. Without it, as
    *     for generated rows, a partition's first range may start anywhere.
+   * @param startFingerprint what the reader saw before {@code startOffset}, or null. The range
+   *     conflicts if the committed position has another fingerprint.
    */
   public record SourceRange(
-      int partition, long startOffset, SourcePosition end, boolean requiresPosition) {
+      int partition,
+      long startOffset,
+      SourcePosition end,
+      boolean requiresPosition,
+      SourcePosition.@Nullable Fingerprint startFingerprint) {
     public SourceRange(int partition, long startOffset, SourcePosition end) {
-      this(partition, startOffset, end, false);
+      this(partition, startOffset, end, false, null);
     }
   }
 }

@@ -56,6 +56,14 @@ final class CommitValidator {
             "Range does not start at the committed offset: partition=%d, startOffset=%d, committedOffset=%d"
                 .formatted(range.partition(), range.startOffset(), position.nextOffset()));
       }
+      if (position != null
+          && position.fingerprint() != null
+          && range.startFingerprint() != null
+          && !position.fingerprint().equals(range.startFingerprint())) {
+        return Optional.of(
+            "Range does not follow the committed batch: partition=%d, startFingerprint=%s, committedFingerprint=%s"
+                .formatted(range.partition(), range.startFingerprint(), position.fingerprint()));
+      }
       Optional<SourcePosition> anyPosition =
           Stream.of(table.getSourcePositions(), pending, advanced)
               .filter(positions -> !positions.isEmpty())

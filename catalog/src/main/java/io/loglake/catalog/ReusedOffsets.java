@@ -3,14 +3,24 @@ package io.loglake.catalog;
 import io.loglake.core.Json;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The source offsets that one RESUME INGEST reads a second time, because Kafka gave them to other
  * records after a truncation or in a new topic.
  */
 public record ReusedOffsets(List<Range> ranges) {
-  /** Offsets from {@code startOffset} up to, but excluding, {@code endOffset}. */
-  public record Range(int partition, long startOffset, long endOffset) {
+  /**
+   * Offsets from {@code startOffset} up to, but excluding, {@code endOffset}.
+   *
+   * @param topicId the topic in which they were first read; null if an earlier version stored the
+   *     range
+   */
+  public record Range(int partition, long startOffset, long endOffset, @Nullable String topicId) {
+    public boolean mayBeInTopic(String otherTopicId) {
+      return topicId == null || topicId.equals(otherTopicId);
+    }
+
     public boolean containsOffset(long offset) {
       return offset >= startOffset && offset < endOffset;
     }

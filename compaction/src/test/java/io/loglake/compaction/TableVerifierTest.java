@@ -33,7 +33,7 @@ class TableVerifierTest {
   @Test
   void allowsOneMoreRowForEachReuseOfAnOffset() {
     DataFile file = harness.appendRows(10, NOW_MILLIS);
-    new ReusedOffsets(List.of(new ReusedOffsets.Range(0, 0, 10)))
+    new ReusedOffsets(List.of(new ReusedOffsets.Range(0, 0, 10, null)))
         .storeRanges(harness.catalog, harness.tableId, 1);
 
     appendCopy(file);

@@ -7,6 +7,7 @@ import io.loglake.core.table.TableDefinition;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,13 +18,23 @@ import org.jspecify.annotations.Nullable;
  * @param startOffsets where the table itself starts, in case its DROP TABLE fails; null means 0
  * @param observedOffsets the table's committed offsets that Kafka's end offsets supersede; null if
  *     an earlier version stored the value
+ * @param endPositions the fingerprints of {@code endOffsets}
+ * @param startPositions the fingerprints of {@code startOffsets}
  */
 record DroppedRecords(
     long tableId,
     String topicId,
     Map<Integer, Long> endOffsets,
     @Nullable Map<Integer, Long> startOffsets,
-    @Nullable Map<Integer, Long> observedOffsets) {
+    @Nullable Map<Integer, Long> observedOffsets,
+    Map<Integer, SourcePosition> endPositions,
+    Map<Integer, SourcePosition> startPositions) {
+  /** A value of an earlier version has no fingerprints. */
+  DroppedRecords {
+    endPositions = Objects.requireNonNullElse(endPositions, Map.of());
+    startPositions = Objects.requireNonNullElse(startPositions, Map.of());
+  }
+
   /** The table ids are equal after a DROP TABLE that failed. An absent partition starts at 0. */
   Map<Integer, Long> getStartOffsets(Catalog catalog, TableDefinition table) {
     if (table.tableId() == tableId) {
@@ -36,19 +47,21 @@ record DroppedRecords(
     return offsets;
   }
 
-  /** With the dropped table's leader epoch, a log that was truncated below a position stops it. */
+  /** Returns {@link #getStartOffsets} with the fingerprints that the drop saw. */
   Map<Integer, SourcePosition> getStartPositions(Catalog catalog, TableDefinition table) {
     Map<Integer, SourcePosition> finalPositions = getUnobservedPositions(catalog, table);
+    Map<Integer, SourcePosition> stored =
+        table.tableId() == tableId ? startPositions : endPositions;
     Map<Integer, SourcePosition> positions = new HashMap<>();
     getStartOffsets(catalog, table)
         .forEach(
             (partition, offset) ->
                 positions.put(
                     partition,
-                    finalPositions.get(partition) instanceof SourcePosition inherited
-                            && inherited.nextOffset() == offset
-                        ? inherited
-                        : new SourcePosition(topicId, offset, -1)));
+                    Stream.of(finalPositions.get(partition), stored.get(partition))
+                        .filter(position -> position != null && position.nextOffset() == offset)
+                        .findFirst()
+                        .orElse(new SourcePosition(topicId, offset, -1))));
     return positions;
   }
 

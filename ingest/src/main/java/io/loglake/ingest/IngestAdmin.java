@@ -1,11 +1,7 @@
 package io.loglake.ingest;
 
-import com.google.common.collect.Maps;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
-import io.loglake.catalog.CommitResult;
-import io.loglake.catalog.DefinitionBatch;
-import io.loglake.catalog.ReusedOffsets;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
@@ -15,20 +11,18 @@ import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.jspecify.annotations.Nullable;
 
-/** The state of source partitions, and the operator's action on stopped ones. Thread-safe. */
+/** The state of source partitions. Thread-safe. */
 public final class IngestAdmin {
   private static final Duration OFFSET_TIMEOUT = Duration.ofSeconds(3);
   private static final int MAX_CONCURRENT_TABLES = 64;
@@ -70,84 +64,6 @@ public final class IngestAdmin {
     }
   }
 
-  /**
-   * Moves each stopped partition of a table to the first record that Kafka has and the table lacks,
-   * and returns the number of partitions moved. Committed rows stay. Nothing moves if {@code
-   * precondition} throws.
-   */
-  public int resumePartitions(String tableName, Consumer<DefinitionBatch> precondition) {
-    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
-      TableSnapshot table = snapshot.getTable(tableName);
-      SourceTopics.Topic topic = topics.getOrCreateTopic(table.getDefinition());
-      Map<Integer, Long> startOffsets =
-          topics.listOffsets(topic, OffsetSpec.earliest(), OFFSET_TIMEOUT);
-      Map<Integer, StoppedPartition> stoppedPartitions = StoppedPartition.findAll(catalog, table);
-      Map<Integer, SourcePosition> expected = new HashMap<>();
-      Map<Integer, SourcePosition> replacements = new HashMap<>();
-      List<ReusedOffsets.Range> reusedRanges = new ArrayList<>();
-      table
-          .getSourcePositions()
-          .forEach(
-              (partition, position) -> {
-                StoppedPartition stopped = stoppedPartitions.get(partition);
-                boolean isSameTopic = position.topicId().equals(topic.topicId());
-                if (!isSameTopic || stopped != null) {
-                  long resumeOffset = isSameTopic && stopped != null ? stopped.resumeOffset() : 0;
-                  expected.put(partition, position);
-                  if (resumeOffset < position.nextOffset()) {
-                    reusedRanges.add(
-                        new ReusedOffsets.Range(partition, resumeOffset, position.nextOffset()));
-                  }
-                  replacements.put(
-                      partition,
-                      new SourcePosition(
-                          topic.topicId(),
-                          Math.max(resumeOffset, startOffsets.getOrDefault(partition, 0L)),
-                          -1));
-                }
-              });
-      long tableId = table.getDefinition().tableId();
-      if (findTopicError(table, Optional.of(topic)).isPresent()) {
-        // The new topic can have more partitions.
-        startOffsets.forEach(
-            (partition, offset) ->
-                replacements.putIfAbsent(
-                    partition, new SourcePosition(topic.topicId(), offset, -1)));
-        // The table may have read this topic before.
-        replacements.putAll(
-            Maps.filterEntries(
-                ReplacedPositions.findPositions(catalog, table.getDefinition(), topic.topicId()),
-                earlier ->
-                    earlier.getValue().nextOffset()
-                        >= startOffsets.getOrDefault(earlier.getKey(), 0L)));
-        Map<Integer, SourcePosition> replaced =
-            ReplacedPositions.getResumePositions(catalog, table);
-        new ReplacedPositions(snapshot.getSnapshotId(), replaced).storePositions(catalog, tableId);
-      }
-      replacements.putAll(topics.addMissingEpochs(topic, replacements));
-      // Another truncation during that fetch may have lowered a resume offset.
-      if (!Maps.difference(stoppedPartitions, StoppedPartition.findAll(catalog, table))
-          .entriesDiffering()
-          .isEmpty()) {
-        throw new LogLakeException(
-            ErrorCode.UNAVAILABLE, "Kafka truncated a log again; retry: table=" + tableName);
-      }
-      new ReusedOffsets(reusedRanges).storeRanges(catalog, tableId, snapshot.getSnapshotId());
-      if (!expected.isEmpty()) {
-        TableProperties.recordResume(catalog, tableId);
-      }
-      if (!expected.isEmpty()
-          && catalog.resetSourcePositions(tableId, expected, replacements, precondition)
-              instanceof CommitResult.Conflict conflict) {
-        throw new LogLakeException(
-            ErrorCode.UNAVAILABLE,
-            "Source positions or definitions changed concurrently; retry: " + conflict.reason());
-      }
-      stoppedPartitions.values().forEach(stopped -> stopped.delete(catalog, tableId));
-      return expected.size();
-    }
-  }
-
   /** Returns why no partition of {@code table} can be read from {@code topic}, if that is so. */
   public static Optional<String> findTopicError(
       TableSnapshot table, Optional<SourceTopics.Topic> topic) {
@@ -178,10 +94,12 @@ public final class IngestAdmin {
     Map<Integer, Long> stableOffsets = Map.of();
     String outage = "The partition does not exist yet or has no reachable leader";
     String topicError = null;
+    int topicPartitionCount = Integer.MAX_VALUE;
     try {
       Optional<SourceTopics.Topic> topic = findTopic(definition, kafkaOutage);
       topicError = findTopicError(table, topic).orElse(null);
       if (topic.isPresent()) {
+        topicPartitionCount = topic.get().partitionCount();
         endOffsets =
             topics.listUncommittedOffsets(topic.get(), OffsetSpec.latest(), OFFSET_TIMEOUT);
         // Read second, so that only an open transaction puts a stable offset below the end offset.
@@ -226,6 +144,11 @@ public final class IngestAdmin {
       if (stopReason != null) {
         state = "stopped";
         error = stopReason;
+      } else if (partition >= topicPartitionCount && nextOffset != null && nextOffset > 0) {
+        state = "stopped";
+        error =
+            "Kafka lost the partition. Its records below offset %d are saved: do not produce them again"
+                .formatted(nextOffset);
       } else if (endOffset == null) {
         state = "unavailable";
         error = outage;

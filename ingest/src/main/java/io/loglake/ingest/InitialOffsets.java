@@ -2,8 +2,10 @@ package io.loglake.ingest;
 
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.DefinitionBatch;
+import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,9 +14,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param offsetsByPartition the earliest offsets; empty if unknown, or if LogLake trims the topic
  * @param topicName null if an earlier version stored the value
+ * @param positions the fingerprints of the offsets that kafka_start selected
  */
 record InitialOffsets(
-    String topicId, Map<Integer, Long> offsetsByPartition, @Nullable String topicName) {
+    String topicId,
+    Map<Integer, Long> offsetsByPartition,
+    @Nullable String topicName,
+    Map<Integer, SourcePosition> positions) {
+  InitialOffsets {
+    positions = Objects.requireNonNullElse(positions, Map.of());
+  }
+
+  InitialOffsets(String topicId, Map<Integer, Long> offsetsByPartition, String topicName) {
+    this(topicId, offsetsByPartition, topicName, Map.of());
+  }
+
   /** Ignores the value of a table with the same name and another topic. */
   static @Nullable InitialOffsets findOffsets(Catalog catalog, TableDefinition table) {
     return openProperty(catalog, table).read().value() instanceof InitialOffsets initial

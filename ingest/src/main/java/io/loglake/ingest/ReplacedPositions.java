@@ -16,29 +16,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param snapshotId the snapshot from which the value was derived
  */
-public record ReplacedPositions(long snapshotId, Map<Integer, SourcePosition> positions) {
+record ReplacedPositions(long snapshotId, Map<Integer, SourcePosition> positions) {
   /**
    * Returns no positions unless {@code table}, or a dropped table of its name, has left the topic
    * {@code topicId}.
    */
-  public static Map<Integer, SourcePosition> findPositions(
+  static Map<Integer, SourcePosition> findPositions(
       Catalog catalog, TableDefinition table, String topicId) {
     return readValues(catalog, getKeyPrefix(table.tableId(), topicId))
         .max(Comparator.comparingLong(ReplacedPositions::snapshotId))
         .map(ReplacedPositions::positions)
         .orElseGet(() -> findInheritedPositions(catalog, table, topicId));
-  }
-
-  /** Returns the positions of {@code table}, with the resume offset of each stopped partition. */
-  static Map<Integer, SourcePosition> getResumePositions(Catalog catalog, TableSnapshot table) {
-    Map<Integer, SourcePosition> positions = new HashMap<>(table.getSourcePositions());
-    StoppedPartition.findAll(catalog, table)
-        .forEach(
-            (partition, stopped) ->
-                positions.put(
-                    partition,
-                    new SourcePosition(stopped.position().topicId(), stopped.resumeOffset(), -1)));
-    return positions;
   }
 
   /**
@@ -57,7 +45,7 @@ public record ReplacedPositions(long snapshotId, Map<Integer, SourcePosition> po
         .forEach(
             topicId ->
                 positionsByTopicId.put(topicId, findPositions(catalog, definition, topicId)));
-    var current = new ReplacedPositions(snapshotId, getResumePositions(catalog, table));
+    var current = new ReplacedPositions(snapshotId, table.getSourcePositions());
     if (!current.positions().isEmpty()) {
       positionsByTopicId.put(current.findTopicId(), current.positions());
     }
@@ -75,7 +63,7 @@ public record ReplacedPositions(long snapshotId, Map<Integer, SourcePosition> po
   }
 
   /** {@code positions} must not be empty. */
-  public void storePositions(Catalog catalog, long tableId) {
+  void storePositions(Catalog catalog, long tableId) {
     var property =
         new VersionedProperty<>(
             catalog, getKeyPrefix(tableId, findTopicId()) + snapshotId, ReplacedPositions.class);

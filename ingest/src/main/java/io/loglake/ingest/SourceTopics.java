@@ -11,7 +11,7 @@ import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.ingest.fetch.LeaderEpochs;
-import io.loglake.ingest.fetch.PositionEpochs;
+import io.loglake.ingest.fetch.LogReader;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -417,7 +417,7 @@ public final class SourceTopics implements AutoCloseable {
         topicName, partitions, specification, IsolationLevel.READ_COMMITTED, timeout);
   }
 
-  private Map<Integer, Long> listOffsets(
+  public Map<Integer, Long> listOffsets(
       String topicName,
       List<Integer> partitions,
       OffsetSpec specification,
@@ -467,11 +467,8 @@ public final class SourceTopics implements AutoCloseable {
     }
   }
 
-  /** See {@link PositionEpochs#addMissingEpochs}. */
-  Map<Integer, SourcePosition> addMissingEpochs(
-      Topic topic, Map<Integer, SourcePosition> positions) {
-    return PositionEpochs.addMissingEpochs(
-        createClientProperties(), topic.name(), topic.topicId(), positions);
+  public LogReader openReader(Topic topic, Duration timeout) {
+    return new LogReader(createClientProperties(), topic.name(), topic.topicId(), timeout);
   }
 
   private static Map<Integer, ListOffsetsResultInfo> omitOutdatedResponses(

@@ -12,11 +12,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The published reason why a source partition is not read. It applies only while {@code position}
  * is the partition's committed position.
- *
- * @param resumeOffset the lowest offset that holds no committed record
  */
-public record StoppedPartition(
-    int partition, SourcePosition position, long resumeOffset, String reason) {
+public record StoppedPartition(int partition, SourcePosition position, String reason) {
   private static final Logger LOG = LoggerFactory.getLogger(StoppedPartition.class);
 
   /** Returns the stopped partitions of a table by partition number. */
@@ -28,30 +25,9 @@ public record StoppedPartition(
         .collect(Collectors.toMap(StoppedPartition::partition, stopped -> stopped));
   }
 
-  public static StoppedPartition ofTruncation(
-      int partition, SourcePosition position, long divergentOffset) {
-    return new StoppedPartition(
-        partition,
-        position,
-        divergentOffset,
-        "Kafka truncated the log to offset %d; the committed offset is %d. The records between them are saved: do not produce them again"
-            .formatted(divergentOffset, position.nextOffset()));
-  }
-
-  public static StoppedPartition ofExpiry(
-      int partition, SourcePosition position, long logStartOffset) {
-    return new StoppedPartition(
-        partition,
-        position,
-        logStartOffset,
-        "Offsets %d to %d were deleted from Kafka before they were saved"
-            .formatted(position.nextOffset(), logStartOffset - 1));
-  }
-
-  /** Stops the partition, unless it is already stopped and would resume no later. */
+  /** Stops the partition, unless it is already stopped. */
   public void publish(Catalog catalog, TableSnapshot table) {
-    StoppedPartition earlier = findAll(catalog, table).get(partition);
-    if (earlier == null || resumeOffset < earlier.resumeOffset()) {
+    if (!findAll(catalog, table).containsKey(partition)) {
       LOG.error(
           "Partition {} of table {} is stopped until ALTER TABLE ... RESUME INGEST: {}",
           partition,

@@ -1,5 +1,6 @@
 package io.loglake.ingest;
 
+import com.google.common.collect.Maps;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.DefinitionBatch;
@@ -85,13 +86,16 @@ public final class TopicLifecycle {
               .formatted(topic.name()));
     }
     if (options.start() instanceof TopicStart start && !(start instanceof TopicStart.Earliest)) {
+      Map<Integer, Long> offsets =
+          StartOffsets.resolveStart(topics, topic, start).offsetsByPartition();
       InitialOffsets.addToBatch(
           table,
           batch,
           new InitialOffsets(
               topic.topicId(),
-              StartOffsets.resolveStart(topics, topic, start).offsetsByPartition(),
-              topic.name()));
+              offsets,
+              topic.name(),
+              new PositionFingerprints(topics, topic).fetchPositions(offsets, FAILOVER_TIMEOUT)));
     } else {
       checkDeletedOffsets(table, topic, batch, noticeConsumer);
     }
@@ -215,12 +219,9 @@ public final class TopicLifecycle {
   public boolean commitStartOffsets(TableSnapshot table, SourceTopics.Topic topic) {
     Map<Integer, SourcePosition> positions = table.getSourcePositions();
     // Positions in the topic of CREATE TABLE stop a table whose topic was replaced since.
-    String topicId =
-        positions.isEmpty()
-                && InitialOffsets.findOffsets(catalog, table.getDefinition())
-                    instanceof InitialOffsets initial
-            ? initial.topicId()
-            : topic.topicId();
+    InitialOffsets initial =
+        positions.isEmpty() ? InitialOffsets.findOffsets(catalog, table.getDefinition()) : null;
+    String topicId = initial != null ? initial.topicId() : topic.topicId();
     var initialTopic = new SourceTopics.Topic(topic.name(), topicId, topic.partitionCount());
     Optional<Map<Integer, Long>> requiredOffsets =
         findRequiredStartOffsets(table.getDefinition(), initialTopic);
@@ -237,7 +238,7 @@ public final class TopicLifecycle {
                     instanceof DroppedRecords dropped
                 && dropped.topicId().equals(topicId)
             ? dropped.getStartPositions(catalog, table.getDefinition())
-            : Map.of();
+            : Optional.ofNullable(initial).map(InitialOffsets::positions).orElse(Map.of());
     Map<Integer, SourcePosition> startPositions = new HashMap<>();
     for (int partition = 0; partition < topic.partitionCount(); partition++) {
       if (!positions.containsKey(partition)) {
@@ -263,10 +264,9 @@ public final class TopicLifecycle {
                       .keySet());
     }
     if (!startPositions.isEmpty()) {
-      catalog.resetSourcePositions(
-          table.getDefinition().tableId(),
-          Map.of(),
-          topics.addMissingEpochs(topic, startPositions));
+      startPositions.putAll(
+          new PositionFingerprints(topics, topic).completePositions(startPositions));
+      catalog.resetSourcePositions(table.getDefinition().tableId(), Map.of(), startPositions);
     }
     return !hasUnreachablePartition;
   }
@@ -338,29 +338,32 @@ public final class TopicLifecycle {
                     Optional.ofNullable(InitialOffsets.findOffsets(catalog, definition))
                         .map(InitialOffsets::topicId))
             .orElse(null);
-    Map<Integer, Long> endOffsets = new HashMap<>();
+    Map<Integer, SourcePosition> endPositions = new HashMap<>();
     try {
       String topicName = SourceTopics.getTopicName(definition);
       Optional<SourceTopics.Topic> topic = topics.findTopic(topicName);
       topicId = topic.map(SourceTopics.Topic::topicId).orElse(topicId);
-      if (topicId != null) {
+      topic.ifPresent(topics::completeCreation);
+      if (topicId != null && new TopicOwnership(catalog).isOwned(topicName, topicId)) {
         // A stopped partition may have been rolled back to an older leader epoch.
         Map<Integer, SourcePosition> positions = new HashMap<>(table.getSourcePositions());
         positions.keySet().removeAll(StoppedPartition.findAll(catalog, table).keySet());
         // A broker that is cut off may not know the topic; the others then tell its partitions.
-        endOffsets.putAll(
-            topics.listCurrentEndOffsets(
-                topic.orElse(new SourceTopics.Topic(topicName, topicId, 0)),
-                positions,
-                FAILOVER_TIMEOUT));
+        SourceTopics.Topic found = topic.orElse(new SourceTopics.Topic(topicName, topicId, 0));
+        endPositions.putAll(
+            new PositionFingerprints(topics, found)
+                .fetchPositions(
+                    topics.listCurrentEndOffsets(found, positions, FAILOVER_TIMEOUT),
+                    FAILOVER_TIMEOUT));
       }
-      topic.ifPresent(topics::completeCreation);
     } catch (LogLakeException exception) {
       LOG.warn(
           "Dropping only the saved records of table {}: {}",
           definition.name(),
           exception.getMessage());
     }
+    Map<Integer, Long> endOffsets =
+        new HashMap<>(Maps.transformValues(endPositions, SourcePosition::nextOffset));
     Map<Integer, Long> observedOffsets = new HashMap<>();
     boolean hasPositions;
     try (CatalogSnapshot latest = catalog.openLatestSnapshot()) {
@@ -377,11 +380,12 @@ public final class TopicLifecycle {
         long offset = position.getValue().nextOffset();
         Long endOffset = endOffsets.get(partition);
         // A lower end offset may be a deposed leader's, unless the partition stopped as truncated.
-        // An equal one adds nothing to the position, whose leader epoch the next table inherits.
+        // An equal one adds nothing to the position, whose fingerprint the next table inherits.
         if (endOffset != null && (endOffset > offset || stoppedPartitions.contains(partition))) {
           observedOffsets.put(partition, offset);
         } else if (position.getValue().topicId().equals(topicId)) {
           endOffsets.put(partition, offset);
+          endPositions.put(partition, position.getValue());
         }
       }
     }
@@ -394,14 +398,24 @@ public final class TopicLifecycle {
       return true;
     }
     Map<Integer, Long> startOffsets = null;
+    Map<Integer, SourcePosition> startPositions = Map.of();
     if (previous.value() instanceof DroppedRecords earlier && earlier.topicId().equals(topicId)) {
       startOffsets = earlier.getStartOffsets(catalog, definition);
       (earlier.tableId() == definition.tableId() ? earlier.endOffsets() : startOffsets)
           .forEach(endOffsets::putIfAbsent);
+      startPositions = earlier.getStartPositions(catalog, definition);
+      (earlier.tableId() == definition.tableId() ? earlier.endPositions() : startPositions)
+          .forEach(endPositions::putIfAbsent);
     }
     return property.compareAndSet(
         previous.version(),
         new DroppedRecords(
-            definition.tableId(), topicId, endOffsets, startOffsets, observedOffsets));
+            definition.tableId(),
+            topicId,
+            endOffsets,
+            startOffsets,
+            observedOffsets,
+            endPositions,
+            startPositions));
   }
 }

@@ -1,11 +1,11 @@
 package io.loglake.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.loglake.core.Futures;
 import io.loglake.core.config.Settings;
 import io.loglake.core.table.SourcePosition;
-import io.loglake.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A table's topic is replaced by another of the same name, and then returns. */
 class ReturningTopicTest {
@@ -49,12 +50,11 @@ class ReturningTopicTest {
     cluster.assertIds("returning", LongStream.range(0, 2));
     cluster.stopWriter("a");
     try (SourceTopics topics = createTopicsWithInterimTopic("returning")) {
-      assertThat(new IngestAdmin(cluster.catalog, topics).resumePartitions("returning", _ -> {}))
-          .isOne();
+      assertThat(cluster.resumeIngest(topics, "returning", Map.of())).isOne();
     }
     cluster.produceIds("returning", 1, 2, 4);
 
-    cluster.admin.resumePartitions("returning", _ -> {});
+    cluster.resumeIngest("returning");
 
     cluster.startWriter("a");
     cluster.assertIds("returning", LongStream.range(0, 4));
@@ -80,7 +80,7 @@ class ReturningTopicTest {
         Map.of(),
         Map.of(0, new SourcePosition("interim", 0, -1)));
 
-    cluster.admin.resumePartitions("successor", _ -> {});
+    cluster.resumeIngest("successor");
 
     assertThat(cluster.getTable("successor").getSourcePositions().get(0).nextOffset()).isEqualTo(2);
   }
@@ -101,7 +101,7 @@ class ReturningTopicTest {
       SourceTopics.Topic interim = topics.findTopic(name).orElseThrow();
       new TopicOwnership(cluster.catalog).recordOwnedTopic(name, interim.topicId());
       if (resumesBeforeDrop) {
-        new IngestAdmin(cluster.catalog, topics).resumePartitions(name, _ -> {});
+        cluster.resumeIngest(topics, name, Map.of());
       }
       var lifecycle = new TopicLifecycle(cluster.catalog, topics);
       lifecycle.prepareDrop(cluster.getTable(name));
@@ -114,26 +114,67 @@ class ReturningTopicTest {
     }
     cluster.produceIds(name, 1, 2, 4);
 
-    assertThat(cluster.admin.resumePartitions(name, _ -> {})).isOne();
+    assertThat(cluster.resumeIngest(name)).isOne();
 
     cluster.startWriter("a");
     cluster.assertIds(name, LongStream.range(expectedFirstId, 4));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsThePositionsInATopicThatAKafkaUpgradeGaveAnId(boolean hasFingerprint) {
+    String name = "upgraded_" + hasFingerprint;
+    saveTwoRecordsWithoutTopicId(name, hasFingerprint);
+    cluster.produceIds(name, 1, 2, 4);
+
+    assertThat(cluster.resumeIngest(name)).isOne();
+
+    cluster.startWriter("a");
+    cluster.assertIds(name, LongStream.range(0, 4));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsTheWholeTopicThatReplacedOneWithoutAnId(boolean hasFingerprint) {
+    String name = "moved_" + hasFingerprint;
+    saveTwoRecordsWithoutTopicId(name, hasFingerprint);
+    Futures.await(cluster.topics.getAdmin().deleteTopics(List.of(name)).all());
+    TestCluster.waitUntil("the deletion", () -> cluster.topics.findTopic(name).isEmpty());
+    cluster.createForeignTopic(name, Map.of());
+    cluster.produceIds(name, 1, 2, 6);
+
+    assertThat(cluster.resumeIngest(name)).isOne();
+
+    cluster.startWriter("a");
+    cluster.assertIds(name, LongStream.range(0, 6));
+  }
+
   @Test
-  @ExpectedFailure("N202")
-  void keepsThePositionsInATopicThatAKafkaUpgradeGaveAnId() {
-    String name = "upgraded";
-    cluster.createTable(name, 1);
-    cluster.produceIds(name, 1, 0, 4);
+  void refusesToContinueWithoutATopicIdAFingerprintOrRows() {
+    cluster.createTable("rowless", 1);
+    cluster.produceIds("rowless", 1, 0, 4);
     cluster.catalog.resetSourcePositions(
-        cluster.getTable(name).getDefinition().tableId(),
+        cluster.getTable("rowless").getDefinition().tableId(),
         Map.of(),
         Map.of(0, new SourcePosition(Uuid.ZERO_UUID.toString(), 2, 0)));
 
-    assertThat(cluster.admin.resumePartitions(name, _ -> {})).isOne();
+    assertThatThrownBy(() -> cluster.resumeIngest("rowless"))
+        .hasMessageContainingAll("offset from 0 to 2", "PARTITION p OFFSET n");
+  }
 
-    assertThat(cluster.getTable(name).getSourcePositions().get(0).nextOffset()).isEqualTo(2);
+  private static void saveTwoRecordsWithoutTopicId(String name, boolean hasFingerprint) {
+    cluster.createForeignTopic(name, Map.of());
+    cluster.createTable(name, 1);
+    cluster.produceIds(name, 1, 0, 2);
+    cluster.startWriter("a");
+    cluster.assertIds(name, LongStream.range(0, 2));
+    cluster.stopWriter("a");
+    var positions = cluster.getTable(name).getSourcePositions();
+    var fingerprint = hasFingerprint ? positions.get(0).fingerprint() : null;
+    cluster.catalog.resetSourcePositions(
+        cluster.getTable(name).getDefinition().tableId(),
+        positions,
+        Map.of(0, new SourcePosition(Uuid.ZERO_UUID.toString(), 2, 0, fingerprint)));
   }
 
   /** Describes the topic {@code name} with the id of another topic. */

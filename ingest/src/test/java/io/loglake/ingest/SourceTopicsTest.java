@@ -149,9 +149,8 @@ class SourceTopicsTest {
         .hasMessageContainingAll("dropped table", "kafka_start");
   }
 
-  /** Without the epoch, no broker reports a truncation after the log has grown back. */
   @Test
-  void startsWithTheLeaderEpochOfADroppedTablesLastUnsavedRecord() {
+  void startsWithTheFingerprintOfADroppedTablesLastUnsavedRecord() {
     cluster.createTable("unsaved", 1);
     cluster.produceIds("unsaved", 1, 0, 4);
     SourceTopics.Topic topic = waitForTopic("unsaved");
@@ -163,35 +162,12 @@ class SourceTopicsTest {
 
     waitUntil("a position", () -> lifecycle.commitStartOffsets(cluster.getTable("unsaved"), topic));
     assertThat(cluster.getTable("unsaved").getSourcePositions().values())
-        .containsExactly(new SourcePosition(topic.topicId(), 4, 0));
-  }
-
-  @Test
-  void refusesToResumeAtAnOffsetThatWasLoweredDuringTheEpochFetch() {
-    cluster.createTable("lowered", 1);
-    cluster.produceIds("lowered", 1, 0, 6);
-    var position = new SourcePosition(waitForTopic("lowered").topicId(), 10, 0);
-    cluster.catalog.resetSourcePositions(
-        cluster.getTable("lowered").getDefinition().tableId(), Map.of(), Map.of(0, position));
-    var table = cluster.getTable("lowered");
-    StoppedPartition.ofTruncation(0, position, 6).publish(cluster.catalog, table);
-    WriterTest.Interceptor lowerResumeOffset =
-        (call, arguments) -> {
-          Object properties = call.call();
-          if (arguments[0].toString().endsWith("stopped/")) {
-            StoppedPartition.ofTruncation(0, position, 3).publish(cluster.catalog, table);
-          }
-          return properties;
-        };
-    Catalog catalog =
-        WriterTest.intercept(Catalog.class, cluster.catalog, "getProperties", lowerResumeOffset);
-    var admin = new IngestAdmin(catalog, cluster.topics);
-
-    assertThatThrownBy(() -> admin.resumePartitions("lowered", _ -> {}))
-        .hasMessageContaining("retry");
-    admin.resumePartitions("lowered", _ -> {});
-
-    assertThat(cluster.getTable("lowered").getSourcePositions().get(0).nextOffset()).isEqualTo(3);
+        .singleElement()
+        .extracting(
+            SourcePosition::nextOffset,
+            SourcePosition::leaderEpoch,
+            position -> position.fingerprint().endOffset())
+        .containsExactly(4L, 0, 4L);
   }
 
   /** Each checkpoint checks the topic id in this way, on an arbitrary broker. */

@@ -133,14 +133,11 @@ class StartOffsetTest {
     var position =
         new SourcePosition(cluster.topics.findTopic("shrunk").orElseThrow().topicId(), 100, 0);
     cluster.catalog.resetSourcePositions(getTableId("shrunk"), Map.of(), Map.of(1, position));
-    StoppedPartition.ofTruncation(1, position, 0)
-        .publish(cluster.catalog, cluster.getTable("shrunk"));
-
     assertThat(cluster.admin.listPartitions(cluster.getTable("shrunk")))
         .filteredOn(status -> status.state().equals("stopped"))
         .extracting(IngestAdmin.PartitionStatus::partition)
         .containsExactly(1);
-    cluster.admin.resumePartitions("shrunk", _ -> {});
+    cluster.resumeIngest("shrunk");
     assertThat(cluster.admin.listPartitions(cluster.getTable("shrunk"))).hasSize(1);
   }
 
@@ -159,7 +156,7 @@ class StartOffsetTest {
     cluster.startWriter("a");
 
     WriterTest.waitUntilStopped(cluster, "was re-created");
-    cluster.admin.resumePartitions("replaced", _ -> {});
+    cluster.resumeIngest("replaced");
     cluster.assertIds("replaced", LongStream.range(0, 3));
   }
 
@@ -427,7 +424,7 @@ class StartOffsetTest {
     var position = new SourcePosition(topic.topicId(), 4, 0);
     cluster.catalog.resetSourcePositions(getTableId(name), Map.of(), Map.of(0, position));
     if (isStopped) {
-      StoppedPartition.ofTruncation(0, position, 2)
+      new StoppedPartition(0, position, "truncated")
           .publish(cluster.catalog, cluster.getTable(name));
     }
     var lifecycle = new TopicLifecycle(cluster.catalog, cluster.topics);
@@ -438,7 +435,11 @@ class StartOffsetTest {
 
     waitUntil("a position", () -> lifecycle.commitStartOffsets(cluster.getTable(name), topic));
     assertThat(cluster.getTable(name).getSourcePositions().values())
-        .containsExactly(new SourcePosition(topic.topicId(), 4, isStopped ? -1 : 0));
+        .containsExactly(
+            isStopped
+                ? new SourcePosition(
+                    topic.topicId(), 4, -1, SourcePosition.Fingerprint.ofLogStart(4))
+                : position);
   }
 
   @Test

@@ -170,6 +170,16 @@ public final class TestCluster implements AutoCloseable {
     }
   }
 
+  public int resumeIngest(String tableName) {
+    return resumeIngest(topics, tableName, Map.of());
+  }
+
+  public int resumeIngest(
+      SourceTopics sourceTopics, String tableName, Map<Integer, Long> statedOffsets) {
+    return new IngestResumer(catalog, sourceTopics, store)
+        .resumePartitions(tableName, statedOffsets, _ -> {}, () -> {});
+  }
+
   public MeterRegistry getWriterMeters(String nodeId) {
     return writerMeters.get(nodeId);
   }

@@ -27,7 +27,16 @@ class VersionedPropertyTest {
             decodeVersion1(
                 "{'partition':1,'position':{'topicId':'id','nextOffset':7,'leaderEpoch':2},'resumeOffset':9,'reason':'r'}",
                 StoppedPartition.class))
-        .isEqualTo(new StoppedPartition(1, new SourcePosition("id", 7, 2), 9, "r"));
+        .isEqualTo(new StoppedPartition(1, new SourcePosition("id", 7, 2), "r"));
+    assertThat(
+            decodeVersion1(
+                "{'tableId':1,'topicId':'id','endOffsets':{'0':4}}", DroppedRecords.class))
+        .isEqualTo(new DroppedRecords(1, "id", Map.of(0, 4L), null, null, Map.of(), Map.of()));
+    assertThat(
+            decodeVersion1(
+                "{'topicId':'id','offsetsByPartition':{'0':4},'topicName':'t'}",
+                InitialOffsets.class))
+        .isEqualTo(new InitialOffsets("id", Map.of(0, 4L), "t"));
     assertThat(
             decodeVersion1(
                 "{'clusterId':'c','controllerCount':1,'brokers':[{'nodeId':'n','clientAddress':'h:1','controllerAddress':'h:2','rpcAddress':'h:3'}]}",

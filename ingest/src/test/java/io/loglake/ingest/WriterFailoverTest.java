@@ -50,7 +50,7 @@ class WriterFailoverTest {
                 "partly", topicId, 4, Map.of("a", List.of(0, 1), "b", List.of(2, 3)), Map.of()));
     // Only writer a sees partition 1 as stopped, so it reads none of it, as if cut from its leader.
     new VersionedProperty<>(cluster.catalog, "test/stopped", StoppedPartition.class)
-        .compareAndSet(0, StoppedPartition.ofExpiry(1, new SourcePosition(topicId, 0, -1), 1));
+        .compareAndSet(0, new StoppedPartition(1, new SourcePosition(topicId, 0, -1), "expired"));
     Catalog impaired =
         WriterTest.intercept(
             Catalog.class,

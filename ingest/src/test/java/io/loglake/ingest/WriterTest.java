@@ -315,7 +315,7 @@ class WriterTest {
 
     waitUntilStopped(cluster, "Offsets 10 to 19 were deleted");
     cluster.assertIds("expired", LongStream.range(5, 10));
-    assertThat(cluster.admin.resumePartitions("expired", _ -> {})).isEqualTo(1);
+    assertThat(cluster.resumeIngest("expired")).isEqualTo(1);
     cluster.assertIds(
         "expired", LongStream.concat(LongStream.range(5, 10), LongStream.range(20, 30)));
   }
@@ -438,7 +438,7 @@ class WriterTest {
 
     waitUntilStopped(cluster, "was re-created");
     cluster.assertIds("recreated", LongStream.range(0, 3));
-    cluster.admin.resumePartitions("recreated", _ -> {});
+    cluster.resumeIngest("recreated");
     cluster.assertIds("recreated", LongStream.range(0, 20));
   }
 

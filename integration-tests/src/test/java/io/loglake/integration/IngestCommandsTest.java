@@ -1,6 +1,7 @@
 package io.loglake.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.loglake.catalog.CatalogSnapshot;
@@ -165,6 +166,13 @@ class IngestCommandsTest {
                     .getFirst()
                     .startsWith("stopped|Topic resumed was deleted"));
 
+    for (String offset : List.of("5", "0.5", "0, PARTITION 0 OFFSET 0")) {
+      assertThatThrownBy(
+              () ->
+                  cluster.execute("ALTER TABLE resumed RESUME INGEST PARTITION 0 OFFSET " + offset))
+          .isInstanceOfSatisfying(
+              SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("22023"));
+    }
     cluster.execute("ALTER TABLE resumed RESUME INGEST");
 
     cluster.produce("resumed", List.of("{\"id\":2}"));

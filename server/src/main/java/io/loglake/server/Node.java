@@ -295,7 +295,8 @@ public final class Node implements AutoCloseable {
             connection.getObjectStore(),
             settings);
 
-    sql.attachIngest(new SqlIngestControl(connection.getCatalog(), topics));
+    sql.attachIngest(
+        new SqlIngestControl(connection.getCatalog(), topics, connection.getObjectStore()));
     sql.attachWriteCommitter(
         new RowWriter(
                 connection.getCatalog(), connection.getObjectStore(), connection.getRpcClient())

@@ -2,19 +2,26 @@ package io.loglake.server;
 
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.DefinitionBatch;
+import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.ingest.IngestAdmin;
+import io.loglake.ingest.IngestResumer;
 import io.loglake.ingest.SourceTopics;
 import io.loglake.ingest.TopicLifecycle;
 import io.loglake.sql.IngestControl;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Gives the SQL layer access to ingest, on which it does not depend. */
-record SqlIngestControl(IngestAdmin admin, TopicLifecycle lifecycle) implements IngestControl {
-  SqlIngestControl(Catalog catalog, SourceTopics topics) {
-    this(new IngestAdmin(catalog, topics), new TopicLifecycle(catalog, topics));
+record SqlIngestControl(IngestAdmin admin, IngestResumer resumer, TopicLifecycle lifecycle)
+    implements IngestControl {
+  SqlIngestControl(Catalog catalog, SourceTopics topics, ObjectStore store) {
+    this(
+        new IngestAdmin(catalog, topics),
+        new IngestResumer(catalog, topics, store),
+        new TopicLifecycle(catalog, topics));
   }
 
   @Override
@@ -36,8 +43,12 @@ record SqlIngestControl(IngestAdmin admin, TopicLifecycle lifecycle) implements 
   }
 
   @Override
-  public void resumePartitions(String tableName, Consumer<DefinitionBatch> precondition) {
-    admin.resumePartitions(tableName, precondition);
+  public void resumePartitions(
+      String tableName,
+      Map<Integer, Long> statedOffsets,
+      Consumer<DefinitionBatch> precondition,
+      Runnable cancellationCheck) {
+    resumer.resumePartitions(tableName, statedOffsets, precondition, cancellationCheck);
   }
 
   @Override

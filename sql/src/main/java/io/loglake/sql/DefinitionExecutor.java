@@ -12,8 +12,10 @@ import io.loglake.core.table.TableDefinition;
 import io.loglake.sql.binder.ViewDefinition;
 import io.loglake.sql.parser.Command;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -180,18 +182,35 @@ final class DefinitionExecutor {
           caller.cancellationCheck().run();
         });
     notices.forEach(caller.noticeConsumer());
-    Set<String> resumedNames = new LinkedHashSet<>();
+    Map<String, Map<Integer, Long>> resumeOffsetsByTable = new LinkedHashMap<>();
     for (Command.Definition command : commands) {
       if (command instanceof Command.ResumeIngest resume) {
-        resumedNames.add(resume.tableName());
+        resumeOffsetsByTable
+            .computeIfAbsent(resume.tableName(), _ -> new HashMap<>())
+            .putAll(resume.offsetsByPartition());
       } else if (command instanceof Command.DropTable drop) {
-        resumedNames.remove(drop.name());
+        resumeOffsetsByTable.remove(drop.name());
       } else if (command instanceof Command.RenameTable rename
-          && resumedNames.remove(rename.tableName())) {
-        resumedNames.add(rename.newName());
+          && resumeOffsetsByTable.remove(rename.tableName())
+              instanceof Map<Integer, Long> offsets) {
+        resumeOffsetsByTable.put(rename.newName(), offsets);
       }
     }
-    resumedNames.forEach(name -> ingest.get().resumePartitions(name, authorization));
+    try {
+      resumeOffsetsByTable.forEach(
+          (name, offsets) ->
+              ingest
+                  .get()
+                  .resumePartitions(name, offsets, authorization, caller.cancellationCheck()));
+    } catch (LogLakeException exception) {
+      // Any other code would tell the client that nothing was committed.
+      throw entries.size() == 1
+          ? exception
+          : new LogLakeException(
+              ErrorCode.UNAVAILABLE,
+              "The transaction is committed, but a RESUME INGEST failed: " + exception.getMessage(),
+              exception);
+    }
   }
 
   /** Returns false if IF EXISTS or IF NOT EXISTS skips {@code command}. */

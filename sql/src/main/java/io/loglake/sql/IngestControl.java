@@ -4,6 +4,7 @@ import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +28,15 @@ public interface IngestControl {
   /** Returns the rows of {@code system.ingest_partitions}. */
   List<PartitionState> listPartitions();
 
-  /** Restarts the stopped source partitions of a table, unless {@code precondition} throws. */
-  void resumePartitions(String tableName, Consumer<DefinitionBatch> precondition);
+  /**
+   * Restarts the stopped source partitions of a table, unless {@code precondition} or {@code
+   * cancellationCheck} throws. Those in {@code statedOffsets} continue at that offset.
+   */
+  void resumePartitions(
+      String tableName,
+      Map<Integer, Long> statedOffsets,
+      Consumer<DefinitionBatch> precondition,
+      Runnable cancellationCheck);
 
   /** The progress of one source partition. Offsets are null while they are unknown. */
   record PartitionState(

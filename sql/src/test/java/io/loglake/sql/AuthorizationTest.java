@@ -90,7 +90,7 @@ final class AuthorizationTest {
                     tableId,
                     Map.of(),
                     Map.of(),
-                    ((Consumer<DefinitionBatch>) arguments[1])
+                    ((Consumer<DefinitionBatch>) arguments[2])
                         .andThen(_ -> revocation.getAndSet(() -> {}).run()))));
 
     assertErrorCode(session, "ALTER TABLE events RESUME INGEST", ErrorCode.INVALID_AUTHORIZATION);

@@ -1,18 +1,12 @@
 package io.loglake.ingest.broker;
 
 import com.google.common.collect.Maps;
-import io.loglake.catalog.Catalog;
-import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
-import io.loglake.core.table.SourcePosition;
-import io.loglake.core.table.TableSnapshot;
 import io.loglake.ingest.KafkaRegistry;
-import io.loglake.ingest.ReplacedPositions;
 import io.loglake.ingest.SourceTopics;
-import io.loglake.ingest.StoppedPartition;
 import io.loglake.rpc.RpcClient;
 import io.loglake.rpc.RpcMethod;
 import io.loglake.rpc.RpcServer;
@@ -363,55 +357,6 @@ final class LogDirectory {
   void requireLogRecovery() throws IOException {
     markAsCrashed();
     Files.deleteIfExists(path.resolve(RECOVERY_POINT_FILE));
-  }
-
-  /**
-   * Stops the partitions whose committed records the only Kafka node has lost. Writers could miss
-   * that, because a rolled-back node reuses leader epochs and its logs grow again.
-   */
-  void stopTruncatedPartitions(Catalog catalog) throws IOException {
-    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
-      for (TableSnapshot table : snapshot.getTables()) {
-        String topicName = SourceTopics.getTopicName(table.getDefinition());
-        // Writers detect a missing topic, but not an added partition that is missing.
-        if (Files.exists(path.resolve(topicName + "-0"))) {
-          checkPositions(catalog, snapshot.getSnapshotId(), table, topicName);
-        }
-      }
-    }
-  }
-
-  private void checkPositions(
-      Catalog catalog, long snapshotId, TableSnapshot table, String topicName) throws IOException {
-    // The file ends with "topic_id: <id>". Without it, the id is empty.
-    String metadata = SegmentFiles.readPartitionMetadata(path.resolve(topicName + "-0")).strip();
-    String topicId = metadata.substring(metadata.lastIndexOf(' ') + 1);
-    table
-        .getSourcePositions()
-        .forEach(
-            (partition, position) -> {
-              long endOffset = readLogEnd(new TopicPartition(topicName, partition)).nextOffset();
-              if ((topicId.isEmpty() || topicId.equals(position.topicId()))
-                  && endOffset < position.nextOffset()) {
-                StoppedPartition.ofTruncation(partition, position, endOffset)
-                    .publish(catalog, table);
-              }
-            });
-    // RESUME INGEST may return to this topic after its log has grown again.
-    long tableId = table.getDefinition().tableId();
-    Map<Integer, SourcePosition> replaced =
-        ReplacedPositions.findPositions(catalog, table.getDefinition(), topicId);
-    Map<Integer, SourcePosition> truncated = new TreeMap<>(replaced);
-    truncated.replaceAll(
-        (partition, position) -> {
-          long endOffset = readLogEnd(new TopicPartition(topicName, partition)).nextOffset();
-          return endOffset < position.nextOffset()
-              ? new SourcePosition(topicId, endOffset, -1)
-              : position;
-        });
-    if (!truncated.equals(replaced)) {
-      new ReplacedPositions(snapshotId, truncated).storePositions(catalog, tableId);
-    }
   }
 
   /** Kafka rebuilds indexes, and truncates a batch that was copied in part. */

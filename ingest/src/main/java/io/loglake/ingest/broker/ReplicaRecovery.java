@@ -88,8 +88,9 @@ final class ReplicaRecovery {
       throws IOException, InterruptedException {
     int peerCount = registry.brokers().size() - 1;
     if (peerCount == 0) {
-      logDirectory.stopTruncatedPartitions(catalog);
-    } else if (acceptsDataLoss || registry.isOnlyController(context.nodeId())) {
+      return;
+    }
+    if (acceptsDataLoss || registry.isOnlyController(context.nodeId())) {
       // Brokers that are not controllers replicate the metadata log too.
       logDirectory.copyLatestMetadataLog(
           fetchMetadataLogEnds(registry, acceptsDataLoss ? 0 : peerCount));

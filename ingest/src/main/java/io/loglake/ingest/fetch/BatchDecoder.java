@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.Objects;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
@@ -31,6 +32,11 @@ public final class BatchDecoder implements AutoCloseable {
 
   /** Covers the length, attributes, timestamp, offset and key length of a record. */
   private static final int MAX_PREFIX_BYTES = 32;
+
+  private static final long MIN_TIMESTAMP_MILLIS =
+      Instant.parse("0001-01-01T00:00:00Z").toEpochMilli();
+  private static final long MAX_TIMESTAMP_MILLIS =
+      Instant.parse("9999-12-31T23:59:59.999Z").toEpochMilli();
 
   private final BufferSupplier bufferSupplier = BufferSupplier.create();
   private final ZstdDecompressCtx zstd = new ZstdDecompressCtx();
@@ -79,6 +85,11 @@ public final class BatchDecoder implements AutoCloseable {
       input = InputStream.nullInputStream();
       buffer = buffer.length > BUFFER_BYTES ? new byte[BUFFER_BYTES] : buffer;
     }
+  }
+
+  /** A producer may pass any number as a timestamp, such as nanoseconds. */
+  public static boolean isValidTimestamp(long timestampMillis) {
+    return timestampMillis >= MIN_TIMESTAMP_MILLIS && timestampMillis <= MAX_TIMESTAMP_MILLIS;
   }
 
   /** Returns the {@link RejectionKey} of the record that is being consumed. */

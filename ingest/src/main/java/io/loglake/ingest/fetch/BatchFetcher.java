@@ -1,9 +1,9 @@
 package io.loglake.ingest.fetch;
 
+import io.loglake.core.table.SourcePosition;
+import io.loglake.core.table.SourcePosition.Fingerprint;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,7 +18,6 @@ import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
-import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RetriableException;
@@ -52,11 +51,16 @@ public final class BatchFetcher implements AutoCloseable {
   private static final int MIN_RESPONSE_BYTES = 512 << 10;
   private static final int MAX_RESPONSE_BYTES = 4 << 20;
   private static final int MAX_PARTITION_BYTES = 2 << 20;
+  private static final int MAX_LOOKUP_BYTES = 64 << 10;
+  private static final int MAX_READ_AHEAD_BYTES = 16 << 20;
   private static final int MAX_WAIT_MILLIS = 300;
   private static final long FAILURE_DELAY_MILLIS = 500;
 
+  /** After more empty responses below the log end, the fetches alternate between the replicas. */
   private static final int MAX_EMPTY_RESPONSE_COUNT = 5;
-  private static final Duration FOLLOWER_CONNECTION_INTERVAL = Duration.ofSeconds(30);
+
+  /** After more of them, the delay is reported. Each takes up to {@link #MAX_WAIT_MILLIS}. */
+  private static final int MAX_UNREPORTED_RESPONSE_COUNT = 60;
 
   private final String topicName;
   private final Uuid topicId;
@@ -64,6 +68,7 @@ public final class BatchFetcher implements AutoCloseable {
   private final BrokerConnections connections;
   private final Metadata metadata;
   private final NetworkClient client;
+  private final ReplicaSelector replicas;
   private final LongConsumer byteCounter;
 
   /**
@@ -76,7 +81,7 @@ public final class BatchFetcher implements AutoCloseable {
 
   private final List<Runnable> responseHandlers = new ArrayList<>();
   private final List<FetchResult> results = new ArrayList<>();
-  private int maxWaitMillis = MAX_WAIT_MILLIS;
+  private boolean isLookupMode;
 
   /**
    * {@code byteCounter} receives the size of every fetched record set. Without {@code allowsGaps},
@@ -98,19 +103,23 @@ public final class BatchFetcher implements AutoCloseable {
     connections = new BrokerConnections(clientProperties, topicName, memoryAcquirer);
     metadata = connections.metadata;
     client = connections.client;
+    replicas = new ReplicaSelector(metadata, client);
   }
 
   /**
-   * Fetches from {@code offset}. {@code lastEpoch} is the leader epoch of the record before it, or
-   * -1.
+   * Fetches from {@code position}. After each start, reconnect and leader change, a replica must
+   * first serve the batch of the last fingerprint again.
    */
-  public void startPartition(int partition, long offset, int lastEpoch) {
-    cursors.put(partition, new Cursor(new TopicPartition(topicName, partition), offset, lastEpoch));
+  public void startPartition(int partition, SourcePosition position) {
+    cursors.put(partition, new Cursor(new TopicPartition(topicName, partition), position));
   }
 
-  /** Makes brokers respond at once, instead of waiting for {@link #MIN_RESPONSE_BYTES}. */
-  void disableFetchWait() {
-    maxWaitMillis = 0;
+  /**
+   * Makes brokers respond at once, also with open transactions, and stops each partition after its
+   * first batches. Their visibility is then undefined.
+   */
+  void enableLookupMode() {
+    isLookupMode = true;
   }
 
   public void stopPartition(int partition) {
@@ -126,11 +135,14 @@ public final class BatchFetcher implements AutoCloseable {
     client.poll(timeout.toMillis(), MonotonicTime.INSTANCE.milliseconds());
     metadata.maybeThrowAnyException();
     disconnectSilentBrokers();
-    if (responseHandlers.isEmpty() && results.isEmpty()) {
+    if (!holdsResponses() && results.isEmpty()) {
       return List.of();
     }
     responseHandlers.forEach(Runnable::run);
     responseHandlers.clear();
+    if (!sendsRequests.getAsBoolean()) {
+      cursors.values().forEach(cursor -> releaseBatches(cursor, cursor.readAhead.takeAllBatches()));
+    }
     List<FetchResult> arrived = List.copyOf(results);
     results.clear();
     // The next responses fill the socket buffers while the caller converts these.
@@ -143,7 +155,9 @@ public final class BatchFetcher implements AutoCloseable {
 
   /** Returns whether a response is in memory, wholly or partly, and not yet returned. */
   public boolean holdsResponses() {
-    return !responseHandlers.isEmpty() || connections.hasPartialResponse();
+    return !responseHandlers.isEmpty()
+        || connections.hasPartialResponse()
+        || countReadAheadBytes() > 0;
   }
 
   @Override
@@ -173,13 +187,13 @@ public final class BatchFetcher implements AutoCloseable {
       Metadata.LeaderAndEpoch leader = metadata.currentLeader(cursor.partition);
       Node node = leader.leader.map(leaderNode -> prepareFetch(cursor, leaderNode)).orElse(null);
       if (leader.leader.isEmpty()) {
-        requireAcceptedLogins();
+        replicas.requireAcceptedLogins();
       }
       if (node == null) {
         metadata.requestUpdate(false);
       } else if (!requestNanosByNode.containsKey(node)) {
         boolean hasConnectionFailed = client.connectionFailed(node);
-        if (!isReady(cursor, node, nowMillis)) {
+        if (!replicas.isReady(cursor, node, nowMillis)) {
           if (hasConnectionFailed) {
             retryLater(
                 cursor,
@@ -191,8 +205,15 @@ public final class BatchFetcher implements AutoCloseable {
           continue;
         }
         cursor.requestEpoch = leader.epoch.orElse(-1);
+        cursor.requestConnectionKey = connections.getConnectionKey(node);
+        if (cursor.pendingProbe == null
+            && !cursor.isLastBatchMissing
+            && !cursor.isLogVerified(node)) {
+          cursor.pendingProbe = cursor.createLastBatchProbe();
+        }
+        cursor.isLastBatchMissing = false;
         HeaderProbe probe = cursor.pendingProbe;
-        int lastEpoch = probe == null ? cursor.lastEpoch : probe.lastEpoch();
+        int lastEpoch = probe == null ? cursor.getLastFetchedEpoch() : probe.lastEpoch();
         boolean checksEpoch =
             lastEpoch >= 0
                 && connections.apiVersions.get(node.idString()).latestUsableVersion(ApiKeys.FETCH)
@@ -205,7 +226,7 @@ public final class BatchFetcher implements AutoCloseable {
                     topicId,
                     probe == null ? cursor.offset : probe.offset(),
                     FetchRequest.INVALID_LOG_START_OFFSET,
-                    MAX_PARTITION_BYTES,
+                    isLookupMode ? MAX_LOOKUP_BYTES : MAX_PARTITION_BYTES,
                     leader.epoch,
                     checksEpoch ? Optional.of(lastEpoch) : Optional.empty()));
       }
@@ -220,13 +241,19 @@ public final class BatchFetcher implements AutoCloseable {
                       requested.put(partition.partition(), cursors.get(partition.partition())));
           requested.values().forEach(cursor -> cursor.isInFlight = true);
           requestNanosByNode.put(node, connections.getActiveNanos());
+          boolean verifiesLog =
+              requested.values().stream()
+                  .anyMatch(cursor -> cursor.pendingProbe instanceof HeaderProbe.LastBatch);
           FetchRequest.Builder request =
               FetchRequest.Builder.forConsumer(
                       topicId.equals(Uuid.ZERO_UUID) ? FETCH_VERSION : TOPIC_ID_FETCH_VERSION,
-                      maxWaitMillis,
-                      MIN_RESPONSE_BYTES,
+                      isLookupMode ? 0 : MAX_WAIT_MILLIS,
+                      verifiesLog ? 1 : MIN_RESPONSE_BYTES,
                       partitions)
-                  .isolationLevel(IsolationLevel.READ_COMMITTED)
+                  .isolationLevel(
+                      isLookupMode
+                          ? IsolationLevel.READ_UNCOMMITTED
+                          : IsolationLevel.READ_COMMITTED)
                   .setMaxBytes(MAX_RESPONSE_BYTES);
           client.send(
               client.newClientRequest(
@@ -241,94 +268,29 @@ public final class BatchFetcher implements AutoCloseable {
         });
   }
 
-  /** Returns the leader, and after each failure the next replica. */
-  private Node selectReplica(Cursor cursor, Node leader) {
-    if (cursor.failureCount == 0) {
-      return leader;
-    }
-    List<Node> replicas = listReplicas(cursor, leader);
-    return replicas.get(cursor.failureCount % replicas.size());
-  }
-
-  /** Returns {@code leader} and then the in-sync followers, the preferred one first. */
-  private List<Node> listReplicas(Cursor cursor, Node leader) {
-    List<Node> replicas = new ArrayList<>(List.of(leader));
-    if (metadata.fetch().partition(cursor.partition) instanceof PartitionInfo partition) {
-      Arrays.stream(partition.inSyncReplicas())
-          .filter(node -> !node.isEmpty() && node.id() != leader.id())
-          .sorted(Comparator.comparing(node -> node.id() != cursor.preferredFollowerId))
-          .forEach(replicas::add);
-    }
-    return replicas;
-  }
-
   /**
    * Returns the broker of the next fetch, or null if the fetch must wait for new metadata.
    *
    * <p>A leader that lacks the offset, or is older than the last record, may be a deposed one, so
    * its followers are probed first. Those connections also serve later metadata requests. If the
    * followers confirm an older epoch and it stays, the cluster was rolled back, and the leader is
-   * asked where its current epoch began.
+   * asked where its current epoch began. A fingerprint shows a rollback without that delay.
    */
   private @Nullable Node prepareFetch(Cursor cursor, Node leader) {
-    int leaderEpoch = getLeaderEpoch(cursor);
+    int leaderEpoch = replicas.getLeaderEpoch(cursor);
     boolean isOutdated = leaderEpoch >= 0 && leaderEpoch < cursor.lastEpoch;
     boolean lacksOffset = leaderEpoch >= 0 && leaderEpoch == cursor.missingOffsetEpoch;
-    if (lacksOffset
-        && cursor.divergence == null
-        && startProbe(cursor, leader, new HeaderProbe.EndOffset(cursor.offset, leaderEpoch))) {
-      return leader;
-    }
-    if ((isOutdated || lacksOffset) && startEpochProbe(cursor, leader) instanceof Node follower) {
+    if ((isOutdated || lacksOffset)
+        && replicas.startEpochProbe(cursor, leader) instanceof Node follower) {
       return follower;
     }
-    if (isOutdated) {
+    if (isOutdated && cursor.fingerprint == null && !isLookupMode) {
       if (!cursor.hasEpochMismatchPersisted()) {
         return null;
       }
       cursor.lastEpoch = leaderEpoch - 1;
     }
-    return selectReplica(cursor, leader);
-  }
-
-  /**
-   * Returns the follower to probe, or null if all in-sync followers have confirmed the leader
-   * epoch. A deposed leader cannot shrink its in-sync set, which thus includes its successor.
-   */
-  private @Nullable Node startEpochProbe(Cursor cursor, Node leader) {
-    var probe = new HeaderProbe.CurrentEpoch(getLeaderEpoch(cursor));
-    for (Node replica : listReplicas(cursor, leader)) {
-      if (probe.leaderEpoch() >= 0
-          && !replica.equals(leader)
-          && startProbe(cursor, replica, probe)) {
-        return replica;
-      }
-    }
-    return null;
-  }
-
-  /** Without a reachable leader, any broker that refuses the login may be the leader. */
-  private void requireAcceptedLogins() {
-    for (Node node : metadata.fetch().nodes()) {
-      if (client.authenticationException(node) instanceof RuntimeException failure) {
-        throw failure;
-      }
-    }
-  }
-
-  /** Throws if the leader refuses the login, because only a new client reloads the credentials. */
-  private boolean isReady(Cursor cursor, Node node, long nowMillis) {
-    if (client.authenticationException(node) instanceof RuntimeException failure
-        && isCurrentLeader(cursor, node)) {
-      throw failure;
-    }
-    if (client.connectionFailed(node)) {
-      if (isCurrentLeader(cursor, node)) {
-        requireAcceptedLogins();
-      }
-      metadata.requestUpdate(false);
-    }
-    return client.ready(node, nowMillis);
+    return replicas.selectReplica(cursor, leader);
   }
 
   private void handleResponse(Node node, Map<Integer, Cursor> requested, ClientResponse response) {
@@ -369,33 +331,14 @@ public final class BatchFetcher implements AutoCloseable {
     if (cursor.pendingProbe instanceof HeaderProbe probe
         && (error == Errors.NONE || error == Errors.OFFSET_OUT_OF_RANGE)) {
       handleProbe(cursor, node, probe, data, hasRoom);
-    } else if (cursor.pendingProbe == null
-        && cursor.requestEpoch >= 0
-        && cursor.requestEpoch == cursor.missingOffsetEpoch
-        && cursor.divergence instanceof FetchResult.Diverged divergence) {
-      // In this epoch, prepareFetch sends only probes until the followers have confirmed it.
-      cursors.remove(partition);
-      results.add(divergence);
-    } else if (error == Errors.OFFSET_OUT_OF_RANGE
-        || (error == Errors.NONE && FetchResponse.isDivergingEpoch(data))) {
-      if (isFallbackReplica(cursor, node)) {
-        // A follower's short log proves nothing.
-        switchReplica(cursor, node, "The replica lacks offset " + cursor.offset);
-        return;
-      }
-      FetchResult.Diverged divergence =
-          error == Errors.NONE
-              ? new FetchResult.Diverged(partition, data.divergingEpoch().endOffset())
-              : null;
-      if (!isCurrentLeader(cursor, node) || startEpochProbe(cursor, node) != null) {
-        cursor.missingOffsetEpoch = cursor.requestEpoch;
-        cursor.divergence = divergence;
-        return;
-      }
-      cursors.remove(partition);
-      results.add(divergence == null ? new FetchResult.OutOfRange(partition) : divergence);
+    } else if (error == Errors.OFFSET_OUT_OF_RANGE) {
+      handleMissingPosition(cursor, node, new FetchResult.OutOfRange(partition));
+    } else if (error == Errors.NONE && FetchResponse.isDivergingEpoch(data)) {
+      handleDivergence(cursor, node, data.divergingEpoch().endOffset());
     } else if (error == Errors.NONE) {
-      handleRecords(cursor, node, data, hasRoom);
+      if (cursor.isLogVerified(node) || verifyLogStart(cursor, node, data)) {
+        handleRecords(cursor, node, data, hasRoom);
+      }
     } else if (error.exception() instanceof RetriableException && error != Errors.CORRUPT_MESSAGE) {
       if (error == Errors.OFFSET_NOT_AVAILABLE) {
         cursor.confirmation.recordLaggingReplica();
@@ -403,6 +346,95 @@ public final class BatchFetcher implements AutoCloseable {
       retryLater(cursor, node, error.message());
     } else {
       switchReplica(cursor, node, error.message());
+    }
+  }
+
+  private void handleDivergence(Cursor cursor, Node node, long maxDivergentOffset) {
+    handleMissingPosition(
+        cursor, node, new FetchResult.Diverged(cursor.partition.partition(), maxDivergentOffset));
+  }
+
+  /** Reports {@code result} only if it comes from a leader that its followers have confirmed. */
+  private void handleMissingPosition(Cursor cursor, Node node, FetchResult result) {
+    cursor.clearVerifiedLogs();
+    if (replicas.isFallbackReplica(cursor, node)) {
+      // A follower's short log proves nothing.
+      switchReplica(cursor, node, "The replica lacks offset " + cursor.offset);
+    } else if (!replicas.isCurrentLeader(cursor, node)
+        || replicas.startEpochProbe(cursor, node) != null) {
+      cursor.missingOffsetEpoch = cursor.requestEpoch;
+    } else {
+      cursors.remove(result.partition());
+      results.add(result);
+    }
+  }
+
+  /**
+   * Handles a regular response of a replica that has not served the last batch. Returns whether the
+   * response can be used.
+   */
+  private boolean verifyLogStart(Cursor cursor, Node node, FetchResponseData.PartitionData data) {
+    Fingerprint fingerprint = Objects.requireNonNull(cursor.fingerprint);
+    if (data.logStartOffset() >= fingerprint.endOffset()) {
+      cursor.markLogVerified(node);
+      return true;
+    }
+    if (fingerprint.isLogStart() && data.logStartOffset() >= 0) {
+      handleDivergence(cursor, node, cursor.offset);
+      return false;
+    }
+    if (FetchResponse.recordsSize(data) > 0) {
+      handleEmptyResponse(cursor, node, false);
+      return false;
+    }
+    return true;
+  }
+
+  private void verifyLastBatch(
+      Cursor cursor,
+      Node node,
+      HeaderProbe.LastBatch probe,
+      FetchResponseData.PartitionData data,
+      List<RecordBatch> headers) {
+    long baseOffset = probe.fingerprint().baseOffset();
+    if (FetchResponse.isDivergingEpoch(data)) {
+      handleDivergence(cursor, node, data.divergingEpoch().endOffset());
+    } else if (FetchResponse.recordsSize(data) == 0) {
+      cursor.isLastBatchMissing = true;
+    } else {
+      switch (FingerprintCheck.compareHeaders(probe.fingerprint(), headers, allowsGaps)) {
+        case PASSED -> {
+          cursor.markLogVerified(node);
+          cursor.completedProbes.add(Map.entry(node.id(), probe));
+        }
+        case DIVERGED -> handleDivergence(cursor, node, baseOffset);
+        case CORRUPT ->
+            switchReplica(
+                cursor,
+                node,
+                "The batch at offset %d or the next one has a corrupt header"
+                    .formatted(baseOffset));
+      }
+    }
+  }
+
+  /**
+   * A broker sends the first batch of a response whole, unless its length field is corrupt. It
+   * sends no bytes while a quota delays reads from tiered storage.
+   */
+  private void handleEmptyResponse(Cursor cursor, Node node, boolean hasPartialBatch) {
+    if (++cursor.emptyResponseCount <= MAX_EMPTY_RESPONSE_COUNT) {
+      return;
+    }
+    if (hasPartialBatch) {
+      switchReplica(
+          cursor,
+          node,
+          "The batch at offset %d is corrupt: it is incomplete".formatted(cursor.offset));
+    } else if (cursor.emptyResponseCount > MAX_UNREPORTED_RESPONSE_COUNT) {
+      switchReplica(cursor, node, "The broker delays the records at offset " + cursor.offset);
+    } else {
+      cursor.failureCount++;
     }
   }
 
@@ -419,27 +451,23 @@ public final class BatchFetcher implements AutoCloseable {
       return;
     }
     cursor.pendingProbe = null;
-    if (probe instanceof HeaderProbe.EndOffset
-        && FetchResponse.isDivergingEpoch(data)
-        && data.divergingEpoch().endOffset() < cursor.offset) {
-      cursor.divergence =
-          new FetchResult.Diverged(data.partitionIndex(), data.divergingEpoch().endOffset());
-    }
     String cause =
         switch (probe) {
           case HeaderProbe.Successor successor -> successor.findContradiction(data);
           case HeaderProbe.BatchStart start -> start.findContradiction(headers, allowsGaps);
-          case HeaderProbe.Predecessor _, HeaderProbe.CurrentEpoch _, HeaderProbe.EndOffset _ ->
+          case HeaderProbe.Predecessor _, HeaderProbe.CurrentEpoch _, HeaderProbe.LastBatch _ ->
               null;
         };
     if (cause != null) {
       switchReplica(
           cursor, node, "The batch at offset %d is corrupt: %s".formatted(cursor.offset, cause));
+    } else if (probe instanceof HeaderProbe.LastBatch lastBatch) {
+      verifyLastBatch(cursor, node, lastBatch, data, headers);
     } else if (probe instanceof HeaderProbe.Predecessor predecessor) {
       if (!cursor.isAtBatchStart
           && !headers.isEmpty()
           && headers.getFirst().nextOffset() == cursor.offset) {
-        cursor.confirmation.addPredecessor(headers.getFirst());
+        cursor.confirmation.addPredecessor(headers.getFirst().checksum());
       }
       headers.stream()
           .takeWhile(header -> header.nextOffset() <= cursor.offset)
@@ -469,11 +497,14 @@ public final class BatchFetcher implements AutoCloseable {
             cursor.isAtBatchStart,
             allowsGaps);
     List<FetchResult.SourceBatch> batches = validated.batches();
-    boolean hasUnexpectedHeader = hasUnexpectedHeader(cursor, batches, data.lastStableOffset());
-    if (hasUnexpectedHeader && hasSeveralReplicas(cursor)) {
+    long endOffset = isLookupMode ? data.highWatermark() : data.lastStableOffset();
+    int leaderEpoch = replicas.getLeaderEpoch(cursor);
+    boolean hasUnexpectedHeader =
+        UnexpectedHeaders.hasUnexpectedHeader(cursor, batches, leaderEpoch, endOffset);
+    if (hasUnexpectedHeader && replicas.hasSeveralReplicas(cursor)) {
       if (batches.getFirst().header().baseOffset() > cursor.offset
           && cursor.offset > Math.max(0, data.logStartOffset())
-          && startProbe(cursor, node, HeaderProbe.Predecessor.createFirstProbe(cursor.offset))) {
+          && cursor.startProbe(node, HeaderProbe.Predecessor.createFirstProbe(cursor.offset))) {
         return;
       }
       batches = cursor.confirmation.confirmBatches(node.id(), batches);
@@ -492,183 +523,82 @@ public final class BatchFetcher implements AutoCloseable {
       hasUnexpectedHeader = !cursor.confirmation.hasSeveralResponses();
     }
     if (hasUnexpectedHeader) {
-      if (startBatchStartProbe(cursor, node, batches.getFirst().header(), data.logStartOffset())) {
+      RecordBatch first = batches.getFirst().header();
+      if (UnexpectedHeaders.startBatchStartProbe(cursor, node, first, data.logStartOffset())
+          || UnexpectedHeaders.startGapProbe(cursor, node, first, data.logStartOffset())) {
         return;
       }
-      batches = confirmByProbes(cursor, node, batches, data.lastStableOffset());
+      batches =
+          UnexpectedHeaders.confirmByProbes(
+              cursor, node, batches, leaderEpoch, endOffset, allowsGaps);
       if (batches.isEmpty()) {
         return;
       }
     }
     if (!batches.isEmpty()) {
-      if (isFallbackReplica(cursor, node)) {
-        cursor.preferredFollowerId = node.id();
-      }
-      cursor.confirmation.clearResponses();
-      cursor.confirmation.replacePredecessor(batches.getLast().header());
-      cursor.completedProbes.clear();
-      cursor.missingOffsetEpoch = -1;
-      cursor.offset = batches.getLast().header().nextOffset();
-      cursor.lastEpoch = batches.getLast().header().partitionLeaderEpoch();
-      cursor.isAtBatchStart = true;
-      cursor.hasReportedSuccess = true;
-      cursor.failureCount = 0;
-      cursor.emptyResponseCount = 0;
-      cursors.put(partition, cursors.remove(partition));
-      results.add(
-          new FetchResult.Batches(
-              partition, batches, Math.max(0, data.lastStableOffset() - cursor.offset)));
+      acceptBatches(cursor, node, batches, endOffset);
     } else if (validated.error() instanceof String cause) {
       switchReplica(cursor, node, cause);
-    } else if (data.lastStableOffset() > cursor.offset) {
-      // A broker sends the first batch of a response whole, unless its length field is corrupt.
-      if (hasRoom && ++cursor.emptyResponseCount > MAX_EMPTY_RESPONSE_COUNT) {
-        switchReplica(
-            cursor,
-            node,
-            "The batch at offset %d is corrupt: it is incomplete".formatted(cursor.offset));
+    } else if (endOffset > cursor.offset) {
+      if (hasRoom) {
+        handleEmptyResponse(cursor, node, records.sizeInBytes() > 0);
       }
-    } else if (isFallbackReplica(cursor, node)) {
+    } else if (replicas.isFallbackReplica(cursor, node)) {
       // An empty response of a follower does not resolve the leader's failure.
       cursor.confirmation.recordLaggingReplica();
       cursor.failureCount++;
     } else {
-      connectToFollowers(cursor, node);
+      replicas.connectToFollowers(cursor, node);
       if (!cursor.hasReportedSuccess) {
-        cursor.confirmation.clearResponses();
-        cursor.completedProbes.clear();
-        cursor.missingOffsetEpoch = -1;
-        cursor.hasReportedSuccess = true;
-        cursor.failureCount = 0;
+        cursor.recordSuccess();
         results.add(new FetchResult.Idle(partition));
       }
     }
   }
 
   /**
-   * A leader without new records may be a deposed one that still names itself in its metadata, and
-   * the client prefers connected brokers for its periodic metadata request.
+   * Holds the batches of each transaction until its marker confirms their visibility, unless the
+   * marker is not stable yet or more than {@link #MAX_READ_AHEAD_BYTES} are held.
    */
-  private void connectToFollowers(Cursor cursor, Node leader) {
-    if (System.nanoTime() - cursor.nextFollowerConnectionNanos >= 0) {
-      cursor.nextFollowerConnectionNanos =
-          System.nanoTime() + FOLLOWER_CONNECTION_INTERVAL.toNanos();
-      for (Node replica : listReplicas(cursor, leader)) {
-        client.ready(replica, MonotonicTime.INSTANCE.milliseconds());
-      }
-    }
-  }
-
-  /**
-   * Returns whether a base offset or leader epoch in {@code batches} does not follow from the
-   * adjacent batches or the current leader.
-   */
-  private boolean hasUnexpectedHeader(
-      Cursor cursor, List<FetchResult.SourceBatch> batches, long endOffset) {
-    long expectedOffset = cursor.isAtBatchStart || cursor.offset == 0 ? cursor.offset : -1;
-    int leaderEpoch = getLeaderEpoch(cursor);
-    for (int index = 0; index < batches.size(); index++) {
-      RecordBatch header = batches.get(index).header();
-      if (header.baseOffset() != expectedOffset
-          || !isEpochExpected(cursor, batches, index, leaderEpoch, endOffset)) {
-        return true;
-      }
-      expectedOffset = header.nextOffset();
-    }
-    return false;
-  }
-
-  private static boolean isEpochExpected(
-      Cursor cursor,
-      List<FetchResult.SourceBatch> batches,
-      int index,
-      int leaderEpoch,
-      long endOffset) {
-    RecordBatch header = batches.get(index).header();
-    int epoch = header.partitionLeaderEpoch();
-    if (leaderEpoch < 0 || epoch == leaderEpoch) {
-      return true;
-    }
-    int previousEpoch =
-        index == 0 ? cursor.lastEpoch : batches.get(index - 1).header().partitionLeaderEpoch();
-    boolean isLastOfEpoch =
-        index + 1 < batches.size()
-            ? batches.get(index + 1).header().partitionLeaderEpoch() != epoch
-            : header.nextOffset() >= endOffset;
-    return epoch == previousEpoch && (epoch < 0 || !isLastOfEpoch);
-  }
-
-  /** Returns -1 if the metadata has no epoch. */
-  private int getLeaderEpoch(Cursor cursor) {
-    return metadata.currentLeader(cursor.partition).epoch.orElse(-1);
-  }
-
-  private boolean hasSeveralReplicas(Cursor cursor) {
-    return metadata
-        .currentLeader(cursor.partition)
-        .leader
-        .filter(node -> listReplicas(cursor, node).size() > 1)
-        .isPresent();
-  }
-
-  /**
-   * Returns the leading batches of the only readable replica that need no further probe. If there
-   * are none, it starts the probe of the first.
-   */
-  private List<FetchResult.SourceBatch> confirmByProbes(
+  private void acceptBatches(
       Cursor cursor, Node node, List<FetchResult.SourceBatch> batches, long endOffset) {
-    int leaderEpoch = getLeaderEpoch(cursor);
-    for (int index = 0; index < batches.size(); index++) {
-      RecordBatch header = batches.get(index).header();
-      boolean checksBaseOffset =
-          !allowsGaps
-              && !cursor.isAtBatchStart
-              && cursor.offset > 0
-              && batches.size() == 1
-              && header.magic() >= RecordBatch.MAGIC_VALUE_V2
-              && header.nextOffset() != endOffset;
-      if (checksBaseOffset || !isEpochExpected(cursor, batches, index, leaderEpoch, endOffset)) {
-        var probe =
-            new HeaderProbe.Successor(
-                header.nextOffset(), header.partitionLeaderEpoch(), checksBaseOffset);
-        if (index > 0 || startProbe(cursor, node, probe)) {
-          return batches.subList(0, index);
-        }
-      }
+    int partition = cursor.partition.partition();
+    if (replicas.isFallbackReplica(cursor, node)) {
+      cursor.preferredFollowerId = node.id();
     }
-    return batches;
-  }
-
-  /** Returns false if the base offset of {@code header} is confirmed, or nothing precedes it. */
-  private static boolean startBatchStartProbe(
-      Cursor cursor, Node node, RecordBatch header, long logStartOffset) {
-    if (cursor.isAtBatchStart || header.magic() < RecordBatch.MAGIC_VALUE_V2) {
-      return false;
+    cursor.advancePastBatch(batches.getLast());
+    cursor.endOffset = endOffset;
+    cursor.markLogVerified(node);
+    cursors.remove(partition);
+    if (isLookupMode) {
+      releaseBatches(cursor, batches);
+      return;
     }
-    long offset =
-        Math.max(Math.min(header.baseOffset(), cursor.offset) - 1, Math.max(0, logStartOffset));
-    return offset < cursor.offset
-        && startProbe(
-            cursor,
-            node,
-            new HeaderProbe.BatchStart(offset, header.baseOffset(), header.lastOffset()));
-  }
-
-  /** Returns false if {@code probe} has already succeeded on {@code node}. */
-  private static boolean startProbe(Cursor cursor, Node node, HeaderProbe probe) {
-    if (cursor.completedProbes.contains(Map.entry(node.id(), probe))) {
-      return false;
+    ReadAheadBuffer readAhead = cursor.readAhead;
+    boolean isConsistent = readAhead.addBatches(batches);
+    releaseBatches(
+        cursor,
+        !isConsistent || cursor.offset >= endOffset
+            ? readAhead.takeAllBatches()
+            : readAhead.takeConfirmedBatches(() -> countReadAheadBytes() > MAX_READ_AHEAD_BYTES));
+    if (isConsistent) {
+      cursors.put(partition, cursor);
+    } else {
+      Cursor restarted = new Cursor(cursor.partition, readAhead.getStartPosition());
+      cursors.put(partition, restarted);
+      switchReplica(restarted, node, TransactionMarkers.formatContradiction(restarted.offset));
     }
-    cursor.pendingProbe = probe;
-    return true;
   }
 
-  private boolean isFallbackReplica(Cursor cursor, Node node) {
-    return cursor.failureCount > 0 && !isCurrentLeader(cursor, node);
+  private void releaseBatches(Cursor cursor, List<FetchResult.SourceBatch> batches) {
+    if (!batches.isEmpty()) {
+      long lagRecords = Math.max(0, cursor.endOffset - batches.getLast().header().nextOffset());
+      results.add(new FetchResult.Batches(cursor.partition.partition(), batches, lagRecords));
+    }
   }
 
-  private boolean isCurrentLeader(Cursor cursor, Node node) {
-    return metadata.currentLeader(cursor.partition).leader.equals(Optional.of(node));
+  private long countReadAheadBytes() {
+    return cursors.values().stream().mapToLong(cursor -> cursor.readAhead.getSizeBytes()).sum();
   }
 
   /** Handles an error that new metadata or time resolves. */

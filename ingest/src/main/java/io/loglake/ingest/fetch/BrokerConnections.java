@@ -1,6 +1,9 @@
 package io.loglake.ingest.fetch;
 
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
 import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +15,7 @@ import org.apache.kafka.clients.MetadataRecoveryStrategy;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.internals.ClusterResourceListeners;
 import org.apache.kafka.common.memory.MemoryPool;
@@ -132,6 +136,18 @@ final class BrokerConnections implements AutoCloseable {
   /** Returns the time of a monotonic clock that stands still during waits for memory. */
   long getActiveNanos() {
     return System.nanoTime() - memoryWaitNanos;
+  }
+
+  static LogLakeException createRequestError(KafkaException cause) {
+    return new LogLakeException(
+        ErrorCode.UNAVAILABLE, "Kafka request failed: " + cause.getMessage(), cause);
+  }
+
+  /**
+   * Identifies the connection to {@code node}, which must be ready. A reconnect replaces the key.
+   */
+  SelectionKey getConnectionKey(Node node) {
+    return selector.channel(node.idString()).selectionKey();
   }
 
   boolean hasPartialResponse() {

@@ -1,10 +1,15 @@
 package io.loglake.ingest.fetch;
 
+import io.loglake.core.table.SourcePosition;
+import io.loglake.core.table.SourcePosition.Fingerprint;
+import java.nio.channels.SelectionKey;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +19,12 @@ final class Cursor {
 
   final TopicPartition partition;
   final HeaderConfirmation confirmation = new HeaderConfirmation();
+  final ReadAheadBuffer readAhead;
   long offset;
+
+  /** The end of the readable log in the last response with batches. */
+  long endOffset;
+
   int lastEpoch;
   boolean isInFlight;
   long retryNanos = System.nanoTime();
@@ -23,11 +33,22 @@ final class Cursor {
   boolean isAtBatchStart;
   boolean hasReportedSuccess;
 
+  /**
+   * Whether the last response lacked the batch of {@link #fingerprint}. A regular fetch tells why.
+   */
+  boolean isLastBatchMissing;
+
   /** The epoch of the last leader whose log lacked {@link #offset}, or -1. */
   int missingOffsetEpoch = -1;
 
-  /** What that leader reported. Later appends can hide it from the next fetch. */
-  FetchResult.@Nullable Diverged divergence;
+  /** The last batch before {@link #offset}, or null if it is unknown. */
+  @Nullable Fingerprint fingerprint;
+
+  /** The connection of the last fetch request. */
+  @Nullable SelectionKey requestConnectionKey;
+
+  /** Where each broker last passed the check of {@link #fingerprint}. */
+  private final Map<Integer, LogVersion> verifiedLogsByNodeId = new HashMap<>();
 
   /** The leader epoch of the last fetch request, or -1. */
   int requestEpoch = -1;
@@ -53,10 +74,75 @@ final class Cursor {
    */
   int preferredFollowerId = -1;
 
-  Cursor(TopicPartition partition, long offset, int lastEpoch) {
+  /** A replica loses committed records only at a restart or at a change of the leader epoch. */
+  private record LogVersion(@Nullable SelectionKey connectionKey, int leaderEpoch) {}
+
+  Cursor(TopicPartition partition, SourcePosition position) {
     this.partition = partition;
-    this.offset = offset;
-    this.lastEpoch = lastEpoch;
+    readAhead = new ReadAheadBuffer(position);
+    offset = position.nextOffset();
+    lastEpoch = position.leaderEpoch();
+    fingerprint = position.fingerprint();
+    isAtBatchStart =
+        fingerprint != null && !fingerprint.isLogStart() && fingerprint.endOffset() == offset;
+    if (fingerprint != null && isAtBatchStart) {
+      confirmation.addPredecessor(fingerprint.checksum());
+    }
+  }
+
+  /** Returns whether the log that the last request to {@code node} reads continues the position. */
+  boolean isLogVerified(Node node) {
+    return fingerprint == null
+        || new LogVersion(requestConnectionKey, requestEpoch)
+            .equals(verifiedLogsByNodeId.get(node.id()));
+  }
+
+  void markLogVerified(Node node) {
+    verifiedLogsByNodeId.put(node.id(), new LogVersion(requestConnectionKey, requestEpoch));
+  }
+
+  void clearVerifiedLogs() {
+    verifiedLogsByNodeId.clear();
+  }
+
+  /** Returns null unless the position names a batch. */
+  @Nullable HeaderProbe createLastBatchProbe() {
+    return fingerprint == null || fingerprint.isLogStart()
+        ? null
+        : new HeaderProbe.LastBatch(fingerprint, getLastFetchedEpoch());
+  }
+
+  /** A leader that is older than the last record is asked where its current epoch began. */
+  int getLastFetchedEpoch() {
+    return requestEpoch >= 0 && requestEpoch < lastEpoch ? requestEpoch - 1 : lastEpoch;
+  }
+
+  /** Returns false if {@code probe} has already succeeded on {@code node}. */
+  boolean startProbe(Node node, HeaderProbe probe) {
+    if (completedProbes.contains(Map.entry(node.id(), probe))) {
+      return false;
+    }
+    pendingProbe = probe;
+    return true;
+  }
+
+  /** Resets the state of the failures and probes at {@link #offset}. */
+  void recordSuccess() {
+    confirmation.clearResponses();
+    completedProbes.clear();
+    missingOffsetEpoch = -1;
+    hasReportedSuccess = true;
+    failureCount = 0;
+    emptyResponseCount = 0;
+  }
+
+  void advancePastBatch(FetchResult.SourceBatch batch) {
+    recordSuccess();
+    confirmation.replacePredecessor(batch.header());
+    offset = batch.header().nextOffset();
+    lastEpoch = batch.header().partitionLeaderEpoch();
+    fingerprint = batch.createFingerprint();
+    isAtBatchStart = true;
   }
 
   /** Records a mismatch of leader epochs, and returns whether there was no success for long. */

@@ -1,5 +1,6 @@
 package io.loglake.ingest.fetch;
 
+import io.loglake.core.table.SourcePosition.Fingerprint;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -26,12 +27,18 @@ public sealed interface FetchResult {
   record OutOfRange(int partition) implements FetchResult {}
 
   /**
-   * The log no longer holds what was read from {@code divergentOffset} on. Fetching has stopped.
+   * The log differs from what was read, from {@code maxDivergentOffset} or an earlier offset on.
+   * Fetching has stopped.
    */
-  record Diverged(int partition, long divergentOffset) implements FetchResult {}
+  record Diverged(int partition, long maxDivergentOffset) implements FetchResult {}
 
   /**
    * {@code isVisible} is false for a transaction marker and for a batch of an aborted transaction.
    */
-  record SourceBatch(RecordBatch header, ByteBuffer bytes, boolean isVisible) {}
+  record SourceBatch(RecordBatch header, ByteBuffer bytes, boolean isVisible) {
+    public Fingerprint createFingerprint() {
+      return new Fingerprint(
+          header.baseOffset(), header.nextOffset(), header.checksum(), header.maxTimestamp());
+    }
+  }
 }

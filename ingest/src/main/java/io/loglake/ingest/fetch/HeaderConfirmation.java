@@ -29,7 +29,6 @@ final class HeaderConfirmation {
   private int laggingResponseCount;
   private boolean awaitsLaggingReplica;
 
-  /** {@code isRewritten} is whether log compaction changed the batch, and so its checksum. */
   private record Header(
       long baseOffset, long lastOffset, int leaderEpoch, long checksum, boolean isRewritten) {
     boolean isSameBatch(@Nullable Header other) {
@@ -100,13 +99,13 @@ final class HeaderConfirmation {
             .noneMatch(first::isSameBatch);
   }
 
-  void addPredecessor(RecordBatch batch) {
-    predecessorChecksums.add(batch.checksum());
+  void addPredecessor(long checksum) {
+    predecessorChecksums.add(checksum);
   }
 
   void replacePredecessor(RecordBatch batch) {
     predecessorChecksums.clear();
-    addPredecessor(batch);
+    addPredecessor(batch.checksum());
   }
 
   /**
@@ -158,16 +157,19 @@ final class HeaderConfirmation {
     laggingResponseCount = 0;
   }
 
+  /** Returns whether log compaction changed {@code batch}, and so its checksum. */
+  static boolean isRewritten(RecordBatch batch) {
+    return batch.deleteHorizonMs().isPresent()
+        || (batch.countOrNull() instanceof Integer recordCount
+            && recordCount < batch.nextOffset() - batch.baseOffset());
+  }
+
   private static Header createHeader(RecordBatch batch) {
-    boolean isRewritten =
-        batch.deleteHorizonMs().isPresent()
-            || (batch.countOrNull() instanceof Integer recordCount
-                && recordCount < batch.nextOffset() - batch.baseOffset());
     return new Header(
         batch.baseOffset(),
         batch.lastOffset(),
         batch.partitionLeaderEpoch(),
         batch.checksum(),
-        isRewritten);
+        isRewritten(batch));
   }
 }

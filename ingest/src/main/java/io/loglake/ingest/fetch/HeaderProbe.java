@@ -1,5 +1,6 @@
 package io.loglake.ingest.fetch;
 
+import io.loglake.core.table.SourcePosition.Fingerprint;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.KafkaException;
@@ -41,11 +42,13 @@ sealed interface HeaderProbe {
     }
   }
 
-  /**
-   * Passes the leader's own epoch as {@code lastEpoch}. If the log ends before {@code offset}, the
-   * response has its end offset as the divergence, which OFFSET_OUT_OF_RANGE omits.
-   */
-  record EndOffset(long offset, int lastEpoch) implements HeaderProbe {}
+  /** Fetches the last batch that was read, in order to compare it with {@code fingerprint}. */
+  record LastBatch(Fingerprint fingerprint, int lastEpoch) implements HeaderProbe {
+    @Override
+    public long offset() {
+      return fingerprint.endOffset() - 1;
+    }
+  }
 
   /**
    * One step of the search for a replica's last batch before the position, in order to recognize

@@ -1,8 +1,6 @@
 package io.loglake.ingest.fetch;
 
 import com.google.common.net.HostAndPort;
-import io.loglake.core.ErrorCode;
-import io.loglake.core.LogLakeException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -48,8 +46,7 @@ public final class LeaderEpochs {
       epochs.awaitResponses();
       return epochs.epochsByPartition;
     } catch (KafkaException exception) {
-      throw new LogLakeException(
-          ErrorCode.UNAVAILABLE, "Kafka request failed: " + exception.getMessage(), exception);
+      throw BrokerConnections.createRequestError(exception);
     }
   }
 

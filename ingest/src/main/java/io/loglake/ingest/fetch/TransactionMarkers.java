@@ -1,5 +1,6 @@
 package io.loglake.ingest.fetch;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,13 +19,39 @@ public final class TransactionMarkers {
         && ControlRecordType.parse(records.next().key()) == ControlRecordType.ABORT;
   }
 
+  /** Returns false for a batch that log compaction has emptied. */
+  public static boolean isPartOfTransaction(RecordBatch batch) {
+    return batch.isTransactional() && !Objects.equals(batch.countOrNull(), 0);
+  }
+
+  static String formatContradiction(long offset) {
+    return "The transaction index is corrupt: it contradicts the marker of the batch at offset "
+        + offset;
+  }
+
+  /** Counts the batches before the first one whose marker is not in {@code batches}. */
+  static int countConfirmedBatches(List<FetchResult.SourceBatch> batches) {
+    Map<Long, Integer> firstIndexesByProducerId = new HashMap<>();
+    for (int index = 0; index < batches.size(); index++) {
+      RecordBatch header = batches.get(index).header();
+      if (header.isControlBatch()) {
+        firstIndexesByProducerId.remove(header.producerId());
+      } else if (isPartOfTransaction(header)) {
+        firstIndexesByProducerId.putIfAbsent(header.producerId(), index);
+      }
+    }
+    return firstIndexesByProducerId.isEmpty()
+        ? batches.size()
+        : Collections.min(firstIndexesByProducerId.values());
+  }
+
   /** Counts the leading batches whose visibility no marker in {@code batches} contradicts. */
   static int countConsistentBatches(List<FetchResult.SourceBatch> batches) {
     Map<Long, Boolean> isAbortedByProducerId = new HashMap<>();
     int consistentCount = batches.size();
     for (int index = batches.size() - 1; index >= 0; index--) {
       RecordBatch header = batches.get(index).header();
-      if (!header.isTransactional() || Objects.equals(header.countOrNull(), 0)) {
+      if (!isPartOfTransaction(header)) {
         continue;
       }
       if (header.isControlBatch()) {

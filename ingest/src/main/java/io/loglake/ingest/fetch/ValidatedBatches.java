@@ -98,8 +98,8 @@ record ValidatedBatches(List<FetchResult.SourceBatch> batches, @Nullable String 
         ? new ValidatedBatches(batches, error)
         : new ValidatedBatches(
             batches.subList(0, consistentCount),
-            "The transaction index is corrupt: it contradicts the marker of the batch at offset "
-                + batches.get(consistentCount).header().baseOffset());
+            TransactionMarkers.formatContradiction(
+                batches.get(consistentCount).header().baseOffset()));
   }
 
   /** Returns false if the last of {@code batches}, and not {@code next}, may be the corrupt one. */

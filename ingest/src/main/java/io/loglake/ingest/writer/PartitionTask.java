@@ -1,9 +1,16 @@
 package io.loglake.ingest.writer;
 
 import io.loglake.core.table.SourcePosition;
+import io.loglake.core.table.SourcePosition.OpenTransaction;
+import io.loglake.ingest.fetch.FetchResult;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +42,9 @@ final class PartitionTask {
 
   SourcePosition position;
 
+  /** The first transaction event of each producer in that range. Only a stripe records them. */
+  private final Map<Long, OpenTransactions.Event> firstEventsByProducerId = new HashMap<>();
+
   /** Whether the fetcher is positioned for this task. */
   boolean isFetching;
 
@@ -48,6 +58,7 @@ final class PartitionTask {
   void startSession(SourcePosition committed) {
     long firstOffset = share.findNextOffset(committed.nextOffset());
     sessionStart = committed;
+    firstEventsByProducerId.clear();
     rangeStart =
         position =
             firstOffset == committed.nextOffset()
@@ -72,6 +83,65 @@ final class PartitionTask {
     return share.isStriped()
         && !position.equals(sessionStart)
         && position.nextOffset() % share.stripeLength() == 0;
+  }
+
+  /** A stripe also reads the record before it, whose batch the preceding stripe must end in. */
+  boolean needsPrecedingBatch() {
+    return position.fingerprint() == null && followsOtherStripe();
+  }
+
+  /** Returns why {@code batch} must not follow the position, or null. */
+  @Nullable String findStopReason(FetchResult.SourceBatch batch) {
+    RecordBatch header = batch.header();
+    if (position.lostTimestampMillis() instanceof Long lostMillis
+        && header.maxTimestamp() <= lostMillis) {
+      return "The records from offset %d are not newer than those that Kafka had lost, so they may be saved ones that have returned"
+          .formatted(position.nextOffset());
+    }
+    return OpenTransactions.findEvent(batch) instanceof OpenTransactions.Event event
+        ? OpenTransactions.findContradiction(listOpenTransactions(header), event)
+        : null;
+  }
+
+  /** {@code nextOffset} is in {@code batch}, at its end, or in the gap before it. */
+  void advancePosition(FetchResult.SourceBatch batch, long nextOffset) {
+    RecordBatch header = batch.header();
+    boolean isInBatch = header.baseOffset() < nextOffset;
+    List<OpenTransaction> transactions = listOpenTransactions(header);
+    if (isInBatch && OpenTransactions.findEvent(batch) instanceof OpenTransactions.Event event) {
+      transactions = OpenTransactions.applyEvent(transactions, event);
+      if (share.isStriped()) {
+        firstEventsByProducerId.putIfAbsent(event.producerId(), event);
+      }
+    }
+    position =
+        new SourcePosition(
+            position.topicId(),
+            nextOffset,
+            isInBatch ? header.partitionLeaderEpoch() : -1,
+            batch.createFingerprint(),
+            transactions,
+            null);
+  }
+
+  /** Returns the range that is not yet in a segment, and starts the next one. */
+  ReadSession.Range takeRange() {
+    var range =
+        new ReadSession.Range(
+            Objects.requireNonNull(session),
+            rangeStart,
+            position,
+            Map.copyOf(firstEventsByProducerId));
+    rangeStart = position;
+    firstEventsByProducerId.clear();
+    return range;
+  }
+
+  /** Returns none if log compaction may have removed a marker before or in {@code next}. */
+  private List<OpenTransaction> listOpenTransactions(RecordBatch next) {
+    return next.baseOffset() > position.nextOffset() || Objects.equals(next.countOrNull(), 0)
+        ? List.of()
+        : position.openTransactions();
   }
 
   boolean hasValidSession() {

@@ -2,6 +2,7 @@ package io.loglake.ingest.writer;
 
 import io.loglake.catalog.Checkpoint;
 import io.loglake.catalog.CommitResult;
+import io.loglake.catalog.TableOptions;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
@@ -10,6 +11,7 @@ import io.loglake.ingest.CheckpointWriter;
 import io.loglake.ingest.SourceTopics;
 import io.loglake.ingest.json.RecordConverter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,18 +43,9 @@ final class PendingCheckpoint {
     this.segments = segments;
     this.heldBytes = new AtomicLong(heldBytes);
     Map<ReadSession, ReadSession.Range> merged = new LinkedHashMap<>();
-    segments.forEach(
-        segment ->
-            segment
-                .ranges()
-                .forEach(
-                    range ->
-                        merged.merge(
-                            range.session(),
-                            range,
-                            (first, last) ->
-                                new ReadSession.Range(
-                                    first.session(), first.start(), last.end()))));
+    segments.stream()
+        .flatMap(segment -> segment.ranges().stream())
+        .forEach(range -> merged.merge(range.session(), range, ReadSession.Range::appendRange));
     allRanges = List.copyOf(merged.values());
   }
 
@@ -85,10 +78,11 @@ final class PendingCheckpoint {
   void commitFiles(WrittenFiles firstFiles) throws InterruptedException {
     WrittenFiles files = firstFiles;
     while (true) {
+      List<Checkpoint.SourceRange> sourceRanges = new ArrayList<>();
       for (ReadSession.Range range : files.ranges()) {
-        if (range.session().share.isStriped()) {
-          waitForPrecedingStripe(range);
-        }
+        sourceRanges.add(
+            (range.session().share.isStriped() ? waitForPrecedingStripe(range) : range)
+                .toSourceRange());
       }
       List<ReadSession.Range> ranges = findValidRanges();
       if (ranges.isEmpty()) {
@@ -98,7 +92,7 @@ final class PendingCheckpoint {
         files = writeFiles();
       } else if (!isTopicUnchanged(ranges.getFirst().end().topicId())) {
         invalidateSessions();
-      } else if (tryCommit(files)) {
+      } else if (tryCommit(new WrittenFiles(ranges, files.checkpoint().withRanges(sourceRanges)))) {
         return;
       }
     }
@@ -171,8 +165,12 @@ final class PendingCheckpoint {
     (staleRanges.isEmpty() ? ranges : staleRanges).forEach(range -> range.session().invalidate());
   }
 
-  /** Waits until the committed offset reaches {@code range}, or invalidates its session. */
-  private void waitForPrecedingStripe(ReadSession.Range range) throws InterruptedException {
+  /**
+   * Waits until the committed offset reaches {@code range}, or invalidates its session. Returns the
+   * range to commit.
+   */
+  private ReadSession.Range waitForPrecedingStripe(ReadSession.Range range)
+      throws InterruptedException {
     ReadSession session = range.session();
     long startOffset = range.start().nextOffset();
     while (session.isValid()) {
@@ -181,20 +179,23 @@ final class PendingCheckpoint {
         // The local replica is behind this session's last commit, or the catalog was restored.
         committed = findPosition(context.findLatestTable(table.tableId()), range);
       }
-      boolean hasSameEpoch =
-          committed.leaderEpoch() == range.start().leaderEpoch()
-              || committed.leaderEpoch() < 0
-              || range.start().leaderEpoch() < 0;
-      if (committed.nextOffset() == startOffset && hasSameEpoch) {
-        return;
+      if (committed.nextOffset() == startOffset) {
+        // Log compaction may have removed the marker of an inherited transaction.
+        ReadSession.Range continued =
+            TableOptions.parse(table).allowsCompactedTopic()
+                ? range
+                : range.inheritTransactions(committed.openTransactions());
+        if (continued != null) {
+          return continued;
+        }
       }
-      // Different epochs of one offset mean that the log was truncated between the two reads.
       if (committed.nextOffset() >= startOffset
           || session.share.findNextOffset(committed.nextOffset()) < startOffset) {
         session.invalidate();
       }
       Thread.sleep(TURN_POLL_INTERVAL);
     }
+    return range;
   }
 
   private static SourcePosition findPosition(

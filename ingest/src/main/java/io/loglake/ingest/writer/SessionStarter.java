@@ -1,20 +1,25 @@
 package io.loglake.ingest.writer;
 
+import io.loglake.catalog.Checkpoint;
+import io.loglake.catalog.CommitResult;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.ingest.CheckpointWriter;
 import io.loglake.ingest.IngestAdmin;
+import io.loglake.ingest.PositionFingerprints;
 import io.loglake.ingest.SourceTopics;
 import io.loglake.ingest.StoppedPartition;
 import io.loglake.ingest.TopicLifecycle;
+import io.loglake.ingest.fetch.FetchResult;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.IsolationLevel;
 
 /** Starts the sessions of a table's tasks, and decides what a missing offset means. */
 final class SessionStarter {
@@ -61,60 +66,110 @@ final class SessionStarter {
       latest = context.findLatestTable(table.tableId()).orElse(latest);
     }
     Set<Integer> stoppedPartitions = StoppedPartition.findAll(context.catalog(), latest).keySet();
+    Map<Integer, SourcePosition> positions = new HashMap<>();
     for (PartitionTask task : tasks) {
       int partition = task.share.partition();
       SourcePosition committed = latest.getSourcePositions().get(partition);
       if (committed != null
           && committed.topicId().equals(topicId)
           && !stoppedPartitions.contains(partition)) {
+        positions.put(partition, committed);
+      }
+    }
+    positions.putAll(commitMissingFingerprints(topic.get(), positions));
+    for (PartitionTask task : tasks) {
+      if (positions.get(task.share.partition()) instanceof SourcePosition committed) {
         task.startSession(committed);
       }
     }
   }
 
+  /**
+   * Completes the positions of an earlier version, because an idle partition commits no range.
+   * Returns those that it has committed.
+   */
+  private Map<Integer, SourcePosition> commitMissingFingerprints(
+      SourceTopics.Topic topic, Map<Integer, SourcePosition> positions) {
+    Map<Integer, SourcePosition> completed =
+        new PositionFingerprints(context.topics(), topic).completePositions(positions);
+    List<Checkpoint.SourceRange> emptyRanges =
+        completed.entrySet().stream()
+            .map(
+                entry ->
+                    new Checkpoint.SourceRange(
+                        entry.getKey(),
+                        entry.getValue().nextOffset(),
+                        entry.getValue(),
+                        true,
+                        entry.getValue().fingerprint()))
+            .toList();
+    return emptyRanges.isEmpty()
+            || context
+                    .checkpointWriter()
+                    .commitCheckpoint(
+                        new Checkpoint(table.tableId(), emptyRanges, List.of(), List.of()))
+                instanceof CommitResult.Conflict
+        ? Map.of()
+        : completed;
+  }
+
   /** Returns false while the task's next stripe lies beyond the end of the log. */
   boolean isPositionInLog(PartitionTask task) {
     return !task.followsOtherStripe()
-        || findOffset(task, OffsetSpec.latest()).orElse(0L) > task.position.nextOffset();
+        || findOffset(task, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED).orElse(0L)
+            > task.position.nextOffset();
+  }
+
+  /** Ends the session of a task whose position is not in the log, as {@code result} reports. */
+  void handleMissingPosition(PartitionTask task, FetchResult result) {
+    long offset = task.position.nextOffset();
+    long logStart =
+        findOffset(task, OffsetSpec.earliest(), IsolationLevel.READ_COMMITTED).orElse(0L);
+    if (offset < logStart) {
+      // Rows read before an expiry may be in no other place, so they are still committed.
+      stopAtPosition(
+          task,
+          "Offsets %d to %d were deleted from Kafka before they were saved"
+              .formatted(offset, logStart - 1));
+      return;
+    }
+    task.invalidateSession();
+    long maxOffset = Math.min(offset, findLogEndOffset(task).orElse(offset));
+    if (result instanceof FetchResult.Diverged diverged) {
+      maxOffset = Math.min(maxOffset, diverged.maxDivergentOffset());
+    } else if (maxOffset == offset) {
+      // If the log has grown again, the next session compares the fingerprint.
+      task.endSession();
+      return;
+    }
+    stopAtPosition(
+        task,
+        "Kafka truncated the log to offset %d or lower; the committed offset is %d. The lost records are saved: do not produce them again"
+            .formatted(maxOffset, offset));
   }
 
   /**
-   * Ends the session of a task whose position is not in the log. If that is the committed position,
-   * the partition is stopped. Otherwise the next session finds out whether that one is missing too.
+   * Ends the task's session. If its position is the committed one, the partition is stopped.
+   * Otherwise the next session finds out whether {@code reason} applies there.
    */
-  void handleMissingOffset(PartitionTask task, OptionalLong divergence) {
-    long offset = task.position.nextOffset();
-    long logStart = findOffset(task, OffsetSpec.earliest()).orElse(0L);
-    long divergentOffset =
-        Math.min(divergence.orElse(offset), findOffset(task, OffsetSpec.latest()).orElse(offset));
-    boolean isExpired = offset < logStart;
-    // With a divergence at or beyond the offset, the log has lost the whole epoch of its last
-    // record.
-    boolean isTruncated = divergence.isPresent() || divergentOffset < offset;
-    ReadSession session = Objects.requireNonNull(task.session);
-    TableSnapshot snapshot = context.findLatestTable(table.tableId()).orElse(null);
+  void stopAtPosition(PartitionTask task, String reason) {
     int partition = task.share.partition();
-    SourcePosition committed =
-        snapshot == null ? null : snapshot.getSourcePositions().get(partition);
-    // A position that another writer committed says nothing about the log that this session read.
-    if (snapshot != null
-        && committed != null
-        && committed.nextOffset() == session.getExpectedCommittedOffset()
-        && findTopic().isPresent()) {
-      if (isExpired && committed.nextOffset() == offset) {
-        StoppedPartition.ofExpiry(partition, committed, logStart)
-            .publish(context.catalog(), snapshot);
-      } else if (isTruncated
-          && (committed.nextOffset() == offset || committed.nextOffset() > divergentOffset)) {
-        StoppedPartition.ofTruncation(partition, committed, divergentOffset)
-            .publish(context.catalog(), snapshot);
-      }
-    }
-    // Rows read before an expiry may be in no other place, so they are still committed.
-    if (!isExpired) {
-      task.invalidateSession();
-    }
+    context
+        .findLatestTable(table.tableId())
+        .filter(
+            latest ->
+                task.position.equals(latest.getSourcePositions().get(partition))
+                    && findTopic().isPresent())
+        .ifPresent(
+            latest ->
+                new StoppedPartition(partition, task.position, reason)
+                    .publish(context.catalog(), latest));
     task.endSession();
+  }
+
+  /** The last stable offset is lower while a transaction is open. */
+  private Optional<Long> findLogEndOffset(PartitionTask task) {
+    return findOffset(task, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
   }
 
   private Optional<SourceTopics.Topic> findTopic() {
@@ -123,10 +178,12 @@ final class SessionStarter {
         .filter(topic -> topic.topicId().equals(topicId));
   }
 
-  private Optional<Long> findOffset(PartitionTask task, OffsetSpec specification) {
+  private Optional<Long> findOffset(
+      PartitionTask task, OffsetSpec specification, IsolationLevel isolation) {
     return context
         .topics()
-        .listOffsets(topicName, List.of(task.share.partition()), specification, OFFSET_TIMEOUT)
+        .listOffsets(
+            topicName, List.of(task.share.partition()), specification, isolation, OFFSET_TIMEOUT)
         .values()
         .stream()
         .findAny();

@@ -16,7 +16,6 @@ import io.loglake.ingest.json.RecordConverter;
 import io.micrometer.core.instrument.Counter;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -24,7 +23,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.Set;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Uuid;
@@ -39,12 +37,6 @@ import org.slf4j.LoggerFactory;
  */
 final class SourceReader {
   private static final Logger LOG = LoggerFactory.getLogger(SourceReader.class);
-
-  // A producer may pass any number as a timestamp, such as nanoseconds.
-  private static final long MIN_TIMESTAMP_MILLIS =
-      Instant.parse("0001-01-01T00:00:00Z").toEpochMilli();
-  private static final long MAX_TIMESTAMP_MILLIS =
-      Instant.parse("9999-12-31T23:59:59.999Z").toEpochMilli();
 
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
   private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
@@ -203,17 +195,16 @@ final class SourceReader {
           break;
         }
         PartitionTask task = Objects.requireNonNull(tasksByPartition.get(result.partition()));
+        if (!task.isFetching) {
+          // An earlier result of this poll ended the stripe or the session.
+          continue;
+        }
         task.failure = result instanceof FetchResult.Failed failed ? failed.cause() : null;
         switch (result) {
           case FetchResult.Batches batches -> convertBatches(task, batches);
           case FetchResult.Failed _, FetchResult.Idle _ -> {}
-          case FetchResult.OutOfRange _ -> handleMissingOffset(task, OptionalLong.empty());
-          // An unread stripe depends on no record, and the log may have grown to it again since.
-          case FetchResult.Diverged _
-              when task.followsOtherStripe() && task.position.leaderEpoch() < 0 ->
-              handleMissingOffset(task, OptionalLong.empty());
-          case FetchResult.Diverged diverged ->
-              handleMissingOffset(task, OptionalLong.of(diverged.divergentOffset()));
+          case FetchResult.OutOfRange _, FetchResult.Diverged _ ->
+              endSession(task, () -> sessionStarter.handleMissingPosition(task, result));
         }
         if (!task.isFetching) {
           fetcher.stopPartition(result.partition());
@@ -258,6 +249,11 @@ final class SourceReader {
     long stripeEnd = task.share.getStripeEnd(startOffset);
     for (FetchResult.SourceBatch batch : result.batches()) {
       try {
+        if (task.findStopReason(batch) instanceof String reason) {
+          endSession(task, () -> sessionStarter.stopAtPosition(task, reason));
+          return;
+        }
+
         convertBatch(task, batch, stripeEnd);
       } catch (UncheckedIOException | KafkaException exception) {
         restartTask(task, "Cannot decode a Kafka batch: " + exception.getMessage());
@@ -296,12 +292,12 @@ final class SourceReader {
   private void convertBatch(PartitionTask task, FetchResult.SourceBatch batch, long stripeEnd) {
     RecordBatch header = batch.header();
     int partition = task.share.partition();
-    int epoch = header.partitionLeaderEpoch();
     long startOffset = task.position.nextOffset();
-    if (task.position.leaderEpoch() < 0
-        && task.followsOtherStripe()
-        && header.baseOffset() < startOffset) {
-      task.rangeStart = task.position = new SourcePosition(topicId, startOffset, epoch);
+    if (task.needsPrecedingBatch() && header.baseOffset() < startOffset) {
+      task.rangeStart =
+          task.position =
+              new SourcePosition(
+                  topicId, startOffset, header.partitionLeaderEpoch(), batch.createFingerprint());
     }
     if (header.nextOffset() <= startOffset) {
       return;
@@ -322,9 +318,9 @@ final class SourceReader {
             if (offset >= startOffset && offset < stripeEnd && !isConversionCancelled) {
               inputBytes += length;
               long arrivalMillis =
-                  timestampMillis < MIN_TIMESTAMP_MILLIS || timestampMillis > MAX_TIMESTAMP_MILLIS
-                      ? context.node().clock().millis()
-                      : Math.max(timestampMillis, minArrivalMillis);
+                  BatchDecoder.isValidTimestamp(timestampMillis)
+                      ? Math.max(timestampMillis, minArrivalMillis)
+                      : context.node().clock().millis();
               if (decoder.getRejectionKey() instanceof RejectionKey key
                   && key.findRejectionReason(table.tableId()) instanceof String reason) {
                 converter.rejectRecord(
@@ -333,7 +329,7 @@ final class SourceReader {
                 converter.addRecord(bytes, start, length, partition, offset, arrivalMillis);
               }
               if (converter.isFull()) {
-                advanceTask(task, offset + 1, epoch);
+                advanceTask(task, batch, offset + 1);
                 appendSegment();
                 waitForPipeline();
                 // A stopping reader does not wait, so more rows would exceed the memory budget.
@@ -345,15 +341,12 @@ final class SourceReader {
     if (isConversionCancelled) {
       return;
     }
-    advanceTask(
-        task,
-        Math.min(header.nextOffset(), stripeEnd),
-        header.baseOffset() < stripeEnd ? epoch : -1);
+    advanceTask(task, batch, Math.min(header.nextOffset(), stripeEnd));
   }
 
-  private void advanceTask(PartitionTask task, long nextOffset, int epoch) {
+  private void advanceTask(PartitionTask task, FetchResult.SourceBatch batch, long nextOffset) {
     if (nextOffset > task.position.nextOffset()) {
-      task.position = new SourcePosition(topicId, nextOffset, epoch);
+      task.advancePosition(batch, nextOffset);
       advancedTasks.add(task);
     }
   }
@@ -366,9 +359,10 @@ final class SourceReader {
     }
   }
 
-  private void handleMissingOffset(PartitionTask task, OptionalLong divergence) {
+  /** {@code action} ends the session. The rows that it leaves valid are committed at once. */
+  private void endSession(PartitionTask task, Runnable action) {
     appendSegment();
-    sessionStarter.handleMissingOffset(task, divergence);
+    action.run();
     if (!task.position.equals(task.sessionStart)) {
       pipeline.sealCheckpoint();
     }
@@ -379,13 +373,7 @@ final class SourceReader {
     if (advancedTasks.isEmpty()) {
       return;
     }
-    List<ReadSession.Range> ranges = new ArrayList<>();
-    for (PartitionTask task : advancedTasks) {
-      ranges.add(
-          new ReadSession.Range(
-              Objects.requireNonNull(task.session), task.rangeStart, task.position));
-      task.rangeStart = task.position;
-    }
+    List<ReadSession.Range> ranges = advancedTasks.stream().map(PartitionTask::takeRange).toList();
     advancedTasks.clear();
     RecordConverter.Batches batches = acquireBuffers().converter().takeBatches();
     if (hasProducerTimestamps) {
@@ -432,11 +420,11 @@ final class SourceReader {
 
       if (task.hasValidSession() && sessionStarter.isPositionInLog(task)) {
         task.isFetching = true;
-        // A stripe also reads the record before it, whose epoch must match the preceding stripe's.
         fetcher.startPartition(
             task.share.partition(),
-            task.position.nextOffset() - (task.followsOtherStripe() ? 1 : 0),
-            task.position.leaderEpoch());
+            task.needsPrecedingBatch()
+                ? new SourcePosition(topicId, task.position.nextOffset() - 1, -1)
+                : task.position);
       }
     }
   }

@@ -1,13 +1,16 @@
 package io.loglake.ingest.writer;
 
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.RateLimiter;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.ingest.IngestSettings;
+import io.loglake.ingest.PositionFingerprints;
 import io.loglake.ingest.SourceTopics;
 import io.loglake.ingest.StoppedPartition;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -17,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +30,8 @@ import org.slf4j.LoggerFactory;
  */
 final class TopicTrimmer {
   private static final Logger LOG = LoggerFactory.getLogger(TopicTrimmer.class);
+
+  private static final Duration OFFSET_TIMEOUT = Duration.ofSeconds(5);
 
   private final WriterContext context;
   private final long delayNanos;
@@ -128,7 +134,7 @@ final class TopicTrimmer {
       long offset = stoppedPartitions.contains(partition) ? 0 : Long.MAX_VALUE;
       for (Map<Integer, SourcePosition> positions : bounds) {
         SourcePosition position = positions.get(partition);
-        // The last committed record stays: Kafka needs its epoch to validate the position.
+        // The last committed record stays: readers compare its batch with the fingerprint.
         offset =
             Math.min(
                 offset,
@@ -139,6 +145,20 @@ final class TopicTrimmer {
       if (offset > 0) {
         offsets.put(partition, offset);
       }
+    }
+    context
+        .topics()
+        .listOffsets(
+            topic.name(), List.copyOf(offsets.keySet()), OffsetSpec.earliest(), OFFSET_TIMEOUT)
+        .forEach((partition, startOffset) -> offsets.remove(partition, startOffset));
+    // A log that was truncated and has grown again holds unsaved records below the positions.
+    var fingerprints = new PositionFingerprints(context.topics(), topic);
+    for (TableSnapshot table : tables) {
+      offsets
+          .keySet()
+          .retainAll(
+              fingerprints.findIntactPartitions(
+                  Maps.filterKeys(table.getSourcePositions(), offsets::containsKey)));
     }
     if (!offsets.isEmpty()) {
       context.topics().deleteRecords(topic, offsets);

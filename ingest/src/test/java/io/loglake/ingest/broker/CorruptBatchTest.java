@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.loglake.core.Futures;
+import io.loglake.core.table.SourcePosition;
 import io.loglake.ingest.fetch.BatchFetcher;
 import io.loglake.ingest.fetch.FetchResult;
 import java.io.ByteArrayOutputStream;
@@ -174,7 +175,7 @@ class CorruptBatchTest {
 
       for (int partition = 0; partition < 3; partition++) {
         try (BatchFetcher fetcher = createFetcher(cluster)) {
-          fetcher.startPartition(partition, 0, -1);
+          fetcher.startPartition(partition, new SourcePosition("", 0, -1));
           assertThat(fetchBytes(fetcher, BATCH_COUNT * BATCH_BYTES)).isEqualTo(logs.get(partition));
         }
       }
@@ -192,7 +193,7 @@ class CorruptBatchTest {
       byte[] expectedBatch = createBatchWithLowerBaseOffset(cluster);
 
       try (BatchFetcher fetcher = createFetcher(cluster)) {
-        fetcher.startPartition(0, 1, -1);
+        fetcher.startPartition(0, new SourcePosition("", 1, -1));
         assertThat(fetchBytes(fetcher, expectedBatch.length)).startsWith(expectedBatch);
       }
     }
@@ -226,7 +227,7 @@ class CorruptBatchTest {
               Arrays.copyOfRange(
                   logs.get(partition), (2 - partition) * BATCH_BYTES, BATCH_COUNT * BATCH_BYTES);
 
-          fetcher.startPartition(partition, 1, -1);
+          fetcher.startPartition(partition, new SourcePosition("", 1, -1));
 
           assertThat(fetchBytes(fetcher, expected.length)).isEqualTo(expected);
         }
@@ -289,7 +290,7 @@ class CorruptBatchTest {
   private static void assertCommittedBatches(KafkaTestCluster cluster, int partition) {
     List<FetchResult.SourceBatch> batches = new ArrayList<>();
     try (BatchFetcher fetcher = createFetcher(cluster)) {
-      fetcher.startPartition(partition, 0, -1);
+      fetcher.startPartition(partition, new SourcePosition("", 0, -1));
       waitUntil(
           "three transactions",
           () -> {
@@ -316,7 +317,7 @@ class CorruptBatchTest {
       Path segment = cluster.getFirstSegment(1, 0);
 
       try (BatchFetcher fetcher = createFetcher(cluster)) {
-        fetcher.startPartition(0, 1, -1);
+        fetcher.startPartition(0, new SourcePosition("", 1, -1));
         assertThat(fetchBytes(fetcher, expectedBatch.length)).startsWith(expectedBatch);
 
         byte[] expectedLog = Files.readAllBytes(segment);
@@ -324,7 +325,7 @@ class CorruptBatchTest {
         // Kafka's seek throws at a magic byte of 0.
         flipBits(segment, MAGIC_INDEX, 2);
         fetcher.stopPartition(0);
-        fetcher.startPartition(0, 0, -1);
+        fetcher.startPartition(0, new SourcePosition("", 0, -1));
         assertThat(fetchBytes(fetcher, expectedLog.length)).isEqualTo(expectedLog);
 
         crashNodes(cluster, 1);

@@ -5,9 +5,10 @@ import static io.loglake.ingest.broker.KafkaTestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.core.Futures;
+import io.loglake.core.table.SourcePosition;
+import io.loglake.ingest.TestCluster;
 import io.loglake.ingest.fetch.BatchFetcher;
 import io.loglake.ingest.fetch.FetchResult;
-import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
@@ -126,10 +128,50 @@ class ExternalCorruptBatchTest {
   }
 
   @Test
-  @ExpectedFailure("N138")
   void rejectsACorruptTransactionIndexBeforeItFetchesTheMarker() throws IOException {
     assertThat(fetchAbortedBatch(5, TestTransactions.LARGE_RECORD_BYTES))
         .noneMatch(FetchResult.SourceBatch::isVisible);
+  }
+
+  /** The second transaction keeps the first one's marker beyond the last stable offset. */
+  @Test
+  void stopsAtAMarkerThatContradictsSavedRows() throws IOException {
+    try (TestCluster cluster =
+            new TestCluster(
+                Map.of(
+                    "kafka.bootstrap_servers",
+                    CLIENT_ADDRESS,
+                    "writer.checkpoint_interval",
+                    "300ms"));
+        var aborting = cluster.createProducer(Map.of("transactional.id", "aborting"));
+        var committing = cluster.createProducer(Map.of("transactional.id", "committing"))) {
+      cluster.createTable("contradicted", 1);
+      long id = 0;
+      for (var producer : List.of(aborting, committing)) {
+        producer.initTransactions();
+        producer.beginTransaction();
+        Futures.await(
+            producer.send(
+                TestCluster.createRecord("contradicted", 0, "{\"id\":%d}".formatted(id++))));
+      }
+      aborting.abortTransaction();
+      Path index = directory.resolve("contradicted-0/%020d.txnindex".formatted(0));
+      TestCluster.waitUntil("the index entry", () -> index.toFile().length() > 0);
+      CorruptBatchTest.flipBits(index, TestTransactions.PRODUCER_ID_INDEX, 64);
+      cluster.startWriter("a");
+      cluster.assertIds("contradicted", LongStream.of(0));
+      cluster.stopWriter("a");
+
+      committing.commitTransaction();
+      cluster.startWriter("a");
+
+      TestCluster.waitUntil(
+          "the stop", () -> cluster.admin.listPartitions().getFirst().state().equals("stopped"));
+      assertThat(cluster.admin.listPartitions().getFirst().error())
+          .contains("from offset 0 were saved as committed", "opposite outcome at offset 2");
+      cluster.resumeIngest("contradicted");
+      cluster.assertIds("contradicted", LongStream.of(0, 1));
+    }
   }
 
   /** Offset 0 is in the broker's topic, and offset 100 is beyond its end. */
@@ -144,7 +186,7 @@ class ExternalCorruptBatchTest {
             false,
             _ -> {},
             () -> {})) {
-      fetcher.startPartition(0, offset, 0);
+      fetcher.startPartition(0, new SourcePosition("", offset, 0));
       List<FetchResult> results = new ArrayList<>();
       waitUntil(
           "a response for the topic id",
@@ -234,7 +276,7 @@ class ExternalCorruptBatchTest {
             allowsGaps,
             _ -> {},
             () -> {})) {
-      fetcher.startPartition(partition, offset, 0);
+      fetcher.startPartition(partition, new SourcePosition("", offset, 0));
       waitUntil(
           "a batch or a corruption error",
           () -> {

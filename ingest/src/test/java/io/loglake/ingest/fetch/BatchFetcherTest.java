@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.loglake.core.table.SourcePosition;
+import io.loglake.core.table.SourcePosition.Fingerprint;
 import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -85,7 +87,7 @@ class BatchFetcherTest {
 
     try (BatchFetcher fetcher = startFetcher(2, -1, false)) {
       assertThat(waitForResult(fetcher, result -> !(result instanceof FetchResult.Failed)))
-          .isEqualTo(new FetchResult.Diverged(0, 1));
+          .isEqualTo(new FetchResult.OutOfRange(0));
     }
   }
 
@@ -117,7 +119,7 @@ class BatchFetcherTest {
     FakeBroker follower = startBroker("0:a");
     leader.leaderEpoch = 1;
 
-    try (BatchFetcher fetcher = startFetcher(2, lastEpoch, false)) {
+    try (BatchFetcher fetcher = startFetcher(createPositionAfter("1:b", lastEpoch), false)) {
       waitForFailure(fetcher, "broker 1");
       leader.log = follower.log = parseLog("0:a 1:x 2:y");
       follower.leaderEpoch = 1;
@@ -128,13 +130,12 @@ class BatchFetcherTest {
   }
 
   @Test
-  @ExpectedFailure("N183")
   void reportsATruncationIfTheLeaderEpochChangesBeforeTheFollowerConfirms() throws IOException {
     FakeBroker leader = startBroker("0:a");
     FakeBroker follower = startBroker("0:a");
     leader.leaderEpoch = 1;
 
-    try (BatchFetcher fetcher = startFetcher(2, -1, false)) {
+    try (BatchFetcher fetcher = startFetcher(createPositionAfter("1:b", -1), false)) {
       waitForFailure(fetcher, "broker 1");
       leader.log = follower.log = parseLog("0:a 1:x 2:y");
       leader.leaderEpoch = follower.leaderEpoch = 2;
@@ -144,22 +145,102 @@ class BatchFetcherTest {
     }
   }
 
-  /** The record before offset 1 is trimmed, that before 3 compacted, and the log ends at 6. */
+  /** The record before offset 3 is compacted. */
   @ParameterizedTest
-  @CsvSource({"0, -1", "1, -1", "2, 0", "3, -1", "4, 0", "6, 0", "7, -1", "8, -1"})
-  void addsTheLeaderEpochOnlyOfAnExistingRecord(long offset, int expectedEpoch) throws IOException {
-    FakeBroker broker = startBroker("1:b 3:def");
-    broker.logStartOffset = 1;
-    broker.leaderEpoch = 2;
-    String topicId = Uuid.ZERO_UUID.toString();
+  @CsvSource({"2, 0, 1:b", "3, -1, 3:def", "4, 0, 3:def", "6, 0, 3:def"})
+  void fetchesTheFingerprintOfAPosition(long offset, int expectedEpoch, String expectedBatch)
+      throws IOException {
+    try (LogReader reader = openReaderOfTrimmedLog()) {
+      assertThat(reader.fetchPosition(0, offset, 1))
+          .isEqualTo(
+              new SourcePosition(
+                  Uuid.ZERO_UUID.toString(),
+                  offset,
+                  expectedEpoch,
+                  createPositionAfter(expectedBatch, 0).fingerprint()));
+    }
+  }
 
-    assertThat(
-            PositionEpochs.addMissingEpochs(
-                Map.of("bootstrap.servers", broker.getAddress()),
-                FakeBroker.TOPIC,
-                topicId,
-                Map.of(0, new SourcePosition(topicId, offset, -1))))
-        .isEqualTo(Map.of(0, new SourcePosition(topicId, offset, expectedEpoch)));
+  @Test
+  void fetchesNoBatchOutsideOfTheLog() throws IOException {
+    try (LogReader reader = openReaderOfTrimmedLog()) {
+      assertThat(reader.fetchPosition(0, 1, 1).fingerprint()).isEqualTo(Fingerprint.ofLogStart(1));
+      assertThat(reader.fetchPositions(Map.of(0, 7L), Map.of())).isEmpty();
+      assertThatThrownBy(() -> reader.fetchPosition(0, 8, 1)).hasMessageContaining("retry");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0:a 1:x 2:y", "0:a 1:xy 3:z", "0:a 1:x"})
+  void reportsAReusedLeaderEpochAfterAReconnect(String newLog) throws IOException {
+    FakeBroker broker = startBroker("0:a 1:b");
+
+    try (BatchFetcher fetcher = startFetcher(0, -1, false)) {
+      assertThat(fetchBaseOffsets(fetcher)).containsExactly(0L, 1L);
+      broker.restartWithLog(parseLog(newLog));
+
+      assertThat(waitForResult(fetcher, result -> !(result instanceof FetchResult.Failed)))
+          .isEqualTo(new FetchResult.Diverged(0, 1));
+    }
+  }
+
+  @Test
+  void reportsALogThatStartsBelowAPositionAtItsStart() throws IOException {
+    startBroker("0:a 1:x 2:y");
+
+    try (BatchFetcher fetcher =
+        startFetcher(new SourcePosition("", 2, -1, Fingerprint.ofLogStart(2)), false)) {
+      assertThat(waitForResult(fetcher, result -> !(result instanceof FetchResult.Failed)))
+          .isEqualTo(new FetchResult.Diverged(0, 2));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0:a 1:b 2:c, 0", "0:a 2:c, 0", "2:c, 2"})
+  void continuesIfTheLastBatchIsIntactCompactedOrTrimmed(String log, long logStartOffset)
+      throws IOException {
+    startBroker(log).logStartOffset = logStartOffset;
+
+    try (BatchFetcher fetcher = startFetcher(createPositionAfter("1:b", 0), true)) {
+      assertThat(fetchBaseOffsets(fetcher)).containsExactly(2L);
+    }
+  }
+
+  @Test
+  void reportsEmptyResponsesAsADelay() throws IOException {
+    FakeBroker broker = startBroker("0:a");
+    broker.omitsRecords = true;
+
+    try (BatchFetcher fetcher = startFetcher(0, -1, false)) {
+      assertThat(
+              waitForResult(fetcher, result -> result.toString().contains("offset 0")).toString())
+          .contains("delays")
+          .doesNotContain("corrupt");
+      broker.omitsRecords = false;
+
+      assertThat(fetchBaseOffsets(fetcher)).containsExactly(0L);
+    }
+  }
+
+  /** Batch b was at offset 5, or the saved batch d at offset 3. */
+  @ParameterizedTest
+  @ValueSource(strings = {"0:a 3:d 1:b 6:z", "0:a 7:d 9:z"})
+  void rejectsAShiftedBaseOffsetInACompactedLogOfTheOnlyReplica(String log) throws IOException {
+    startBroker(log);
+
+    assertCorruptionIsReported(createPositionAfter("3:d", 0), true);
+  }
+
+  @Test
+  void refetchesTheLastBatchAtAGapOfTheOnlyReplica() throws IOException {
+    FakeBroker broker = startBroker("0:a 1:b");
+
+    try (BatchFetcher fetcher = startFetcher(0, -1, true)) {
+      assertThat(fetchBaseOffsets(fetcher)).containsExactly(0L, 1L);
+      broker.log = parseLog("0:a 1:b 0:c 6:z");
+
+      waitForFailure(fetcher, "corrupt header");
+    }
   }
 
   @Test
@@ -171,7 +252,7 @@ class BatchFetcherTest {
     otherLeader.refusesLogins = true;
 
     try (BatchFetcher fetcher = startSaslFetcher(1)) {
-      fetcher.startPartition(1, 0, -1);
+      fetcher.startPartition(1, new SourcePosition("", 0, -1));
       waitForFailure(fetcher, "Authentication failed");
       leader.log = parseLog("0:a 1:b");
 
@@ -189,9 +270,9 @@ class BatchFetcherTest {
       // The client logs in again only after it has handled the first refusal.
       for (int attempt = 0; follower.loginCount.get() < 2; attempt++) {
         assertThat(attempt).isLessThan(400);
-        fetcher.startPartition(0, 0, -1);
+        fetcher.startPartition(0, new SourcePosition("", 0, -1));
         assertThat(fetchBaseOffsets(fetcher)).containsExactly(0L);
-        fetcher.startPartition(0, 1, 0);
+        fetcher.startPartition(0, new SourcePosition("", 1, 0));
         waitForResult(fetcher, FetchResult.Idle.class::isInstance);
       }
       leader.log = parseLog("0:a 1:b");
@@ -226,34 +307,14 @@ class BatchFetcherTest {
   }
 
   @Test
-  @ExpectedFailure("N217")
   void reportsATruncationWithoutFetchVersion12() throws IOException {
     FakeBroker broker = startBroker("0:a");
     broker.maxFetchVersion = 11;
     broker.leaderEpoch = 1;
     broker.log = parseLogWithEpochs("0:a 1:x 2:y", 0, 1, 1);
 
-    try (BatchFetcher fetcher = startFetcher(2, 0, false)) {
+    try (BatchFetcher fetcher = startFetcher(createPositionAfter("1:b", 0), false)) {
       assertThat(waitForResult(fetcher, result -> !(result instanceof FetchResult.Failed)))
-          .isEqualTo(new FetchResult.Diverged(0, 1));
-    }
-  }
-
-  /** Epoch 0 ends at offset 1 in the log that was read, and at 2 in that of the next leader. */
-  @Test
-  @ExpectedFailure("N218")
-  void reportsTheFirstDivergentOffsetAfterTwoUncleanElections() throws IOException {
-    FakeBroker broker = startBroker("0:a");
-    broker.leaderEpoch = 1;
-    broker.log = parseLogWithEpochs("0:a 1:x 2:y", 0, 1, 1);
-
-    try (BatchFetcher fetcher = startFetcher(0, -1, false)) {
-      assertThat(fetchBaseOffsets(fetcher)).containsExactly(0L, 1L, 2L);
-      broker.divergentOffset = 2;
-      broker.log = parseLogWithEpochs("0:a 1:b 2:c", 0, 0, 2);
-      broker.leaderEpoch = 2;
-
-      assertThat(waitForResult(fetcher, FetchResult.Diverged.class::isInstance))
           .isEqualTo(new FetchResult.Diverged(0, 1));
     }
   }
@@ -269,7 +330,7 @@ class BatchFetcherTest {
       follower.refusesLogins = false;
 
       assertThat(waitForResult(fetcher, result -> !(result instanceof FetchResult.Failed)))
-          .isEqualTo(new FetchResult.Diverged(0, 1));
+          .isEqualTo(new FetchResult.OutOfRange(0));
     }
   }
 
@@ -298,7 +359,7 @@ class BatchFetcherTest {
       throws IOException {
     startBroker(log);
 
-    assertCorruptionIsReported(position, false);
+    assertCorruptionIsReported(new SourcePosition("", position, 0), false);
   }
 
   /** Batch gh was at offset 6. A reported truncation would make RESUME INGEST skip it. */
@@ -307,16 +368,15 @@ class BatchFetcherTest {
   void rejectsALastBatchThatWasLoweredBelowThePosition() throws IOException {
     startBroker("0:abc 3:def 2:gh");
 
-    assertCorruptionIsReported(6, false);
+    assertCorruptionIsReported(createPositionAfter("3:def", 0), false);
   }
 
   /** Batch def was at offset 3. The responses equal those of a log trimmed within a batch. */
   @Test
-  @ExpectedFailure("N149")
   void rejectsSuchABaseOffsetIfThePrecedingBatchIsTrimmed() throws IOException {
     startBroker("0:abc 2:def 5:g").logStartOffset = 3;
 
-    assertCorruptionIsReported(3, false);
+    assertCorruptionIsReported(createPositionAfter("0:abc", 0), false);
   }
 
   @ParameterizedTest
@@ -394,10 +454,10 @@ class BatchFetcherTest {
   /** Batch b was at offset 5. The log equals an intact compacted one. */
   @Test
   @ExpectedFailure("N35")
-  void rejectsABaseOffsetLoweredIntoAGapOfTheOnlyReplica() throws IOException {
+  void rejectsAShiftedBaseOffsetIfLogCompactionRemovedTheLastBatch() throws IOException {
     startBroker("0:a 1:b 6:z");
 
-    assertCorruptionIsReported(4, true);
+    assertCorruptionIsReported(createPositionAfter("3:d", 0), true);
   }
 
   @Test
@@ -444,6 +504,17 @@ class BatchFetcherTest {
     }
   }
 
+  private LogReader openReaderOfTrimmedLog() throws IOException {
+    FakeBroker broker = startBroker("1:b 3:def");
+    broker.logStartOffset = 1;
+    broker.leaderEpoch = 2;
+    return new LogReader(
+        Map.of("bootstrap.servers", broker.getAddress()),
+        FakeBroker.TOPIC,
+        Uuid.ZERO_UUID.toString(),
+        TIMEOUT);
+  }
+
   private FakeBroker startBroker(String log) throws IOException {
     FakeBroker broker = new FakeBroker(brokers);
     broker.log = parseLog(log);
@@ -452,12 +523,16 @@ class BatchFetcherTest {
   }
 
   private BatchFetcher startFetcher(long position, int lastEpoch, boolean allowsGaps) {
+    return startFetcher(new SourcePosition("", position, lastEpoch), allowsGaps);
+  }
+
+  private BatchFetcher startFetcher(SourcePosition position, boolean allowsGaps) {
     properties.put("bootstrap.servers", brokers.getFirst().getAddress());
     properties.put("metadata.max.age.ms", 1_000);
     var fetcher =
         new BatchFetcher(
             properties, FakeBroker.TOPIC, Uuid.ZERO_UUID, allowsGaps, _ -> {}, () -> {});
-    fetcher.startPartition(0, position, lastEpoch);
+    fetcher.startPartition(0, position);
     return fetcher;
   }
 
@@ -477,8 +552,8 @@ class BatchFetcherTest {
             result instanceof FetchResult.Failed failed && failed.cause().contains(expectedText));
   }
 
-  private void assertCorruptionIsReported(long position, boolean allowsGaps) {
-    try (BatchFetcher fetcher = startFetcher(position, 0, allowsGaps)) {
+  private void assertCorruptionIsReported(SourcePosition position, boolean allowsGaps) {
+    try (BatchFetcher fetcher = startFetcher(position, allowsGaps)) {
       assertThat(
               waitForResult(
                   fetcher,
@@ -510,6 +585,15 @@ class BatchFetcherTest {
       }
     }
     throw new IllegalStateException("No matching fetch result within " + TIMEOUT);
+  }
+
+  private static SourcePosition createPositionAfter(String batch, int lastEpoch) {
+    RecordBatch header = parseLog(batch).getFirst();
+    return new SourcePosition(
+        "",
+        header.nextOffset(),
+        lastEpoch,
+        new FetchResult.SourceBatch(header, ByteBuffer.allocate(0), true).createFingerprint());
   }
 
   private static List<RecordBatch> parseLog(String log) {

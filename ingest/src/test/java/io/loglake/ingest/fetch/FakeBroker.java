@@ -10,6 +10,7 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.message.ApiMessageType;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -42,8 +43,8 @@ final class FakeBroker implements AutoCloseable {
   volatile int leaderEpoch;
   volatile short maxFetchVersion = ApiKeys.FETCH.latestVersion();
 
-  /** Unless negative, the divergence for every fetch that has a last epoch. */
-  volatile long divergentOffset = -1;
+  /** Whether responses have no records, as during a throttled read from tiered storage. */
+  volatile boolean omitsRecords;
 
   volatile boolean refusesLogins;
   volatile int maxLoginCount = Integer.MAX_VALUE;
@@ -53,6 +54,7 @@ final class FakeBroker implements AutoCloseable {
   volatile int partitionCount = 1;
 
   private final List<FakeBroker> replicas;
+  private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private final ServerSocket serverSocket = new ServerSocket(0, 0, InetAddress.ofLiteral(HOST));
 
   /** {@code replicas} are in sync, and the index of each is its broker id. */
@@ -65,6 +67,14 @@ final class FakeBroker implements AutoCloseable {
     return HOST + ":" + serverSocket.getLocalPort();
   }
 
+  /** Closes all connections before any request reads {@code newLog}. */
+  synchronized void restartWithLog(List<RecordBatch> newLog) throws IOException {
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+    log = newLog;
+  }
+
   @Override
   public void close() throws IOException {
     serverSocket.close();
@@ -73,6 +83,7 @@ final class FakeBroker implements AutoCloseable {
   private void serveConnection() {
     try (Socket socket = serverSocket.accept()) {
       Thread.startVirtualThread(this::serveConnection);
+      sockets.add(socket);
       socket.setTcpNoDelay(true);
       var input = new DataInputStream(socket.getInputStream());
       var output = new DataOutputStream(socket.getOutputStream());
@@ -142,7 +153,7 @@ final class FakeBroker implements AutoCloseable {
     return response;
   }
 
-  private FetchResponseData createFetchResponse(FetchRequestData request) {
+  private synchronized FetchResponseData createFetchResponse(FetchRequestData request) {
     var partition = request.topics().getFirst().partitions().getFirst();
     long offset = partition.fetchOffset();
     long endOffset = log.getLast().nextOffset();
@@ -152,10 +163,6 @@ final class FakeBroker implements AutoCloseable {
       data.setErrorCode(Errors.FENCED_LEADER_EPOCH.code());
     } else if (partition.currentLeaderEpoch() > leaderEpoch) {
       data.setErrorCode(Errors.UNKNOWN_LEADER_EPOCH.code());
-    } else if (divergentOffset >= 0 && partition.lastFetchedEpoch() >= 0) {
-      data.divergingEpoch().setEpoch(0).setEndOffset(divergentOffset);
-    } else if (offset > endOffset && partition.lastFetchedEpoch() == leaderEpoch) {
-      data.divergingEpoch().setEpoch(leaderEpoch).setEndOffset(endOffset);
     } else if (offset < logStartOffset || offset > endOffset) {
       data.setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code());
     } else {
@@ -165,9 +172,10 @@ final class FakeBroker implements AutoCloseable {
       ByteBuffer bytes = ByteBuffer.allocate(log.stream().mapToInt(RecordBatch::sizeInBytes).sum());
       log.stream()
           .dropWhile(batch -> batch.lastOffset() < offset)
-          .limit(MAX_RESPONSE_BATCH_COUNT)
+          .limit(omitsRecords ? 0 : MAX_RESPONSE_BATCH_COUNT)
           .forEach(batch -> batch.writeTo(bytes));
       data.setLogStartOffset(logStartOffset)
+          .setHighWatermark(endOffset)
           .setLastStableOffset(endOffset)
           .setRecords(MemoryRecords.readableRecords(bytes.flip()));
     }

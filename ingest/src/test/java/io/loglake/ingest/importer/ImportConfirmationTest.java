@@ -293,7 +293,7 @@ class ImportConfirmationTest {
     TestCluster.waitUntil(
         "a stopped partition",
         () -> cluster.admin.listPartitions().getFirst().state().equals("stopped"));
-    assertThat(cluster.admin.resumePartitions(tableName, _ -> {})).isEqualTo(1);
+    assertThat(cluster.resumeIngest(tableName)).isEqualTo(1);
   }
 
   private Result importFile() throws Exception {

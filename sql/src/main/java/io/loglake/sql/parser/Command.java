@@ -98,7 +98,8 @@ public sealed interface Command {
   record SetTableOptions(String tableName, Map<String, String> options) implements AlterTable {}
 
   /** ALTER TABLE RESUME INGEST. */
-  record ResumeIngest(String tableName) implements AlterTable {}
+  record ResumeIngest(String tableName, Map<Integer, Long> offsetsByPartition)
+      implements AlterTable {}
 
   /** ALTER TABLE RENAME TO. */
   record RenameTable(String tableName, String newName) implements AlterTable {}

@@ -1,7 +1,9 @@
 package io.loglake.sql.parser;
 
+import com.google.common.primitives.Longs;
 import io.loglake.catalog.Catalog.ColumnDefinition;
 import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.engine.value.IntervalText;
 import io.loglake.engine.value.TimeZones;
@@ -10,6 +12,7 @@ import io.loglake.sql.parser.Lexeme.Kind;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -381,7 +384,7 @@ final class CommandParser {
       return new Command.SetTableOptions(name, parseOptions());
     }
     if (cursor.acceptSyntax("resume", "ingest")) {
-      return new Command.ResumeIngest(name);
+      return new Command.ResumeIngest(name, parsePartitionOffsets());
     }
     if (cursor.acceptSyntax("alter")) {
       return parseAlterColumn(name);
@@ -420,6 +423,33 @@ final class CommandParser {
     }
     rejectSecondAction();
     return new Command.DropColumn(tableName, name, ifExists);
+  }
+
+  /** Parses the optional list {@code PARTITION p OFFSET n [, ...]}. */
+  private Map<Integer, Long> parsePartitionOffsets() {
+    Map<Integer, Long> offsets = new HashMap<>();
+    if (cursor.peekLexeme(0).matches("partition")) {
+      do {
+        int partition = (int) parseNumberAfter("partition", Integer.MAX_VALUE);
+        if (offsets.put(partition, parseNumberAfter("offset", Long.MAX_VALUE)) != null) {
+          throw new LogLakeException(
+              ErrorCode.INVALID_PARAMETER_VALUE,
+              "Partition %d has more than one offset".formatted(partition));
+        }
+      } while (cursor.acceptSyntax(","));
+    }
+    return offsets;
+  }
+
+  private long parseNumberAfter(String keyword, long maxValue) {
+    cursor.expectSyntax(keyword);
+    String text = cursor.expectKind(Kind.NUMBER);
+    if (Longs.tryParse(text) instanceof Long value && value <= maxValue) {
+      return value;
+    }
+    throw new LogLakeException(
+        ErrorCode.INVALID_PARAMETER_VALUE,
+        "Expected an integer from 0 to %d: %s=%s".formatted(maxValue, keyword, text));
   }
 
   private Command parseAlterColumn(String tableName) {

@@ -1,0 +1,122 @@
+package io.loglake.ingest.fetch;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.apache.kafka.clients.Metadata;
+import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.PartitionInfo;
+import org.jspecify.annotations.Nullable;
+
+/** Selects and connects to the brokers of a {@link Cursor}, by the client's current metadata. */
+final class ReplicaSelector {
+  private static final Duration FOLLOWER_CONNECTION_INTERVAL = Duration.ofSeconds(30);
+
+  private final Metadata metadata;
+  private final NetworkClient client;
+
+  ReplicaSelector(Metadata metadata, NetworkClient client) {
+    this.metadata = metadata;
+    this.client = client;
+  }
+
+  /** Returns the leader, and after each failure the next replica. */
+  Node selectReplica(Cursor cursor, Node leader) {
+    if (cursor.failureCount == 0) {
+      return leader;
+    }
+    List<Node> replicas = listReplicas(cursor, leader);
+    return replicas.get(cursor.failureCount % replicas.size());
+  }
+
+  /** Returns {@code leader} and then the in-sync followers, the preferred one first. */
+  private List<Node> listReplicas(Cursor cursor, Node leader) {
+    List<Node> replicas = new ArrayList<>(List.of(leader));
+    if (metadata.fetch().partition(cursor.partition) instanceof PartitionInfo partition) {
+      Arrays.stream(partition.inSyncReplicas())
+          .filter(node -> !node.isEmpty() && node.id() != leader.id())
+          .sorted(Comparator.comparing(node -> node.id() != cursor.preferredFollowerId))
+          .forEach(replicas::add);
+    }
+    return replicas;
+  }
+
+  /**
+   * Returns the follower to probe, or null if all in-sync followers have confirmed the leader
+   * epoch. A deposed leader cannot shrink its in-sync set, which thus includes its successor.
+   */
+  @Nullable Node startEpochProbe(Cursor cursor, Node leader) {
+    var probe = new HeaderProbe.CurrentEpoch(getLeaderEpoch(cursor));
+    for (Node replica : listReplicas(cursor, leader)) {
+      if (probe.leaderEpoch() >= 0
+          && !replica.equals(leader)
+          && cursor.startProbe(replica, probe)) {
+        return replica;
+      }
+    }
+    return null;
+  }
+
+  /** Without a reachable leader, any broker that refuses the login may be the leader. */
+  void requireAcceptedLogins() {
+    for (Node node : metadata.fetch().nodes()) {
+      if (client.authenticationException(node) instanceof RuntimeException failure) {
+        throw failure;
+      }
+    }
+  }
+
+  /** Throws if the leader refuses the login, because only a new client reloads the credentials. */
+  boolean isReady(Cursor cursor, Node node, long nowMillis) {
+    if (client.authenticationException(node) instanceof RuntimeException failure
+        && isCurrentLeader(cursor, node)) {
+      throw failure;
+    }
+    if (client.connectionFailed(node)) {
+      if (isCurrentLeader(cursor, node)) {
+        requireAcceptedLogins();
+      }
+      metadata.requestUpdate(false);
+    }
+    return client.ready(node, nowMillis);
+  }
+
+  /**
+   * A leader without new records may be a deposed one that still names itself in its metadata, and
+   * the client prefers connected brokers for its periodic metadata request.
+   */
+  void connectToFollowers(Cursor cursor, Node leader) {
+    if (System.nanoTime() - cursor.nextFollowerConnectionNanos >= 0) {
+      cursor.nextFollowerConnectionNanos =
+          System.nanoTime() + FOLLOWER_CONNECTION_INTERVAL.toNanos();
+      for (Node replica : listReplicas(cursor, leader)) {
+        client.ready(replica, MonotonicTime.INSTANCE.milliseconds());
+      }
+    }
+  }
+
+  /** Returns -1 if the metadata has no epoch. */
+  int getLeaderEpoch(Cursor cursor) {
+    return metadata.currentLeader(cursor.partition).epoch.orElse(-1);
+  }
+
+  boolean hasSeveralReplicas(Cursor cursor) {
+    return metadata
+        .currentLeader(cursor.partition)
+        .leader
+        .filter(node -> listReplicas(cursor, node).size() > 1)
+        .isPresent();
+  }
+
+  boolean isFallbackReplica(Cursor cursor, Node node) {
+    return cursor.failureCount > 0 && !isCurrentLeader(cursor, node);
+  }
+
+  boolean isCurrentLeader(Cursor cursor, Node node) {
+    return metadata.currentLeader(cursor.partition).leader.equals(Optional.of(node));
+  }
+}

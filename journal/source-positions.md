@@ -1,0 +1,68 @@
+# A source position names content
+
+## Problem
+
+A position was a topic id, an offset and a leader epoch. Kafka reuses all three: a broker on an older copy of its disk repeats epochs (K1),
+Kafka before 2.7 checks none (N217), and before 2.8 every topic has the id zero (N171, N202). A stop also stored its resume offset, which was
+wrong once the intact disk returned (N190), after two unclean elections (N218), and below an open transaction (K2). Each earlier attempt
+traded duplicates for a silent loss, because two different histories left the same stored state (N149, N183, N190, N227).
+
+## Design
+
+**Fingerprint.** A position holds the offset range, CRC and timestamp of its last batch. `BatchFetcher` fetches that batch from each
+replica once for each connection and leader epoch, and at a gap of the only replica. `CommitValidator` compares the start of each range,
+which replaces the stripes' epoch comparison. `DROP TABLE` and `kafka_start` store fingerprints with their offsets.
+
+**`RESUME INGEST`** stores nothing in advance (`PositionResolver`). If the fingerprint matches, it clears the stop. Otherwise it searches
+the log for the first unread record. A sampled record is:
+
+| Result | Evidence |
+|---|---|
+| Saved | A row with its offset has its broker timestamp. With producer timestamps: a consistent time, and equal values in the row's non-NULL columns, under any `epoch_unit`. |
+| Unread | Every reading of that offset left a different row; or it is beyond the reported divergence; or the broker appended it after the last saved batch. |
+| Unknown | Anything else: an expired, deleted or aborted record, a value in a dropped column, a difference only in a renamed one. |
+
+If an unknown record precedes the first unread one, that offset is accepted only at the end of a leader epoch that the table read, with no
+newer timestamp before it. Otherwise the statement fails with `55000`, and the operator states `PARTITION p OFFSET n`.
+
+**Transactions (N138, N186).** The fetcher holds up to 16 MiB of batches until their markers arrive, and fetches nothing twice. What it
+releases earlier is listed in the position with its assumed outcome and producer epoch. The opposite marker, or data of another epoch without
+a marker, stops the partition. A stripe does not know that list when it reads, so it is checked and merged just before its commit.
+
+**Migration.** The new fields are absent from old JSON, and `resumeOffset` is ignored. A writer that starts a session at an old position
+fetches its batch, and commits the fingerprint as an empty range if the epochs agree. An old stopped position is resolved by its rows.
+
+## Options and wrong guesses
+
+- **Bisection**, as first planned, needs one table scan for each step, because nothing indexes `_source_offset`: 30 scans for 10^9 offsets.
+  Sampling 16 intervals of 8 records needs 7, and all partitions share them.
+- **"With no saved rows, use the broker's divergence offset"** repeats N218 if the rows were deleted, and K1 if the log is still short. It
+  became the narrower rule above.
+- **Comparing only values** would take a record that is produced again at its old offset for the saved one. Equal records are two rows (C12),
+  so the timestamp counts too.
+- **Checking the batch within the regular fetch** would save a request. If that batch is an abort marker, the response lists its transaction,
+  and dropping the marker would hide the producer's next one. The check is a separate probe.
+- **`KafkaChannel.equals` compares node ids**, so the first version saw no reconnect. `reportsAReusedLeaderEpochAfterAReconnect` found it.
+- **Deleting `LogDirectory.stopTruncatedPartitions` opened a loss** (found by reading): until a reader noticed the rollback, `TopicTrimmer`
+  could delete the new records below the position. It now checks every table's fingerprint first.
+- **A matching fingerprint is not enough after a resume.** If the intact disk returns before a new record is saved, the common batch matches,
+  and the lost records would be read twice. Such a position keeps the lost batch's timestamp, and stops at a next batch that is not newer.
+
+## Cost
+
+- Speed: one more fetch for each partition after a start, reconnect or leader change; it replaces the second replica's confirmation of the
+  first batch. Trimming fetches 64 KiB two or three times for each partition and table. A position grows by about 100 bytes of JSON. A reader
+  of transactional records copies up to 16 MiB. Throughput was not measured.
+- `RESUME INGEST` after a truncation reads two columns of every file in each round, on one query node. On a very large table, state the offset.
+- Availability: `RESUME INGEST` needs the leader of each stopped partition, and may need an offset. A rollback of the only bundled node is
+  noticed by a writer, not at the node's start; a running writer whose leader epoch went back is `stalled` for up to 60 s first. A producer
+  that sets old timestamps can need a second `RESUME INGEST`. A position at the log start stops if a crash lowers that start.
+
+## Still possible
+
+- If retention or log compaction removed or rewrote the last batch, only the epoch is checked (N35,
+  `rejectsAShiftedBaseOffsetIfLogCompactionRemovedTheLastBatch`). So it is for an old position until its first session.
+- N149's batch that was lowered below the position is lost, after a visible stop: no offset selects it.
+- N138 beyond the read-ahead, and N186: the rows are wrong, and the partition stops. A producer that keeps its epoch hides N186. Neither is
+  followed across a gap or a stripe of a compacted topic.
+- New records with the same offsets, values and producer timestamps as lost ones pass for saved.
