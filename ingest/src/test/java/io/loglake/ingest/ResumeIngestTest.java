@@ -58,7 +58,9 @@ class ResumeIngestTest {
     names.addAll(OWN_TOPICS);
     names.forEach(ResumeIngestTest::createTable);
     names.forEach(name -> produceRecords(name, 0, KEPT_COUNT));
+    createTable("emptied");
     copyDisk(cluster, directory, "copy");
+    produceRecords("emptied", 0, 3);
     names.forEach(name -> produceRecords(name, KEPT_COUNT, SAVED_COUNT));
     new TopicLifecycle(cluster.catalog, cluster.topics).prepareDrop(cluster.getTable("recreated"));
     cluster.catalog.dropTable("recreated");
@@ -68,6 +70,7 @@ class ResumeIngestTest {
         () ->
             names.stream()
                 .allMatch(name -> name.equals("recreated") || getNextOffset(name) == SAVED_COUNT));
+    cluster.assertIds("emptied", LongStream.range(0, 3));
     cluster.stopWriter("a");
     restoreDisk(cluster, directory, "copy");
     names.forEach(name -> produceRecords(name, SAVED_COUNT, TOTAL_COUNT));
@@ -87,6 +90,15 @@ class ResumeIngestTest {
   @ValueSource(strings = {"own", "plain", "legacy"})
   void continuesAfterTheLastSavedRecord(String name) {
     assertResumeSavesIds(name, LongStream.range(0, TOTAL_COUNT));
+  }
+
+  @Test
+  void continuesAtTheStartOfALogThatLostAllRecords() {
+    assertResumeSavesIds("emptied", LongStream.range(0, 3));
+
+    produceRecords("emptied", 3, 5);
+
+    cluster.assertIds("emptied", LongStream.range(0, 5));
   }
 
   @Test

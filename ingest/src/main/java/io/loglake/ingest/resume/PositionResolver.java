@@ -161,7 +161,7 @@ public final class PositionResolver implements AutoCloseable {
           partition,
           fetchResumePosition(
               partition, pending.history().position(), pending.search().getMaxOffset()));
-      if (!hasFingerprint(partition, pending.logEnd())) {
+      if (pending.logEnd().nextOffset() > 0 && !hasFingerprint(partition, pending.logEnd())) {
         throw new LogLakeException(
             ErrorCode.UNAVAILABLE, "Kafka truncated the log again; retry: partition=" + partition);
       }

@@ -1,8 +1,10 @@
 package io.loglake.ingest.writer;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.RateLimiter;
 import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableSnapshot;
@@ -151,6 +153,7 @@ final class TopicTrimmer {
         .listOffsets(
             topic.name(), List.copyOf(offsets.keySet()), OffsetSpec.earliest(), OFFSET_TIMEOUT)
         .forEach((partition, startOffset) -> offsets.remove(partition, startOffset));
+    Set<Integer> trimmablePartitions = Set.copyOf(offsets.keySet());
     // A log that was truncated and has grown again holds unsaved records below the positions.
     var fingerprints = new PositionFingerprints(context.topics(), topic);
     for (TableSnapshot table : tables) {
@@ -162,6 +165,12 @@ final class TopicTrimmer {
     }
     if (!offsets.isEmpty()) {
       context.topics().deleteRecords(topic, offsets);
+    }
+    if (offsets.size() < trimmablePartitions.size()) {
+      throw new LogLakeException(
+          ErrorCode.UNAVAILABLE,
+          "Kafka did not serve the last saved batch: partitions="
+              + Sets.difference(trimmablePartitions, offsets.keySet()));
     }
   }
 }
