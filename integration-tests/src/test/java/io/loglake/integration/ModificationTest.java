@@ -167,6 +167,10 @@ class ModificationTest {
         "DROP TABLE cohort; CREATE TABLE cohort AS SELECT 100000 / 3.0 AS id, 1e30 AS big",
         "22003");
     assertFails("CREATE TABLE unstorable AS SELECT ARRAY[1]", "0A000");
+
+    assertFails("CREATE TABLE unstorable AS SELECT 'a'::char(3) AS code", "0A000");
+    cluster.execute("CREATE TABLE small_numbers AS SELECT 1::smallint AS n");
+    assertFails("SELECT n << 20 FROM small_numbers", "0A000");
     assertIds("cohort", List.of("0", "1", "2"));
   }
 
@@ -345,14 +349,18 @@ class ModificationTest {
   @Test
   void storesQuotientsAsDoubles() throws SQLException {
     cluster.execute(
-        "CREATE TABLE quotients AS SELECT avg(x) AS mean, 100 * (1.0 * count(*) / 8) AS percent, round(avg(x), 2) AS rounded, 1 / 3.0 AS third FROM (VALUES (100), (200), (401)) AS v (x)");
+        "CREATE TABLE quotients AS SELECT avg(x) AS mean, 100 * (1.0 * count(*) / 8) AS percent, round(avg(x), 2) AS rounded, 1 / 3.0 AS third, avg(x)::numeric(20, 1) AS converted FROM (VALUES (100), (200), (401)) AS v (x)");
     assertThat(
             cluster.queryRows(
                 "SELECT data_type FROM system.columns WHERE table_name = 'quotients' AND NOT is_hidden ORDER BY ordinal_position"))
         .containsExactly(
-            "DOUBLE PRECISION", "DOUBLE PRECISION", "DECIMAL(18, 2)", "DOUBLE PRECISION");
+            "DOUBLE PRECISION",
+            "DOUBLE PRECISION",
+            "DECIMAL(18, 2)",
+            "DOUBLE PRECISION",
+            "DECIMAL(18, 1)");
     assertThat(runPsql("TABLE quotients"))
-        .isEqualTo("233.66666666666666|37.5|233.67|0.3333333333333333");
+        .isEqualTo("233.66666666666666|37.5|233.67|0.3333333333333333|233.7");
   }
 
   @Test
@@ -372,6 +380,11 @@ class ModificationTest {
             first.execute("COMMIT")
             assert_fails("40001", lambda: second.execute("COMMIT"))
             assert read_column(second, "SELECT id FROM doctors ORDER BY id") == expected_ids, sql
+
+        first.execute("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT 1")
+        other.execute("CREATE TABLE nurses AS SELECT 1 AS id")
+        first.execute("INSERT INTO nurses VALUES (2); INSERT INTO nurses SELECT count(*) FROM nurses")
+        assert_fails("40001", lambda: first.execute("COMMIT"))
         """);
   }
 

@@ -159,7 +159,7 @@ final class ClientSession implements SqlSession {
     if (transaction.holdsSnapshot() || !openQueries.listQueries().isEmpty()) {
       idleTimeouts.add(new Timeout(service.getIdleResourceTimeout(), this::releaseIdleResources));
     }
-    if (transaction.isInBlock()) {
+    if (transaction.isInBlock() || holdsLargeWrites()) {
       idleTimeouts.add(
           new Timeout(
               getIdleInTransactionTimeout(),
@@ -258,9 +258,13 @@ final class ClientSession implements SqlSession {
   /** Uncommitted rows cannot be released, so a session that holds many must end. */
   private Duration getIdleInTransactionTimeout() {
     Duration timeout = parameters.getIdleInTransactionTimeout();
-    return transaction.getChanges().getWriteSize().heapBytes() > MAX_IDLE_WRITE_BYTES
+    return holdsLargeWrites()
         ? Comparators.min(timeout, service.getIdleResourceTimeout())
         : timeout;
+  }
+
+  private boolean holdsLargeWrites() {
+    return transaction.getChanges().getWriteSize().heapBytes() > MAX_IDLE_WRITE_BYTES;
   }
 
   private void cancelIdleTimeouts() {

@@ -28,7 +28,7 @@ final class DecimalColumns {
   private static final Pattern APPROXIMATE_FUNCTIONS =
       Pattern.compile("/|avg|stddev.*|var.*|sqrt|exp|ln|log|log10|pow|power");
   private static final Set<String> ROUNDING_FUNCTIONS =
-      Set.of("round", "trunc", "floor", "ceil", "ceiling", "sign");
+      Set.of("round", "trunc", "floor", "ceil", "ceiling", "sign", "cast_to_numeric");
 
   private DecimalColumns() {}
 

@@ -7,13 +7,18 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableWrite;
+import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.Vectors;
 import io.loglake.sql.DefinitionExecutor.PendingDefinition;
 import io.loglake.sql.parser.Command;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 
 /** The validated DDL and the row changes of a transaction, in the order of their statements. */
@@ -105,6 +110,13 @@ final class PendingChanges {
   static TableWrite mergeTableWrites(TableDefinition table, List<TableWrite> writes) {
     List<Batch> insertedRows = new ArrayList<>();
     List<Batch> deletedRowIds = new ArrayList<>();
+    // Shared between batches, because no memory is reserved for them.
+    Map<Map.Entry<DataType, Integer>, ColumnVector> nullVectors = new HashMap<>();
+    BiFunction<DataType, Integer, ColumnVector> nullVectorFactory =
+        (type, rowCount) ->
+            nullVectors.computeIfAbsent(
+                Map.entry(type, rowCount),
+                _ -> Vectors.createVector(type, Collections.nCopies(rowCount, null)));
     for (TableWrite write : writes) {
       if (write.table().tableId() != table.tableId()) {
         throw createConcurrentDdlError(table);
@@ -117,7 +129,9 @@ final class PendingChanges {
           write.table().schema().columns().stream().map(Column::fieldId).toList();
       write
           .insertedRows()
-          .forEach(rows -> insertedRows.add(addMissingColumns(rows, fieldIds, table)));
+          .forEach(
+              rows ->
+                  insertedRows.add(addMissingColumns(rows, fieldIds, table, nullVectorFactory)));
       deletedRowIds.addAll(write.deletedRowIds());
     }
     return new TableWrite(
@@ -125,7 +139,10 @@ final class PendingChanges {
   }
 
   private static Batch addMissingColumns(
-      Batch rows, List<Integer> fieldIds, TableDefinition table) {
+      Batch rows,
+      List<Integer> fieldIds,
+      TableDefinition table,
+      BiFunction<DataType, Integer, ColumnVector> nullVectorFactory) {
     List<Column> columns = table.schema().columns();
     if (Lists.transform(columns, Column::fieldId).equals(fieldIds)) {
       return rows;
@@ -136,8 +153,7 @@ final class PendingChanges {
                 column ->
                     fieldIds.contains(column.fieldId())
                         ? rows.getColumn(fieldIds.indexOf(column.fieldId()))
-                        : Vectors.createVector(
-                            column.type(), Collections.nCopies(rows.rowCount(), null)))
+                        : nullVectorFactory.apply(column.type(), rows.rowCount()))
             .toList(),
         rows.rowCount());
   }

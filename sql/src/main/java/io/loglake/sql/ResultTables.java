@@ -14,6 +14,7 @@ import io.loglake.sql.binder.Binder;
 import io.loglake.sql.binder.BoundQuery;
 import io.loglake.sql.binder.InsertBinder;
 import io.loglake.sql.parser.Command;
+import io.loglake.sql.plan.DeclaredTypes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -46,6 +47,15 @@ final class ResultTables {
       String name =
           (index < create.columnNames().size() ? create.columnNames() : query.names()).get(index);
       DataType type = query.columns().get(index).type();
+      DeclaredTypes.Type declaredType =
+          InsertBinder.getDeclaredType(binder, query.columns().get(index));
+      if (declaredType == DeclaredTypes.Type.REAL || declaredType == DeclaredTypes.Type.CHAR) {
+        throw new SqlException(
+            ErrorCode.FEATURE_NOT_SUPPORTED,
+            "columns of type real or char(n) are not supported: column=" + name,
+            0,
+            "Cast it to double precision or text.");
+      }
       if (DecimalColumns.isApproximate(query, index)) {
         type = DataType.DOUBLE;
       } else if (type.kind() == TypeKind.NUMERIC || type.kind() == TypeKind.DECIMAL) {
@@ -59,7 +69,9 @@ final class ResultTables {
                 case NUMERIC -> DecimalColumns.findDecimalType(name, rows, index);
                 default -> type.removeDomain();
               },
-              true));
+              true,
+              declaredType.isSmallint(),
+              null));
     }
     return new Command.CreateTable(create.name(), columns, options, false);
   }

@@ -195,6 +195,9 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
     Optional<TableWrite> write = transaction.findPendingWrite(tableName, allowsUncommittedTables);
     getSnapshot()
         .findTable(tableName)
+        // A written table that another session created after the snapshot has rows that this read
+        // misses.
+        .or(() -> write.flatMap(_ -> getLatestSnapshot().findTable(tableName)))
         .ifPresent(table -> transaction.recordTableRead(table.getDefinition().tableId()));
     return write;
   }

@@ -240,7 +240,8 @@ final class Transaction {
         isCommitted = true;
       }
     } finally {
-      discardChanges();
+      changes.truncateEntries(0);
+      writeSnapshotId = OptionalLong.empty();
       snapshotId = OptionalLong.empty();
       requiredTableIds.clear();
       addEntryBytes(-entryBytes);
@@ -277,15 +278,17 @@ final class Transaction {
 
   /** Adds the writes that {@code statement} returns, and commits them outside a transaction. */
   void executeModification(UserAccount user, Supplier<List<TableWrite>> statement) {
-    boolean commits = !isInBatch && !parameters.isInTransaction();
+    if (isInBatch || isInBlock) {
+      changes.addWrites(user, statement);
+      return;
+    }
+    beginBatch();
     try {
       changes.addWrites(user, statement);
-      if (commits) {
-        applyChanges();
-      }
+      commitBatch();
     } finally {
-      if (commits) {
-        discardChanges();
+      if (isInBatch) {
+        recordFailure();
       }
     }
   }
@@ -391,11 +394,6 @@ final class Transaction {
               tableId -> batch.requireUnchanged(tableId, snapshotId.orElseThrow()));
         },
         commitQueryFactory);
-  }
-
-  private void discardChanges() {
-    changes.truncateEntries(0);
-    writeSnapshotId = OptionalLong.empty();
   }
 
   private void checkInBlock() {

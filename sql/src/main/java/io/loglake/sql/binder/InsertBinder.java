@@ -9,6 +9,7 @@ import io.loglake.engine.FunctionCatalog;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.sql.SqlException;
+import io.loglake.sql.plan.DeclaredTypes;
 import io.loglake.sql.plan.ScalarExpressions;
 import java.util.List;
 import java.util.Set;
@@ -40,6 +41,11 @@ public final class InsertBinder {
     this.binder = binder;
     this.targets = targets;
     this.requiresAllTargets = requiresAllTargets;
+  }
+
+  /** Returns the PostgreSQL type of {@code value}, which a column that stores it must keep. */
+  public static DeclaredTypes.Type getDeclaredType(Binder binder, Expression value) {
+    return binder.getAllocator().getDeclaredTypes().getType(value);
   }
 
   /** Returns a query whose outputs have the types of the first targets. */
