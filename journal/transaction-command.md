@@ -46,6 +46,19 @@ The drop of a renamed table is recorded under its new name. `CREATE TABLE` with 
 A `DELETE` kept an uncompressed bitmap for each file, and a Base64 copy in each queued task, while its query accounted 4 bytes for each deleted row.
 By calculation, one row in each of 4,096 files of 4 million rows took up to 4.8 GB. With Zstandard, 100 rows of 8 million take 708 bytes. The searches of one process now share four permits, so their buffers do not grow with the number of statements.
 
+## Mistakes
+
+- An `ALTER` and a file update of one table in one snapshot lost the `ALTER`: `SnapshotState` applied each update to the previous snapshot. The first catalog tests had no such transaction that committed.
+- A repeated `DELETE` finds no row, and an empty batch succeeded on a full store. That acknowledged a deletion that no backup held, so row changes now call `requireBackup`.
+- A full store freed only dropped and expired files, so a `TRUNCATE` left its files there until a backup succeeded.
+
+## Check under faults
+
+One run of 180 s on 11 processes, with a level-0 delay of 2 s, a snapshot retention of 20 s, and a tenth of the records already expired. Three clients moved rows to another table with `DELETE` and `INSERT`.
+Catalog members in turn were killed 7 times and paused 3 times, and writers were killed twice. All 518 transactions committed, the slowest in under 9 s, and none of 271 reads saw a row in both tables.
+Each of 552,600 rows was then in exactly one table, also after all catalog disks were emptied and restored.
+
 ## Cost
 
 Every `INSERT`, `DELETE` and `TRUNCATE` waits for a backup of the whole catalog. Concurrent ones share it. While the object store accepts no backup, they take effect but fail.
+In that cluster, on 4 shared cores, ten single-row `INSERT` statements took 77 to 215 ms.

@@ -379,7 +379,7 @@ abstract class AbstractCatalog implements Catalog {
               : submitCommand(batch.createCommand(sequence, fileUpdates), incarnation);
       if (result.isApplied()) {
         // An empty batch waits too, because it may repeat a statement whose backup failed.
-        confirmDurability(incarnation, batch.hasOnlyDrops());
+        confirmDurability(incarnation, batch.allowsFullStore());
         return result;
       }
       // A file that moved to a manifest in the meantime is still live.

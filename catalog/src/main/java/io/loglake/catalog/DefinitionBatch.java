@@ -45,6 +45,7 @@ public final class DefinitionBatch {
   private final List<Command.TableRead> reads = new ArrayList<>();
   private final Map<Long, FileChange> fileChanges = new TreeMap<>();
   private boolean hasListedTables;
+  private boolean requiresBackup;
   private int tableCount;
   private long lastAssignedSnapshotId;
 
@@ -190,6 +191,13 @@ public final class DefinitionBatch {
     reads.add(new Command.TableRead(tableId, snapshotId));
   }
 
+  /**
+   * Makes even an empty batch fail while a full store refuses the backup of earlier transactions.
+   */
+  public void requireBackup() {
+    requiresBackup = true;
+  }
+
   /** Returns the values whose keys start with {@code keyPrefix}, with this batch's changes. */
   public Map<String, String> findProperties(String keyPrefix) {
     readPrefixes.add(keyPrefix);
@@ -299,8 +307,9 @@ public final class DefinitionBatch {
         && reads.isEmpty();
   }
 
-  boolean hasOnlyDrops() {
-    return propertyCommands.isEmpty()
+  boolean allowsFullStore() {
+    return !requiresBackup
+        && propertyCommands.isEmpty()
         && fileChanges.isEmpty()
         && tableCommands.stream().allMatch(Command.DropTable.class::isInstance);
   }

@@ -8,7 +8,6 @@ import io.loglake.core.Futures;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
-import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TimeRange;
 import java.util.ArrayList;
 import java.util.List;
@@ -118,9 +117,9 @@ final class GarbageCollector {
   }
 
   /**
-   * Makes room in a store that refuses a backup: deletes the dropped and expired files of expired
-   * snapshots, although the newest backup lists them. It keeps manifests and the inputs of
-   * compaction, which a restore needs. Returns the count. One thread calls it.
+   * Makes room in a store that refuses a backup: deletes the files that expired snapshots removed
+   * without a replacement, although the newest backup lists them. It keeps manifests and the inputs
+   * of compaction, which a restore needs. Returns the count. One thread calls it.
    */
   int purgeDiscardedFiles(Usage usage) {
     History history = state.getHistory();
@@ -133,13 +132,14 @@ final class GarbageCollector {
         continue;
       }
       for (TableUpdate update : Objects.requireNonNull(snapshot.commit()).updates()) {
-        if (update.operation() == TableChange.Operation.DROP) {
+        if (!update.addedFiles().isEmpty() || !update.addedRejectedFiles().isEmpty()) {
+          continue;
+        }
+        if (update.removesAllFiles()) {
           TableState table = snapshots.get(index - 1).getTable(update.tableId());
           files.addAll(table.findFiles(BucketRange.ALL, TimeRange.ALL));
           files.addAll(table.getRejectedFiles());
-        } else if (update.operation() == TableChange.Operation.RETENTION
-            && update.addedFiles().isEmpty()
-            && update.addedRejectedFiles().isEmpty()) {
+        } else {
           update.removedFiles().forEach(removed -> files.add(removed.file()));
           files.addAll(update.removedRejectedFiles());
         }
@@ -218,8 +218,7 @@ final class GarbageCollector {
   private static void visitRemovedPaths(
       SnapshotState before, SnapshotState after, Consumer<String> consumer) {
     for (TableUpdate update : Objects.requireNonNull(after.commit()).updates()) {
-      if (update.operation() == TableChange.Operation.DROP
-          || update.operation() == TableChange.Operation.TRUNCATE) {
+      if (update.removesAllFiles()) {
         before.getTable(update.tableId()).visitObjectPaths(consumer);
         continue;
       }

@@ -82,6 +82,11 @@ record TableUpdate(
     return later.definition == null ? null : createForDdl(Operation.CREATE, later.definition);
   }
 
+  /** Returns whether this removes every file of the table, without listing them. */
+  boolean removesAllFiles() {
+    return operation == Operation.DROP || operation == Operation.TRUNCATE;
+  }
+
   TableChange toChange(long snapshotId) {
     return new TableChange(
         tableId,

@@ -35,6 +35,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A catalog that is not current, or not the only owner of its objects, must not act on them. */
@@ -278,6 +279,38 @@ class CatalogOwnershipTest {
               omission -> assertThat(omission).contains("table=events, rowCount=1,"),
               omission ->
                   assertThat(omission).isEqualTo("Omitted a table: table=dropped, rowCount=1"));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DELETE", "TRUNCATE"})
+  void freesFullStoreButAcknowledgesNoRowChange(Operation operation) {
+    try (var cluster = startCluster("first", 1)) {
+      CatalogClient client = cluster.startClient("writer");
+      long tableId = createTable(client, "events");
+      saveRows(client, 0, 2);
+      waitUntil(() -> client.getBackupSnapshotId() == 3);
+      List<DataFile> removedFiles =
+          operation == Operation.DELETE ? TestTables.listFiles(client, tableId) : List.of();
+      store.isFull = true;
+
+      TestTables.assertFailsWith(
+          ErrorCode.DISK_FULL,
+          () ->
+              client.commitTransaction(
+                  batch ->
+                      batch.changeFiles(
+                          new Catalog.FileChange(
+                              batch.getTable("events"),
+                              operation,
+                              removedFiles,
+                              List.of(),
+                              List.of(),
+                              List.of()))));
+      TestTables.assertFailsWith(
+          ErrorCode.DISK_FULL, () -> client.commitTransaction(DefinitionBatch::requireBackup));
+
+      waitUntil(() -> listPaths("tables/").isEmpty());
     }
   }
 

@@ -108,6 +108,31 @@ class TransactionTest {
                 batch -> batch.createTable(newId, "other", COLUMNS, Map.of())));
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"INSERT", "DELETE", "TRUNCATE"})
+  void keepsTheDdlAndTheFilesOfOneTable(Operation operation) {
+    appendRows(catalog, tableId, 0, 2);
+    List<DataFile> oldFiles = listFiles(catalog, tableId);
+
+    catalog.changeDefinitions(
+        batch -> {
+          batch.renameTable("events", "renamed");
+          batch.changeFiles(
+              createChange(
+                  events,
+                  operation,
+                  operation == Operation.DELETE ? oldFiles : List.of(),
+                  List.of(allocateFile(catalog, tableId, 5))));
+        });
+
+    TableSnapshot table = readTable(catalog, tableId);
+    assertThat(table.getDefinition().name()).isEqualTo("renamed");
+    assertThat(table.getRowCount()).isEqualTo(operation.erasesRows() ? 5 : 7);
+    assertThat(GarbageCollector.listReplacedPaths(catalog.state.getHistory()))
+        .containsExactlyInAnyOrderElementsOf(
+            oldFiles.stream().filter(_ -> operation.erasesRows()).map(DataFile::path).toList());
+  }
+
   @Test
   void givesEachTableItsOwnId() {
     long reservedId = catalog.reserveTableId();

@@ -99,7 +99,14 @@ public final class RowWriter {
           prepared.stream().flatMap(write -> write.createChange().stream()).toList();
       CommitResult result =
           catalog.commitTransaction(
-              definitions.andThen(batch -> changes.forEach(batch::changeFiles)));
+              batch -> {
+                definitions.accept(batch);
+                changes.forEach(batch::changeFiles);
+                // A DELETE that finds no row may repeat one that no backup holds.
+                if (!writes.isEmpty()) {
+                  batch.requireBackup();
+                }
+              });
       if (!(result instanceof CommitResult.Conflict conflict)) {
         return;
       }

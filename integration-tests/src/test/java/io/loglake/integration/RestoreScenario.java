@@ -45,7 +45,17 @@ final class RestoreScenario {
               .mapToObj("{\"id\": %1$d, \"quantity\": %1$d, \"price\": %1$d.5}"::formatted)
               .toList());
       assertCountsUpperHalf(cluster, "quantity");
-      cluster.execute("DROP USER removed");
+      for (String sql :
+          List.of(
+              "DROP USER removed",
+              "CREATE TABLE sample AS SELECT id FROM orders WHERE id < 3",
+              "CREATE VIEW sample_ids AS SELECT id FROM sample",
+              "CREATE USER reader PASSWORD 'password' ROLE restricted",
+              "GRANT SELECT ON sample_ids TO reader",
+              "INSERT INTO sample VALUES (7)",
+              "DELETE FROM sample WHERE id = 1")) {
+        cluster.execute(sql);
+      }
 
       emptyCatalog(cluster);
       Programs.runLogLake("catalog", "restore", "--dir", cluster.getDirectory().toString())
@@ -53,7 +63,11 @@ final class RestoreScenario {
 
       assertCountsUpperHalf(cluster, "quantity");
       tool.getCatalog().openLatestSnapshot().close();
-      assertThat(tool.getCatalog().getProperties("user/")).isEmpty();
+      assertThat(tool.getCatalog().getProperties("user/")).containsOnlyKeys("user/reader");
+      assertThat(
+              cluster.queryRows(
+                  "SELECT id FROM sample_ids WHERE has_table_privilege('reader', 'sample_ids', 'SELECT') AND NOT has_table_privilege('reader', 'sample', 'SELECT') ORDER BY id"))
+          .containsExactly("0", "2", "7");
 
       cluster.getLocalCluster().killNodes(List.of("writer-1"));
       emptyCatalog(cluster);
