@@ -22,3 +22,5 @@ do not answer them.
 state file counts as intact: it fetches what reachable peers list, but waits for none.
 
 **Retest.** A new independent model tester (storage) found N38 and N40.
+
+**Later.** [blob-disk-admission.md](blob-disk-admission.md) has the rule that now decides the replica count and readiness.

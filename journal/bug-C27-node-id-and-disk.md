@@ -19,3 +19,5 @@ new id.
 expects three copies and still reports the bug; it has to accept the refusal.
 
 **Retest.** A new independent model tester (storage) found no new bug in a brief trial, which may not have covered every part of C27.
+
+**Later.** [blob-disk-admission.md](blob-disk-admission.md) has the rule that now decides the replica count and readiness.

@@ -16,3 +16,5 @@ it is ready.
 
 **Retest** (independent model tester, operator tools). A blob node exited with status 1 after its directory was deleted under load and refilled it at
 its next start, while a decommissioned node still exited with 0.
+
+**Later.** [blob-disk-admission.md](blob-disk-admission.md) has the rule that now decides the replica count and readiness.

@@ -16,3 +16,5 @@
 
 **Retest** (independent model tester, operator tools). Replaced blob disks became ready with mixed versions, after an id change, after a restore and
 two at once, and one waited for a stopped node until its removal.
+
+**Later.** [blob-disk-admission.md](blob-disk-admission.md) has the rule that now decides the replica count and readiness.

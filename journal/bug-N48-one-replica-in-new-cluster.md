@@ -1,4 +1,4 @@
-# N48: a new cluster saves files with one replica (partly open)
+# N48: a new cluster saves files with one replica
 
 - **Found by:** a model that read the code.
 - **Symptom:** Until the second blob node had started once, commits succeeded and Kafka was trimmed, so the loss of that one disk lost saved records.
@@ -25,3 +25,5 @@ not rerun.
 **Retest** (independent model tester, operator tools). In a new local cluster whose second blob node was paused at launch, CREATE TABLE
 reported 58030 and 3,000 acknowledged records stayed unsaved (stalled, requiredCount=2). After the first blob disk was emptied and all nodes
 restarted, every record was saved once.
+
+**Later.** [blob-disk-admission.md](blob-disk-admission.md) has the rule that now decides the replica count and readiness.

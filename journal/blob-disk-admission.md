@@ -1,0 +1,66 @@
+# The catalog declares the replica count and the valid blob disks
+
+## Problem
+
+The blob service inferred two facts from the nodes that happened to answer.
+
+| Id | Inference | Result |
+|---|---|---|
+| N48 | One registered blob node means that one replica is enough. | A new cluster, or three nodes with one `node.id`, saved files once, and `verify` printed OK. |
+| K3 | A disk is complete if it has what its peers list. | Three nodes without their mounts agreed that nothing was missing. Rows saved then were lost when the mounts returned. |
+| N174 | The same, for a rolled-back disk, or a replica handed off beyond the sixth node. | `/ready` was 200 while a stopped node held the last replica. |
+| K4 | A disk is intact while `.disk-state` exists. | `rm -r objects/*` keeps dotfiles. Done on each node in turn, it lost every row behind a 200. |
+
+## Decision
+
+- **Replica count.** Each blob node registers its `blob.min_replicas` (default 2), and the highest value applies. A disk that is older than the
+  setting and knows no other member registers none, which counts as 1 only while it is the only blob node.
+- **Admission.** After each start a disk is unverified, says so in its write responses, and a write needs one replica on a verified disk. The node
+  compares the disk with the catalog's paths (`MissingReplicas`): its share if the catalog records this disk id, otherwise all of them. It copies
+  those below the minimum count, and is admitted if none is unavailable.
+- **Override.** `blob.accept_data_loss` writes the unavailable paths to `.lost-objects`. Its token is in the catalog.
+- **Deleted files.** `ReplicaStore` knows its paths, and looks for 256 each second and at each `/ready`, and for all in each repair pass. A missing one
+  starts a new `CatchUp` with a pending disk.
+
+Deleted: `ExpectedNodes` and its system property, `CatchUp.listLastReplicas`, the handoff lists, and the member count in the write quorum.
+
+## Options
+
+Unless it says otherwise, an option was rejected on paper and not built.
+
+| Option | Why not |
+|---|---|
+| The count as a catalog property | A restore writes its claim while the catalog is suspended or empty, when no property can be set or known. Registrations work then, and need no migration step. |
+| The state machine admits disks in `UpdateNodes` | Stored log entries would replay with another outcome. |
+| The client decides from its membership view which disk is admitted | A process with an empty disk answers at the old address before the view changes. The response has to say it. |
+| Admit every node's first disk, and trust a recorded one at once | Missing mounts at the first start after the upgrade, and old copies of all disks, repeat K3. So every start checks. |
+| An override that remembers nothing | The tables keep referring to lost files, so every later restart would need it again. |
+| A disk that loses files while it runs stops counting for writes | Built first. Reading F5's reproduction showed that deleting the replicas of one file would stop all ingest. It is still the right disk, so it only stops being ready. |
+| Delete `Member.firstDiskId`, as the design said | An emptied catalog cannot tell an added node from a replaced disk. Taken for added, the disk forms a majority with one stale peer, which is C2. Taken for replaced, two nodes added beside a dead one stop backups, which is N38. `replacedDiskBesideAnEmptiedCatalogDoesNotCountForAListing` covers the first. |
+| Delete the peers' listings | They cover uncommitted uploads, and everything while the catalog awaits a restore. They no longer decide admission. |
+| Every restart checks the retained snapshots too | Only the leader can list them, so a cold start would send it one bulk call per node. Pending disks do. |
+
+## Cost
+
+- A new `loglake server` cluster with one blob node saves nothing until it has the setting. The error names it. d63534a was reverted for this.
+- After a cold start, writes wait until one of their nodes has read all manifests and looked for its share. That was not measured on a large store.
+- A node that lacks an unavailable file of its share is not ready, nor are the other roles of its process. If that holds for all live nodes, ingest
+  waits. After a real loss, one start needs the override, and so does each later new disk until the tables are dropped.
+- A blob node keeps its paths in the heap, an estimated 170 bytes each, and uses the manifest cache at its start. The write path has no further call.
+- Gained: a replaced disk no longer waits for a down node if every file has two live replicas.
+
+## Still possible
+
+The loss of both disks of a file with two replicas. A rolled-back disk is ready without a replica that it held by handoff, or of a file that only
+an earlier snapshot uses, while the other holder is down. A catalog without tables or backups admits any disk.
+
+## S3 (K5)
+
+The SDK takes status 200 for success, whatever the body. `ResponseValidator` makes it retry a write without an ETag, and a page of a listing with
+neither a continuation token nor `IsTruncated=false`. Throttled requests are repeated for 15 s. More attempts in the SDK's own strategy would also
+have multiplied its 30 s socket timeouts.
+
+## Tests
+
+`DiskAdmissionTest`, `BlobOperationsTest.savesNothingOnEmptyDisksUntilTheirLossIsAccepted`,
+`ClusterStartTest.savesNothingUntilTheSecondBlobNodeOfTheLayoutHasStarted` and `S3ObjectStoreTest`.
