@@ -28,3 +28,5 @@ of that import have left Kafka before it is repeated, it fails with "not all may
 **Retest** (independent model tester, import and ingest). The finder's script now fails both lost imports. In two runs of RESUME INGEST
 during sending, waiting, killed and concurrent imports, every confirmed import had exact rows and every one with lost records failed. ADD
 COLUMN or a changed flag gives a false error: N228.
+
+**Later.** An import no longer goes through Kafka, and its state keeps the first record: [import-commits-its-own-files.md](import-commits-its-own-files.md).

@@ -15,3 +15,5 @@ finder's script, with three Kafka nodes and all clocks stepped, was not rerun.
 
 **Cost.** A Kafka upgrade may change that constructor, which fails every import test. The admin client keeps the wall clock and is
 replaced at the next call, so a call that spans both the step and a broker failure can still wait (read, not reproduced).
+
+**Later.** An import no longer goes through Kafka, and its state keeps the first record: [import-commits-its-own-files.md](import-commits-its-own-files.md).

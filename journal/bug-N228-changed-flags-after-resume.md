@@ -13,3 +13,5 @@ The table had all of them.
 this trigger has no test of its own.
 
 **Cost.** None.
+
+**Later.** An import no longer goes through Kafka, and its state keeps the first record: [import-commits-its-own-files.md](import-commits-its-own-files.md).

@@ -24,3 +24,5 @@ line that equalled another file's was skipped with exit status 0 (N100).
 **Retest** (independent model tester, clients and connectors). Truncated, gzipped and UTF-16 copies were loaded once or refused, and killed, paused
 and concurrent imports saved 2 million rows exactly once, but a shorter copy was saved again after ADD COLUMN, another --null or when only non-records
 followed it (N123), and so was one imported at the same time as the longer file (N122).
+
+**Later.** An import no longer goes through Kafka, and its state keeps the first record: [import-commits-its-own-files.md](import-commits-its-own-files.md).

@@ -15,3 +15,5 @@ written.
 
 **Retest** (independent model tester, clients and connectors). Six concurrent imports, the loss and restore of the catalog right afterwards, and an
 import of the grown files saved each record once.
+
+**Later.** An import no longer goes through Kafka, and its state keeps the first record: [import-commits-its-own-files.md](import-commits-its-own-files.md).

@@ -1,5 +1,7 @@
 # Exactly-once import
 
+The Kafka protocol below was replaced: [import-commits-its-own-files.md](import-commits-its-own-files.md).
+
 ## Problem
 
 Ctrl-C during an import of 3,000,000 rows saved 535,678, and the same command then made it 3,535,678. The importer was a

@@ -24,7 +24,9 @@ final class SavedRowCounter {
     if (rowCountsByUnconfirmedCommitId.remove(commitId) instanceof Long commitRowCount) {
       rowCount += commitRowCount;
       commitCount++;
-      reporter.reportProgress(() -> "Committed %,d records".formatted(rowCount));
+      if (commitRowCount > 0) {
+        reporter.reportProgress(() -> "Committed %,d records".formatted(rowCount));
+      }
     }
   }
 
