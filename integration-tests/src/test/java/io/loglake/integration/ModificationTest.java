@@ -169,6 +169,8 @@ class ModificationTest {
     assertFails("CREATE TABLE unstorable AS SELECT ARRAY[1]", "0A000");
 
     assertFails("CREATE TABLE unstorable AS SELECT 'a'::char(3) AS code", "0A000");
+    assertFails("CREATE TABLE unstorable AS SELECT '[1]'::jsonb AS document", "0A000");
+    assertFails("CREATE TABLE unstorable (document jsonb)", "0A000");
     cluster.execute("CREATE TABLE small_numbers AS SELECT 1::smallint AS n");
     assertFails("SELECT n << 20 FROM small_numbers", "0A000");
     assertIds("cohort", List.of("0", "1", "2"));

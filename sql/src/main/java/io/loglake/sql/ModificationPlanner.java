@@ -156,6 +156,9 @@ final class ModificationPlanner {
                 "table_name"));
     return runner -> {
       List<Batch> rows = readRows(runner, query, RowIds::computeIds, true);
+      if (rows.isEmpty()) {
+        changes.awaitBackup();
+      }
       return new Outcome(
           "DELETE " + WriteSize.countRows(rows),
           rows.stream().flatMap(this::splitByTable).toList());
@@ -197,6 +200,7 @@ final class ModificationPlanner {
       if (preview.findTable(create.name()).isPresent()
           || ViewDirectory.findView(preview, create.name()).isPresent()) {
         if (create.ifNotExists()) {
+          changes.awaitBackup();
           return new Outcome(getStatementName(create), List.of());
         }
         throw new LogLakeException(

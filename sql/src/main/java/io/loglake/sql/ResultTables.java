@@ -49,10 +49,13 @@ final class ResultTables {
       DataType type = query.columns().get(index).type();
       DeclaredTypes.Type declaredType =
           InsertBinder.getDeclaredType(binder, query.columns().get(index));
-      if (declaredType == DeclaredTypes.Type.REAL || declaredType == DeclaredTypes.Type.CHAR) {
+      if (declaredType == DeclaredTypes.Type.REAL
+          || declaredType == DeclaredTypes.Type.CHAR
+          || type.equals(DataType.JSON)
+          || type.equals(DataType.JSONB)) {
         throw new SqlException(
             ErrorCode.FEATURE_NOT_SUPPORTED,
-            "columns of type real or char(n) are not supported: column=" + name,
+            "columns of type real, char(n), json or jsonb are not supported: column=" + name,
             0,
             "Cast it to double precision or text.");
       }

@@ -85,6 +85,14 @@ final class TransactionChanges {
     }
   }
 
+  /**
+   * Waits for a backup of earlier commits, for a statement that may repeat an unconfirmed one and
+   * changes nothing.
+   */
+  void awaitBackup() {
+    service.getCatalog().changeDefinitions(DefinitionBatch::requireBackup);
+  }
+
   /** Sets the reservation for the pending rows and those of the running statement. */
   void reserveWriteBytes(long bytes) {
     Objects.requireNonNull(writeMemory).resizeReservation(bytes);

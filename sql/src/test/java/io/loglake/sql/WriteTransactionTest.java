@@ -92,6 +92,25 @@ final class WriteTransactionTest {
     assertThat(memory.getReservedBytes()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM system.rejected_records",
+        "CREATE TABLE IF NOT EXISTS events AS SELECT 1"
+      })
+  void waitsForABackupIfARepeatedStatementChangesNothing(String sql) {
+    InterceptedCatalog catalog = new InterceptedCatalog(fixture.catalog);
+    SqlSession session =
+        new SqlService(catalog.proxy, fixture, fixture.store, Settings.DEFAULTS)
+            .openSession("admin", Map.of());
+    catalog.preCommitHook.set(
+        () -> {
+          throw new LogLakeException(ErrorCode.UNAVAILABLE, "no backup");
+        });
+
+    assertErrorCode(session, sql, ErrorCode.UNAVAILABLE);
+  }
+
   @Test
   void terminatesAnIdleSessionThatHoldsManyRows() {
     SqlSession session =

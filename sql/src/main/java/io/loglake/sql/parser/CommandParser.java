@@ -540,7 +540,7 @@ final class CommandParser {
         switch (type.kind()) {
           case NUMERIC, BINARY, INTERVAL, ARRAY -> false;
           case MAP -> typeName.equals("map");
-          case VARCHAR -> !typeName.startsWith("bpchar");
+          case VARCHAR -> type.domain() == null && !typeName.startsWith("bpchar");
           case DOUBLE -> !TypeNames.isSinglePrecision(typeName);
           case TIMESTAMP ->
               TypeNames.getModifiers(typeName).stream().allMatch(precision -> precision == 3);
