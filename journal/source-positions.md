@@ -47,6 +47,8 @@ fetches its batch, and commits the fingerprint as an empty range if the epochs a
   could delete the new records below the position. It now checks every table's fingerprint first.
 - **A matching fingerprint is not enough after a resume.** If the intact disk returns before a new record is saved, the common batch matches,
   and the lost records would be read twice. Such a position keeps the lost batch's timestamp, and stops at a next batch that is not newer.
+- **A running reader hung after a rollback**, in a run that upgraded a real cluster. Its last metadata, from the broker's shutdown, had no leader
+  and a higher epoch, and Kafka's client ignores lower ones. The fetcher is now replaced once the brokers have reported a lower epoch for 5 s.
 
 ## Cost
 
@@ -55,7 +57,7 @@ fetches its batch, and commits the fingerprint as an empty range if the epochs a
   of transactional records copies up to 16 MiB. Throughput was not measured.
 - `RESUME INGEST` after a truncation reads two columns of every file in each round, on one query node. On a very large table, state the offset.
 - Availability: `RESUME INGEST` needs the leader of each stopped partition, and may need an offset. A rollback of the only bundled node is
-  noticed by a writer, not at the node's start; a running writer whose leader epoch went back is `stalled` for up to 60 s first. A producer
+  noticed by a writer, not at the node's start; a running writer whose leader epoch went back is `stalled` for about 10 s first. A producer
   that sets old timestamps can need a second `RESUME INGEST`. A position at the log start stops if a crash lowers that start.
 
 ## Still possible

@@ -10,6 +10,7 @@ import io.loglake.core.Futures;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableChange;
+import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.type.DataType;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -44,7 +45,7 @@ class ResumeIngestTest {
   private static final long TOTAL_COUNT = 9_000;
   private static final long PRODUCER_MILLIS = System.currentTimeMillis();
   private static final List<String> OWN_TOPICS =
-      List.of("own", "own_deleted", "recreated", "legacy", "untrimmed");
+      List.of("own", "own_deleted", "recreated", "legacy", "untrimmed", "returned");
   private static final List<String> USER_TOPICS =
       List.of("plain", "added", "renamed", "unit", "dropped", "deleted", "rejected", "stated");
 
@@ -75,6 +76,12 @@ class ResumeIngestTest {
     restoreDisk(cluster, directory, "copy");
     names.forEach(name -> produceRecords(name, SAVED_COUNT, TOTAL_COUNT));
     createTable("recreated");
+    TableSnapshot returned = cluster.getTable("returned");
+    long returnedId = returned.getDefinition().tableId();
+    new ReplacedPositions(1, returned.getSourcePositions())
+        .storePositions(cluster.catalog, returnedId);
+    cluster.catalog.resetSourcePositions(
+        returnedId, returned.getSourcePositions(), Map.of(0, new SourcePosition("interim", 0, -1)));
     SourcePosition legacy = removeFingerprint("legacy");
     new StoppedPartition(0, legacy, "Kafka truncated the log")
         .publish(cluster.catalog, cluster.getTable("legacy"));
@@ -99,6 +106,13 @@ class ResumeIngestTest {
     produceRecords("emptied", 3, 5);
 
     cluster.assertIds("emptied", LongStream.range(0, 5));
+  }
+
+  @Test
+  void locatesTheTruncationOfATopicThatReturns() {
+    cluster.resumeIngest("returned");
+
+    cluster.assertIds("returned", LongStream.range(0, TOTAL_COUNT));
   }
 
   @Test

@@ -188,6 +188,9 @@ public final class BatchFetcher implements AutoCloseable {
       Node node = leader.leader.map(leaderNode -> prepareFetch(cursor, leaderNode)).orElse(null);
       if (leader.leader.isEmpty()) {
         replicas.requireAcceptedLogins();
+        if (connections.isMetadataRolledBack()) {
+          throw createRollbackError(cursor);
+        }
       }
       if (node == null) {
         metadata.requestUpdate(false);
@@ -324,9 +327,9 @@ public final class BatchFetcher implements AutoCloseable {
     Errors error = Errors.forCode(data.errorCode());
     if (error == Errors.NONE) {
       cursor.epochMismatchNanos = null;
-    } else if (error == Errors.UNKNOWN_LEADER_EPOCH && cursor.hasEpochMismatchPersisted()) {
-      // Metadata never accepts a lower epoch, so only a new fetcher can continue.
-      throw error.exception("The leader epoch of " + cursor.partition + " went back");
+    } else if (error == Errors.UNKNOWN_LEADER_EPOCH
+        && (cursor.hasEpochMismatchPersisted() || connections.isMetadataRolledBack())) {
+      throw createRollbackError(cursor);
     }
     if (cursor.pendingProbe instanceof HeaderProbe probe
         && (error == Errors.NONE || error == Errors.OFFSET_OUT_OF_RANGE)) {
@@ -347,6 +350,12 @@ public final class BatchFetcher implements AutoCloseable {
     } else {
       switchReplica(cursor, node, error.message());
     }
+  }
+
+  /** Metadata never accepts a lower epoch, so only a new fetcher can continue. */
+  private static RuntimeException createRollbackError(Cursor cursor) {
+    return Errors.UNKNOWN_LEADER_EPOCH.exception(
+        "The leader epoch of " + cursor.partition + " went back");
   }
 
   private void handleDivergence(Cursor cursor, Node node, long maxDivergentOffset) {

@@ -4,9 +4,11 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.DefaultHostResolver;
@@ -24,8 +26,10 @@ import org.apache.kafka.common.network.KafkaChannel;
 import org.apache.kafka.common.network.NetworkReceive;
 import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.utils.internals.LogContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A Kafka network client that lets its owner wait for memory before it receives a large response.
@@ -38,6 +42,9 @@ final class BrokerConnections implements AutoCloseable {
   private static final int MAX_SMALL_RESPONSE_BYTES = 16 << 10;
   private static final int MAX_IN_FLIGHT_REQUESTS = 2;
 
+  /** Outlasts the propagation of a new leader epoch to the brokers. */
+  private static final Duration MIN_ROLLBACK_DURATION = Duration.ofSeconds(5);
+
   final ApiVersions apiVersions = new ApiVersions();
   final Metadata metadata;
   final NetworkClient client;
@@ -45,6 +52,8 @@ final class BrokerConnections implements AutoCloseable {
   private final Selector selector;
   private final Runnable memoryAcquirer;
   private long memoryWaitNanos;
+  private @Nullable Long olderEpochSinceNanos;
+  private boolean isMetadataRolledBack;
 
   /** {@code memoryAcquirer} is called before a large response is allocated, and may block. */
   BrokerConnections(
@@ -79,6 +88,13 @@ final class BrokerConnections implements AutoCloseable {
           @Override
           protected MetadataRequest.Builder newMetadataRequestBuilder() {
             return MetadataRequest.Builder.forTopicNames(List.of(topicName), false);
+          }
+
+          @Override
+          public synchronized void update(
+              int requestVersion, MetadataResponse response, boolean isPartial, long nowMillis) {
+            super.update(requestVersion, response, isPartial, nowMillis);
+            compareLeaderEpochs(response);
           }
 
           /** After the bootstrap, one broker's refusal must not end the fetches from the others. */
@@ -150,6 +166,14 @@ final class BrokerConnections implements AutoCloseable {
     return selector.channel(node.idString()).selectionKey();
   }
 
+  /**
+   * Returns whether the brokers keep reporting a lower leader epoch, which {@link #metadata}
+   * ignores.
+   */
+  boolean isMetadataRolledBack() {
+    return isMetadataRolledBack;
+  }
+
   boolean hasPartialResponse() {
     return selector.channels().stream()
         .map(KafkaChannel::currentReceive)
@@ -160,6 +184,20 @@ final class BrokerConnections implements AutoCloseable {
   public void close() {
     client.close();
     metrics.close();
+  }
+
+  private void compareLeaderEpochs(MetadataResponse response) {
+    boolean hasOlderEpoch =
+        response.topicMetadata().stream()
+            .flatMap(topic -> topic.partitionMetadata().stream())
+            .anyMatch(
+                partition ->
+                    partition.leaderEpoch.orElse(Integer.MAX_VALUE)
+                        < metadata.lastSeenLeaderEpoch(partition.topicPartition).orElse(-1));
+    long nowNanos = System.nanoTime();
+    long sinceNanos = Objects.requireNonNullElse(olderEpochSinceNanos, nowNanos);
+    olderEpochSinceNanos = hasOlderEpoch ? sinceNanos : null;
+    isMetadataRolledBack = hasOlderEpoch && nowNanos - sinceNanos > MIN_ROLLBACK_DURATION.toNanos();
   }
 
   private final class ResponsePool implements MemoryPool {

@@ -184,6 +184,26 @@ class BatchFetcherTest {
     }
   }
 
+  /** The last metadata of a broker that shuts down can have no leader, which is id -1. */
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 0})
+  void throwsIfTheLeaderEpochWentBack(int lastLeaderId) throws IOException {
+    FakeBroker broker = startBroker("0:a");
+    broker.partitionCount = 2;
+    broker.leaderId = lastLeaderId;
+    broker.leaderEpoch = 2;
+
+    try (BatchFetcher fetcher = startFetcher(0, -1, false)) {
+      fetcher.startPartition(1, new SourcePosition("", 0, -1));
+      assertThat(fetchBaseOffsets(fetcher)).containsExactly(0L);
+      fetcher.stopPartition(1);
+      broker.leaderEpoch = 1;
+      broker.leaderId = 0;
+
+      assertThatThrownBy(() -> fetchBaseOffsets(fetcher)).hasMessageContaining("went back");
+    }
+  }
+
   @Test
   void reportsALogThatStartsBelowAPositionAtItsStart() throws IOException {
     startBroker("0:a 1:x 2:y");
