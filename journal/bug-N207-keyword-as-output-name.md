@@ -17,3 +17,5 @@
 
 **Retest** (independent model tester, query execution). The finder's five statements equal PostgreSQL or get 0A000. No-op casts of a key are
 now refused too (N226). a tester's script, on another table, still differs in 15 of 5,000 statements.
+
+**Closed** by [resolving before simplifying](resolve-before-simplify.md).

@@ -17,3 +17,5 @@ names. It needs an operator in the grammar, which was not tried.
 
 **Retest** (independent model tester, query execution). The finder's ntile and IN cases and generated ntile statements equal PostgreSQL;
 COLLATE stays open. Of 2,565 IN statements, 110 are repaired and 15 now fail (N226).
+
+**Closed** by [resolving before simplifying](resolve-before-simplify.md).

@@ -13,3 +13,5 @@ opposite.
 **Test.** `StatementComparisonTest.comparesAnAggregateInAnInListSeparately`, which is expected to fail.
 
 **Cost.** None.
+
+**Closed** by [resolving before simplifying](resolve-before-simplify.md).

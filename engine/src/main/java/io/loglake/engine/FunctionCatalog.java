@@ -7,19 +7,16 @@ import io.loglake.engine.aggregate.AggregateRegistry;
 import io.loglake.engine.function.Casts;
 import io.loglake.engine.function.ScalarRegistry;
 import io.loglake.engine.function.TemporalCasts;
-import io.loglake.engine.function.TemporalRewrites;
 import io.loglake.engine.function.TypeRules;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.engine.value.TimeZones;
-import io.loglake.engine.value.ValueOrder;
 import io.loglake.engine.window.WindowFunctions;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -30,22 +27,6 @@ import org.jspecify.annotations.Nullable;
  * for the types is an {@code UNDEFINED_FUNCTION} error.
  */
 public final class FunctionCatalog {
-  private static final Map<String, String> MIRRORED_COMPARISONS =
-      Map.of(
-          "=",
-          "=",
-          "<>",
-          "<>",
-          "<",
-          ">",
-          "<=",
-          ">=",
-          ">",
-          "<",
-          ">=",
-          "<=",
-          "is_distinct_from",
-          "is_distinct_from");
 
   /** The functions that convert arguments of any type to text. */
   private static final Set<String> FORMATTING_FUNCTIONS =
@@ -106,38 +87,32 @@ public final class FunctionCatalog {
   }
 
   /**
-   * Resolves a call, casts its arguments and folds constants. VARCHAR literals count as untyped if
-   * no overload accepts them as text. A comparison gets its literal on the right. A call or a cast
-   * that depends on the session's {@code zone} gets it as a last, literal argument.
+   * Resolves a call and casts its arguments, without simplifying either. VARCHAR literals count as
+   * untyped if no overload accepts them as text. A call or a cast that depends on the session's
+   * {@code zone} gets it as a last, literal argument.
    */
-  public static Expression createCall(
-      String name, List<Expression> arguments, @Nullable ZoneId zone) {
-    String mirrored = MIRRORED_COMPARISONS.get(name);
-    if (mirrored != null
-        && arguments.size() == 2
-        && arguments.get(0) instanceof Literal
-        && !(arguments.get(1) instanceof Literal)) {
-      return createCall(mirrored, List.copyOf(arguments.reversed()), zone);
-    }
+  public static Call resolveCall(String name, List<Expression> arguments, @Nullable ZoneId zone) {
     Signature signature = resolveWithLiterals(name, arguments);
     List<Expression> coerced = new ArrayList<>();
     for (DataType type : signature.argumentTypes()) {
       coerced.add(
           coerced.size() == arguments.size()
               ? createZoneLiteral(zone)
-              : createCast(
+              : resolveCast(
                   arguments.get(coerced.size()),
                   FORMATTING_FUNCTIONS.contains(name) ? replaceInstantsWithText(type) : type,
                   zone));
     }
-    boolean isComparison = mirrored != null || name.equals("in");
-    Call call =
-        TemporalRewrites.rewriteCall(
-            new Call(
-                name,
-                isComparison ? removeComparisonCasts(coerced) : List.copyOf(coerced),
-                signature.resultType()));
-    return ExpressionCompiler.foldCall(call);
+    return new Call(name, List.copyOf(coerced), signature.resultType());
+  }
+
+  /** Resolves and simplifies a call whose {@code arguments} are already simplified. */
+  public static Expression createCall(
+      String name, List<Expression> arguments, @Nullable ZoneId zone) {
+    Call call = resolveCall(name, arguments, zone);
+    return CallSimplifier.simplifyCall(
+        new Call(
+            name, call.arguments().stream().map(FunctionCatalog::foldCast).toList(), call.type()));
   }
 
   /** Resolves a call that does not depend on a time zone. */
@@ -159,13 +134,24 @@ public final class FunctionCatalog {
     return Objects.requireNonNull(zone, "The expression depends on a time zone, but zone is null");
   }
 
+  private static Expression foldCast(Expression value) {
+    return value instanceof Call call && call.function().equals("cast")
+        ? ExpressionCompiler.foldCall(call)
+        : value;
+  }
+
   /** Creates a cast that does not depend on a time zone. */
   public static Expression createCast(Expression argument, DataType type) {
     return createCast(argument, type, null);
   }
 
-  /** Casts {@code argument}; a quoted literal is parsed at once. */
+  /** Like {@link #resolveCast}, but folds the cast of a constant. */
   public static Expression createCast(Expression argument, DataType type, @Nullable ZoneId zone) {
+    return foldCast(resolveCast(argument, type, zone));
+  }
+
+  /** Casts {@code argument}; a quoted literal is parsed at once. */
+  public static Expression resolveCast(Expression argument, DataType type, @Nullable ZoneId zone) {
     if (argument.type().equals(type)) {
       return argument;
     }
@@ -183,13 +169,12 @@ public final class FunctionCatalog {
           ErrorCode.DATATYPE_MISMATCH,
           "Cannot cast type %s to %s".formatted(argument.type(), type));
     }
-    return ExpressionCompiler.foldCall(
-        new Call(
-            "cast",
-            TemporalCasts.needsZone(argument.type(), type)
-                ? List.of(argument, createZoneLiteral(zone))
-                : List.of(argument),
-            type));
+    return new Call(
+        "cast",
+        TemporalCasts.needsZone(argument.type(), type)
+            ? List.of(argument, createZoneLiteral(zone))
+            : List.of(argument),
+        type);
   }
 
   private static Signature resolveWithLiterals(String name, List<Expression> arguments) {
@@ -209,45 +194,5 @@ public final class FunctionCatalog {
                           : argument.type())
               .toList());
     }
-  }
-
-  /** Compares a column in its own type where that is equivalent, so that scans can prune by it. */
-  private static List<Expression> removeComparisonCasts(List<Expression> operands) {
-    if (operands.getFirst()
-            instanceof Call(String function, List<Expression> arguments, DataType wideType)
-        && function.equals("cast")) {
-      DataType type = arguments.getFirst().type();
-      if (type.isLongBacked()
-          && !TypeRules.isDateOrTimestamp(type)
-          && !wideType.equals(DataType.DOUBLE)
-          && wideType.equals(TypeRules.findCommonType(List.of(type, wideType)))) {
-        List<Expression> narrowed = new ArrayList<>(arguments);
-        for (Expression operand : operands.subList(1, operands.size())) {
-          if (operand instanceof Literal
-              && createCast(operand, type) instanceof Literal literal
-              && isEqualLiteral(createCast(literal, wideType), operand)) {
-            narrowed.add(literal);
-          }
-        }
-        if (narrowed.size() == operands.size()) {
-          return narrowed;
-        }
-      }
-    }
-    return operands.stream()
-        .map(
-            operand ->
-                operand instanceof Call call
-                        && call.function().equals("cast")
-                        && Casts.isIdentity(call.arguments().getFirst().type(), call.type())
-                    ? call.arguments().getFirst()
-                    : operand)
-        .toList();
-  }
-
-  private static boolean isEqualLiteral(Expression left, Expression right) {
-    return left instanceof Literal first
-        && right instanceof Literal second
-        && ValueOrder.compareBoxed(first.value(), second.value()) == 0;
   }
 }

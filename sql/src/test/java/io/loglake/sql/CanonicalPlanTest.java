@@ -49,6 +49,16 @@ final class CanonicalPlanTest {
   }
 
   @Test
+  void removesWrittenFormsThatDoNotAffectValues() {
+    assertThat(
+            formatPlan(
+                "SELECT +campaign_id, count(*) FILTER (WHERE NOT 1 + 1 >= user_id) FROM events WHERE event_type COLLATE \"C\" = current_user AND user_id = coalesce(7, user_id) GROUP BY 1"))
+        .isEqualTo(
+            formatPlan(
+                "SELECT campaign_id, count(*) FILTER (WHERE user_id > 2) FROM events WHERE event_type = 'admin' AND user_id = 7 GROUP BY 1"));
+  }
+
+  @Test
   void pushesAKeyFilterToBothSidesOfAJoin() {
     assertThat(
             formatPlan(

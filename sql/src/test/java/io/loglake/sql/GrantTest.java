@@ -164,6 +164,22 @@ class GrantTest {
   }
 
   @Test
+  void reportsWritePrivileges() {
+    fixture.queryRows("GRANT INSERT ON events TO ann");
+
+    assertThat(
+            fixture.queryRows(
+                "SELECT relname, has_table_privilege('ann', oid, 'delete, insert'), has_table_privilege('ann', relname, 'DELETE') FROM pg_class WHERE relnamespace = 2200 ORDER BY 1"))
+        .containsExactly("buys|f|f", "events|t|f", "plans|f|f");
+    assertThat(
+            queryAsAnn(
+                "SELECT has_table_privilege('events', 'INSERT'), has_table_privilege('events', 'INSERT WITH GRANT OPTION')"))
+        .containsExactly("t|f");
+    SqlFixture.assertErrorCode(
+        ann, "SELECT has_table_privilege('missing', 'SELECT')", ErrorCode.UNDEFINED_TABLE);
+  }
+
+  @Test
   void refusesEveryWayToPinASnapshotToARestrictedUser() {
     String snapshotId = fixture.queryRows("SELECT current_snapshot_id('events')").getFirst();
     fixture.queryRows("CREATE USER guest PASSWORD 'secret'");

@@ -34,6 +34,18 @@ final class JsonFunctions {
         "jsonb_equality_key(jsonb) text", row -> JsonText.createEqualityKey(row.getText(0)));
     registry.addRows(
         "jsonb_from_map_value(text) jsonb", row -> JsonText.convertMapValue(row.getText(0)));
+    registry.addRows("jsonb_check_map_value(jsonb) jsonb", row -> checkMapValue(row.getText(0)));
+    registry.addRows(
+        "jsonb_check_map(jsonb) jsonb",
+        row -> {
+          String json = row.getText(0);
+          if (hasType(json, "object")) {
+            for (Map.Entry<String, String> field : JsonText.listChildren(json)) {
+              checkMapValue(field.getValue());
+            }
+          }
+          return json;
+        });
     registry.addRows(
         "? jsonb_exists(jsonb, text) boolean",
         row -> listStrings(row.getText(0)).contains(row.getText(1)));
@@ -103,6 +115,18 @@ final class JsonFunctions {
               .formatted(typeName, JsonText.getTypeName(json)));
     }
     return JsonText.listChildren(json);
+  }
+
+  /** Returns {@code json}, unless a map would return it as another JSON value. */
+  private static String checkMapValue(String json) {
+    if (JsonText.unquoteValue(json) instanceof String text
+        && !JsonText.convertMapValue(text).equals(json)) {
+      throw new LogLakeException(
+          ErrorCode.FEATURE_NOT_SUPPORTED,
+          "A map holds its values as text, so a comparison with the JSON %s %s is not supported: compare map ->> 'key' with text, or cast it"
+              .formatted(JsonText.getTypeName(json), json));
+    }
+    return json;
   }
 
   private static boolean hasType(String json, String typeName) {

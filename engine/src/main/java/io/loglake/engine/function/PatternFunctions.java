@@ -30,17 +30,14 @@ final class PatternFunctions {
         "similar_to(text, text, text?) boolean",
         call -> {
           RegularExpressions expressions = new RegularExpressions();
+          return Kernels.mapRows(call, false, row -> isSimilar(expressions, row));
+        });
+    registry.add(
+        "substring(text, text, text) text",
+        call -> {
+          RegularExpressions expressions = new RegularExpressions();
           return Kernels.mapRows(
-              call,
-              false,
-              row ->
-                  expressions
-                      .getMatcher(
-                          row.getText(0),
-                          RegularExpressions.translateSimilar(
-                              row.getText(1), row.getText(2, DEFAULT_ESCAPE)),
-                          "")
-                      .hasMatch());
+              call, false, row -> isSimilar(expressions, row) ? row.getText(0) : null);
         });
     addRegex(
         registry,
@@ -236,5 +233,14 @@ final class PatternFunctions {
     }
     parts.add(text.substring(start));
     return parts;
+  }
+
+  private static boolean isSimilar(RegularExpressions expressions, Arguments row) {
+    return expressions
+        .getMatcher(
+            row.getText(0),
+            RegularExpressions.translateSimilar(row.getText(1), row.getText(2, DEFAULT_ESCAPE)),
+            "")
+        .hasMatch();
   }
 }

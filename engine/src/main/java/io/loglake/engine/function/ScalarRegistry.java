@@ -93,6 +93,7 @@ public final class ScalarRegistry {
     PlannerChecks.register(this);
     BackendSignals.register(this);
     ParameterFunctions.register(this);
+    ObjectNameFunctions.register(this);
   }
 
   public static Set<String> listNames() {

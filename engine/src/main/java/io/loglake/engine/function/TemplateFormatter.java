@@ -28,9 +28,11 @@ final class TemplateFormatter {
       List.of("I", "II", "III", "IV", "V", "VI", "VII", "VIII", "IX", "X", "XI", "XII");
 
   private final List<TemplateToken> tokens;
+  private final boolean isTemplateEmpty;
 
   TemplateFormatter(String template) {
     tokens = TemplateToken.parseTemplate(template);
+    isTemplateEmpty = template.isEmpty();
   }
 
   /** {@code zone} is null for a timestamp without time zone. */
@@ -108,7 +110,7 @@ final class TemplateFormatter {
                     : dateFormatter.apply(token);
           });
     }
-    return tokens.isEmpty() ? null : text.toString();
+    return isTemplateEmpty ? null : text.toString();
   }
 
   private static String formatDateField(TemplateToken token, LocalDate date) {

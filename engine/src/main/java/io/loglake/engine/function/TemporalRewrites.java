@@ -50,7 +50,7 @@ public final class TemporalRewrites {
                       .allMatch(operand -> operand instanceof Literal(Long _, _))
               ? rewriteComparison(call, cast)
               : call;
-      case "date_bin" -> rewriteBinning(call);
+
       default -> call;
     };
   }
@@ -150,8 +150,9 @@ public final class TemporalRewrites {
 
   /**
    * Bins a value of milliseconds in that unit, if the stride and the origin are whole milliseconds.
+   * This changes the type of {@code call}, so it is a part of type resolution.
    */
-  private static Call rewriteBinning(Call call) {
+  public static Call rewriteBinning(Call call) {
     if (call.arguments().get(1) instanceof Call cast
         && TemporalCasts.isTemporalCast(cast)
         && Timestamps.getUnitMicros(Kernels.getArgumentType(cast, 0)) == MILLISECOND_MICROS
@@ -164,7 +165,7 @@ public final class TemporalRewrites {
           FixedTimeBins.MILLISECOND_FUNCTION,
           List.of(
               call.arguments().getFirst(),
-              FunctionCatalog.createCast(
+              FunctionCatalog.resolveCast(
                   cast.arguments().getFirst(), type, TemporalCasts.getZone(cast)),
               new Literal(origin / MILLISECOND_MICROS, type)),
           type);

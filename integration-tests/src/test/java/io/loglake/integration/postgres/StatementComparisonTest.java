@@ -68,21 +68,18 @@ RETURNING row_to_json(day_sales)""")
   }
 
   @Test
-  @ExpectedFailure("N207")
   void sortsByAKeywordThatIsAlsoAnAlias() {
     comparison.assertSameResults(
         "SELECT -x AS \"current_date\" FROM (VALUES (1), (2)) v (x) ORDER BY current_date, x LIMIT 1");
   }
 
   @Test
-  @ExpectedFailure("N230")
   void comparesAnAggregateInAnInListSeparately() {
     comparison.assertSameResults(
         "SELECT date '2024-11-03' IN ('2024-11-03 10:00', max(t)) FROM (VALUES (timestamp '2020-01-01'), (timestamp '2021-01-01')) v (t)");
   }
 
   @Test
-  @ExpectedFailure("N209")
   void sortsByTheInputColumnOfACollatedName() {
     comparison.assertSameResults(
         "SELECT upper(s) AS s FROM (VALUES ('a'), ('B')) v (s) ORDER BY s COLLATE \"C\" LIMIT 1");
@@ -135,8 +132,8 @@ RETURNING row_to_json(day_sales)""")
 
   @Test
   void keepsTheTypeOfASmallintColumn() {
-    comparison.assertSameResults("CREATE TABLE small_numbers (n smallint)");
-    String sql = "SELECT coalesce(max(n), 2::smallint) << 14 FROM small_numbers";
+    comparison.assertSameResults("CREATE TABLE smallint_values (n smallint)");
+    String sql = "SELECT coalesce(max(n), 2::smallint) << 14 FROM smallint_values";
     if (!StatementResult.executeStatement(comparison.logLake(), sql).isUnsupported()) {
       comparison.assertSameResults(sql);
     }

@@ -22,7 +22,7 @@ WITH r AS (SELECT random() x FROM day_sales LIMIT 4), q AS (SELECT x FROM r ORDE
 WITH r AS (SELECT 1 x FROM day_sales LIMIT 3) SELECT count(*), (SELECT count(*) FROM r) FROM r
 WITH r AS (SELECT day FROM day_sales WHERE day = 5 LIMIT 3) SELECT count(*), (SELECT day FROM r) FROM r
 WITH r AS (SELECT random() x FROM day_sales) SELECT count(DISTINCT y) FROM (SELECT (SELECT random() * count(*) FROM r) y FROM r) t
-SELECT (random() * 2)::int = ANY (ARRAY[day, day + 1]) FROM day_sales -- refused
+SELECT bool_and(n + floor(random() * 2)::int = ANY (ARRAY[n, n + 1])) FROM generate_series(1, 1000) n
 
 -- A comma binds less tightly than JOIN
 SELECT r, sum(amount) FROM (VALUES ('e'), ('w')) a (r), generate_series(1, 3) d RIGHT JOIN day_sales ON day = d GROUP BY 1 ORDER BY 1
@@ -175,13 +175,13 @@ SELECT day, note FROM day_sales WHERE (day, note) NOT IN (SELECT day + 7, note F
 SELECT day, note, (day, note) < ANY (SELECT day, note FROM day_sales WHERE day = 9), (1, NULL) IN (SELECT day, note FROM day_sales b WHERE b.day = a.day) FROM day_sales a ORDER BY 1, 2
 
 -- Binding normalizes conditions, whereas PostgreSQL matches a group key by its syntax.
-SELECT day = 1, count(*) FROM day_sales GROUP BY GROUPING SETS (1 = day, day) ORDER BY 1, 2 -- refused
-SELECT day <= 1, count(*) FROM day_sales GROUP BY GROUPING SETS (NOT day > 1, day) ORDER BY 1, 2 -- refused
+SELECT day = 1, count(*) FROM day_sales GROUP BY GROUPING SETS (1 = day, day) ORDER BY 1, 2
+SELECT day <= 1, count(*) FROM day_sales GROUP BY GROUPING SETS (NOT day > 1, day) ORDER BY 1, 2
 SELECT s.day = 1, count(*) FILTER (WHERE 1 = day) FROM day_sales s GROUP BY GROUPING SETS (day = 1, day) ORDER BY 1, 2
 SELECT NOT (c > 5), c FROM (VALUES (1), (9)) t (c) GROUP BY GROUPING SETS (c > 5, c) -- refused
 SELECT c IS NOT NULL FROM (VALUES (1), (9)) t (c) GROUP BY CUBE (c IS NULL, c) -- refused
-SELECT coalesce(current_date::text, 'total') FROM (VALUES (1)) t (c) GROUP BY ROLLUP (current_date) -- refused
-SELECT coalesce(upper('a'), 'total') FROM (VALUES (1)) t (c) GROUP BY ROLLUP (upper('a')) -- refused
+SELECT coalesce(current_date::text, 'total') FROM (VALUES (1)) t (c) GROUP BY ROLLUP (current_date) ORDER BY 1
+SELECT coalesce(upper('a'), 'total') FROM (VALUES (1)) t (c) GROUP BY ROLLUP (upper('a')) ORDER BY 1
 SELECT floor(random() * 3) IN (0, 1, 2, c) FROM (VALUES (1), (9)) t (c) -- refused
 SELECT date '11/01/2026' -- refused
 SELECT date 'Nov 1 2026' -- refused
@@ -200,10 +200,10 @@ SELECT upper('a'), day, count(*) FILTER (WHERE upper(note) = upper('a')), max(no
 SELECT grouping(current_date), max(current_date + day) - min(current_date) FROM day_sales GROUP BY ROLLUP (current_date) HAVING count(current_date) > 0 ORDER BY 1
 SELECT sum(count(current_date)) OVER (), mode() WITHIN GROUP (ORDER BY current_date) IS NULL FROM day_sales GROUP BY ROLLUP (current_date)
 SELECT percentile_disc(CASE WHEN current_date IS NULL THEN 0 ELSE 1 END) WITHIN GROUP (ORDER BY day) FROM day_sales GROUP BY ROLLUP (current_date) -- refused
-SELECT count(current_date) OVER () FROM day_sales GROUP BY ROLLUP (current_date) -- refused
-SELECT sum(count(*)) OVER w FROM day_sales GROUP BY ROLLUP (current_date) WINDOW w AS (PARTITION BY current_date - 1) -- refused
-SELECT current_date, grouping(current_date) FROM day_sales GROUP BY ROLLUP (current_date), now()::date -- refused
-SELECT now()::date, count(*) FROM day_sales GROUP BY ROLLUP (current_date) -- refused
+SELECT count(current_date) OVER () FROM day_sales GROUP BY ROLLUP (current_date) ORDER BY 1
+SELECT sum(count(*)) OVER w FROM day_sales GROUP BY ROLLUP (current_date) WINDOW w AS (PARTITION BY current_date - 1) ORDER BY 1
+SELECT current_date, grouping(current_date) FROM day_sales GROUP BY ROLLUP (current_date), now()::date ORDER BY 1
+SELECT now()::date, count(*) FROM day_sales GROUP BY ROLLUP (current_date) ORDER BY 1
 SELECT x, (SELECT y FROM generate_series(1, 3) y WHERE y <= x) FROM generate_series(1, 3) x ORDER BY x LIMIT 0 OFFSET 2
 SELECT day, sum(day) / 100 FROM day_sales GROUP BY day ORDER BY sum(day) / 100. DESC, day
 SELECT day / 10, count(*) FROM day_sales GROUP BY day / 10, day / 10e0 ORDER BY 1, 2
@@ -212,12 +212,12 @@ SELECT day, count(day) FROM day_sales GROUP BY day ORDER BY count(DISTINCT day),
 SELECT day, day BETWEEN 2 AND 1 FROM day_sales ORDER BY day BETWEEN SYMMETRIC 2 AND 1, day
 SELECT day, day BETWEEN 1 AND 2 FROM day_sales ORDER BY day NOT BETWEEN 1 AND 2, day
 SELECT (day * 1.0)::text FROM day_sales ORDER BY (day * 1.00)::text = '1.00', (day * 1.0)::text = '1.00', day
-SELECT count(*) FILTER (WHERE current_date IS NULL) OVER () FROM day_sales GROUP BY ROLLUP (current_date) -- refused
+SELECT count(*) FILTER (WHERE current_date IS NULL) OVER () FROM day_sales GROUP BY ROLLUP (current_date) ORDER BY 1
 SELECT day, n, report_date IS NULL FROM (SELECT current_date AS report_date, day, count(*) FILTER (WHERE date '2000-01-01' + day < current_date - 7000) n FROM day_sales GROUP BY ROLLUP (1, 2)) t ORDER BY 1, 2, 3
-SELECT current_date::text, current_date + 1 FROM (VALUES (1)) v GROUP BY ROLLUP (current_date) -- refused
+SELECT current_date::text, current_date + 1 FROM (VALUES (1)) v GROUP BY ROLLUP (current_date) ORDER BY 1
 SELECT count(*) FROM (SELECT current_date::text, current_date FROM (VALUES (1)) v GROUP BY current_date) t
-SELECT x FROM (VALUES (1)) v (x) GROUP BY ROLLUP (x), +x -- refused
-SELECT x FROM (VALUES (1)) v (x) GROUP BY ROLLUP (x), coalesce(x) -- refused
+SELECT x FROM (VALUES (1)) v (x) GROUP BY ROLLUP (x), +x ORDER BY 1
+SELECT x FROM (VALUES (1)) v (x) GROUP BY ROLLUP (x), coalesce(x) ORDER BY 1
 SELECT x FROM (VALUES (1)) v (x) GROUP BY ROLLUP (x), v.x
 SELECT note::text, count(*) FROM day_sales GROUP BY GROUPING SETS ((note::text, day), (note::text)) ORDER BY 1, 2
 SELECT ntile(n) OVER (ORDER BY i) FROM (VALUES (1, NULL), (2, 2), (3, 2), (4, NULL), (5, 9)) v (i, n) ORDER BY i
@@ -234,3 +234,39 @@ WITH p AS (SELECT ('{"k":' || day || '}')::jsonb j FROM day_sales) SELECT max(j 
 WITH RECURSIVE r (c, n) AS (SELECT 'a'::char, 1 UNION ALL SELECT c, n + 1 FROM r WHERE n < 2) SELECT c = 'a ' FROM r -- refused
 WITH RECURSIVE r (n) AS (SELECT 200::smallint UNION ALL SELECT n * n FROM r WHERE n < 300) SELECT n FROM r -- error
 WITH RECURSIVE r (n) AS (SELECT 1::smallint UNION ALL SELECT n + 1 FROM r WHERE n < 3) SELECT n FROM r -- error
+-- Names and group keys are matched before expressions are simplified
+SELECT DISTINCT ON (s COLLATE "C") upper(s) AS s FROM (VALUES ('a'), ('A'), ('B')) v (s) ORDER BY s COLLATE "C"
+SELECT s FROM (SELECT note COLLATE "C" FROM day_sales) v (s) WHERE s LIKE 'a' COLLATE "C" || '%'
+SELECT note AS label FROM day_sales ORDER BY label COLLATE "C" -- error
+SELECT day COLLATE "C" FROM day_sales -- error
+SELECT day AS "current_date" FROM day_sales GROUP BY current_date -- error
+SELECT current_date > '2000-01-01', "current_date" FROM (SELECT date '1999-01-01' AS "current_date") t
+SELECT coalesce('a', note), coalesce('a', note) || 'x' FROM day_sales GROUP BY ROLLUP (coalesce('a', note)) ORDER BY 1
+SELECT now() IS NULL, current_timestamp IS NULL FROM day_sales GROUP BY ROLLUP (now()) ORDER BY 1
+SELECT (SELECT 2) + 1 FROM day_sales GROUP BY ROLLUP ((SELECT 2))
+SELECT day + (1 + 1) FROM day_sales GROUP BY day, ROLLUP (day + 2) ORDER BY 1
+SELECT day + 5000000000, day::bigint + 1 FROM day_sales GROUP BY day, ROLLUP (day::bigint) ORDER BY 1, 2
+SELECT 2 = ANY (ARRAY[day, 3]) FROM day_sales GROUP BY ARRAY[day, 3] ORDER BY 1
+SELECT count(*) FROM day_sales GROUP BY 2 = ANY (ARRAY[day, 3]) HAVING 2 = ANY (ARRAY[day, 3])
+SELECT coalesce(now()::date, date '2000-01-01' + day) IS NULL FROM day_sales GROUP BY coalesce(now()::date, date '2000-01-01' + day)
+-- Only the candidates of IN without columns get a common type
+SELECT date '2024-11-03' IN ('2024-11-03 10:00', max(timestamp '2020-01-01') OVER (PARTITION BY day)) FROM day_sales
+SELECT date '2024-11-03' IN ('2024-11-03 10:00', max(timestamp '2020-01-01') FILTER (WHERE day > 0)) FROM day_sales
+-- Templates, SQL regular expressions and identifiers
+SELECT to_char(now(), 'FM'), to_char(now(), ''), to_char(interval '1 day', 'FM'), to_char(now(), '""')
+SELECT substring('hello' FROM '2' FOR '2'), substring('hello' FROM 'h%' FOR '#'), substring('hello', 2, '2'), substr('hello', '2', '2')
+SELECT substring('hello' FROM '%#"l+#"%' FOR '#') -- refused
+SELECT parse_ident('Shop."Order Lines"'), parse_ident(' a . "b""c" .É$1 '), parse_ident('a.b(int)', false)
+SELECT parse_ident('a b') -- error
+SELECT parse_ident('a.1', false) -- error
+-- Names of relations, roles and privileges
+SELECT 'missing_table'::regclass -- error
+SELECT pg_table_size('missing_table') -- error
+SELECT to_regclass('missing_table'), 'Public."day_sales"'::regclass = 'DAY_SALES'::regclass
+SELECT has_table_privilege('missing_table', 'SELECT') -- error
+SELECT has_table_privilege(name, 'SELECT') FROM (VALUES ('day_sales'), ('missing_table')) v (name) -- error
+SELECT has_table_privilege('missing_role', 'day_sales', 'SELECT') -- error
+SELECT has_table_privilege('day_sales', 'unknown') -- error
+SELECT has_table_privilege('day_sales', 'insert, delete'), has_table_privilege(NULL, 'select'), has_table_privilege(999999, 'select'), has_table_privilege('pg_class', 'select')
+-- JSON exists only in queries
+CREATE TABLE json_documents (body jsonb) -- refused

@@ -86,25 +86,33 @@ final class BuiltinDefinitions {
       ExpressionBinder expressions, String name, List<Expression> arguments) {
     return Optional.ofNullable(DEFINITIONS.get(name + "/" + arguments.size()))
         .map(
-            function ->
-                hidePosition(
-                    () -> {
-                      List<Field> fields =
-                          IntStream.range(0, arguments.size())
-                              .mapToObj(
-                                  index ->
-                                      new Field(
-                                          null,
-                                          function.parameterNames().get(index),
-                                          PredicateBinder.requireStable(arguments.get(index)),
-                                          Field.Visibility.VISIBLE))
-                              .toList();
-                      return ScalarExpressions.checkSize(
-                          expressions
-                              .withScope(Scope.ROOT.withFields(fields))
-                              .bindExpression(
-                                  ((SqlSelect) function.query().get()).getSelectList().get(0)));
-                    }));
+            function -> hidePosition(() -> expandFunction(expressions, name, function, arguments)));
+  }
+
+  private static Expression expandFunction(
+      ExpressionBinder expressions, String name, Definition function, List<Expression> arguments) {
+    List<Field> fields =
+        IntStream.range(0, arguments.size())
+            .mapToObj(
+                index ->
+                    new Field(
+                        null,
+                        function.parameterNames().get(index),
+                        PredicateBinder.requireStable(arguments.get(index)),
+                        Field.Visibility.VISIBLE))
+            .toList();
+    Expression body =
+        expressions
+            .withScope(Scope.ROOT.withFields(fields))
+            .bindExpression(((SqlSelect) function.query().get()).getSelectList().get(0));
+    ScalarExpressions.checkSize(body);
+    // A group key can be an argument, but not another part of the body.
+    return BoundExpressions.createStatementValue(
+        expressions.getCoercion(),
+        name,
+        arguments.stream().allMatch(Expression.Literal.class::isInstance)
+            ? expressions.getCoercion().simplifyValue(body)
+            : body);
   }
 
   /**

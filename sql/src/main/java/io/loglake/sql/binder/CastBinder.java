@@ -28,6 +28,7 @@ final class CastBinder {
     Expression value = bindConversion(call);
     DeclaredTypes.Type type =
         switch (getTypeName(call).replace(TypeNames.TRY_PREFIX, "")) {
+          case "json", "jsonb" -> coercion.getDeclaredTypes().getType(value);
           case "int2", "int2[]" -> DeclaredTypes.Type.SMALLINT;
 
           case String name when TypeNames.isSinglePrecision(name) -> DeclaredTypes.Type.REAL;
@@ -61,7 +62,10 @@ final class CastBinder {
       // As a result, an object identifier shows as its name; a name is cast in order to compare it
       // with identifiers.
       return value.type().equals(DataType.VARCHAR)
-          ? BuiltinDefinitions.bindFunction(expressions, "to_" + typeName, List.of(value))
+          ? BuiltinDefinitions.bindFunction(
+                  expressions,
+                  typeName.equals("regclass") ? "regclassin" : "to_" + typeName,
+                  List.of(value))
               .orElseThrow(() -> BindErrors.createUnsupportedError(call, "a cast to " + typeName))
           : bindObjectName(typeName, value);
     }

@@ -50,6 +50,10 @@ final class DeclaredTypeRules {
     if (function.equals("nullif")) {
       return createNullIf(arguments);
     }
+    if (function.equals("->") || function.equals("#>")) {
+      return JsonOperands.declareEntry(
+          coercion, coercion.resolveCall(function, arguments), arguments.getFirst());
+    }
     if (arguments.stream().allMatch(value -> types.hasType(value, DeclaredTypes.Type.OTHER))) {
       return coercion.resolveCall(function, arguments);
     }
@@ -123,7 +127,7 @@ final class DeclaredTypeRules {
   List<Expression> convertValues(List<? extends Expression> values, DeclaredTypes.Type type) {
     List<Expression> converted = new ArrayList<>(values);
     boolean hasArray = containsArray(values);
-    if (type != DeclaredTypes.Type.OTHER && !(type.isSmallint() && hasArray)) {
+    if (type != DeclaredTypes.Type.OTHER && !type.isFromMap() && !(type.isSmallint() && hasArray)) {
       converted.replaceAll(
           value -> {
             if (types.hasType(value, type) || coercion.isNullConstant(value)) {

@@ -17,6 +17,7 @@ import io.loglake.sql.plan.Relation;
 import io.loglake.sql.plan.ScalarExpressions;
 import io.loglake.sql.plan.Subquery;
 import io.loglake.sql.plan.WindowDefinition;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -61,7 +63,8 @@ final class DeferredColumns {
   private final Map<ColumnReference, Definition> definitions = new LinkedHashMap<>();
   private final Map<Definition, ColumnReference> columnByCall = new HashMap<>();
 
-  private final GroupKeyMarkers keyMarkers = new GroupKeyMarkers();
+  private final KeySubqueries keySubqueries = new KeySubqueries();
+  private final List<Expression> constantOperands = new ArrayList<>();
   private boolean isInputEmpty;
 
   DeferredColumns(ColumnAllocator allocator) {
@@ -141,9 +144,31 @@ final class DeferredColumns {
    * Returns the ids of the columns that {@code expressions} read, directly or through placeholders.
    */
   BitSet findColumnsTransitively(Collection<? extends Expression> expressions) {
+    return findColumns(expressions, this::listOperands);
+  }
+
+  /**
+   * Like {@link #findColumnsTransitively}, but with the operands of aggregates and without the OVER
+   * clauses.
+   */
+  BitSet findOperandColumns(Collection<? extends Expression> expressions) {
+    return findColumns(
+        expressions,
+        column ->
+            switch (definitions.get(column)) {
+              case GroupAggregate aggregate -> aggregate.call().getExpressions();
+              case GroupingMask mask -> mask.keys();
+              case WindowCall window -> window.call().getExpressions();
+              case null, default -> listOperands(column);
+            });
+  }
+
+  private BitSet findColumns(
+      Collection<? extends Expression> expressions,
+      Function<ColumnReference, Collection<Expression>> operandLister) {
     BitSet ids = ScalarExpressions.findColumns(expressions);
     for (ColumnReference column : listPlaceholders(expressions)) {
-      ids.or(findColumnsTransitively(listOperands(column)));
+      ids.or(findColumns(operandLister.apply(column), operandLister));
       if (definitions.get(column) instanceof Exists exists) {
         ids.or(exists.subquery().relation().findFreeIds());
       } else if (definitions.get(column) instanceof SubqueryAggregates aggregates) {
@@ -177,7 +202,10 @@ final class DeferredColumns {
         relation =
             Binder.checkSize(
                 attachOperator(
-                    attachOperators(relation, listOperands(column)), column, expressions));
+                    attachOperators(
+                        relation, ExpressionSimplifier.simplifyAll(listOperands(column))),
+                    column,
+                    expressions));
       }
     }
     return relation;
@@ -215,8 +243,11 @@ final class DeferredColumns {
             Binder.checkSize(
                 new Decorrelator(
                         allocator,
-                        attachOperators(relation, listOperands(column)),
-                        exists.subquery())
+                        attachOperators(
+                            relation, ExpressionSimplifier.simplifyAll(listOperands(column))),
+                        exists
+                            .subquery()
+                            .transformArguments(ExpressionSimplifier::simplifyExpression))
                     .joinRows(isNegated ? JoinType.ANTI : JoinType.SEMI, Predicates.TRUE));
       } else {
         relation = attachOperators(relation, List.of(conjunct)).applyFilter(List.of(conjunct));
@@ -244,7 +275,9 @@ final class DeferredColumns {
                   Iterables.concat(
                       readers,
                       definitions.keySet().stream()
-                          .flatMap(column -> listOperands(column).stream())
+                          .flatMap(
+                              column ->
+                                  ExpressionSimplifier.simplifyAll(listOperands(column)).stream())
                           .toList()),
                   placeholders)
               .stream()
@@ -254,28 +287,18 @@ final class DeferredColumns {
                           && outputs.containsAll(listPlaceholders(List.of(guard))))
               .toList();
     }
-    return new Decorrelator(allocator, input, aggregates.subquery(), guards)
+    return new Decorrelator(
+            allocator,
+            input,
+            aggregates.subquery().transformArguments(ExpressionSimplifier::simplifyExpression),
+            guards)
         .joinAggregates(aggregates.calls());
   }
 
   private Relation attachOperator(
       Relation input, ColumnReference column, Collection<? extends Expression> readers) {
     return switch (definitions.get(column)) {
-      case WindowCall window when window.call().isVolatile() -> {
-        Map<ColumnReference, Expression> operands = new LinkedHashMap<>();
-        AggregateFunction call = window.call().defineVolatileOperands(allocator, operands);
-        yield new Relation.Window(
-            input.applyDefinitions(operands), window.window(), Map.of(column, call));
-      }
-      case WindowCall window
-          when input instanceof Relation.Window lower
-              && lower.definition().equals(window.window()) -> {
-        Map<ColumnReference, AggregateFunction> calls = new LinkedHashMap<>(lower.calls());
-        calls.put(column, window.call());
-        yield new Relation.Window(lower.input(), window.window(), calls);
-      }
-      case WindowCall window ->
-          new Relation.Window(input, window.window(), Map.of(column, window.call()));
+      case WindowCall window -> attachWindow(input, column, window);
       case SubqueryAggregates aggregates ->
           joinSubquery(input, aggregates, aggregates.calls().keySet(), readers);
       case Exists exists -> {
@@ -299,7 +322,10 @@ final class DeferredColumns {
           throw BindErrors.createUnsupportedError(
               function.node(), "more than one set-returning function in a select list");
         }
-        yield new Decorrelator(allocator, input, function.rows())
+        yield new Decorrelator(
+                allocator,
+                input,
+                function.rows().transformArguments(ExpressionSimplifier::simplifyExpression))
             .joinRows(JoinType.INNER, Predicates.TRUE)
             .applyDefinitions(Map.of(column, function.value()));
       }
@@ -307,6 +333,25 @@ final class DeferredColumns {
           throw new LogLakeException(
               ErrorCode.GROUPING_ERROR, "aggregate functions are not allowed here");
     };
+  }
+
+  private Relation attachWindow(Relation input, ColumnReference column, WindowCall definition) {
+    AggregateFunction call =
+        definition.call().transformExpressions(ExpressionSimplifier::simplifyExpression);
+    WindowDefinition window =
+        definition.window().transformExpressions(ExpressionSimplifier::simplifyExpression);
+    if (call.isVolatile()) {
+      Map<ColumnReference, Expression> operands = new LinkedHashMap<>();
+      AggregateFunction stableCall = call.defineVolatileOperands(allocator, operands);
+      return new Relation.Window(
+          input.applyDefinitions(operands), window, Map.of(column, stableCall));
+    }
+    if (input instanceof Relation.Window lower && lower.definition().equals(window)) {
+      Map<ColumnReference, AggregateFunction> calls = new LinkedHashMap<>(lower.calls());
+      calls.put(column, call);
+      return new Relation.Window(lower.input(), window, calls);
+    }
+    return new Relation.Window(input, window, Map.of(column, call));
   }
 
   private List<ColumnReference> listPlaceholders(Collection<? extends Expression> expressions) {
@@ -331,8 +376,17 @@ final class DeferredColumns {
     };
   }
 
-  GroupKeyMarkers getKeyMarkers() {
-    return keyMarkers;
+  KeySubqueries getKeySubqueries() {
+    return keySubqueries;
+  }
+
+  /** Records an operand that reads the grouped row, but whose value was needed while binding. */
+  void addConstantOperand(Expression operand) {
+    constantOperands.add(operand);
+  }
+
+  List<Expression> getConstantOperands() {
+    return constantOperands;
   }
 
   void setInput(Relation input) {

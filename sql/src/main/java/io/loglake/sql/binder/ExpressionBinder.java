@@ -1,5 +1,6 @@
 package io.loglake.sql.binder;
 
+import io.loglake.core.ErrorCode;
 import io.loglake.core.type.DataType;
 import io.loglake.engine.function.TypeRules;
 import io.loglake.engine.plan.Expression;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlDynamicParam;
@@ -75,7 +77,7 @@ record ExpressionBinder(
               case SqlCase caseNode -> bindCase(caseNode);
               case SqlCall call when call.isA(SqlKind.QUERY) ->
                   new SubqueryBinder(this).bindScalar(call);
-              case SqlCall call -> deferred.getKeyMarkers().markCall(call, bindCall(call), clause);
+              case SqlCall call -> bindCall(call);
               default -> throw BindErrors.createUnsupportedError(node, "this expression");
             });
   }
@@ -104,10 +106,7 @@ record ExpressionBinder(
     if (identifier.isStar()) {
       throw BindErrors.createUnsupportedError(identifier, "* in an expression");
     }
-    boolean isKeyword =
-        FunctionBinder.isNiladicFunction(identifier)
-            && !scope.hasLocalColumn(identifier.getSimple());
-    return isKeyword
+    return FunctionBinder.isNiladicFunction(identifier, scope)
         ? new FunctionBinder(this).bindScalarFunction(identifier.getSimple(), List.of(), identifier)
         : scope.resolveColumn(identifier);
   }
@@ -175,25 +174,28 @@ record ExpressionBinder(
     return switch (call.getKind()) {
       case OVER, FILTER, WITHIN_GROUP -> new FunctionBinder(this).bindFunction(call);
       case AND, OR -> bindConnective(call);
-      case NOT -> Predicates.createNot(bindCondition(call.operand(0), "NOT"));
+      case NOT -> BoundExpressions.createNot(bindCondition(call.operand(0), "NOT"));
       case EQUALS, NOT_EQUALS, LESS_THAN, LESS_THAN_OR_EQUAL, GREATER_THAN, GREATER_THAN_OR_EQUAL ->
           predicates.bindComparison(call);
       case IS_DISTINCT_FROM -> bindOperator("is_distinct_from", call);
-      case IS_NOT_DISTINCT_FROM -> Predicates.createNot(bindOperator("is_distinct_from", call));
+      case IS_NOT_DISTINCT_FROM ->
+          BoundExpressions.createNot(bindOperator("is_distinct_from", call));
       case IS_NULL, IS_UNKNOWN -> bindOperator("is_null", call);
-      case IS_NOT_NULL -> Predicates.createNot(bindOperator("is_null", call));
+      case IS_NOT_NULL -> BoundExpressions.createNot(bindOperator("is_null", call));
       case IS_TRUE, IS_FALSE -> bindOperator(call.getKind().lowerName, call);
       case IS_NOT_TRUE, IS_NOT_FALSE ->
-          Predicates.createNot(bindOperator(call.getKind().lowerName.replace("not_", ""), call));
+          BoundExpressions.createNot(
+              bindOperator(call.getKind().lowerName.replace("not_", ""), call));
       case BETWEEN -> predicates.bindBetween(call);
       case IN -> predicates.bindIn(call);
-      case NOT_IN -> Predicates.createNot(predicates.bindIn(call));
+      case NOT_IN -> BoundExpressions.createNot(predicates.bindIn(call));
       case SOME, ALL -> predicates.bindQuantifiedComparison(call);
       case LIKE, SIMILAR -> predicates.bindPatternMatch(call);
       case EXISTS -> new SubqueryBinder(this).bindExists(call.operand(0));
       case PLUS, MINUS, TIMES, DIVIDE, MOD -> bindOperator(operator.getName(), call);
       case MINUS_PREFIX -> bindOperator("negate", call);
-      case PLUS_PREFIX -> bindExpression(call.operand(0));
+      case PLUS_PREFIX ->
+          BoundExpressions.createIdentity(getCoercion(), "+", bindExpression(call.operand(0)));
       case ITEM -> bindSubscript(call);
       case ARRAY_VALUE_CONSTRUCTOR ->
           call.operandCount() == 0
@@ -244,6 +246,7 @@ record ExpressionBinder(
       case "->", "->>" ->
           JsonOperands.bindArrow(
               getCoercion(), call.getOperator().getName(), bindExpressions(call.getOperandList()));
+      case PostgresOperators.COLLATE -> bindCollation(call);
       case PostgresOperators.AT_TIME_ZONE ->
           new TemporalBinder(this)
               .bindTimeZone(bindExpression(call.operand(0)), bindExpression(call.operand(1)));
@@ -251,12 +254,28 @@ record ExpressionBinder(
     };
   }
 
+  /** Every supported collation compares by code point. */
+  private Expression bindCollation(SqlCall call) {
+    Expression value = bindExpression(call.operand(0));
+    if (!Objects.requireNonNullElse(value.type().elementType(), value.type())
+        .equals(DataType.VARCHAR)) {
+      throw BindErrors.createError(
+          ErrorCode.DATATYPE_MISMATCH,
+          call,
+          "collations are not supported by type " + value.type());
+    }
+    return BoundExpressions.createIdentity(
+        getCoercion(), "collate " + call.<SqlIdentifier>operand(1).getSimple(), value);
+  }
+
   /**
    * There are no composite values, but drivers select fields in queries over empty catalog tables.
    */
   private Expression bindFieldSelection(SqlCall call) {
     Expression value = bindExpression(call.operand(0));
-    if (deferred.isInputEmpty() || value instanceof Literal literal && literal.value() == null) {
+    if (deferred.isInputEmpty()
+        || ExpressionSimplifier.simplifyExpression(value) instanceof Literal literal
+            && literal.value() == null) {
       return new Literal(null, DataType.INTEGER);
     }
     throw BindErrors.createUnsupportedError(call, "field selection");
@@ -277,7 +296,7 @@ record ExpressionBinder(
     List<Expression> operands =
         terms.stream().map(term -> bindCondition(term, call.getKind().name())).toList();
     return call.getKind() == SqlKind.AND
-        ? Predicates.createAnd(operands)
-        : Predicates.createOr(operands);
+        ? BoundExpressions.createAnd(operands)
+        : BoundExpressions.createOr(operands);
   }
 }

@@ -272,13 +272,14 @@ final class FromBinder {
     Expression condition =
         join.getCondition() == null
             ? Predicates.TRUE
-            : new ExpressionBinder(
-                    binder,
-                    scope.withFields(fields.subList(earlierFieldCount, fields.size())),
-                    deferred,
-                    Clause.JOIN,
-                    Map.of())
-                .bindCondition(join.getCondition(), "JOIN/ON");
+            : ExpressionSimplifier.simplifyExpression(
+                new ExpressionBinder(
+                        binder,
+                        scope.withFields(fields.subList(earlierFieldCount, fields.size())),
+                        deferred,
+                        Clause.JOIN,
+                        Map.of())
+                    .bindCondition(join.getCondition(), "JOIN/ON"));
     if (type == JoinType.INNER) {
       Relation product =
           lateral.arguments().isEmpty()
@@ -347,7 +348,8 @@ final class FromBinder {
           List.of(
               Scope.ROOT.withFields(left.fields()).resolveColumn(identifier),
               Scope.ROOT.withFields(right.fields()).resolveColumn(identifier));
-      conjuncts.add(binder.getCoercion().createCall("=", keys));
+      conjuncts.add(
+          ExpressionSimplifier.simplifyExpression(binder.getCoercion().createCall("=", keys)));
       Expression merged =
           type == JoinType.FULL
               ? binder.getCoercion().createCall("coalesce", keys)

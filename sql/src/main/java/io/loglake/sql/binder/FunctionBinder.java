@@ -6,6 +6,7 @@ import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
 import io.loglake.engine.FunctionCatalog;
 import io.loglake.engine.aggregate.FunnelMode;
+import io.loglake.engine.function.ObjectNameFunctions;
 import io.loglake.engine.function.TypeRules;
 import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expression;
@@ -17,6 +18,7 @@ import io.loglake.sql.plan.AggregateFunction;
 import io.loglake.sql.plan.DeclaredTypes;
 import io.loglake.sql.plan.Ordering;
 import io.loglake.sql.plan.Predicates;
+import io.loglake.sql.plan.ScalarExpressions;
 import io.loglake.sql.plan.WindowDefinition;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,6 +52,20 @@ final class FunctionBinder {
           "current_time",
           "localtime");
 
+  /** Logs often have fields with these names, so an input column takes precedence. */
+  private static final Set<String> UNRESERVED_FUNCTIONS =
+      Set.of("user", "current_time", "localtime");
+
+  /** The functions whose values the binder reads from the session. */
+  private static final Set<String> SESSION_FUNCTIONS =
+      Set.of(
+          "now",
+          "statement_timestamp",
+          "current_setting",
+          "pg_backend_pid",
+          "current_snapshot_id",
+          "pg_typeof");
+
   private static final Set<String> KEYED_AGGREGATES = Set.of("max_by", "min_by");
 
   /** The binder calls these with arguments that a statement could get wrong. */
@@ -65,7 +81,7 @@ final class FunctionBinder {
           "(jsonb?_|pg_|xml|ts_|txid_|to_json|row_to_json|to_ts).*|current_time|localtime|clock_timestamp|regexp_matches|to_number|nextval"
               + "|(hash|lo_|inet_|acl|enum_|range_|to_reg|xpath).*|.*(range|_tsquery|_to_tsvector|_to_json|_to_xml|_privilege)"
               + "|a?(sin|cos|tan)d|a(sin|cos|tan)h|atan2d|cotd|min_scale|setseed|bit_count|[gs]et_(bit|byte)|make_time|timeofday"
-              + "|array_(dims|fill|ndims|positions|replace)|trim_array|convert|normalize|is_normalized|parse_ident|quote_nullable|to_ascii|unistr"
+              + "|array_(dims|fill|ndims|positions|replace)|trim_array|convert|normalize|is_normalized|quote_nullable|to_ascii|unistr"
               + "|host|hostmask|netmask|network|masklen|set_masklen|broadcast|family|abbrev|cidr|point|box|circle|polygon"
               + "|bool|int[248]|float[48]|text|name|oid|timestamptz|current_query|currval|lastval|setval|getdatabaseencoding");
 
@@ -129,9 +145,7 @@ final class FunctionBinder {
     }
     if (name.equals("grouping")) {
       List<Expression> keys =
-          expressions.withClause(Clause.GROUP_BY).bindExpressions(call.getOperandList()).stream()
-              .map(GroupKeyMarkers::removeMarkers)
-              .toList();
+          expressions.withClause(Clause.GROUP_BY).bindExpressions(call.getOperandList());
       checkAggregateLevel(keys, "grouping operations", call);
       return expressions
           .deferred()
@@ -143,58 +157,87 @@ final class FunctionBinder {
   Expression bindScalarFunction(String name, List<Expression> arguments, SqlNode node) {
     BindEnvironment environment = expressions.binder().getEnvironment();
     expressions.binder().checkParameterAccess(name);
-    return switch (name + "/" + arguments.size()) {
-      case "now/0" -> coercion.getCurrentTime();
-      case "statement_timestamp/0" ->
-          new Literal(environment.getStartTimeMillis(), DataType.TIMESTAMPTZ);
-      case "timezone/2" ->
-          new TemporalBinder(expressions).bindTimeZone(arguments.getLast(), arguments.getFirst());
-      case "age/1" ->
-          coercion.createCall(
-              name,
-              coercion.castExpression(coercion.getCurrentTime(), DataType.DATE),
-              arguments.getFirst());
-      case "current_setting/1" ->
-          new Literal(
-              requireText(arguments.getFirst(), name).map(environment::getParameter).orElse(null),
-              DataType.VARCHAR);
-      case "pg_backend_pid/0" -> new Literal((long) environment.getProcessId(), DataType.INTEGER);
-      case "current_snapshot_id/0" ->
-          new Literal(environment.getSnapshot().getSnapshotId(), DataType.BIGINT);
-      case "current_snapshot_id/1" ->
-          new Literal(
-              requireText(arguments.getFirst(), name)
-                  .map(
-                      table ->
-                          environment
-                              .getSnapshot()
-                              .findTable(table)
-                              .map(_ -> environment.getSnapshot().getSnapshotId())
-                              .orElseThrow(
-                                  () ->
-                                      new LogLakeException(
-                                          ErrorCode.UNDEFINED_TABLE,
-                                          "relation \"" + table + "\" does not exist")))
-                  .orElse(null),
-              DataType.BIGINT);
-      case "pg_typeof/1" -> new Literal(formatTypeName(arguments.getFirst()), DataType.VARCHAR);
-      case "extract/2" ->
-          new TemporalBinder(expressions)
-              .bindExtract(requireText(arguments.getFirst(), name).orElse(""), arguments.getLast());
-      case "nullif/2" -> bindNullIf(arguments.getFirst(), arguments.getLast());
-      case "position/2" -> coercion.createCall("strpos", arguments);
-      case "date/1" -> coercion.castExpression(arguments.getFirst(), DataType.DATE);
-      default ->
-          FunctionCatalog.listScalarNames().contains(name) && !INTERNAL_FUNCTIONS.contains(name)
-              ? coercion.createCall(name, arguments)
-              : BuiltinDefinitions.bindFunction(expressions, name, arguments)
-                  .orElseThrow(() -> createUndefinedFunctionError(name, "function", node));
-    };
+    Expression result =
+        switch (name + "/" + arguments.size()) {
+          case "now/0" -> coercion.getCurrentTime();
+          case "statement_timestamp/0" ->
+              new Literal(environment.getStartTimeMillis(), DataType.TIMESTAMPTZ);
+          case "timezone/2" ->
+              new TemporalBinder(expressions)
+                  .bindTimeZone(arguments.getLast(), arguments.getFirst());
+          case "age/1" ->
+              coercion.createCall(
+                  name,
+                  coercion.castExpression(coercion.getCurrentTime(), DataType.DATE),
+                  arguments.getFirst());
+          case "current_setting/1" ->
+              new Literal(
+                  requireText(arguments.getFirst(), name)
+                      .map(environment::getParameter)
+                      .orElse(null),
+                  DataType.VARCHAR);
+          case "pg_backend_pid/0" ->
+              new Literal((long) environment.getProcessId(), DataType.INTEGER);
+          case "current_snapshot_id/0" ->
+              new Literal(environment.getSnapshot().getSnapshotId(), DataType.BIGINT);
+          case "current_snapshot_id/1" ->
+              new Literal(
+                  requireText(arguments.getFirst(), name)
+                      .map(
+                          table ->
+                              environment
+                                  .getSnapshot()
+                                  .findTable(table)
+                                  .map(_ -> environment.getSnapshot().getSnapshotId())
+                                  .orElseThrow(
+                                      () ->
+                                          new LogLakeException(
+                                              ErrorCode.UNDEFINED_TABLE,
+                                              "relation \"" + table + "\" does not exist")))
+                      .orElse(null),
+                  DataType.BIGINT);
+          case "pg_typeof/1" -> new Literal(formatTypeName(arguments.getFirst()), DataType.VARCHAR);
+          case "extract/2" ->
+              new TemporalBinder(expressions)
+                  .bindExtract(
+                      requireText(arguments.getFirst(), name).orElse(""), arguments.getLast());
+          case "date_bin/3" -> new TemporalBinder(expressions).bindDateBin(arguments);
+          case "relation_exists/1" -> bindRelationTest(arguments.getFirst());
+          case "nullif/2" -> bindNullIf(arguments.getFirst(), arguments.getLast());
+          case "position/2" -> coercion.createCall("strpos", arguments);
+          case "date/1" -> coercion.castExpression(arguments.getFirst(), DataType.DATE);
+          default ->
+              FunctionCatalog.listScalarNames().contains(name) && !INTERNAL_FUNCTIONS.contains(name)
+                  ? coercion.createCall(name, arguments)
+                  : BuiltinDefinitions.bindFunction(expressions, name, arguments)
+                      .orElseThrow(() -> createUndefinedFunctionError(name, "function", node));
+        };
+    return SESSION_FUNCTIONS.contains(name)
+        ? BoundExpressions.createStatementValue(coercion, name, result)
+        : result;
+  }
+
+  /**
+   * Also finds a table or view that the user may not read. It is NULL unless {@code name} is
+   * constant.
+   */
+  private Expression bindRelationTest(Expression name) {
+    if (!(ExpressionSimplifier.simplifyExpression(name) instanceof Literal(String text, _))) {
+      return Predicates.UNKNOWN;
+    }
+    BindEnvironment environment = expressions.binder().getEnvironment();
+    String qualifiedName = ObjectNameFunctions.qualifyRelationName(text);
+    String tableName = qualifiedName.substring(qualifiedName.indexOf('.') + 1);
+    return qualifiedName.startsWith("public.")
+            && (environment.getSnapshot().findTable(tableName).isPresent()
+                || environment.findView(tableName).isPresent())
+        ? Predicates.TRUE
+        : Predicates.FALSE;
   }
 
   private String formatTypeName(Expression value) {
     DeclaredTypes.Type type = coercion.getDeclaredTypes().getType(value);
-    if (type != DeclaredTypes.Type.OTHER) {
+    if (type != DeclaredTypes.Type.OTHER && !type.isFromMap()) {
       throw DeclaredTypeRules.createUnsupportedError("pg_typeof", type);
     }
     return coercion.isUntyped(value) ? "unknown" : TypeNames.formatPostgresName(value.type());
@@ -205,9 +248,10 @@ final class FunctionBinder {
     Expression result = coercion.createCall("nullif", value, other);
     return TypeRules.isDateOrTimestamp(value.type())
             && !result.type().widenToMicros().equals(value.type().widenToMicros())
-        ? Expressions.createGuardedValue(
-            Predicates.createNot(Predicates.createIsNull(result)),
-            PredicateBinder.requireStable(value))
+        ? ScalarExpressions.checkSize(
+            Expressions.createGuardedValue(
+                Predicates.createNot(Predicates.createIsNull(result)),
+                PredicateBinder.requireStable(value)))
         : result;
   }
 
@@ -321,7 +365,7 @@ final class FunctionBinder {
     }
     Literal funnelModes = null;
     if (AggregateCall.FUNNEL_FUNCTIONS.contains(name) && values.size() > 2) {
-      if (values.get(1) instanceof Literal literal
+      if (ExpressionSimplifier.simplifyExpression(values.get(1)) instanceof Literal literal
           && literal.value() instanceof String modeNames
           && !values.get(2).type().equals(DataType.BOOLEAN)) {
         var _ = FunnelMode.parseModes(modeNames);
@@ -337,6 +381,9 @@ final class FunctionBinder {
     for (int index = 0; index < values.size(); index++) {
       DataType type = signature.argumentTypes().get(index);
       if (FunctionCatalog.isConstantArgument(name, index)) {
+        if (clauses.containsKey(SqlKind.WITHIN_GROUP) || clauses.containsKey(SqlKind.OVER)) {
+          expressions.deferred().addConstantOperand(values.get(index));
+        }
         constants.add(
             coercion.requireConstant(
                 values.get(index), type, "argument " + (index + 1) + " of " + name));
@@ -353,7 +400,7 @@ final class FunctionBinder {
     if (name.equals("count")
         && !distinct
         && arguments.size() == 1
-        && arguments.getFirst() instanceof Literal literal
+        && GroupKeyMatcher.foldImmutableConstants(arguments.getFirst()) instanceof Literal literal
         && literal.value() != null) {
       arguments.clear();
     }
@@ -435,9 +482,12 @@ final class FunctionBinder {
         BindErrors.suggestName(name, candidates, "function"));
   }
 
-  static boolean isNiladicFunction(SqlIdentifier name) {
+  /** Returns whether {@code name} is a call, which refers to no input or output column. */
+  static boolean isNiladicFunction(SqlIdentifier name, Scope scope) {
     return name.isSimple()
         && NILADIC_FUNCTIONS.contains(name.getSimple())
-        && !name.isComponentQuoted(0);
+        && !name.isComponentQuoted(0)
+        && !(UNRESERVED_FUNCTIONS.contains(name.getSimple())
+            && scope.hasLocalColumn(name.getSimple()));
   }
 }

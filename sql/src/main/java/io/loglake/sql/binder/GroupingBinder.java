@@ -1,5 +1,6 @@
 package io.loglake.sql.binder;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.type.DataType;
@@ -40,6 +41,7 @@ final class GroupingBinder {
   private final Map<Expression, ColumnReference> columnByKey = new LinkedHashMap<>();
   private final Map<ColumnReference, ColumnReference> rewrittenPlaceholders = new HashMap<>();
   private final List<Set<Expression>> groupingSets;
+  private final GroupKeyMatcher matcher;
 
   GroupingBinder(
       Binder binder,
@@ -53,6 +55,13 @@ final class GroupingBinder {
     this.select = select;
     this.keyBinder = keyBinder;
     groupingSets = multiplySets(select.getGroup() == null ? List.of() : select.getGroup());
+    matcher =
+        new GroupKeyMatcher(
+            groupingSets.stream()
+                .flatMap(Set::stream)
+                .distinct()
+                .filter(key -> hasSeveralSets() || !isConstant(key))
+                .toList());
   }
 
   /**
@@ -71,15 +80,21 @@ final class GroupingBinder {
                         _ ->
                             key instanceof ColumnReference column && inputIds.get(column.index())
                                 ? column
-                                : allocator.defineColumn(definitions, key, key.type()))));
+                                : allocator.defineColumn(
+                                    definitions,
+                                    ExpressionSimplifier.simplifyExpression(key),
+                                    key.type()))));
+    deferred.getConstantOperands().forEach(this::checkConstantOperand);
     Map<ColumnReference, AggregateFunction> calls = new LinkedHashMap<>();
     List<Expression> operands = new ArrayList<>(definitions.values());
     deferred
         .listDefinitions(DeferredColumns.GroupAggregate.class)
         .forEach(
             (column, aggregate) -> {
-              calls.put(column, aggregate.call().defineVolatileOperands(allocator, definitions));
-              operands.addAll(aggregate.call().getExpressions());
+              AggregateFunction call =
+                  aggregate.call().transformExpressions(ExpressionSimplifier::simplifyExpression);
+              calls.put(column, call.defineVolatileOperands(allocator, definitions));
+              operands.addAll(call.getExpressions());
             });
     Relation rows = deferred.attachOperators(input, operands).applyDefinitions(definitions);
     List<Relation> aggregates =
@@ -118,14 +133,9 @@ final class GroupingBinder {
     return groupingSets.size() > 1;
   }
 
-  /**
-   * Rewrites a whole select item or sort term. Only that can name a constant key; any other
-   * constant equals the key by coincidence.
-   */
+  /** Rewrites a whole select item or sort term. Only that can name an immutable constant key. */
   Expression rewriteTerm(Expression term) {
-    return term instanceof Literal
-            && hasSeveralSets()
-            && columnByKey.get(term) instanceof ColumnReference key
+    return hasSeveralSets() && columnByKey.get(term) instanceof ColumnReference key
         ? key
         : rewriteExpression(term);
   }
@@ -133,23 +143,39 @@ final class GroupingBinder {
   /** Returns {@code expression} in terms of the group keys and aggregates. */
   Expression rewriteExpression(Expression expression) {
     return ScalarExpressions.replaceSubexpressions(
-        GroupKeyMarkers.removeMarkers(expression),
+        GroupKeyMatcher.foldImmutableConstants(expression),
         node -> {
-          ColumnReference keyColumn = node instanceof Literal ? null : columnByKey.get(node);
-          if (keyColumn == null && negatesOptionalKey(node)) {
+          if (matcher.findKey(node) instanceof Expression key) {
+            return columnByKey.get(key);
+          }
+          if (negatesOptionalKey(node)) {
             throw BindErrors.createUnsupportedError(
                 select, "negating a condition that only some grouping sets contain");
           }
-          return keyColumn == null && node instanceof ColumnReference column
-              ? rewriteColumn(column)
-              : keyColumn;
+          return node instanceof ColumnReference column ? rewriteColumn(column) : null;
         });
   }
 
-  /** Returns whether some grouping sets contain {@code key} and others do not. */
-  boolean isOptionalKey(Expression key) {
-    long count = groupingSets.stream().filter(keys -> keys.contains(key)).count();
-    return count > 0 && count < groupingSets.size();
+  private static boolean isConstant(Expression key) {
+    return ScalarExpressions.findColumns(List.of(key)).isEmpty()
+        && !ScalarExpressions.isVolatile(key);
+  }
+
+  private void checkConstantOperand(Expression operand) {
+    if (hasSeveralSets()
+        && ScalarExpressions.readsAny(
+            rewriteExpression(operand),
+            ScalarExpressions.findColumns(
+                Maps.filterKeys(columnByKey, this::isOptionalKey).values()))) {
+      throw BindErrors.createUnsupportedError(
+          select,
+          "a key that only some grouping sets contain, in an argument that must be constant,");
+    }
+  }
+
+  /** Returns whether some grouping sets lack the group key {@code key}. */
+  private boolean isOptionalKey(Expression key) {
+    return !groupingSets.stream().allMatch(keys -> keys.contains(key));
   }
 
   /** PostgreSQL simplifies such a negation first, and so computes it from the key's operands. */
@@ -158,10 +184,22 @@ final class GroupingBinder {
         && (call.function().equals("not")
             || (call.function().equals("=") && call.arguments().contains(Predicates.FALSE))
             || (call.function().equals("<>") && call.arguments().contains(Predicates.TRUE)))
-        && call.arguments().getFirst() instanceof Expression.Call key
-        && isOptionalKey(key)
-        && ScalarExpressions.readsOnly(
-            key, ScalarExpressions.findColumns(Sets.difference(columnByKey.keySet(), Set.of(key))));
+        && call.arguments().stream().anyMatch(this::containsOptionalCondition);
+  }
+
+  /** Searches AND and OR for an optional key that can also be computed from the other keys. */
+  private boolean containsOptionalCondition(Expression condition) {
+    if (!(condition instanceof Expression.Call call)) {
+      return false;
+    }
+    if (matcher.findKey(call) instanceof Expression key) {
+      return isOptionalKey(key)
+          && ScalarExpressions.readsOnly(
+              key,
+              ScalarExpressions.findColumns(Sets.difference(columnByKey.keySet(), Set.of(key))));
+    }
+    return (call.function().equals("and") || call.function().equals("or"))
+        && call.arguments().stream().anyMatch(this::containsOptionalCondition);
   }
 
   private Expression rewriteColumn(ColumnReference column) {

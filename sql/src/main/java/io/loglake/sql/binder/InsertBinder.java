@@ -77,7 +77,10 @@ public final class InsertBinder {
               .formatted(values.size(), targets.size()));
     }
     return IntStream.range(0, values.size())
-        .mapToObj(index -> assignValue(values.get(index), targets.get(index)))
+        .mapToObj(
+            index ->
+                ExpressionSimplifier.simplifyExpression(
+                    assignValue(values.get(index), targets.get(index))))
         .toList();
   }
 

@@ -4,6 +4,8 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.engine.plan.Expression;
+import io.loglake.sql.plan.DeclaredTypes;
+import io.loglake.sql.plan.ScalarExpressions;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -72,13 +74,66 @@ final class JsonOperands {
               .toList());
     }
     if (function.equals("nullif") && arguments.size() == 2) {
-      return coercion.createCall(
-          "case",
-          coercion.createCall("=", arguments),
-          new Expression.Literal(null, first.type()),
-          PredicateBinder.requireStable(first));
+      return ScalarExpressions.checkSize(
+          coercion.createCall(
+              "case",
+              coercion.createCall("=", arguments),
+              new Expression.Literal(null, first.type()),
+              PredicateBinder.requireStable(first)));
     }
     throw createUnsupportedError(function);
+  }
+
+  /**
+   * A map does not record whether a value was a JSON string, number or boolean. If {@code function}
+   * compares a map or one of its values as JSON, this makes the other operands fail where the
+   * result depends on that.
+   */
+  static List<Expression> checkMapComparison(
+      TypeCoercion coercion, String function, List<Expression> operands) {
+    if (!function.equals("@>")
+        && !function.equals("<@")
+        && !(EQUALITY_FUNCTIONS.contains(function)
+            && operands.stream().anyMatch(JsonOperands::hasJsonType))) {
+      return operands;
+    }
+    List<DeclaredTypes.Type> origins =
+        operands.stream().map(operand -> getOrigin(coercion, operand)).toList();
+    if (origins.stream().noneMatch(DeclaredTypes.Type::isFromMap)) {
+      return operands;
+    }
+    String check =
+        origins.contains(DeclaredTypes.Type.MAP_OBJECT)
+            ? "jsonb_check_map"
+            : "jsonb_check_map_value";
+    return operands.stream()
+        .map(
+            operand ->
+                getOrigin(coercion, operand).isFromMap()
+                    ? operand
+                    : coercion.createCall(check, operand))
+        .toList();
+  }
+
+  /** Returns whether {@code value} is a map, a value of a map, or {@code OTHER}. */
+  static DeclaredTypes.Type getOrigin(TypeCoercion coercion, Expression value) {
+    if (value.type().equals(DataType.MAP)) {
+      return DeclaredTypes.Type.MAP_OBJECT;
+    }
+    DeclaredTypes.Type type = coercion.getDeclaredTypes().getType(value);
+    return value.type().isJson() && type.isFromMap() ? type : DeclaredTypes.Type.OTHER;
+  }
+
+  /** Records the origin of {@code result}, a call of {@code ->} or {@code #>} on {@code source}. */
+  static Expression declareEntry(TypeCoercion coercion, Expression.Call result, Expression source) {
+    boolean isEntry =
+        getOrigin(coercion, source) == DeclaredTypes.Type.MAP_OBJECT
+            && !(ExpressionSimplifier.simplifyExpression(result.arguments().getLast())
+                    instanceof Expression.Literal(List<?> steps, _)
+                && steps.size() > 1);
+    return isEntry
+        ? coercion.getDeclaredTypes().declareType(result, DeclaredTypes.Type.MAP_VALUE)
+        : result;
   }
 
   /** Binds {@code ->} or {@code ->>}, which read a map's entry without converting the map. */
@@ -88,7 +143,12 @@ final class JsonOperands {
       return coercion.createCall(operator, operands);
     }
     Expression value = coercion.createCall("element_at", source, operands.getLast());
-    return operator.equals("->>") ? value : coercion.createCall("jsonb_from_map_value", value);
+    return operator.equals("->>")
+        ? value
+        : coercion
+            .getDeclaredTypes()
+            .declareType(
+                coercion.createCall("jsonb_from_map_value", value), DeclaredTypes.Type.MAP_VALUE);
   }
 
   /**

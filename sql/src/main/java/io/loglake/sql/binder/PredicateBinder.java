@@ -50,15 +50,15 @@ final class PredicateBinder {
     Expression predicate = createRange(value, operands.get(1), operands.get(2));
     if (operator.flag == SqlBetweenOperator.Flag.SYMMETRIC) {
       predicate =
-          Predicates.createOr(
+          BoundExpressions.createOr(
               List.of(predicate, createRange(value, operands.get(2), operands.get(1))));
     }
     return ScalarExpressions.checkSize(
-        operator.isNegated() ? Predicates.createNot(predicate) : predicate);
+        operator.isNegated() ? BoundExpressions.createNot(predicate) : predicate);
   }
 
   private Expression createRange(Expression value, Expression lowerBound, Expression upperBound) {
-    return Predicates.createAnd(
+    return BoundExpressions.createAnd(
         List.of(
             coercion.createCall(">=", value, lowerBound),
             coercion.createCall("<=", value, upperBound)));
@@ -73,7 +73,7 @@ final class PredicateBinder {
     return row.size() == 1
         ? bindInList(row.getFirst(), expressions.bindExpressions(candidates))
         : ScalarExpressions.checkSize(
-            Predicates.createOr(
+            BoundExpressions.createOr(
                 candidates.stream()
                     .map(candidate -> compareRows("=", row, bindRow(candidate)))
                     .toList()));
@@ -104,29 +104,31 @@ final class PredicateBinder {
                                 .hasAnyLocalColumn(
                                     expressions
                                         .deferred()
-                                        .findColumnsTransitively(List.of(candidate)))));
+                                        .findOperandColumns(List.of(candidate)))));
     List<Expression> variables = Objects.requireNonNull(byConstancy.get(false));
     // As in PostgreSQL, only the candidates without columns are converted to a common type.
     if (candidates.size() > 1
         && variables.stream().anyMatch(variable -> !variable.type().equals(value.type()))) {
       requireStable(value);
       return ScalarExpressions.checkSize(
-          Predicates.createOr(
+          BoundExpressions.createOr(
               Stream.concat(
                       Stream.of(createIn(value, Objects.requireNonNull(byConstancy.get(true)))),
                       variables.stream().map(variable -> createIn(value, List.of(variable))))
                   .toList()));
     }
-    return createIn(
-        candidates.size() == 1 || candidates.stream().allMatch(Literal.class::isInstance)
-            ? value
-            : requireStable(value),
-        candidates);
+    return createIn(value, candidates);
   }
 
   private Expression createIn(Expression value, List<Expression> candidates) {
     if (candidates.isEmpty()) {
       return Predicates.FALSE;
+    }
+    if (candidates.size() > 1
+        && ScalarExpressions.isVolatile(value)
+        && !ExpressionSimplifier.simplifyAll(candidates).stream()
+            .allMatch(Literal.class::isInstance)) {
+      requireStable(value);
     }
     return coercion.createCall(
         candidates.size() == 1 ? "=" : "in",
@@ -151,13 +153,21 @@ final class PredicateBinder {
       throw BindErrors.createError(
           ErrorCode.SYNTAX_ERROR, list, "syntax error: ANY and ALL take one array or one subquery");
     }
-    return isAll ? Predicates.createNot(any) : any;
+    return isAll ? BoundExpressions.createNot(any) : any;
   }
 
   private Expression bindArrayComparison(String operator, Expression value, SqlNode arrayNode) {
     Expression array = bindArray(arrayNode, value);
     List<Expression> elements = listElements(array);
-    if (elements == null) {
+    // The array as a whole may be a group key.
+    boolean keepsArray =
+        operator.equals("=")
+            && !ScalarExpressions.findColumns(List.of(array)).isEmpty()
+            && Stream.of(array, value)
+                .allMatch(
+                    operand ->
+                        coercion.getDeclaredTypes().hasType(operand, DeclaredTypes.Type.OTHER));
+    if (elements == null || keepsArray) {
       if (!operator.equals("=")) {
         throw BindErrors.createUnsupportedError(
             arrayNode, "this comparison with the elements of an array column");
@@ -165,11 +175,9 @@ final class PredicateBinder {
       return coercion.createCall("array_contains", array, value);
     }
     return operator.equals("=")
-        ? createIn(
-            elements.stream().allMatch(Literal.class::isInstance) ? value : requireStable(value),
-            elements)
+        ? createIn(value, elements)
         : ScalarExpressions.checkSize(
-            Predicates.createOr(
+            BoundExpressions.createOr(
                 elements.stream()
                     .map(element -> coercion.createCall(operator, requireStable(value), element))
                     .toList()));
@@ -206,13 +214,13 @@ final class PredicateBinder {
   private @Nullable List<Expression> listElements(Expression array) {
     DataType elementType = Objects.requireNonNull(array.type().elementType());
     List<Expression> elements;
-    if (array instanceof Literal literal) {
+    if (ScalarExpressions.isCall(array, "array")) {
+      elements = ((Call) array).arguments();
+    } else if (ExpressionSimplifier.simplifyExpression(array) instanceof Literal literal) {
       elements =
           literal.value() instanceof List<?> values
               ? values.stream().<Expression>map(value -> new Literal(value, elementType)).toList()
               : List.of(new Literal(null, elementType));
-    } else if (ScalarExpressions.isCall(array, "array")) {
-      elements = ((Call) array).arguments();
     } else {
       return null;
     }
@@ -235,7 +243,7 @@ final class PredicateBinder {
           default -> positiveName;
         };
     UnaryOperator<Expression> applyNegation =
-        match -> isNegated ? Predicates.createNot(match) : match;
+        match -> isNegated ? BoundExpressions.createNot(match) : match;
     if (call.operand(1) instanceof SqlCall quantifier
         && quantifier.getOperator() instanceof SqlUnresolvedFunction
         && quantifier.operandCount() == 1
@@ -253,8 +261,8 @@ final class PredicateBinder {
               .toList();
       return ScalarExpressions.checkSize(
           FunctionBinder.getFunctionName(quantifier).equals("all")
-              ? Predicates.createAnd(matches)
-              : Predicates.createOr(matches));
+              ? BoundExpressions.createAnd(matches)
+              : BoundExpressions.createOr(matches));
     }
     return applyNegation.apply(
         coercion.createCall(function, expressions.bindExpressions(call.getOperandList())));
@@ -284,14 +292,15 @@ final class PredicateBinder {
         compareRows(operator, left.subList(1, left.size()), right.subList(1, right.size()));
     return ScalarExpressions.checkSize(
         switch (operator) {
-          case "=" -> Predicates.createAnd(List.of(firstEquals, rest));
-          case "<>" -> Predicates.createOr(List.of(Predicates.createNot(firstEquals), rest));
+          case "=" -> BoundExpressions.createAnd(List.of(firstEquals, rest));
+          case "<>" ->
+              BoundExpressions.createOr(List.of(BoundExpressions.createNot(firstEquals), rest));
           default ->
-              Predicates.createOr(
+              BoundExpressions.createOr(
                   List.of(
                       coercion.createCall(
                           operator.substring(0, 1), left.getFirst(), right.getFirst()),
-                      Predicates.createAnd(List.of(firstEquals, rest))));
+                      BoundExpressions.createAnd(List.of(firstEquals, rest))));
         });
   }
 

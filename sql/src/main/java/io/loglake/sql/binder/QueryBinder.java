@@ -256,7 +256,9 @@ final class QueryBinder {
       rules.rejectType(
           values, DeclaredTypes.Type.REAL, "a column of mixed types in UNION or VALUES");
     }
-    return binder.getCoercion().unifyTypes(values);
+    return binder.getCoercion().unifyTypes(values).stream()
+        .map(binder.getCoercion()::simplifyValue)
+        .toList();
   }
 
   /** Casts the values of each column to their common type. */

@@ -123,6 +123,7 @@ record RecursiveQueryBinder(Binder binder, SqlWithItem item, Scope scope) {
       DeclaredTypes.Type firstType = binder.getAllocator().getDeclaredTypes().getType(first);
       // The driver, not the user, chose smallint for a parameter.
       if (firstType != rules.findCommonType(values)
+          && !firstType.isFromMap()
           && firstType != DeclaredTypes.Type.SMALLINT_PARAMETER) {
         throw BindErrors.createError(
             ErrorCode.DATATYPE_MISMATCH,
@@ -141,7 +142,9 @@ record RecursiveQueryBinder(Binder binder, SqlWithItem item, Scope scope) {
                 .formatted(outputs.size() + 1, type, column.type()),
             "Cast the column before UNION to the wider type.");
       }
-      outputs.add(binder.getCoercion().castExpression(column, type));
+      outputs.add(
+          ExpressionSimplifier.simplifyExpression(
+              binder.getCoercion().castExpression(column, type)));
     }
     return PlanBuilder.buildPlan(Binder.checkSize(branch.relation()), outputs);
   }

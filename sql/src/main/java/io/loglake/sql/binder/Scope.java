@@ -51,6 +51,11 @@ record Scope(
                   argument);
     }
 
+    /** The parameter of a built-in function is a field that may be constant. */
+    private Expression bindField(Expression value) {
+      return ScalarExpressions.findColumns(List.of(value)).isEmpty() ? value : bindArgument(value);
+    }
+
     Subquery createSubquery(Relation relation) {
       return new Subquery(
           relation,
@@ -135,7 +140,7 @@ record Scope(
       if (match != null) {
         return crossedCorrelation == null
             ? match.useValue()
-            : crossedCorrelation.bindArgument(match.useValue());
+            : crossedCorrelation.bindField(match.useValue());
       }
       if (hasTable) {
         throw createUndefinedColumnError(identifier, qualifier);

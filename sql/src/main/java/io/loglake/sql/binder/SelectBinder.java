@@ -1,6 +1,5 @@
 package io.loglake.sql.binder;
 
-import com.google.common.collect.Streams;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
@@ -23,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlCharStringLiteral;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -80,13 +78,14 @@ final class SelectBinder {
     deferred.setInput(relation);
     if (select.getWhere() != null) {
       Expression condition =
-          expressions.withClause(Clause.WHERE).bindCondition(select.getWhere(), "WHERE");
+          ExpressionSimplifier.simplifyExpression(
+              expressions.withClause(Clause.WHERE).bindCondition(select.getWhere(), "WHERE"));
       relation =
           deferred.attachFilter(
               binder.getCommonTables().restrictLateralDomains(relation, condition), condition);
     }
     if (select.getGroup() != null) {
-      deferred.getKeyMarkers().addKeys(select.getGroup(), select.getSelectList(), expressions);
+      deferred.getKeySubqueries().addKeys(select.getGroup(), select.getSelectList(), scope);
     }
     select.getSelectList().forEach(item -> bindItem(item, expressions, scope));
     Expression having =
@@ -106,41 +105,19 @@ final class SelectBinder {
     if (select.getGroup() != null
         || select.getHaving() != null
         || !deferred.listDefinitions(DeferredColumns.GroupAggregate.class).isEmpty()) {
-      Map<SqlNode, Expression> keyBySyntax = new LinkedHashMap<>();
       GroupingBinder grouping =
           new GroupingBinder(
-              binder,
-              deferred,
-              scope,
-              select,
-              key -> {
-                SqlNode syntax =
-                    GroupKeyMarkers.resolveOutputReference(key, select.getSelectList(), scope);
-                Expression bound = bindGroupKey(key, syntax, expressions, scope);
-                keyBySyntax.put(syntax, bound);
-                return bound;
-              });
-      keyBySyntax.forEach(
-          (syntax, key) -> {
-            if (key instanceof Literal
-                && !(syntax instanceof SqlLiteral)
-                && grouping.isOptionalKey(key)) {
-              checkConstantKey(select, syntax);
-              checkEqualConstants(syntax, key, boundTerms);
-            }
-            if (grouping.hasSeveralSets()
-                && (key instanceof Literal
-                    || (key instanceof ColumnReference && syntax instanceof SqlCall))) {
-              checkEqualConstants(syntax, key, keyBySyntax);
-            }
-          });
+              binder, deferred, scope, select, key -> bindGroupKey(key, expressions, scope));
       checkRepeatedKeys(select, grouping.hasSeveralSets());
       relation = grouping.createAggregate(relation);
       items.replaceAll(
           item -> allocator.getDeclaredTypes().inheritType(grouping.rewriteTerm(item), item));
       distinctKeys.replaceAll(grouping::rewriteTerm);
       ordering = Ordering.transformAll(ordering, grouping::rewriteTerm);
-      relation = deferred.attachFilter(relation, grouping.rewriteExpression(having));
+      relation =
+          deferred.attachFilter(
+              relation,
+              ExpressionSimplifier.simplifyExpression(grouping.rewriteExpression(having)));
     }
     return bindResult(relation, ordering, !keywords.isEmpty(), distinctKeys, outerScope);
   }
@@ -168,19 +145,21 @@ final class SelectBinder {
     Map<ColumnReference, Expression> definitions = new LinkedHashMap<>();
     BitSet inputIds = input.findOutputIds();
     UnaryOperator<Expression> define =
-        expression ->
-            expression instanceof ColumnReference column && inputIds.get(column.index())
-                    || expression instanceof Literal && !isDistinct
-                ? expression
-                : columnByExpression.computeIfAbsent(
-                    expression,
-                    _ -> allocator.defineColumn(definitions, expression, expression.type()));
+        term -> {
+          Expression value = ExpressionSimplifier.simplifyExpression(term);
+          return value instanceof ColumnReference column && inputIds.get(column.index())
+                  || value instanceof Literal && !isDistinct
+              ? value
+              : columnByExpression.computeIfAbsent(
+                  term, _ -> allocator.defineColumn(definitions, value, value.type()));
+        };
     List<Expression> columns = new ArrayList<>();
     for (Expression item : items) {
       // Each mention of a volatile expression in the select list has its own value.
       Expression column =
           ScalarExpressions.isVolatile(item) && columnByExpression.containsKey(item)
-              ? allocator.defineColumn(definitions, item, item.type())
+              ? allocator.defineColumn(
+                  definitions, ExpressionSimplifier.simplifyExpression(item), item.type())
               : define.apply(item);
       columns.add(allocator.getDeclaredTypes().inheritType(column, item));
     }
@@ -231,7 +210,7 @@ final class SelectBinder {
     } else {
       SqlNode value = item.getKind() == SqlKind.AS ? ((SqlCall) item).operand(0) : item;
       names.add(ColumnNames.deriveName(item));
-      items.add(bindTerm(value, expressions));
+      items.add(expressions.bindExpression(value));
       boundTerms.put(value, items.getLast());
     }
     if (items.size() > MAX_COLUMN_COUNT) {
@@ -242,11 +221,6 @@ final class SelectBinder {
     }
   }
 
-  private Expression bindTerm(SqlNode node, ExpressionBinder expressions) {
-    Expression term = expressions.bindExpression(node);
-    return allocator.getDeclaredTypes().inheritType(GroupKeyMarkers.removeMarkers(term), term);
-  }
-
   private List<Ordering> bindOrderTerms(ExpressionBinder expressions) {
     return orderBy == null
         ? List.of()
@@ -254,17 +228,13 @@ final class SelectBinder {
             orderBy.orderList, term -> bindOutputReference(term, expressions, "ORDER BY"));
   }
 
-  /**
-   * In GROUP BY, a bare name is an input column before it is an output name. {@code syntax} is the
-   * select item that {@code key} refers to, or else {@code key}.
-   */
-  private Expression bindGroupKey(
-      SqlNode key, SqlNode syntax, ExpressionBinder expressions, Scope scope) {
+  /** In GROUP BY, a bare name is an input column before it is an output name. */
+  private Expression bindGroupKey(SqlNode key, ExpressionBinder expressions, Scope scope) {
     boolean isInputName =
         key instanceof SqlIdentifier name
             && name.isSimple()
             && (scope.hasLocalColumn(name.getSimple())
-                || (FunctionBinder.isNiladicFunction(name) && syntax.equals(key)));
+                || FunctionBinder.isNiladicFunction(name, scope));
     Expression expression =
         isInputName
             ? expressions.bindExpression(key)
@@ -287,40 +257,16 @@ final class SelectBinder {
     return JsonOperands.requireComparable(expression);
   }
 
-  /** Constant folding hides {@code key}, such as {@code current_date}, in a larger expression. */
-  private void checkConstantKey(SqlSelect select, SqlNode key) {
-    if (Streams.concat(
-            boundTerms.keySet().stream(),
-            Stream.ofNullable(select.getHaving()),
-            select.getWindowList().stream())
-        .flatMap(term -> SyntaxTrees.streamNodesOutsideAggregates(term).skip(1))
-        .anyMatch(node -> SyntaxTrees.hasEqualSyntax(key, node))) {
-      throw BindErrors.createUnsupportedError(
-          key, "an expression over a constant that only some grouping sets contain");
-    }
-  }
-
-  /** Constant folding makes a differently written term with the value of {@code key} that key. */
-  private void checkEqualConstants(SqlNode key, Expression value, Map<SqlNode, Expression> terms) {
-    if (terms.entrySet().stream()
-        .anyMatch(
-            term ->
-                term.getValue().equals(value) && !SyntaxTrees.hasEqualSyntax(key, term.getKey()))) {
-      throw BindErrors.createUnsupportedError(
-          key, "writing a key of a grouping set in two different ways");
-    }
-  }
-
   /** Keys are matched by expression, whereas PostgreSQL tells equal select items apart. */
   private void checkRepeatedKeys(SqlSelect select, boolean hasSeveralSets) {
-    if (hasSeveralSets && deferred.getKeyMarkers().hasRewrittenCondition()) {
-      throw BindErrors.createUnsupportedError(
-          select, "writing a condition of a grouping set in two different ways");
-    }
+
     List<Expression> keys = groupedItemIndexes.stream().mapToObj(items::get).toList();
     for (Expression key : keys) {
       if ((hasSeveralSets || ScalarExpressions.isVolatile(key))
-          && Collections.frequency(key instanceof Literal ? items : keys, key) > 1) {
+          && Collections.frequency(
+                  GroupKeyMatcher.foldImmutableConstants(key) instanceof Literal ? items : keys,
+                  key)
+              > 1) {
         throw BindErrors.createUnsupportedError(
             select, "grouping separately by two select items with the same expression");
       }
@@ -351,7 +297,9 @@ final class SelectBinder {
                 ErrorCode.SYNTAX_ERROR, node, "non-integer constant in " + clause);
       }
     }
-    if (node instanceof SqlIdentifier name && name.isSimple()) {
+    if (node instanceof SqlIdentifier name
+        && name.isSimple()
+        && !FunctionBinder.isNiladicFunction(name, expressions.scope())) {
       List<Expression> matches =
           IntStream.range(0, names.size())
               .filter(index -> names.get(index).equals(name.getSimple()))
@@ -371,7 +319,7 @@ final class SelectBinder {
     if (SyntaxTrees.findEqualKey(boundTerms, node) instanceof Expression repeated) {
       return repeated;
     }
-    Expression term = bindTerm(node, expressions);
+    Expression term = expressions.bindExpression(node);
     boundTerms.put(node, term);
     return term;
   }

@@ -50,14 +50,13 @@ final class SubqueryBinder {
 
   /** Binds {@code row operator ANY (query)}. */
   Expression bindAny(String operator, List<Expression> row, SqlNode node) {
-    return bindOnce(
-        node,
-        List.of(operator, row.stream().map(GroupKeyMarkers::removeMarkers).toList()),
-        () -> createAny(operator, row, node));
+    return bindOnce(node, List.of(operator, row), () -> createAny(operator, row, node));
   }
 
   private Expression bindOnce(SqlNode node, List<?> usage, Supplier<Expression> binding) {
-    return deferred.getKeyMarkers().bindSubquery(node, usage, expressions.clause(), binding);
+    return expressions.clause() == Clause.AGGREGATE
+        ? binding.get()
+        : deferred.getKeySubqueries().bindSubquery(node, usage, binding);
   }
 
   private Expression bindValue(SqlNode node, Function<BoundQuery, Expression> valueFactory) {
@@ -88,7 +87,8 @@ final class SubqueryBinder {
               Map.of(result, AggregateFunction.create("single_value", value)));
       Optional<? extends Expression> literal = evaluateScalar(aggregate, result);
       if (literal.isPresent()) {
-        return literal.get();
+        return BoundExpressions.createSubqueryValue(
+            expressions.getCoercion(), result.index(), literal.get());
       }
     }
     // An aggregate without GROUP BY has exactly one row, so the expression over it moves to the
@@ -169,9 +169,10 @@ final class SubqueryBinder {
     BoundQuery query = bindQuery(node);
     Subquery rows = correlation.createSubquery(query.relation());
     List<Expression> parameters =
-        row.stream().map(PredicateBinder::requireStable).map(correlation::bindArgument).toList();
+        row.stream().map(PredicateBinder::requireStable).map(this::bindOperand).toList();
     Expression comparison =
-        new PredicateBinder(expressions).compareRows(operator, parameters, query.columns());
+        ExpressionSimplifier.simplifyExpression(
+            new PredicateBinder(expressions).compareRows(operator, parameters, query.columns()));
     if (!query.relation().findFreeIds().isEmpty() && !query.relation().isRepeatable()) {
       return aggregateComparisons(query.relation(), comparison);
     }
@@ -197,6 +198,17 @@ final class SubqueryBinder {
         List.of(
             createExists(query.relation().applyFilter(List.of(comparison))),
             Predicates.createAnd(List.of(Predicates.UNKNOWN, hasUnknownComparison))));
+  }
+
+  /** A constant moves into the subquery, unless it may be a group key. */
+  private Expression bindOperand(Expression operand) {
+    Expression folded =
+        expressions.clause().allowsAggregates
+            ? GroupKeyMatcher.foldImmutableConstants(operand)
+            : ExpressionSimplifier.simplifyExpression(operand);
+    return folded instanceof Literal
+        ? expressions.getCoercion().getDeclaredTypes().inheritType(folded, operand)
+        : correlation.bindArgument(operand);
   }
 
   /**

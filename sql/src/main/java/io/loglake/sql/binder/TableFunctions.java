@@ -21,6 +21,7 @@ import io.loglake.sql.plan.ScalarExpressions;
 import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -83,7 +84,10 @@ final class TableFunctions {
     ExpressionBinder expressions =
         new ExpressionBinder(binder, scope, deferred, Clause.FROM, Map.of());
     if (NAMES.contains(name)) {
-      List<Expression> arguments = expressions.bindExpressions(call.getOperandList());
+      List<Expression> arguments =
+          expressions.bindExpressions(call.getOperandList()).stream()
+              .map(coercion::simplifyValue)
+              .toList();
       if (!deferred.listDefinitions(DeferredColumns.Definition.class).isEmpty()
           && !coercion.trySkipUnknownValue()) {
         throw BindErrors.createUnsupportedError(call, "this subquery in the arguments of " + name);
@@ -102,7 +106,8 @@ final class TableFunctions {
     return BuiltinDefinitions.bindView(binder, "pg_catalog." + name + "()")
         .orElseGet(
             () -> {
-              List<Expression> value = List.of(expressions.bindExpression(call));
+              List<Expression> value =
+                  List.of(coercion.simplifyValue(expressions.bindExpression(call)));
 
               return new BoundQuery(
                       deferred.attachOperators(Relation.SINGLE_ROW, value), List.of(name), value)
@@ -117,16 +122,17 @@ final class TableFunctions {
           call, "a set-returning function in " + expressions.clause().description);
     }
     Scope.Correlation correlation = new Scope.Correlation(binder.getAllocator());
-    BoundQuery rows =
-        bindRows(
-            call,
-            expressions.bindExpressions(call.getOperandList()).stream()
-                .map(
-                    argument ->
-                        isConstant(List.of(argument))
-                            ? argument
-                            : correlation.bindArgument(argument))
-                .toList());
+    List<Expression> arguments = new ArrayList<>();
+    for (Expression argument : expressions.bindExpressions(call.getOperandList())) {
+      Expression simplified = coercion.simplifyValue(argument);
+      if (isConstant(List.of(simplified))) {
+        expressions.deferred().addConstantOperand(argument);
+        arguments.add(simplified);
+      } else {
+        arguments.add(correlation.bindArgument(argument));
+      }
+    }
+    BoundQuery rows = bindRows(call, arguments);
     if (rows.columns().size() > 2) {
       throw BindErrors.createUnsupportedError(
           call, "a function with several result columns outside FROM");
@@ -157,10 +163,16 @@ final class TableFunctions {
   private BoundQuery createCorrelatedRows(
       String name, Relation input, Expression count, UnaryOperator<Expression> valueFactory) {
     ColumnReference ordinality = binder.getAllocator().createColumn(DataType.BIGINT);
-    Expression value = valueFactory.apply(coercion.castExpression(ordinality, DataType.INTEGER));
+    Expression value =
+        ExpressionSimplifier.simplifyExpression(
+            valueFactory.apply(coercion.castExpression(ordinality, DataType.INTEGER)));
     ColumnReference output = binder.getAllocator().createColumn(value.type());
     return new BoundQuery(
-        new Relation.Replicate(input, coercion.castExpression(count, DataType.BIGINT), ordinality)
+        new Relation.Replicate(
+                input,
+                ExpressionSimplifier.simplifyExpression(
+                    coercion.castExpression(count, DataType.BIGINT)),
+                ordinality)
             .applyDefinitions(Map.of(output, value)),
         List.of(name, "ordinality"),
         List.of(output, ordinality));
@@ -230,7 +242,10 @@ final class TableFunctions {
     for (Expression array : List.of(keys, values)) {
       Expression element =
           coercion.createCall(
-              "element_at", allocator.defineColumn(arrays, array, array.type()), ordinality);
+              "element_at",
+              allocator.defineColumn(
+                  arrays, ExpressionSimplifier.simplifyExpression(array), array.type()),
+              ordinality);
       allocator.defineColumn(elements, element, element.type());
     }
     Expression count =
@@ -264,7 +279,8 @@ final class TableFunctions {
       ColumnReference array = binder.getAllocator().createColumn(arrayType);
       return createCorrelatedRows(
           name,
-          Relation.SINGLE_ROW.applyDefinitions(Map.of(array, arguments.getFirst())),
+          Relation.SINGLE_ROW.applyDefinitions(
+              Map.of(array, ExpressionSimplifier.simplifyExpression(arguments.getFirst()))),
           name.equals("unnest")
               ? coercion.createCall("cardinality", array)
               : coercion.createCall("array_length", array, arguments.getLast()),

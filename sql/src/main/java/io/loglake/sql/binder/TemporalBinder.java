@@ -6,15 +6,18 @@ import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
 import io.loglake.engine.FunctionCatalog;
 import io.loglake.engine.aggregate.AggregateRegistry;
+import io.loglake.engine.function.TemporalRewrites;
 import io.loglake.engine.function.TypeRules;
 import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expression;
+import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.engine.value.Interval;
 import io.loglake.engine.value.IntervalText;
 import io.loglake.engine.value.TimeZones;
 import io.loglake.engine.value.Timestamps;
 import io.loglake.sql.parser.TypeNames;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,12 +68,23 @@ final class TemporalBinder {
 
   /** With a literal zone, AT TIME ZONE is a cast in that zone, which the planner can invert. */
   Expression bindTimeZone(Expression value, Expression zone) {
-    return value.type().kind() == TypeKind.TIMESTAMP && zone instanceof Literal(String name, _)
-        ? FunctionCatalog.createCast(
+    return value.type().kind() == TypeKind.TIMESTAMP
+            && ExpressionSimplifier.simplifyExpression(zone) instanceof Literal(String name, _)
+        ? FunctionCatalog.resolveCast(
             value,
             getTimestampType(value, !value.type().withTimeZone()),
             TimeZones.parseArgument(name))
         : coercion.createCall("timezone", zone, value);
+  }
+
+  /** The unit of the result depends on the values of a constant stride and origin. */
+  Expression bindDateBin(List<Expression> arguments) {
+    Call call = (Call) coercion.createCall("date_bin", arguments);
+    List<Expression> operands = new ArrayList<>(call.arguments());
+    operands.set(0, ExpressionSimplifier.simplifyExpression(operands.get(0)));
+    operands.set(2, ExpressionSimplifier.simplifyExpression(operands.get(2)));
+    Call result = TemporalRewrites.rewriteBinning(new Call(call.function(), operands, call.type()));
+    return result.type().equals(call.type()) ? call : result;
   }
 
   /** Keeps a value of milliseconds in that unit, in which scans group by time. */

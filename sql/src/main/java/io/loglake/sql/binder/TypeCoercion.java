@@ -168,7 +168,10 @@ final class TypeCoercion {
     if (declaredTypes.hasType(expression, DeclaredTypes.Type.REAL)) {
       return castRealParameter(expression, type);
     }
-    return FunctionCatalog.createCast(assignType(expression, type), type, zone);
+    Expression result = FunctionCatalog.resolveCast(assignType(expression, type), type, zone);
+    return type.isJson()
+        ? declaredTypes.declareType(result, JsonOperands.getOrigin(this, expression))
+        : result;
   }
 
   /**
@@ -202,16 +205,17 @@ final class TypeCoercion {
   private Expression castRealParameter(Expression parameter, DataType type) {
     TypeKind kind = Objects.requireNonNullElse(type.elementType(), type).kind();
     boolean isDecimal = kind == TypeKind.NUMERIC || kind == TypeKind.DECIMAL;
+    Expression constant = ExpressionSimplifier.simplifyExpression(parameter);
     if (kind == TypeKind.VARCHAR
-        || (isDecimal && (type.elementType() != null || !(parameter instanceof Literal)))) {
+        || (isDecimal && (type.elementType() != null || !(constant instanceof Literal)))) {
       throw new LogLakeException(
           ErrorCode.FEATURE_NOT_SUPPORTED,
           "a cast of a real parameter to %s is not supported; send double precision"
               .formatted(type));
     }
-    return FunctionCatalog.createCast(
+    return FunctionCatalog.resolveCast(
         isDecimal
-                && parameter instanceof Literal literal
+                && constant instanceof Literal literal
                 && literal.value() instanceof Double value
                 && Double.isFinite(value)
             ? new Literal(
@@ -236,19 +240,20 @@ final class TypeCoercion {
             ? literalTime
             : createCall(
                 "+",
-                FunctionCatalog.createCast(literalTime, DataType.DATE, literalZone),
+                FunctionCatalog.resolveCast(literalTime, DataType.DATE, literalZone),
                 new Literal(dayIndex - 1L, DataType.INTEGER));
     return Objects.requireNonNull(
-        requireConstant(FunctionCatalog.createCast(time, type, literalZone), type, word).value());
+        requireConstant(FunctionCatalog.resolveCast(time, type, literalZone), type, word).value());
   }
 
   /** Resolves a scalar function or operator. */
   Expression createCall(String function, List<Expression> arguments) {
-    if (Iterables.any(arguments, JsonOperands::hasJsonType)
-        && JsonOperands.rewriteCall(this, function, arguments) instanceof Expression rewritten) {
+    List<Expression> operands = JsonOperands.checkMapComparison(this, function, arguments);
+    if (Iterables.any(operands, JsonOperands::hasJsonType)
+        && JsonOperands.rewriteCall(this, function, operands) instanceof Expression rewritten) {
       return rewritten;
     }
-    return new DeclaredTypeRules(this).createCall(function, arguments);
+    return new DeclaredTypeRules(this).createCall(function, operands);
   }
 
   Expression createCall(String function, Expression... arguments) {
@@ -256,9 +261,10 @@ final class TypeCoercion {
   }
 
   /** Like {@link #createCall}, but by the engine's types alone. */
-  Expression resolveCall(String function, List<Expression> arguments) {
+  Expression.Call resolveCall(String function, List<Expression> arguments) {
     if (arguments.stream().noneMatch(this::isUntyped)) {
-      return FunctionCatalog.createCall(function, arguments, zone);
+      return BoundExpressions.distinguishImplicitCasts(
+          this, FunctionCatalog.resolveCall(function, arguments, zone), arguments);
     }
     // An untyped literal is added to or subtracted from an interval as another interval.
     boolean isIntervalSum =
@@ -273,7 +279,7 @@ final class TypeCoercion {
         isIntervalSum
             ? Collections.nCopies(arguments.size(), DataType.INTERVAL)
             : FunctionCatalog.resolveScalar(function, listTypes(arguments)).argumentTypes();
-    return FunctionCatalog.createCall(
+    return FunctionCatalog.resolveCall(
         function,
         IntStream.range(0, arguments.size())
             .mapToObj(index -> assignType(arguments.get(index), types.get(index)))
@@ -296,6 +302,11 @@ final class TypeCoercion {
         .toList();
   }
 
+  /** Simplifies {@code value} and keeps its declared type. */
+  Expression simplifyValue(Expression value) {
+    return declaredTypes.inheritType(ExpressionSimplifier.simplifyExpression(value), value);
+  }
+
   Expression requireBoolean(Expression expression, String construct) {
     Expression typed = assignType(expression, DataType.BOOLEAN);
     if (typed.type().kind() != TypeKind.BOOLEAN) {
@@ -311,7 +322,7 @@ final class TypeCoercion {
    * {@code construct}.
    */
   Literal requireConstant(Expression expression, DataType type, String construct) {
-    Expression typed = castExpression(expression, type);
+    Expression typed = ExpressionSimplifier.simplifyExpression(castExpression(expression, type));
     if (typed instanceof Literal literal) {
       return literal;
     }

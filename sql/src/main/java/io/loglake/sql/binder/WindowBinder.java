@@ -159,8 +159,8 @@ final class WindowBinder {
         };
     Expression typedOffset = coercion.assignType(offset, unitType);
     long distance = (Long) evaluateOffset(typedOffset, unitType, 0L);
-    if (coercion
-        .createCall("<>", typedOffset, new Literal(distance, unitType))
+    if (ExpressionSimplifier.simplifyExpression(
+            coercion.createCall("<>", typedOffset, new Literal(distance, unitType)))
         .equals(Predicates.TRUE)) {
       throw BindErrors.createUnsupportedError(
           window, "a RANGE offset finer than the ORDER BY column");

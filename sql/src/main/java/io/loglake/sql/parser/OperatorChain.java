@@ -167,7 +167,7 @@ public final class OperatorChain {
             case ":", "=>" -> SLICE;
             case "^" -> POWER;
             case PostgresOperators.AT_TIME_ZONE -> TIME_ZONE;
-            case "::" -> SUFFIX;
+            case "::", PostgresOperators.COLLATE -> SUFFIX;
             default -> OTHER;
           };
     };

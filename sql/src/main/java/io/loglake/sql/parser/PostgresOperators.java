@@ -15,6 +15,9 @@ public final class PostgresOperators {
 
   public static final String AT_TIME_ZONE = "at time zone";
 
+  /** Its second operand is an identifier that holds the name of the collation. */
+  public static final String COLLATE = "collate";
+
   /** Its operand is the call of a function in FROM. */
   public static final SqlOperator WITH_ORDINALITY =
       new SqlSpecialOperator("with ordinality", SqlKind.OTHER);

@@ -188,7 +188,7 @@ final class TokenSource implements TokenManager, PostgresParserConstants {
       if (!CODE_POINT_COLLATIONS.contains(cursor.peekLexeme(0).text())) {
         throw cursor.createUnsupportedError("a collation other than \"C\"");
       }
-      cursor.readLexeme();
+      addToken(POSTFIX_COLLATE, cursor.readLexeme().text());
     } else if (!next.matches("(")
         && (cursor.acceptSyntax("isnull") || cursor.acceptSyntax("notnull"))) {
       addToken(IS, "is");

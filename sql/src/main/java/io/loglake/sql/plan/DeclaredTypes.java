@@ -23,8 +23,16 @@ public final class DeclaredTypes {
     CHAR,
 
     REAL,
+    /** A map that was cast to jsonb. Its numbers and booleans are JSON strings. */
+    MAP_OBJECT,
+    /** One value of a map as JSON. A number or boolean is a JSON string. */
+    MAP_VALUE,
     /** A type that the engine implements itself. */
     OTHER;
+
+    public boolean isFromMap() {
+      return this == MAP_OBJECT || this == MAP_VALUE;
+    }
 
     public boolean isSmallint() {
       return this == SMALLINT || this == SMALLINT_PARAMETER || this == SMALLINT_COLUMN;
@@ -33,16 +41,7 @@ public final class DeclaredTypes {
 
   /** Returns the type of the instance {@code value}; an equal expression may have another. */
   public Type getType(Expression value) {
-    Type type = typeByValue.get(value);
-    if (type != null) {
-      return type;
-    }
-    // A COALESCE of one argument marks a group key.
-    return value instanceof Call call
-            && call.function().equals("coalesce")
-            && call.arguments().size() == 1
-        ? getType(call.arguments().getFirst())
-        : Type.OTHER;
+    return typeByValue.getOrDefault(value, Type.OTHER);
   }
 
   /** Gives {@code column} the declared type of {@code source}, if that has one. */

@@ -154,9 +154,18 @@ CREATE FUNCTION regclassout(class_oid) AS
   (SELECT CASE schema_name WHEN 'public' THEN '' ELSE schema_name || '.' END || quote_ident(table_name)
    FROM system.relations WHERE table_oid = class_oid);
 CREATE FUNCTION to_regclass(class_name) AS
-  (SELECT table_oid FROM system.relations
-   WHERE schema_name || '.' || table_name = CASE WHEN class_name LIKE '%.%' THEN '' ELSE 'public.' END
-     || CASE WHEN class_name LIKE '%"%' THEN replace(class_name, '"', '') ELSE lower(class_name) END);
+  (SELECT table_oid FROM system.relations WHERE schema_name || '.' || table_name = qualify_relation_name(class_name));
+-- The tables of pg_catalog, and those that the user may not read, exist but have no identifier.
+CREATE FUNCTION regclassin(class_name) AS
+  CASE WHEN class_name ~ '^[0-9]+$' THEN try_cast(class_name AS bigint)::oid
+    ELSE coalesce(to_regclass(class_name), CASE WHEN check_relation_exists(
+      is_catalog_name(class_name) OR coalesce(relation_exists(class_name), is_role(current_user, 'restricted')),
+      class_name) THEN NULL::oid END) END;
+CREATE FUNCTION is_catalog_name(class_name) AS
+  qualify_relation_name(class_name) ~ '^((public|pg_catalog)\.pg_|information_schema\.)';
+-- The subqueries of these functions are uncorrelated, so they become constants and add no joins.
+CREATE FUNCTION is_role(role_name, kind_pattern) AS
+  array_contains((SELECT coalesce(array_agg(user_name), '{}') FROM system.users WHERE role LIKE kind_pattern), role_name);
 CREATE FUNCTION to_regproc(function_name) AS
   (CASE WHEN function_name IN ('array_in', 'pg_catalog.array_in') THEN 750 END)::oid;
 
@@ -170,18 +179,38 @@ CREATE FUNCTION pg_get_userbyid(role_oid) AS
   (SELECT rolname FROM pg_catalog.pg_roles WHERE oid = role_oid);
 CREATE FUNCTION pg_encoding_to_char(encoding) AS CASE encoding WHEN 6 THEN 'UTF8' ELSE '' END;
 CREATE FUNCTION pg_table_size(class) AS
-  (SELECT size_bytes FROM system.tables WHERE class::text IN (table_oid::text, table_name));
+  get_table_size(regclassin(class::text));
+CREATE FUNCTION get_table_size(class_oid) AS
+  CASE WHEN class_oid IS NOT NULL THEN (SELECT size_bytes FROM system.tables WHERE table_oid = class_oid) END;
 CREATE FUNCTION pg_relation_size(class) AS pg_table_size(class);
 CREATE FUNCTION pg_total_relation_size(class) AS pg_table_size(class);
 CREATE FUNCTION pg_database_size(database) AS
   (SELECT coalesce(sum(size_bytes), 0)::bigint FROM system.tables);
 
 -- Every user may use every schema, and only administrators may create tables.
-CREATE FUNCTION has_table_privilege(role_name, object, privilege) AS
-  privilege ~* 'select'
-  AND (role_name::text NOT IN (SELECT user_name FROM system.users WHERE role = 'restricted')
-    OR coalesce(to_regclass(object::text)::text, object::text) || ' ' || role_name
-      IN (SELECT table_oid || ' ' || user_name FROM system.grants));
+CREATE FUNCTION has_table_privilege(grantee, object, privileges) AS
+  has_relation_privilege(
+    coalesce(element_at((SELECT array_agg(rolname ORDER BY oid) FROM pg_catalog.pg_roles), try_cast(grantee::text AS int) - 9),
+      grantee::text),
+    object::text, regclassin(object::text), parse_table_privileges(privileges));
+CREATE FUNCTION has_relation_privilege(role_name, class_name, class_oid, privileges) AS
+  CASE WHEN class_name IS NULL OR privileges IS NULL OR check_role_exists(is_role(role_name, '%'), role_name) IS NULL
+      OR NOT array_contains((SELECT array_agg(table_oid) FROM system.relations), class_oid) THEN NULL
+    WHEN is_role(role_name, 'admin') THEN true
+    WHEN array_contains(privileges, 'SELECT')
+      AND (is_role(role_name, 'read_only') OR class_oid IS NULL AND is_catalog_name(class_name)) THEN true
+    WHEN check_grants_visible(role_name = current_user OR is_role(current_user, 'admin')
+        OR is_role(current_user, 'read_only') AND privileges = ARRAY['SELECT'], role_name)
+      THEN format_grant_keys(privileges,
+          quote_ident(role_name) || ' ' || coalesce(class_oid::text, qualify_relation_name(class_name)))
+        && list_grant_keys() END;
+-- A key has the privilege, the user, and the relation's identifier or, without one, its name.
+CREATE FUNCTION list_grant_keys() AS
+  (SELECT coalesce(array_agg(privilege || ' ' || quote_ident(user_name) || ' '
+     || coalesce(table_oid::text, 'public.' || grants.table_name)), '{}')
+   FROM (SELECT user_name, table_name, 'SELECT' AS privilege FROM system.grants
+         UNION ALL SELECT user_name, table_name, privilege FROM system.write_grants) AS grants
+     LEFT JOIN system.relations ON schema_name = 'public' AND relations.table_name = grants.table_name);
 CREATE FUNCTION has_table_privilege(object, privilege) AS has_table_privilege(current_user, object, privilege);
 CREATE FUNCTION has_any_column_privilege(role, object, privilege) AS has_table_privilege(role, object, privilege);
 CREATE FUNCTION has_schema_privilege(object, privilege) AS
