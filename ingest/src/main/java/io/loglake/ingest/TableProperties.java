@@ -2,7 +2,9 @@ package io.loglake.ingest;
 
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.catalog.DefinitionBatch;
 import java.util.Map;
+import java.util.UUID;
 
 /** The catalog properties that ingest keeps for each table. */
 public final class TableProperties {
@@ -35,7 +37,34 @@ public final class TableProperties {
     return getKeyPrefix(tableId) + "last_resume";
   }
 
-  /** Deletes the properties of dropped tables. */
+  /** Gives a table that {@code batch} truncates a new, empty {@link #getImportPrefix}. */
+  public static void recordTruncation(DefinitionBatch batch, long tableId) {
+    batch.setProperty(getTruncationKey(tableId), UUID.randomUUID().toString());
+  }
+
+  /** Returns the key prefix of the import states since the table's last TRUNCATE. */
+  public static String getImportPrefix(DefinitionBatch batch, long tableId) {
+    return formatImportPrefix(tableId, batch.findProperty(getTruncationKey(tableId)).orElse(""));
+  }
+
+  public static String getImportPrefix(Catalog catalog, long tableId) {
+    return getImportPrefix(catalog.getProperties(getTruncationKey(tableId)), tableId);
+  }
+
+  private static String getImportPrefix(Map<String, Catalog.Property> properties, long tableId) {
+    Catalog.Property truncation = properties.get(getTruncationKey(tableId));
+    return formatImportPrefix(tableId, truncation == null ? "" : truncation.value());
+  }
+
+  private static String formatImportPrefix(long tableId, String truncationId) {
+    return getKeyPrefix(tableId) + "import" + truncationId;
+  }
+
+  private static String getTruncationKey(long tableId) {
+    return getKeyPrefix(tableId) + "last_truncation";
+  }
+
+  /** Deletes the properties of dropped tables, and the import states from before a TRUNCATE. */
   public static void deleteOrphans(Catalog catalog) {
     // Properties are read first, so the snapshot has every table that they can refer to.
     Map<String, Catalog.Property> properties = catalog.getProperties(KEY_PREFIX);
@@ -44,7 +73,9 @@ public final class TableProperties {
           (key, property) -> {
             long tableId =
                 Long.parseLong(key, KEY_PREFIX.length(), key.indexOf('/', KEY_PREFIX.length()), 10);
-            if (snapshot.findTable(tableId).isEmpty()) {
+            if (snapshot.findTable(tableId).isEmpty()
+                || (key.startsWith(formatImportPrefix(tableId, ""))
+                    && !key.startsWith(getImportPrefix(properties, tableId)))) {
               catalog.compareAndSetProperty(key, property.version(), null);
             }
           });

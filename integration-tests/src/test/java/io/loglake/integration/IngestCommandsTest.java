@@ -61,6 +61,18 @@ class IngestCommandsTest {
   }
 
   @Test
+  void importsAFileAgainAfterTruncate(@TempDir Path directory) throws Exception {
+    cluster.execute("CREATE TABLE reloaded (id BIGINT) WITH (source = 'none')");
+    Path file = Files.writeString(directory.resolve("ids.csv"), "id\n1\n2\n");
+    runImport("reloaded", file).requireSuccess();
+
+    cluster.execute("TRUNCATE reloaded");
+
+    assertThat(runImport("reloaded", file).requireSuccess()).startsWith("Saved 2 records");
+    assertThat(cluster.queryRows("SELECT id FROM reloaded ORDER BY id")).containsExactly("1", "2");
+  }
+
+  @Test
   void resumesAnImportThatWasKilled(@TempDir Path directory) throws Exception {
     cluster.execute("CREATE TABLE killed_import (id BIGINT) WITH (kafka_partitions = '2')");
     Path file =

@@ -8,6 +8,7 @@ import io.loglake.core.table.TableSnapshot;
 import io.loglake.ingest.IngestAdmin;
 import io.loglake.ingest.IngestResumer;
 import io.loglake.ingest.SourceTopics;
+import io.loglake.ingest.TableProperties;
 import io.loglake.ingest.TopicLifecycle;
 import io.loglake.sql.IngestControl;
 import java.util.List;
@@ -65,6 +66,11 @@ record SqlIngestControl(IngestAdmin admin, IngestResumer resumer, TopicLifecycle
   @Override
   public void prepareRename(TableDefinition table, String newName, DefinitionBatch batch) {
     lifecycle.prepareRename(table, newName, batch);
+  }
+
+  @Override
+  public void prepareTruncate(TableDefinition table, DefinitionBatch batch) {
+    TableProperties.recordTruncation(batch, table.tableId());
   }
 
   @Override

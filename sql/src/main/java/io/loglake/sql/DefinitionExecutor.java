@@ -175,7 +175,13 @@ final class DefinitionExecutor {
             switch (entry) {
               case PendingDefinition definition ->
                   addToBatch(batch, definition, topicActions::add, notices::add);
-              case PendingChanges.PendingWrite write -> write.checkPreconditions(batch, user);
+              case PendingChanges.PendingWrite pending -> {
+                pending.checkPreconditions(batch, user);
+                if (pending.write().truncates()) {
+                  topicActions.add(
+                      ingest -> ingest.prepareTruncate(pending.write().table(), batch));
+                }
+              }
             }
           }
           topicActions.forEach(optionalIngest.get()::ifPresent);

@@ -22,6 +22,9 @@ public interface IngestControl {
   /** Moves what is stored under the name of {@code table}, which {@code batch} renames. */
   void prepareRename(TableDefinition table, String newName, DefinitionBatch batch);
 
+  /** Discards the import history of {@code table}, which {@code batch} truncates. */
+  void prepareTruncate(TableDefinition table, DefinitionBatch batch);
+
   /** Called before {@code table} is dropped. */
   void prepareDrop(TableSnapshot table);
 

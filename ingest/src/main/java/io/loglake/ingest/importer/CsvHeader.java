@@ -71,6 +71,20 @@ record CsvHeader(
             .allMatch(String::isBlank);
   }
 
+  /** Appends the cells that a row may omit to the last required one, which keeps the row's hash. */
+  List<String> joinOptionalCells(List<String> cells) {
+    int lastIndex = names.size() - 1;
+    while (names.get(lastIndex).isBlank()) {
+      lastIndex--;
+    }
+    if (cells.size() == lastIndex + 1) {
+      return cells;
+    }
+    List<String> joined = new ArrayList<>(cells.subList(0, lastIndex));
+    joined.add(RecordPrefixHasher.joinTexts(cells.subList(lastIndex, cells.size())));
+    return joined;
+  }
+
   boolean hasUnnamedValue(List<String> cells) {
     return names.contains("")
         && IntStream.range(0, Math.min(cells.size(), names.size()))

@@ -135,7 +135,7 @@ final class CsvReader {
           concatenationChecker.addRow(cells, lineNumber);
           escapeDetector.addRow(header, cells, lineNumber);
           unnamedValueRowCount += header.hasUnnamedValue(cells) ? 1 : 0;
-          textConsumer.accept(cells);
+          textConsumer.accept(header.joinOptionalCells(cells));
           consumer.accept(
               encoder.encodeRow(
                   header,

@@ -186,7 +186,7 @@ public final class FileImporter {
             catalog,
             store,
             history.getTable().getDefinition(),
-            history.getSnapshotId(),
+            history::requireCurrentStates,
             partDuration,
             savedRows);
     long rejectedCount = 0;

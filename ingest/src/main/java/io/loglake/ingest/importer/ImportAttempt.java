@@ -1,11 +1,13 @@
 package io.loglake.ingest.importer;
 
 import io.loglake.catalog.Catalog;
+import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.ingest.importer.ImportState.Progress;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.function.Consumer;
 
 /**
  * Loads the records that {@link ImportState}s lack, as a sequence of {@link ImportPart}s. After any
@@ -15,7 +17,7 @@ final class ImportAttempt {
   private final Catalog catalog;
   private final ObjectStore store;
   private final TableDefinition table;
-  private final long snapshotId;
+  private final Consumer<DefinitionBatch> precondition;
   private final Duration partDuration;
   private final SavedRowCounter savedRows;
   private ImportPart part;
@@ -24,13 +26,13 @@ final class ImportAttempt {
       Catalog catalog,
       ObjectStore store,
       TableDefinition table,
-      long snapshotId,
+      Consumer<DefinitionBatch> precondition,
       Duration partDuration,
       SavedRowCounter savedRows) {
     this.catalog = catalog;
     this.store = store;
     this.table = table;
-    this.snapshotId = snapshotId;
+    this.precondition = precondition;
     this.partDuration = partDuration;
     this.savedRows = savedRows;
     part = new ImportPart(catalog, store, table);
@@ -50,7 +52,7 @@ final class ImportAttempt {
   /** An empty part still waits for the backup, which an interrupted import may not have seen. */
   void commitPart() {
     savedRows.expectCommit(part.getCommitId(), part.countRows());
-    part.commitRecords(snapshotId);
+    part.commitRecords(precondition);
     savedRows.confirmCommit(part.getCommitId());
     part = new ImportPart(catalog, store, table);
   }

@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.TableDefinition;
@@ -12,6 +13,7 @@ import io.loglake.ingest.TableProperties;
 import io.loglake.ingest.VersionedProperty;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.ConcurrentModificationException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -19,7 +21,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link ImportState} of every file content that was imported into a table, by its digest. */
+/**
+ * The {@link ImportState} of every file content that was imported into a table since its last
+ * TRUNCATE, by its digest.
+ */
 final class ImportHistory {
   static final String NEW_ID_HINT = "to load the whole file again, pass a new --import-id";
 
@@ -31,6 +36,7 @@ final class ImportHistory {
   private final long snapshotId;
   private final TableSnapshot tableSnapshot;
   private final TableDefinition table;
+  private final String importPrefix;
   private final String keyPrefix;
   private final NavigableMap<Long, List<Entry>> entriesByByteCount = new TreeMap<>();
   private final Set<String> knownKeys = new HashSet<>();
@@ -66,27 +72,32 @@ final class ImportHistory {
               .orElseThrow(() -> createDroppedTableError(knownTable));
     }
     table = tableSnapshot.getDefinition();
+    importPrefix = TableProperties.getImportPrefix(catalog, table.tableId());
     keyPrefix =
-        "%simport/%016x/"
+        "%s/%016x/"
             .formatted(
-                TableProperties.getKeyPrefix(table.tableId()),
+                importPrefix,
                 Hashing.sha256().hashString(importId, StandardCharsets.UTF_8).asLong());
     lastRegistration =
-        new VersionedProperty<>(
-            catalog,
-            TableProperties.getKeyPrefix(table.tableId()) + "import_registration",
-            Registration.class);
+        new VersionedProperty<>(catalog, importPrefix + "_registration", Registration.class);
     readNewStates();
   }
 
-  /** Returns the table at {@link #getSnapshotId}. */
+  /** Returns the table at a snapshot from before any state was read. */
   TableSnapshot getTable() {
     return tableSnapshot;
   }
 
-  /** Returns a snapshot from before any state was read. */
-  long getSnapshotId() {
-    return snapshotId;
+  /** Makes {@code batch} fail if a restore or TRUNCATE has invalidated the states. */
+  void requireCurrentStates(DefinitionBatch batch) {
+    batch.requireSnapshot(snapshotId);
+    requireSamePrefix(TableProperties.getImportPrefix(batch, table.tableId()));
+  }
+
+  private void requireSamePrefix(String currentImportPrefix) {
+    if (!currentImportPrefix.equals(importPrefix)) {
+      throw new ConcurrentModificationException("The table was truncated");
+    }
   }
 
   /**
@@ -120,7 +131,7 @@ final class ImportHistory {
                     file.getRecordCount(),
                     file.hashLineNumbers(table, file.getRecordCount()),
                     prefixHashes,
-                    hasher.getFirstRecord()));
+                    hasher.getFirstOutline()));
         if (findLongerCopy(input, state.content(), prefixHashes, prefix.endsLine())
             instanceof String fileName) {
           reporter.reportOnce(
@@ -264,6 +275,7 @@ final class ImportHistory {
   Entry readEntry(String key) {
     synchronizeCatalog();
     Catalog.Property property = catalog.getProperties(key).get(key);
+    requireSamePrefix(TableProperties.getImportPrefix(catalog, table.tableId()));
     if (property == null) {
       throw createDroppedTableError(table);
     }

@@ -2,11 +2,11 @@ package io.loglake.ingest.importer;
 
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.Checkpoint;
+import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.format.RowInsertion;
-import io.loglake.ingest.TableProperties;
 import io.loglake.ingest.VersionedProperty;
 import io.loglake.ingest.json.RecordConverter;
 import java.time.Duration;
@@ -15,6 +15,7 @@ import java.util.ConcurrentModificationException;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Consumer;
 
 /**
  * One atomic commit: records of one or more files, and the {@link ImportState}s that count them.
@@ -94,15 +95,13 @@ final class ImportPart {
   /**
    * Returns once a catalog backup holds this part and all earlier commits. Throws {@link
    * ConcurrentModificationException} if a state or the table's definition has changed.
-   *
-   * @param snapshotId a snapshot from before the states were read
    */
-  void commitRecords(long snapshotId) {
+  void commitRecords(Consumer<DefinitionBatch> precondition) {
     insertConvertedRecords();
     RowInsertion.Files files = insertion.finishFiles();
     catalog.changeDefinitions(
         batch -> {
-          batch.requireSnapshot(snapshotId);
+          precondition.accept(batch);
           if (batch
               .findTable(table.tableId())
               .filter(latest -> hasSameConversion(table, latest))
@@ -126,8 +125,7 @@ final class ImportPart {
                     List.of(),
                     files.rejectedFiles()));
           } else {
-            // An empty batch would succeed without a backup if the object store is full.
-            batch.setProperty(TableProperties.getKeyPrefix(table.tableId()) + "import_backup", "");
+            batch.requireBackup();
           }
         });
   }

@@ -15,7 +15,7 @@ record ImportState(Content content, Progress committed) {
    * @param lineNumberHash {@link CheckedFile#hashLineNumbers} of {@code recordCount}
    * @param prefixHashes {@link RecordPrefixHasher#getPrefixHashes} from {@code startIndex}; null if
    *     an earlier version stored the state
-   * @param firstRecord {@link RecordPrefixHasher#getFirstRecord}; null likewise
+   * @param firstOutline of the record at {@code startIndex}; null likewise
    */
   record Content(
       String fileName,
@@ -24,8 +24,8 @@ record ImportState(Content content, Progress committed) {
       int recordCount,
       long lineNumberHash,
       @Nullable List<Long> prefixHashes,
-      @Nullable String firstRecord) {
-    /** Returns whether the first records are equal, or one is the start of the other. */
+      @Nullable RecordOutline firstOutline) {
+    /** Returns whether the first records are equal, or one may be the start of the other. */
     boolean mayShareFirstRecord(Content other) {
       return mayEndInFirstRecordOf(other)
           || other.mayEndInFirstRecordOf(this)
@@ -34,14 +34,12 @@ record ImportState(Content content, Progress committed) {
               && RecordPrefixHasher.countEqualRecords(prefixHashes, 1, other.prefixHashes) > 0);
     }
 
-    /**
-     * Returns whether this content's only record is the start of the first one of {@code other}.
-     */
+    /** Returns whether this content's only record may start the first one of {@code other}. */
     boolean mayEndInFirstRecordOf(Content other) {
       return recordCount == startIndex + 1
-          && firstRecord != null
-          && other.firstRecord != null
-          && other.firstRecord.startsWith(firstRecord);
+          && firstOutline != null
+          && other.firstOutline != null
+          && firstOutline.mayBePrefixOf(other.firstOutline);
     }
   }
 

@@ -11,9 +11,12 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.storage.ForwardingObjectStore;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.TableChange;
+import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.type.DataType;
+import io.loglake.ingest.TableProperties;
 import io.loglake.ingest.TestCluster;
 import io.loglake.ingest.importer.FileImporter.Result;
 import java.lang.reflect.InvocationTargetException;
@@ -24,6 +27,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -190,6 +194,30 @@ class FileImporterTest {
     assertThat(cluster.getFiles(tableName)).hasSize(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 7})
+  void loadsAllRecordsAgainIfTheTableIsTruncatedDuringTheImport(int eventNumber) throws Exception {
+    assertThat(importFile(interceptWrites(eventNumber, this::truncateTable)))
+        .isEqualTo(new Result(3, 0, 0));
+
+    cluster.assertIds(tableName, LongStream.range(0, 3));
+  }
+
+  @Test
+  void deletesOnlyTheStatesFromBeforeTheLastTruncation() throws Exception {
+    for (String name : List.of("second.csv", "third.csv")) {
+      importFile(cluster.catalog);
+      truncateTable();
+      file = Files.move(file, file.resolveSibling(name));
+    }
+    importFile(cluster.catalog);
+
+    TableProperties.deleteOrphans(cluster.catalog);
+
+    assertThat(getTableProperties().toString()).doesNotContain("ids.csv", "second.csv");
+    assertThat(importFile(cluster.catalog)).isEqualTo(new Result(0, 0, 3));
+  }
+
   @Test
   void failsIfTheTableIsRecreatedDuringTheImport() {
     Catalog catalog =
@@ -343,7 +371,26 @@ class FileImporterTest {
     refusesACopyThatIsTruncatedWithinTheLastRecord("id\n1");
     refusesACopyThatIsTruncatedWithinTheLastRecord("id,note\n2," + "é".repeat(5000));
 
-    Files.writeString(file, "id\n2");
+    for (String other : List.of("id\n2\n", "id\n2000000", "id,note\n3,é")) {
+      Files.writeString(file, other);
+      assertThat(importFile(cluster.catalog)).isEqualTo(new Result(1, 0, 0));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"id,note\n1,secret", "id,note\n1,secret,,", "{\"id\":1,\"secret\":{\"é}\":true}}"})
+  void refusesEachTruncationOfTheFirstRecordWithoutStoringItsText(String content) throws Exception {
+    file = Files.writeString(file.resolveSibling("export"), content + "\n");
+    importFile(cluster.catalog);
+
+    assertThat(getTableProperties().toString()).contains("export").doesNotContain("secret");
+    byte[] bytes = content.getBytes(StandardCharsets.UTF_8);
+    for (int length = "id,note\n1,".length(); length < bytes.length; length++) {
+      Files.write(file, Arrays.copyOf(bytes, length));
+      assertThatThrownBy(() -> importFile(cluster.catalog)).hasMessageContaining("shorter copy");
+    }
+    Files.writeString(file, "{\"id\":2}");
     assertThat(importFile(cluster.catalog)).isEqualTo(new Result(1, 0, 0));
   }
 
@@ -441,6 +488,27 @@ class FileImporterTest {
   private void createTable() {
     cluster.catalog.createTable(
         tableName, List.of(new Catalog.ColumnDefinition("id", DataType.BIGINT, false)), Map.of());
+  }
+
+  private void truncateTable() {
+    TableDefinition table = cluster.getTable(tableName).getDefinition();
+    cluster.catalog.changeDefinitions(
+        batch -> {
+          TableProperties.recordTruncation(batch, table.tableId());
+          batch.changeFiles(
+              new Catalog.FileChange(
+                  table,
+                  TableChange.Operation.TRUNCATE,
+                  List.of(),
+                  List.of(),
+                  List.of(),
+                  List.of()));
+        });
+  }
+
+  private Map<String, Catalog.Property> getTableProperties() {
+    return cluster.catalog.getProperties(
+        TableProperties.getKeyPrefix(cluster.getTable(tableName).getDefinition().tableId()));
   }
 
   private void failImport(int eventNumber) {
