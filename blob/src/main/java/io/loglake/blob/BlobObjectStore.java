@@ -84,6 +84,11 @@ public final class BlobObjectStore implements ObjectStore {
     return placement.findNodeShortage();
   }
 
+  /** Asks the live nodes, and completes with the reason why reads or writes can fail, if any. */
+  public CompletableFuture<Optional<String>> findProblem() {
+    return runBlocking(() -> new StoreProblems(placement, client).findProblem());
+  }
+
   @Override
   public CompletableFuture<Void> writeObject(String path, byte[] content) {
     return uploadObject(BlobProtocol.WRITE, path, content);

@@ -49,6 +49,7 @@ final class BlobProtocol {
   static final RpcMethod DELETE = new RpcMethod("blob.delete", false);
   static final RpcMethod REPLICATE = new RpcMethod("blob.replicate", false);
   static final RpcMethod START_REPAIR = new RpcMethod("blob.start_repair", false);
+  static final RpcMethod GET_DISK_STATUS = new RpcMethod("blob.get_disk_status", false);
 
   /** Lists the objects and markers that the calling node should hold. */
   static final RpcMethod LIST_SHARE = new RpcMethod("blob.list_share", true);
@@ -81,6 +82,9 @@ final class BlobProtocol {
   }
 
   record StatRequest(List<String> paths, boolean verifiesChecksums) {}
+
+  /** {@code waitReason} names no path, and is empty if the node is ready. */
+  record DiskStatus(boolean isAdmitted, boolean lacksUnavailableObject, String waitReason) {}
 
   /** A response that names its sender. Nodes of an earlier version send null. */
   private interface NodeResponse {

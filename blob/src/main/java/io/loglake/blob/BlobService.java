@@ -252,6 +252,11 @@ public final class BlobService implements AutoCloseable {
     return catchUp.findWaitReason();
   }
 
+  /** Returns {@code waitReason} without its node ids and paths. */
+  public static String removeDetails(String waitReason) {
+    return waitReason.split(": ", 2)[0];
+  }
+
   boolean isDiskAdmitted() {
     return admission.isAdmitted();
   }
@@ -306,6 +311,9 @@ public final class BlobService implements AutoCloseable {
                 }));
     server.registerHandler(BlobProtocol.REPLICATE, bytes -> handleReplicate(bytes, false));
     server.registerHandler(BlobProtocol.REPLICATE_URGENTLY, bytes -> handleReplicate(bytes, true));
+    server.registerHandler(
+        BlobProtocol.GET_DISK_STATUS,
+        _ -> CompletableFuture.completedFuture(Json.encode(catchUp.getDiskStatus())));
     server.registerHandler(
         BlobProtocol.START_REPAIR,
         _ -> {

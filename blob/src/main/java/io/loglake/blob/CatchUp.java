@@ -85,6 +85,13 @@ final class CatchUp implements AutoCloseable {
     return Optional.ofNullable(isOutdated() ? "files were deleted from its disk" : waitReason);
   }
 
+  BlobProtocol.DiskStatus getDiskStatus() {
+    return new BlobProtocol.DiskStatus(
+        admission.isAdmitted(),
+        lacksUnavailableObject,
+        findWaitReason().map(BlobService::removeDetails).orElse(""));
+  }
+
   /** Returns whether the disk has lost files since this object was created. */
   boolean isOutdated() {
     return disk.getStore().getLostFileCount() != initialLostFileCount;
@@ -159,7 +166,9 @@ final class CatchUp implements AutoCloseable {
     if (!missing.underReplicatedPaths().isEmpty()) {
       reportWaitReason(
           "it copies under-replicated files: objectCount=" + missing.underReplicatedPaths().size());
-      fetchAll(missing.underReplicatedPaths(), path -> fetcher.fetchReplica(path, true));
+      fetchAll(
+          missing.underReplicatedPaths(),
+          path -> isPending ? fetcher.fetchReplica(path, true) : fetchUnlessFull(path));
     }
     if (lacksUnavailableObject) {
       reportUnavailableObjects(missing.unavailablePaths());
@@ -168,6 +177,17 @@ final class CatchUp implements AutoCloseable {
     admission.markAdmitted();
     isVerifiedByCatalog = missing.requiredCount() > 0;
     return true;
+  }
+
+  /** A full disk lacks the objects that it refused. Repair places their replicas elsewhere. */
+  private CompletableFuture<Void> fetchUnlessFull(String path) {
+    return fetcher
+        .fetchReplica(path, true)
+        .exceptionallyCompose(
+            failure ->
+                LogLakeException.from(failure).getErrorCode() == ErrorCode.DISK_FULL
+                    ? CompletableFuture.allOf()
+                    : CompletableFuture.failedFuture(failure));
   }
 
   private void reportUnavailableObjects(Set<String> paths) {

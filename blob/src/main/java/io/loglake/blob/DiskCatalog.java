@@ -8,12 +8,14 @@ import org.jspecify.annotations.Nullable;
 /** What a blob node needs from the catalog to verify its disk. Methods may block and throw. */
 public interface DiskCatalog {
   /**
-   * Passes the path of each object that the catalog needs to {@code visitor}.
+   * Passes the paths of the latest snapshot and of the newest backup file to {@code visitor}.
    *
-   * @param includesReplacedFiles whether to add those that only earlier snapshots use
    * @return the names of the unreadable metadata objects, whose paths were omitted
    */
-  Set<String> visitRequiredPaths(boolean includesReplacedFiles, Consumer<String> visitor);
+  Set<String> visitRequiredPaths(Consumer<String> visitor);
+
+  /** As {@link #visitRequiredPaths}, for the objects that only earlier snapshots use. */
+  Set<String> visitReplacedPaths(Consumer<String> visitor);
 
   Optional<String> findProperty(String key);
 

@@ -39,7 +39,6 @@ record MissingReplicas(
       String nodeId = disk.getState().nodeId();
       unavailablePaths.addAll(
           catalog.visitRequiredPaths(
-              checksAllPaths,
               path -> {
                 requiredCount++;
                 if (checksAllPaths || placement.isPrimaryTarget(path, nodeId)) {
@@ -47,7 +46,22 @@ record MissingReplicas(
                 }
               }));
       checkBatch();
+      if (checksAllPaths) {
+        checkReplacedPaths(catalog);
+      }
       return new MissingReplicas(underReplicatedPaths, unavailablePaths, requiredCount);
+    }
+
+    /**
+     * Omits those that no node can have, so that dropping a table with lost files ends the wait.
+     */
+    private void checkReplacedPaths(DiskCatalog catalog) {
+      Set<String> latestUnavailablePaths = Set.copyOf(unavailablePaths);
+      unavailablePaths.addAll(catalog.visitReplacedPaths(this::addIfMissing));
+      checkBatch();
+      if (!census.hasUnreachableNode()) {
+        unavailablePaths.retainAll(latestUnavailablePaths);
+      }
     }
 
     private void addIfMissing(String path) {

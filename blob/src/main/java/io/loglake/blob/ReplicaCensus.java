@@ -47,6 +47,11 @@ final class ReplicaCensus {
     return holders;
   }
 
+  /** Returns whether a node is down, or has failed to answer this census. */
+  boolean hasUnreachableNode() {
+    return !silentNodes.isEmpty() || placement.getLiveNodes().size() < placement.getNodes().size();
+  }
+
   private void addHolders(
       List<String> paths,
       Function<String, List<NodeInfo>> nodeSelector,

@@ -9,6 +9,7 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import io.loglake.core.Futures;
 import io.loglake.core.Json;
+import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -167,25 +168,69 @@ class DiskAdmissionTest {
     cluster.settings.put("blob.repair_delay", "1h");
     startWithObject(8);
     int[] ranking = cluster.rankNodes("b");
-    for (int index : ranking) {
-      // Repair has not reached the object.
-      cluster
-          .getServer(index)
-          .registerHandler(BlobProtocol.REPLICATE, _ -> new CompletableFuture<>());
-    }
-    for (int rank = 0; rank < 6; rank++) {
-      cluster
-          .getServer(ranking[rank])
-          .registerHandler(
-              BlobProtocol.WRITE,
-              _ -> CompletableFuture.failedFuture(new IOException("Write error")));
-    }
-    cluster.commitObject("b");
+    commitWithHandoff("b", 6);
 
     cluster.replaceDisk(ranking[7]);
 
     cluster.waitUntilReady();
     assertThat(cluster.listHolders("b")).containsExactlyInAnyOrder(ranking[6], ranking[7]);
+  }
+
+  @Test
+  @ExpectedFailure("N174")
+  void rolledBackDiskWaitsForTheOtherHolderOfAHandoffReplica() throws Exception {
+    cluster.settings.put("blob.repair_delay", "1h");
+    startWithObject(4);
+    int[] ranking = cluster.rankNodes("b");
+    commitWithHandoff("b", 2);
+    cluster.stopNodes(ranking[2], ranking[3]);
+    Files.delete(cluster.getReplicaFile(ranking[3], "b"));
+
+    cluster.startNode(ranking[3]);
+
+    BlobService service = cluster.getService(ranking[3]);
+    waitUntil(
+        () -> service.findWaitReason().map(reason -> reason.contains("paths=[b]")).orElse(true));
+    assertThat(service.findWaitReason()).isPresent();
+  }
+
+  @Test
+  void fullDiskIsReadyAfterARestartBesideADownNode() {
+    startWithObject(3);
+    cluster.stopNodes(2);
+    cluster.commitObject("b");
+    cluster.stopNodes(0);
+    cluster.settings.put("blob.max_size", "1KiB");
+
+    cluster.startNode(2);
+
+    cluster.waitUntilReady();
+    assertThat(cluster.listHolders("b")).containsExactly(1);
+  }
+
+  @Test
+  void replacedDiskWithoutSpaceForAnUnderReplicatedObjectIsNotAdmitted() throws Exception {
+    startWithObject(3);
+    cluster.stopNodes(0);
+    cluster.settings.put("blob.max_size", "1KiB");
+
+    cluster.replaceDisk(2);
+
+    cluster.waitForReason(2, "The blob disk is full");
+    assertThat(cluster.getService(2).isDiskAdmitted()).isFalse();
+  }
+
+  @Test
+  void replacedDiskWaitsForAFileOfADroppedTableOnlyWhileANodeIsDown() throws Exception {
+    startWithObject(3);
+    cluster.catalog.replacedPaths.add("lost");
+    cluster.stopNodes(2);
+
+    cluster.replaceDisk(0);
+
+    cluster.waitForReason(0, "downNodeIds=[blob-2], objectCount=1, paths=[lost]");
+    cluster.startNode(2);
+    cluster.waitUntilReady();
   }
 
   @Test
@@ -268,6 +313,25 @@ class DiskAdmissionTest {
     cluster.waitForReason(0, "[blob-1]");
     assertThatThrownBy(() -> Futures.await(cluster.store.listObjectsFromQuorum("catalog-backups/")))
         .hasMessageContaining("[blob-0, blob-1]");
+  }
+
+  /** The first {@code failingNodeCount} nodes in placement order fail the write. */
+  private void commitWithHandoff(String path, int failingNodeCount) {
+    int[] ranking = cluster.rankNodes(path);
+    for (int index : ranking) {
+      // Repair has not reached the object.
+      cluster
+          .getServer(index)
+          .registerHandler(BlobProtocol.REPLICATE, _ -> new CompletableFuture<>());
+    }
+    for (int rank = 0; rank < failingNodeCount; rank++) {
+      cluster
+          .getServer(ranking[rank])
+          .registerHandler(
+              BlobProtocol.WRITE,
+              _ -> CompletableFuture.failedFuture(new IOException("Write error")));
+    }
+    cluster.commitObject(path);
   }
 
   private void startWithObject(int nodeCount) {

@@ -10,11 +10,18 @@ import org.jspecify.annotations.Nullable;
 /** A catalog whose required objects the test controls. */
 final class MemoryDiskCatalog implements DiskCatalog {
   final Set<String> requiredPaths = ConcurrentHashMap.newKeySet();
+  final Set<String> replacedPaths = ConcurrentHashMap.newKeySet();
   final Map<String, String> properties = new ConcurrentHashMap<>();
 
   @Override
-  public Set<String> visitRequiredPaths(boolean includesReplacedFiles, Consumer<String> visitor) {
+  public Set<String> visitRequiredPaths(Consumer<String> visitor) {
     requiredPaths.forEach(visitor);
+    return Set.of();
+  }
+
+  @Override
+  public Set<String> visitReplacedPaths(Consumer<String> visitor) {
+    replacedPaths.forEach(visitor);
     return Set.of();
   }
 

@@ -29,11 +29,9 @@ public final class RequiredObjects {
    * Visits the newest backup and the objects of the latest snapshot, also while the catalog is
    * suspended or some metadata is unreadable. A catalog that needs a restore knows none.
    *
-   * @param includesReplacedFiles whether to visit the objects of the retained snapshots too
    * @return the names of the unreadable metadata objects
    */
-  public static Set<String> visitKnownPaths(
-      CatalogClient catalog, boolean includesReplacedFiles, Consumer<String> visitor) {
+  public static Set<String> visitKnownPaths(CatalogClient catalog, Consumer<String> visitor) {
     catalog.synchronizeReplica();
     if (catalog.needsRestore()) {
       return Set.of();
@@ -45,16 +43,25 @@ public final class RequiredObjects {
         unreadableNames.addAll(((TableState) table).visitReadableObjectPaths(visitor));
       }
     }
-    if (includesReplacedFiles && !catalog.isSuspended()) {
-      List<String> replacedPaths = List.of();
-      try {
-        replacedPaths = catalog.listReplacedPaths();
-      } catch (LogLakeException _) {
-        // The leader reads the manifests of dropped tables for it.
-        unreadableNames.add(REPLACED_FILES_NAME);
-      }
-      replacedPaths.forEach(visitor);
-    }
     return unreadableNames;
+  }
+
+  /**
+   * As {@link #visitKnownPaths}, for the objects that only the retained snapshots use. A suspended
+   * catalog lists none.
+   */
+  public static Set<String> visitReplacedPaths(CatalogClient catalog, Consumer<String> visitor) {
+    if (catalog.isSuspended()) {
+      return Set.of();
+    }
+    List<String> replacedPaths;
+    try {
+      replacedPaths = catalog.listReplacedPaths();
+    } catch (LogLakeException _) {
+      // The leader reads the manifests of dropped tables for it.
+      return Set.of(REPLACED_FILES_NAME);
+    }
+    replacedPaths.forEach(visitor);
+    return Set.of();
   }
 }

@@ -12,12 +12,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects the blob role to the catalog, on which its module does not depend. */
 record BlobDiskCatalog(CatalogClient catalog) implements DiskCatalog {
-  /** The blob nodes of a cluster that stores its data in S3 hold nothing. */
   @Override
-  public Set<String> visitRequiredPaths(boolean includesReplacedFiles, Consumer<String> visitor) {
-    return catalog.getObjectStore() instanceof BlobObjectStore
-        ? RequiredObjects.visitKnownPaths(catalog, includesReplacedFiles, visitor)
-        : Set.of();
+  public Set<String> visitRequiredPaths(Consumer<String> visitor) {
+    return usesBlobNodes() ? RequiredObjects.visitKnownPaths(catalog, visitor) : Set.of();
+  }
+
+  @Override
+  public Set<String> visitReplacedPaths(Consumer<String> visitor) {
+    return usesBlobNodes() ? RequiredObjects.visitReplacedPaths(catalog, visitor) : Set.of();
+  }
+
+  /** The blob nodes of a cluster that stores its data in S3 hold nothing. */
+  private boolean usesBlobNodes() {
+    return catalog.getObjectStore() instanceof BlobObjectStore;
   }
 
   @Override

@@ -351,7 +351,7 @@ public final class Node implements AutoCloseable {
   private Optional<String> findWaitReason() {
     return Optional.ofNullable(blobService)
         .flatMap(BlobService::findWaitReason)
-        .map(reason -> reason.split(": ", 2)[0])
+        .map(BlobService::removeDetails)
         .or(() -> Optional.ofNullable(kafka).flatMap(KafkaService::findWaitReason))
         .or(() -> Optional.ofNullable(catalogMember).flatMap(CatalogService::findWaitReason));
   }

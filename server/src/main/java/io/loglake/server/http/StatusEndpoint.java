@@ -49,6 +49,7 @@ public final class StatusEndpoint {
           .toList();
 
   private final Catalog catalog;
+  private final ObjectStore store;
   private final SourceTopics topics;
   private final NodeContext context;
   private final SqlService sql;
@@ -100,6 +101,7 @@ public final class StatusEndpoint {
     this.sql = sql;
     this.context = context;
     this.catalog = catalog;
+    this.store = store;
     this.topics = topics;
   }
 
@@ -167,7 +169,7 @@ public final class StatusEndpoint {
             .listPartitions().stream().collect(Collectors.groupingBy(PartitionStatus::tableId));
     Map<Long, List<SnapshotSummary>> commitsByTable =
         catalog.listSnapshots().stream().collect(Collectors.groupingBy(SnapshotSummary::tableId));
-    TableProblems problems = new TableProblems(catalog.getNodes(), rejectionReasons);
+    TableProblems problems = new TableProblems(store, rejectionReasons);
     List<TableStatus> tables;
     try (CatalogSnapshot snapshot = catalog.openLocalSnapshot()) {
       tables =

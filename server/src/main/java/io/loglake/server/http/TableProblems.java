@@ -1,8 +1,9 @@
 package io.loglake.server.http;
 
+import io.loglake.blob.BlobObjectStore;
 import io.loglake.catalog.Catalog.SnapshotSummary;
-import io.loglake.core.cluster.NodeInfo;
-import io.loglake.core.cluster.Role;
+import io.loglake.core.Futures;
+import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TableSnapshot;
@@ -17,9 +18,6 @@ import java.util.stream.Stream;
 
 /** Computes the field {@code problem} for the tables of one status response. */
 final class TableProblems {
-  /** The fewest replicas of a file in a cluster with several blob nodes. */
-  private static final int MIN_REPLICA_COUNT = 2;
-
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
   private static final String UNKNOWN_REASON = "the reason could not be read";
 
@@ -27,9 +25,12 @@ final class TableProblems {
   private final Optional<String> storageProblem;
   private final long deadlineNanos = System.nanoTime() + READ_TIMEOUT.toNanos();
 
-  TableProblems(List<NodeInfo> nodes, RejectionReasons reasons) {
+  TableProblems(ObjectStore store, RejectionReasons reasons) {
     this.reasons = reasons;
-    storageProblem = findStorageProblem(nodes);
+    storageProblem =
+        store instanceof BlobObjectStore blobStore
+            ? Futures.await(blobStore.findProblem())
+            : Optional.empty();
   }
 
   boolean hasStorageProblem() {
@@ -50,24 +51,6 @@ final class TableProblems {
                 .map(this::describeRejection))
         .flatMap(Optional::stream)
         .reduce((first, second) -> first + "; " + second);
-  }
-
-  private static Optional<String> findStorageProblem(List<NodeInfo> nodes) {
-    List<NodeInfo> blobNodes =
-        nodes.stream().filter(node -> node.roles().contains(Role.BLOB)).toList();
-    List<String> downIds =
-        blobNodes.stream()
-            .filter(node -> node.state() == NodeInfo.State.DOWN)
-            .map(NodeInfo::nodeId)
-            .sorted()
-            .toList();
-    return !downIds.isEmpty()
-            && (downIds.size() >= MIN_REPLICA_COUNT
-                || blobNodes.size() - downIds.size() < MIN_REPLICA_COUNT)
-        ? Optional.of(
-            "ingest and queries can fail, because %d of %d blob nodes are down: %s"
-                .formatted(downIds.size(), blobNodes.size(), String.join(", ", downIds)))
-        : Optional.empty();
   }
 
   private static Optional<String> findPartitionProblem(List<PartitionStatus> partitions) {
