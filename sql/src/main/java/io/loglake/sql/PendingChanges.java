@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** The validated DDL and the row changes of a transaction, in the order of their statements. */
@@ -34,16 +35,30 @@ final class PendingChanges {
   record PendingWrite(TableWrite write, WriteSize totalSize) implements Entry {
     /** {@code batch} has the DDL that preceded the write. */
     void checkPreconditions(DefinitionBatch batch, UserAccount user) {
+      checkDefinition(batch);
+      WriteGrant.checkPrivileges(user, write);
+    }
+
+    /**
+     * Equal schemas can differ in their column names: the field id of an uncommitted column goes to
+     * the first transaction that commits one.
+     */
+    private void checkDefinition(DefinitionBatch batch) {
       TableDefinition table = write.table();
       if (batch
           .findTable(table.name())
           .filter(
               current ->
-                  current.tableId() == table.tableId() && current.schema().equals(table.schema()))
+                  current.tableId() == table.tableId()
+                      && current.schema().equals(table.schema())
+                      && listColumnNames(current).equals(listColumnNames(table)))
           .isEmpty()) {
         throw createConcurrentDdlError(table);
       }
-      WriteGrant.checkPrivileges(user, write);
+    }
+
+    private static List<String> listColumnNames(TableDefinition table) {
+      return Lists.transform(table.schema().columns(), Column::name);
     }
   }
 
@@ -89,9 +104,15 @@ final class PendingChanges {
   }
 
   /**
-   * Returns one write for each written table that {@code batch}, which has all the DDL, still has.
+   * Returns one write for each written table that exists after all the DDL. Throws {@code
+   * SERIALIZATION_FAILURE} if another session has changed the columns of one.
+   *
+   * @param previewer returns the latest definitions after the given DDL
    */
-  List<TableWrite> mergeWrites(DefinitionBatch batch) {
+  List<TableWrite> mergeWrites(Function<List<PendingDefinition>, DefinitionBatch> previewer) {
+    DefinitionBatch batch = previewer.apply(definitions);
+    // After the preview, so that the check sees every concurrent change that batch has.
+    checkWrittenTables(previewer);
     return writes.stream()
         .map(PendingWrite::write)
         .collect(Collectors.groupingBy(write -> write.table().tableId()))
@@ -104,6 +125,22 @@ final class PendingChanges {
                     .map(table -> mergeTableWrites(table, group.getValue()))
                     .stream())
         .toList();
+  }
+
+  private void checkWrittenTables(Function<List<PendingDefinition>, DefinitionBatch> previewer) {
+    int definitionCount = 0;
+    DefinitionBatch batch = null;
+    for (Entry entry : entries) {
+      if (entry instanceof PendingWrite write) {
+        if (batch == null) {
+          batch = previewer.apply(definitions.subList(0, definitionCount));
+        }
+        write.checkDefinition(batch);
+      } else {
+        definitionCount++;
+        batch = null;
+      }
+    }
   }
 
   /** Combines {@code writes} to {@code table}, whose columns may have changed between them. */

@@ -166,7 +166,7 @@ final class TransactionChanges {
     DefinitionExecutor executor = service.getDefinitions();
     if (pending.hasWrites()) {
       reserveWriteBytes(getWriteSize().heapBytes() + getWriteSize().estimateCommitBytes());
-      List<TableWrite> writes = pending.mergeWrites(previewDefinitions());
+      List<TableWrite> writes = pending.mergeWrites(executor::previewDefinitions);
       queryFactory
           .get()
           .runToCompletion(

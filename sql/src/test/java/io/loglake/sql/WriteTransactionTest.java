@@ -128,6 +128,25 @@ final class WriteTransactionTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"quantity BIGINT,price BIGINT", "note TEXT"})
+  void storesNoRowsIfOtherColumnsTookTheirFieldIds(String concurrentColumns) {
+    List<TableWrite> storedWrites = new ArrayList<>();
+    fixture.service.attachWriteCommitter((writes, _, _) -> storedWrites.addAll(writes));
+    fixture.queryRows("CREATE TABLE orders (id BIGINT) WITH (source = 'none')");
+    fixture.queryRows("BEGIN");
+    fixture.queryRows("ALTER TABLE orders ADD COLUMN IF NOT EXISTS price BIGINT");
+    fixture.queryRows("ALTER TABLE orders ADD COLUMN IF NOT EXISTS quantity BIGINT");
+    fixture.queryRows("INSERT INTO orders (price, quantity) VALUES (500, 2)");
+    SqlSession otherSession = fixture.service.openSession("admin", Map.of());
+    for (String column : concurrentColumns.split(",", -1)) {
+      queryRows(otherSession, "ALTER TABLE orders ADD COLUMN " + column);
+    }
+
+    assertErrorCode(fixture.session, "COMMIT", ErrorCode.SERIALIZATION_FAILURE);
+    assertThat(storedWrites).isEmpty();
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "REVOKE TRUNCATE ON events FROM ada, INSUFFICIENT_PRIVILEGE",
     "DROP USER ada, INVALID_AUTHORIZATION",
