@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.loglake.core.ErrorCode;
+import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
@@ -14,6 +15,7 @@ import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableWrite;
 import io.loglake.core.vector.DictionaryVector;
 import io.loglake.core.vector.Vectors;
+import io.loglake.testing.ExpectedFailure;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.BitSet;
@@ -24,6 +26,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -108,6 +111,29 @@ class RowWriterTest {
     TableWrite other = selectRows(offset -> offset % 2 == 0);
     deleteRows(selectRows(offset -> offset % 3 == 0), runOnce(() -> deleteRows(other, NO_ACTION)));
     assertOffsets(1500, offset -> offset % 2 != 0 && offset % 3 != 0);
+  }
+
+  @Test
+  @ExpectedFailure("TW1")
+  void rewritesAFileAtMostOnceForEachConcurrentDeletion() {
+    appendFiles(1);
+    AtomicInteger taskCount = new AtomicInteger();
+    CompletableFuture<Void> firstTaskStart = new CompletableFuture<>();
+    TableWrite other = selectRows(offset -> offset == 1);
+    CompletableFuture<Void> otherDeletion =
+        firstTaskStart.thenRunAsync(() -> deleteRows(other, taskCount::incrementAndGet));
+
+    deleteRows(
+        selectRows(offset -> offset == 2),
+        () -> {
+          taskCount.incrementAndGet();
+          firstTaskStart.complete(null);
+          // This times out if otherDeletion waits for the file.
+          var _ = Futures.awaitCompletion(otherDeletion, MINUTE);
+        });
+    otherDeletion.join();
+
+    assertThat(taskCount).hasValueLessThanOrEqualTo(2);
   }
 
   @Test
