@@ -242,7 +242,12 @@ final class ReaderCluster implements AutoCloseable {
   /** The cluster has no catalog, and its disks are used for one start. */
   private static final class EmptyDiskCatalog implements DiskCatalog {
     @Override
-    public Set<String> visitRequiredPaths(boolean includesReplacedFiles, Consumer<String> visitor) {
+    public Set<String> visitRequiredPaths(Consumer<String> visitor) {
+      return Set.of();
+    }
+
+    @Override
+    public Set<String> visitReplacedPaths(Consumer<String> visitor) {
       return Set.of();
     }
 
