@@ -44,6 +44,7 @@ class ResumeIngestTest {
   private static final long SAVED_COUNT = 5_000;
   private static final long TOTAL_COUNT = 9_000;
   private static final long PRODUCER_MILLIS = System.currentTimeMillis();
+  private static final String EQUAL_RECORD = "{\"id\":0}";
   private static final List<String> OWN_TOPICS =
       List.of("own", "own_deleted", "recreated", "legacy", "untrimmed", "returned");
   private static final List<String> USER_TOPICS =
@@ -60,8 +61,22 @@ class ResumeIngestTest {
     names.forEach(ResumeIngestTest::createTable);
     names.forEach(name -> produceRecords(name, 0, KEPT_COUNT));
     createTable("emptied");
+    createTable("aborted");
+    produceAbortedRecord("aborted");
+    produceRecords("aborted", 0, 2);
+    cluster.createForeignTopic("ahead", Map.of());
+    createTable("ahead");
+    produceRecords("ahead", 0, 2);
+    produceCopies(
+        cluster, "ahead", "invalid", 1, PRODUCER_MILLIS + Duration.ofMinutes(50).toMillis());
+    cluster.createForeignTopic("equal", Map.of());
+    createTable("equal");
+    produceCopies(cluster, "equal", EQUAL_RECORD, 2, PRODUCER_MILLIS);
     copyDisk(cluster, directory, "copy");
     produceRecords("emptied", 0, 3);
+    produceRecords("aborted", 2, 4);
+    produceRecords("ahead", 2, 4);
+    produceCopies(cluster, "equal", EQUAL_RECORD, 2, PRODUCER_MILLIS + 1);
     names.forEach(name -> produceRecords(name, KEPT_COUNT, SAVED_COUNT));
     new TopicLifecycle(cluster.catalog, cluster.topics).prepareDrop(cluster.getTable("recreated"));
     cluster.catalog.dropTable("recreated");
@@ -72,8 +87,15 @@ class ResumeIngestTest {
             names.stream()
                 .allMatch(name -> name.equals("recreated") || getNextOffset(name) == SAVED_COUNT));
     cluster.assertIds("emptied", LongStream.range(0, 3));
+    cluster.assertIds("aborted", LongStream.range(0, 4));
+    cluster.assertIds("ahead", LongStream.range(0, 4));
+    cluster.assertIds("equal", LongStream.of(new long[4]));
     cluster.stopWriter("a");
     restoreDisk(cluster, directory, "copy");
+    produceAbortedRecord("aborted");
+    produceRecords("aborted", 4, 7);
+    produceRecords("ahead", 4, 7);
+    produceCopies(cluster, "equal", EQUAL_RECORD, 3, PRODUCER_MILLIS + 2);
     names.forEach(name -> produceRecords(name, SAVED_COUNT, TOTAL_COUNT));
     createTable("recreated");
     TableSnapshot returned = cluster.getTable("returned");
@@ -150,6 +172,23 @@ class ResumeIngestTest {
                 .mapToLong(DataFile::rowCount)
                 .sum())
         .isEqualTo(TOTAL_COUNT);
+  }
+
+  @Test
+  void searchesALogWithAbortedTransactions() {
+    assertResumeSavesIds("aborted", LongStream.range(0, 7));
+  }
+
+  @Test
+  void repeatsNoRejectedRecordOfAProducerWhoseClockIsAhead() {
+    assertThatThrownBy(() -> cluster.resumeIngest("ahead"))
+        .hasMessageContaining("an offset from 2 to 3");
+  }
+
+  @Test
+  void requiresAnOffsetIfEqualRecordsReplacedTheLastBatch() {
+    assertThatThrownBy(() -> cluster.resumeIngest("equal"))
+        .hasMessageContainingAll("equal the rows", "PARTITION p OFFSET n");
   }
 
   @Test
@@ -273,6 +312,30 @@ class ResumeIngestTest {
     }
   }
 
+  @Test
+  void readsEqualRecordsOfALaterLeaderEpoch(@TempDir Path directory) throws IOException {
+    try (TestCluster other = new TestCluster(directory, Map.of())) {
+      other.createForeignTopic("events", Map.of());
+      other.createTable("events", 1);
+      produceCopies(other, "events", EQUAL_RECORD, 2, PRODUCER_MILLIS);
+      copyDisk(other, directory, "copy");
+      produceCopies(other, "events", EQUAL_RECORD, 2, PRODUCER_MILLIS);
+      other.startWriter("a");
+      other.assertIds("events", LongStream.of(new long[4]));
+      other.stopWriter("a");
+      restoreDisk(other, directory, "copy");
+      // The second start raises the leader epoch above that of the lost records.
+      copyDisk(other, directory, "unused");
+      produceCopies(other, "events", EQUAL_RECORD, 3, PRODUCER_MILLIS);
+
+      other.resumeIngest("events");
+
+      assertThat(other.getTable("events").getSourcePositions().get(0).nextOffset()).isEqualTo(2);
+      other.startWriter("a");
+      other.assertIds("events", LongStream.of(new long[7]));
+    }
+  }
+
   private static void assertResumeSavesIds(String name, LongStream expectedIds) {
     waitUntilStopped(name);
     assertThat(cluster.resumeIngest(name)).isOne();
@@ -352,6 +415,34 @@ class ResumeIngestTest {
                       new ProducerRecord<>(name, 0, PRODUCER_MILLIS, null, createValue.apply(id))))
           .toList()
           .forEach(Futures::await);
+    }
+  }
+
+  private static void produceCopies(
+      TestCluster target, String name, String value, int count, long timestampMillis) {
+    byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
+    try (var producer = target.createProducer(Map.of())) {
+      for (int index = 0; index < count; index++) {
+        Futures.await(producer.send(new ProducerRecord<>(name, 0, timestampMillis, null, bytes)));
+      }
+    }
+  }
+
+  private static void produceAbortedRecord(String name) {
+    try (var producer = cluster.createProducer(Map.of("transactional.id", name))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      long offset =
+          Futures.await(producer.send(TestCluster.createRecord(name, 0, "{\"id\":-1}"))).offset();
+      producer.abortTransaction();
+      waitUntil(
+          "the abort marker",
+          () ->
+              cluster
+                      .topics
+                      .listOffsets(name, List.of(0), OffsetSpec.latest(), Duration.ofMinutes(1))
+                      .getOrDefault(0, 0L)
+                  > offset + 1);
     }
   }
 

@@ -505,6 +505,10 @@ public final class BatchFetcher implements AutoCloseable {
             cursor.offset,
             cursor.isAtBatchStart,
             allowsGaps);
+    // A response to READ_UNCOMMITTED lists no aborted transactions.
+    if (!isLookupMode) {
+      validated = validated.checkMarkers();
+    }
     List<FetchResult.SourceBatch> batches = validated.batches();
     long endOffset = isLookupMode ? data.highWatermark() : data.lastStableOffset();
     int leaderEpoch = replicas.getLeaderEpoch(cursor);

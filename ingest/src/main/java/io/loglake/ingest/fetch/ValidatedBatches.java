@@ -60,7 +60,7 @@ record ValidatedBatches(List<FetchResult.SourceBatch> batches, @Nullable String 
           if (!allowsGaps
               && (batch.baseOffset() > nextOffset
                   || recordCount < batch.nextOffset() - batch.baseOffset())) {
-            return checkMarkers(
+            return new ValidatedBatches(
                 batches,
                 "Records between offsets %d and %d are missing. If the topic has cleanup.policy=compact, accept that with ALTER TABLE ... SET (kafka_allow_compacted = 'true')"
                     .formatted(nextOffset, batch.lastOffset()));
@@ -83,19 +83,18 @@ record ValidatedBatches(List<FetchResult.SourceBatch> batches, @Nullable String 
         nextOffset = batch.nextOffset();
       }
     } catch (KafkaException exception) {
-      return checkMarkers(
+      return new ValidatedBatches(
           batches,
           "The batch at offset %d is corrupt: %s".formatted(nextOffset, exception.getMessage()));
     }
-    return checkMarkers(batches, null);
+    return new ValidatedBatches(batches, null);
   }
 
   /** The broker's list of aborted transactions comes from an index without a checksum. */
-  private static ValidatedBatches checkMarkers(
-      List<FetchResult.SourceBatch> batches, @Nullable String error) {
+  ValidatedBatches checkMarkers() {
     int consistentCount = TransactionMarkers.countConsistentBatches(batches);
     return consistentCount == batches.size()
-        ? new ValidatedBatches(batches, error)
+        ? this
         : new ValidatedBatches(
             batches.subList(0, consistentCount),
             TransactionMarkers.formatContradiction(

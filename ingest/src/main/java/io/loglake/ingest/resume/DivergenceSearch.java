@@ -44,7 +44,7 @@ final class DivergenceSearch {
     for (RecordSampler.Sample sample : samples) {
       for (SampledRecord record : sample.records()) {
         if (record.offset >= maxOffset) {
-          hasContradiction |= record.hasEqualRow();
+          hasContradiction |= record.hasEqualRow() && !history.isEqualReplacement(record);
         } else if (history.isUnread(record)) {
           maxOffset = record.offset;
         } else {
@@ -71,6 +71,11 @@ final class DivergenceSearch {
   /** Returns the last record before {@link #getMaxOffset}, unless it is known to be saved. */
   @Nullable SampledRecord findUnconfirmedRecord() {
     return precedingRecord == null || precedingRecord.hasEqualRow() ? null : precedingRecord;
+  }
+
+  /** Returns whether the last record that passes for saved is known to be another one. */
+  boolean endsWithEqualReplacement() {
+    return precedingRecord != null && history.isEqualReplacement(precedingRecord);
   }
 
   /** Returns whether a record equals its row although an earlier one is unread. */

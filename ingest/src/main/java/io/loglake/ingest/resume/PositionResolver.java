@@ -203,7 +203,13 @@ public final class PositionResolver implements AutoCloseable {
         && !current.equals(position)) {
       readRanges.add(new Range(partition, 0, current.nextOffset(), current.topicId()));
     }
-    return new ReadHistory(partition, position, maxDivergentOffset, lostRanges, readRanges);
+    return new ReadHistory(
+        partition,
+        position,
+        position.topicId().equals(topic.topicId()),
+        maxDivergentOffset,
+        lostRanges,
+        readRanges);
   }
 
   /** The partitions share one scan of the table in each round. */
@@ -231,6 +237,10 @@ public final class PositionResolver implements AutoCloseable {
       return "the record at offset %d is not saved, but a later one equals the row with its offset"
           .formatted(search.getMaxOffset());
     }
+    if (search.endsWithEqualReplacement()) {
+      return "it is at offset %d or lower: new records equal the rows of those that Kafka lost"
+          .formatted(history.maxDivergentOffset());
+    }
     if (search.findUnconfirmedRecord() instanceof SampledRecord record
         && !isConfirmedByEpochs(history, search, record, isStopped)) {
       return "it is at an offset from %d to %d: the records between them have no rows that can be compared"
@@ -247,7 +257,7 @@ public final class PositionResolver implements AutoCloseable {
       ReadHistory history, DivergenceSearch search, SampledRecord record, boolean isStopped) {
     SourcePosition position = history.position();
     long offset = search.getMaxOffset();
-    if (!position.topicId().equals(topic.topicId())) {
+    if (!history.hasSameTopicId()) {
       return false;
     }
     if (position.fingerprint() == null && !isStopped && offset == position.nextOffset()) {

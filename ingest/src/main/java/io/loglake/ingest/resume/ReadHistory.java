@@ -10,6 +10,7 @@ import java.util.stream.Stream;
  * What the catalog knows about the records that a table has read from one partition.
  *
  * @param position the last position in the log that is searched
+ * @param hasSameTopicId whether the searched topic has the id of {@code position}
  * @param maxDivergentOffset the current log differs from that of {@code position} at this offset or
  *     before it
  * @param lostRanges the offsets that the table read in other versions of this topic's log
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
 record ReadHistory(
     int partition,
     SourcePosition position,
+    boolean hasSameTopicId,
     long maxDivergentOffset,
     List<Range> lostRanges,
     List<Range> readRanges) {
@@ -39,7 +41,9 @@ record ReadHistory(
   /** A missing row proves nothing, because it may have expired or been deleted. */
   boolean isUnread(SampledRecord record) {
     if (record.hasEqualRow()) {
-      return false;
+      return isEqualReplacement(record)
+          && position.leaderEpoch() >= 0
+          && record.leaderEpoch > position.leaderEpoch();
     }
     if (record.getDifferentRowCount() >= countRanges(readRanges, record.offset)) {
       return true;
@@ -50,6 +54,18 @@ record ReadHistory(
     return countRanges(lostRanges, record.offset) > 0
         ? isNewer && record.getDifferentRowCount() > 0
         : isNewer || record.offset >= Math.min(maxDivergentOffset, position.nextOffset());
+  }
+
+  /**
+   * Returns whether {@code record} equals a row although the log differs at or before its offset.
+   * Only a broker's timestamp tells two records with equal values apart.
+   */
+  boolean isEqualReplacement(SampledRecord record) {
+    return hasSameTopicId
+        && record.hasEqualRow()
+        && !record.hasAppendTime
+        && record.offset >= maxDivergentOffset
+        && countRanges(lostRanges, record.offset) == 0;
   }
 
   private static long countRanges(List<Range> ranges, long offset) {

@@ -83,8 +83,13 @@ final class SampledRecord {
   }
 
   private Comparison compareRow(TableSchema schema, Batch rows, int row) {
+    boolean isRejected = schema.equals(TableSchema.REJECTED_RECORDS);
     if (BatchDecoder.isValidTimestamp(timestampMillis)) {
       long arrivalMillis = getNumber(schema, rows, Column.ARRIVAL_TIME, row);
+      if (isRejected && !hasAppendTime && arrivalMillis < timestampMillis) {
+        // The row has the writer's time: the record is newer, or its producer's clock was ahead.
+        return hasEqualPayload(schema, rows, row) ? Comparison.UNKNOWN : Comparison.DIFFERENT;
+      }
       // Writers raise a producer's timestamp to their own time if retention depends on it.
       boolean mayBeRaised = !hasAppendTime && schema.timeFieldId() == Column.ARRIVAL_TIME.fieldId();
       if (mayBeRaised ? arrivalMillis < timestampMillis : arrivalMillis != timestampMillis) {
@@ -94,15 +99,19 @@ final class SampledRecord {
         return Comparison.EQUAL;
       }
     }
-    if (!schema.equals(TableSchema.REJECTED_RECORDS)) {
+    if (!isRejected) {
       return compareValues(schema, rows, row);
     }
+    return hasEqualPayload(schema, rows, row) ? Comparison.EQUAL : Comparison.DIFFERENT;
+  }
+
+  private boolean hasEqualPayload(TableSchema schema, Batch rows, int row) {
     Object payload =
         Vectors.getValue(
             rows.getColumn(PAYLOAD_COLUMN_INDEX),
             schema.columns().get(PAYLOAD_COLUMN_INDEX).type(),
             row);
-    return payloadHash.equals(hashValue(payload)) ? Comparison.EQUAL : Comparison.DIFFERENT;
+    return payloadHash.equals(hashValue(payload));
   }
 
   /**
