@@ -11,6 +11,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -36,6 +37,29 @@ class ModificationTest {
       """;
 
   private final TestCluster cluster = TestCluster.getShared();
+
+  @Test
+  void rejectsAmbiguousNamesInDeleteUsing() throws SQLException {
+    cluster.execute("CREATE TABLE members (id, name) AS VALUES (1, 'a'), (2, 'b'), (3, 'c')");
+    cluster.execute("CREATE TABLE former_members (id) AS VALUES (1)");
+
+    Map.of(
+            "former_members f WHERE id = f.id", "\"id\" is ambiguous",
+            "former_members WHERE (SELECT id = 1)", "\"id\" is ambiguous",
+            "members WHERE members.id = 1", "specified more than once",
+            "(SELECT name FROM former_members) f WHERE members.name = f.name",
+                "\"name\" does not exist")
+        .forEach(
+            (clauses, expectedMessage) ->
+                assertThatThrownBy(() -> cluster.execute("DELETE FROM members USING " + clauses))
+                    .hasMessageContaining(expectedMessage));
+
+    assertThat(
+            runPsql(
+                "DELETE FROM members m USING former_members f, (VALUES (1), (1)) v (step) WHERE m.id = f.id + step AND name = 'b'"))
+        .isEqualTo("DELETE 1");
+    assertThat(cluster.queryRows("SELECT id FROM members ORDER BY id")).containsExactly("1", "3");
+  }
 
   @Test
   void deletesIngestedRowsByAnyCondition() throws SQLException {

@@ -140,7 +140,7 @@ final class ModificationPlanner {
     };
   }
 
-  private Function<PlanRunner, Outcome> planRejectedRecordDelete(SqlSelect selection) {
+  private Function<PlanRunner, Outcome> planRejectedRecordDelete(Command.Selection selection) {
     DefinitionExecutor.checkAdministrator(
         environment.getUser(), "DELETE FROM system.rejected_records");
     // The first names are those of RowIds.listColumns for TableSchema.REJECTED_RECORDS.
@@ -184,12 +184,23 @@ final class ModificationPlanner {
                         rowIds.gather(Ints.toArray(group.getValue()), group.getValue().size()))));
   }
 
-  private BoundQuery bindSelection(SqlSelect selection, List<String> columnNames) {
-    selection.setSelectList(
-        new SqlNodeList(
-            columnNames.stream().map(name -> new SqlIdentifier(name, SqlParserPos.ZERO)).toList(),
-            SqlParserPos.ZERO));
-    return binder.bindStatement(selection);
+  private BoundQuery bindSelection(Command.Selection selection, List<String> columnNames) {
+    selection
+        .query()
+        .setSelectList(
+            new SqlNodeList(
+                columnNames.stream()
+                    .map(name -> new SqlIdentifier(name, SqlParserPos.ZERO))
+                    .toList(),
+                SqlParserPos.ZERO));
+    BoundQuery query = binder.bindStatement(selection.query());
+    if (selection.usingJoin() instanceof SqlSelect join) {
+      // In the query, a name of the USING list shadows the table's. The join rejects it as
+      // ambiguous.
+      new Binder(environment, new ArrayList<>(binder.getParameterTypes()), null)
+          .bindStatement(join);
+    }
+    return query;
   }
 
   private Function<PlanRunner, Outcome> planCreateTable(Command.CreateTableAs create) {

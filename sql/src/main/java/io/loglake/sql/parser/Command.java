@@ -117,12 +117,19 @@ public sealed interface Command {
   record Insert(String tableName, List<String> columnNames, Query query) implements Modification {}
 
   /**
-   * DELETE. {@code selection} has its table and condition, and a placeholder as its select list.
+   * The rows that a DELETE selects.
+   *
+   * @param query has the table and the condition, and a placeholder as its select list
+   * @param usingJoin the same condition over a join of the table and the USING list, or null
+   *     without USING
    */
-  record Delete(String tableName, SqlSelect selection) implements Modification {}
+  record Selection(SqlSelect query, @Nullable SqlSelect usingJoin) {}
 
-  /** DELETE FROM system.rejected_records; see {@link Delete}. */
-  record DeleteRejectedRecords(SqlSelect selection) implements Modification {}
+  /** DELETE. */
+  record Delete(String tableName, Selection selection) implements Modification {}
+
+  /** DELETE FROM system.rejected_records. */
+  record DeleteRejectedRecords(Selection selection) implements Modification {}
 
   /** TRUNCATE. */
   record Truncate(List<String> tableNames) implements Modification {}

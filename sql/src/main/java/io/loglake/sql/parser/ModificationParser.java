@@ -66,10 +66,6 @@ final class ModificationParser {
     return new Command.Truncate(tableNames);
   }
 
-  /**
-   * {@code DELETE FROM t USING u WHERE c} becomes {@code SELECT true FROM t WHERE EXISTS (SELECT
-   * true FROM u WHERE c)}.
-   */
   Command parseDelete() {
     rejectUnsupportedClauses();
     cursor.expectSyntax("from");
@@ -87,20 +83,34 @@ final class ModificationParser {
       cursor.expectIdentifier();
       query.add(cursor.peekLexeme(-1));
     }
-    boolean hasUsing = cursor.acceptSyntax("using");
-    if (hasUsing) {
-      query.addAll(createSyntax("where", "exists", "(", "select", "true", "from"));
-    } else if (!cursor.isAtEnd() && !cursor.peekLexeme(0).matches("where")) {
-      throw cursor.createSyntaxError();
-    }
-    query.addAll(readDeleteClauses());
-    if (hasUsing) {
-      query.addAll(createSyntax(")"));
-    }
-    SqlSelect selection = (SqlSelect) StatementParser.parseQuery(cursor.createCursor(query)).tree();
+    Command.Selection selection = parseSelection(query);
     return isRejected
         ? new Command.DeleteRejectedRecords(selection)
         : new Command.Delete(tableName, selection);
+  }
+
+  /**
+   * Completes {@code target}, which is {@code SELECT true FROM t}. {@code USING u WHERE c} becomes
+   * {@code WHERE EXISTS (SELECT true FROM u WHERE c)}, which selects each row once.
+   */
+  private Command.Selection parseSelection(List<Lexeme> target) {
+    if (!cursor.acceptSyntax("using")) {
+      if (!cursor.isAtEnd() && !cursor.peekLexeme(0).matches("where")) {
+        throw cursor.createSyntaxError();
+      }
+      return new Command.Selection(parseSelect(List.of(target, readDeleteClauses())), null);
+    }
+    List<Lexeme> comma = createSyntax(",");
+    List<Lexeme> subqueryStart = createSyntax("where", "exists", "(", "select", "true", "from");
+    List<Lexeme> clauses = readDeleteClauses();
+    return new Command.Selection(
+        parseSelect(List.of(target, subqueryStart, clauses, createSyntax(")"))),
+        parseSelect(List.of(target, comma, clauses)));
+  }
+
+  private SqlSelect parseSelect(List<List<Lexeme>> parts) {
+    List<Lexeme> lexemes = parts.stream().flatMap(List::stream).toList();
+    return (SqlSelect) StatementParser.parseQuery(cursor.createCursor(lexemes)).tree();
   }
 
   /** Reads the remaining lexemes, which must have no clause that only a query can have. */
