@@ -26,3 +26,10 @@ Labels are not drawn on accumulated bars: a label of level 2 often means "stoppe
 a name and a count, an equality join with a table of steps) now need the user's choice.
 
 **Tests.** `FunnelAnalyzerTest`, `FunnelChartTest`.
+
+## Independent test
+
+46 queries were drawn in Chromium and compared with `count(*) FILTER`: joins, grouping sets, `count(DISTINCT)` and a mode. Five charts were wrong or misleading, because a value that
+depends on the level and on another column (`platform || level`), or on the level through a window function, counted as independent of it. As a key it made one funnel
+per level, and as a filter it dropped levels. Such values are now labels. The cost: the best level per user, chosen with `row_number()` or `DISTINCT ON`, needs its roles
+picked; `max(level)` does not. V2, V3 and V4's rejected records passed; blob nodes were not stopped.

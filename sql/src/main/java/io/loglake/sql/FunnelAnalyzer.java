@@ -42,7 +42,7 @@ final class FunnelAnalyzer {
   private record Key(int columnId) implements Role {}
 
   private enum Value implements Role {
-    /** A function of levels only, such as the name of a step. */
+    /** A value that depends on a level, such as the name of a step. */
     LABEL,
     /** A count in which each unit has exactly one level. */
     COUNT,
@@ -67,10 +67,11 @@ final class FunnelAnalyzer {
           return role;
         }
       }
-      List<Role> operands = listOperandRoles(expression);
-      return !operands.isEmpty() && operands.stream().allMatch(FunnelAnalyzer::dependsOnLevel)
-          ? Value.LABEL
-          : Value.OTHER;
+      return readsLevel(expression) ? Value.LABEL : Value.OTHER;
+    }
+
+    boolean readsLevel(Expression expression) {
+      return listOperandRoles(expression).stream().anyMatch(FunnelAnalyzer::dependsOnLevel);
     }
 
     /** Returns the role of {@code column}, whose value is {@code definition}. */
@@ -100,10 +101,7 @@ final class FunnelAnalyzer {
               .allMatch(
                   conjunct ->
                       excludesOnlyZero(conjunct)
-                          || (isGrouped
-                              ? readsOnlyKeys(conjunct)
-                              : listOperandRoles(conjunct).stream()
-                                  .noneMatch(FunnelAnalyzer::dependsOnLevel)));
+                          || (isGrouped ? readsOnlyKeys(conjunct) : !readsLevel(conjunct)));
     }
 
     private boolean excludesOnlyZero(Expression predicate) {
@@ -166,7 +164,14 @@ final class FunnelAnalyzer {
   private static ColumnRoles analyzeOperator(Relation relation, List<ColumnRoles> inputs) {
     ColumnRoles input = inputs.getFirst();
     return switch (relation) {
-      case Relation.Window _, Relation.Shared _ -> input;
+      case Relation.Shared _ -> input;
+      case Relation.Window window -> {
+        Map<Integer, Role> roles = new HashMap<>(input.rolesById());
+        if (window.getExpressions().stream().anyMatch(input::readsLevel)) {
+          window.calls().keySet().forEach(column -> roles.put(column.index(), Value.LABEL));
+        }
+        yield new ColumnRoles(roles, input.isGrouped());
+      }
       case Relation.Filter filter ->
           input.keepsAllLevels(filter.predicate()) ? input : ColumnRoles.NONE;
       case Relation.Sort sort ->

@@ -39,6 +39,8 @@ class FunnelAnalyzerTest {
       0 | [1]    | []  | level, count(*) FROM levels GROUP BY ROLLUP (level)
       1 | [2]    | [0] | upper(kind), level, count(*) FROM levels GROUP BY ROLLUP (kind, level)
       0 | [1]    | [2] | level, n AS users, campaign_id, sum(n) OVER (ORDER BY level) FROM counts WHERE n > 0 AND campaign_id < 9
+      0 | [2]    | []  | level, concat(kind, level), count(*) FROM levels GROUP BY 1, 2
+      0 | [2]    | []  | level, r, count(*) FROM (SELECT level, dense_rank() OVER (ORDER BY level) AS r FROM levels) AS ranked GROUP BY 1, 2
       0 | [1]    | []  | level, sum(n) FROM counts GROUP BY 1
       0 | [2]    | [1] | level, campaign_id, count(DISTINCT user_id) FROM levels GROUP BY 1, 2
       0 | [1]    | []  | best, count(*) FROM (SELECT max(level) AS best FROM levels GROUP BY user_id) AS b GROUP BY 1
@@ -67,6 +69,8 @@ class FunnelAnalyzerTest {
         "level, sum(count(*)) OVER (ORDER BY level DESC) AS count FROM levels GROUP BY 1",
         "level, count(DISTINCT user_id) FROM levels GROUP BY 1",
         "level, count(*) FILTER (WHERE level = 2), count(nullif(level, 2)) FROM levels GROUP BY 1",
+        "level, count(CASE WHEN level >= 2 THEN user_id END) FROM levels GROUP BY 1",
+        "level, count(*) FROM (SELECT level, level > 1 AND user_id > 0 AS is_kept FROM levels) AS marked WHERE is_kept GROUP BY 1",
         "level, count(*) FROM counts GROUP BY 1",
         "level, count(*) FROM levels WHERE level < 3 GROUP BY 1",
         "level, count(*) FROM levels GROUP BY 1 HAVING count(*) > 5",
