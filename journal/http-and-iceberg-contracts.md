@@ -9,6 +9,11 @@ Retyping only what was inferred as text leaves `integer_column < $1` failing for
 text comparison in `$1 > $2 AND name = $3`. So that comparison is `42883`, as with a typed driver, and the client sends a string.
 An array of numbers can also be a JSON value, so it is typed only if it would become `text[]`.
 
+That broke 25 of 60 sampled uses that e72d234 answered, such as `properties['id'] = $1`, `IN`, `= ANY`, `coalesce` and `$1::interval`, and
+`text::jsonb ->> $1` became NULL. Typing one parameter at a time would prepare an `IN` list once per element. The binder now decides for each operator:
+it tries the number, and after a type error its text. So `$1 > $2 AND name = $3` compares numbers first and text second. Ordering against text stays `42883`,
+because `properties['price'] > $1` would put 10 before 9.
+
 ## Schema ids
 
 Every schema had the id 0, and engines cache a schema by its id. The catalog stores no counter. One derived from the definition (columns, former names and

@@ -212,6 +212,15 @@ class ClientsTest {
       $1::int, $2                                ; [null, 1]                    ; [[null,1]]
       user_id FROM shop WHERE user_id = $1 LIMIT $2 ; [4, 1]                    ; [[4]]
       $1                                         ; [1, 2]                       ; supplies 2 parameters, but the statement has 1
+      $1 > $2, s = $3, s <> $2, $3 FROM (VALUES ('7')) v (s) ; [10, 9, 7]       ; [[true,true,true,7]]
+      s IN ($1, $2), s = ANY ($3), s <> ALL ($3) FROM (VALUES ('1.50')) v (s) ; [7, 1.50, [7, 1.50]] ; [[true,true,false]]
+      m[$1], m ? $1, coalesce(m['a'], $1) FROM (SELECT CAST($2::text AS MAP<VARCHAR, VARCHAR>)) v (m) ; [7, {"7": "x"}] ; [["x",true,"7"]]
+      $1::interval::text, CASE WHEN true THEN $1 ELSE 'a'::text END ; [60]      ; [["00:01:00","60"]]
+      $1::jsonb ->> $3, $2::jsonb ->> $3         ; [{"1": "x"}, ["a", "b"], 1]  ; [["x","b"]]
+      window_funnel($1, now(), true)             ; [3600]                       ; [[1]]
+      1 FROM shop WHERE event_type > ANY ($1)    ; [[9]]                        ; 42883
+      1 FROM shop WHERE event_type BETWEEN $1 AND $2 ; [9, 10]                  ; 42883
+      greatest(event_type, $1) FROM shop         ; [9]                          ; 42883
       1 FROM shop WHERE event_type > $1          ; [9]                          ; 42883
       """)
   void httpBindsJsonNumbersAsNumbers(String sql, String parameters, String expectedText)

@@ -147,6 +147,11 @@ final class ClientSession implements SqlSession {
   }
 
   @Override
+  public void useJsonParameters() {
+    parameters.useJsonParameters();
+  }
+
+  @Override
   public void beginRequest() {
     cancelIdleTimeouts();
     openQueries.discardPendingCancel();

@@ -103,6 +103,7 @@ final class SessionParameters {
 
   private @Nullable Map<String, String> valuesBeforeTransaction;
   private long transactionTimeMillis;
+  private boolean hasJsonParameters;
 
   SessionParameters(
       String userName,
@@ -255,6 +256,14 @@ final class SessionParameters {
     String text = getValue(name);
     Duration timeout = text.equals("0") ? Duration.ZERO : Units.parseDuration(text);
     return timeout.isZero() || timeout.toDays() > 365 ? Duration.ofDays(365) : timeout;
+  }
+
+  void useJsonParameters() {
+    hasJsonParameters = true;
+  }
+
+  boolean hasJsonParameters() {
+    return hasJsonParameters;
   }
 
   boolean isInTransaction() {

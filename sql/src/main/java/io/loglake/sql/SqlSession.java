@@ -32,6 +32,12 @@ public interface SqlSession extends AutoCloseable {
   /** Parses and validates one statement. A null or missing parameter type is inferred. */
   Statement prepareStatement(String sql, List<@Nullable DataType> parameterTypes);
 
+  /**
+   * Declares that numeric parameter types come from JSON values, and not from the client's choice.
+   * Where no number is valid, such a parameter is then read as a quoted literal.
+   */
+  default void useJsonParameters() {}
+
   /** Begins a request, and discards a cancel that arrived while the session was idle. */
   void beginRequest();
 

@@ -234,6 +234,11 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   }
 
   @Override
+  public boolean hasJsonParameters() {
+    return parameters.hasJsonParameters();
+  }
+
+  @Override
   public long getStartTimeMillis() {
     return startTimeMillis;
   }

@@ -301,7 +301,7 @@ final class SessionTest {
         "SELECT (WITH RECURSIVE t (n) AS (SELECT user_id UNION SELECT n FROM t) SELECT count(*) FROM t) FROM events",
         "SELECT set_config('jit', 'on', false), current_setting('jit')",
         "SELECT '[1]'::jsonb || '[2]'",
-        "SELECT DISTINCT properties -> 'plan' FROM events",
+        "SELECT properties -> 'plan' FROM events ORDER BY 1",
         "SELECT 1 FROM events ORDER BY properties -> 'plan'",
         "COPY events TO 'events.csv'",
         "COPY events FROM STDIN",

@@ -34,6 +34,7 @@ final class JsonFunctions {
         "jsonb_equality_key(jsonb) text", row -> JsonText.createEqualityKey(row.getText(0)));
     registry.addRows(
         "jsonb_from_map_value(text) jsonb", row -> JsonText.convertMapValue(row.getText(0)));
+    registry.addRows("jsonb_check_group_key(jsonb) jsonb", row -> checkGroupKey(row.getText(0)));
     registry.addRows("jsonb_check_map_value(jsonb) jsonb", row -> checkMapValue(row.getText(0)));
     registry.addRows(
         "jsonb_check_map(jsonb) jsonb",
@@ -216,5 +217,15 @@ final class JsonFunctions {
     return hasType(whole, "number") && hasType(part, "number")
         ? new BigDecimal(whole).compareTo(new BigDecimal(part)) == 0
         : whole.equals(part);
+  }
+
+  /** Keys are compared as text, which would separate equal numbers such as 1.0 and 1. */
+  private static String checkGroupKey(String json) {
+    if (!JsonText.createEqualityKey(json).equals(json)) {
+      throw new LogLakeException(
+          ErrorCode.FEATURE_NOT_SUPPORTED,
+          "grouping of a jsonb value with trailing zeros in a number is not supported: read it as text with ->> or ::text");
+    }
+    return json;
   }
 }

@@ -114,6 +114,10 @@ final class EventFunctionsTest {
     PostgresComparison.assertSameScriptResults(
         """
         SELECT properties -> 'items' -> 0, properties -> 'plan', properties #>> '{items,0,sku}', properties @> '{"items": [{"sku": "s1"}]}' FROM documents ORDER BY id
+        SELECT j::jsonb, count(*) FROM (VALUES ('{"a":"1","b":10}'), ('{"b": 1e1, "a": "1"}'), ('{}')) AS v (j) GROUP BY 1 ORDER BY 2
+        SELECT count(DISTINCT j::jsonb) FROM (VALUES ('{"a":"1"}'), ('{"a": "1"}'), ('null'), (NULL)) AS v (j)
+        SELECT DISTINCT j::jsonb, count(*) OVER (PARTITION BY j::jsonb) FROM (VALUES ('{"a":"1"}'), ('{"a": "1"}')) AS v (j)
+        SELECT '{"a":"1"}'::jsonb UNION SELECT '{"a": "1"}'::jsonb
         SELECT item ->> 'sku', sum((item -> 'count')::int) FROM documents, jsonb_array_elements(properties -> 'items') AS item GROUP BY 1 ORDER BY 1
         SELECT key, value FROM documents, jsonb_each(properties) WHERE id = 1 ORDER BY 1
         """);
@@ -126,6 +130,27 @@ final class EventFunctionsTest {
                 .queryRows(
                     "SELECT doc -> 'items' -> 0 ->> 'sku', json_array_length(properties['items']), properties['items'] #>> '{0,sku}' FROM documents WHERE id = 0"))
         .containsExactly("a|1|s0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "count(*) FROM numbers GROUP BY j",
+        "DISTINCT j FROM numbers",
+        "DISTINCT ON (j) 1 FROM numbers",
+        "count(DISTINCT j) FROM numbers",
+        "count(*) OVER (PARTITION BY j) FROM numbers",
+        "j FROM numbers EXCEPT SELECT '1'::jsonb"
+      })
+  void refusesToGroupEqualNumbersWithDifferentScales(String query) throws SQLException {
+    try (Connection connection = TestCluster.getShared().connect()) {
+      assertThat(
+              StatementResult.executeStatement(
+                      connection,
+                      "WITH numbers (j) AS (VALUES ('1'::jsonb), ('1.0')) SELECT " + query)
+                  .sqlState())
+          .isEqualTo("0A000");
+    }
   }
 
   @Test

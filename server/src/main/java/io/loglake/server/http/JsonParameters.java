@@ -23,8 +23,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The field {@code parameters} of a request. A number has the type of the same SQL literal. The
- * statement determines the types of the other values.
+ * The field {@code parameters} of a request. A number has the type of the same SQL literal wherever
+ * that is valid. The statement determines the types of the other values.
  */
 final class JsonParameters {
   /** Each type converts implicitly to the later ones. */
@@ -65,6 +65,7 @@ final class JsonParameters {
           "The request supplies %d parameters, but the statement has %d"
               .formatted(values.size(), parameterCount));
     }
+    session.useJsonParameters();
     List<@Nullable DataType> types = new ArrayList<>();
     values.forEach(value -> types.add(value.isNumber() ? getNumberType(value) : null));
     SqlSession.Statement statement = session.prepareStatement(sql, types);

@@ -40,6 +40,9 @@ public interface BindEnvironment {
   /** Returns a run-time parameter; throws UNDEFINED_OBJECT for an unknown name. */
   String getParameter(String name);
 
+  /** Returns whether a numeric parameter is read as a quoted literal where no number is valid. */
+  boolean hasJsonParameters();
+
   long getStartTimeMillis();
 
   int getProcessId();

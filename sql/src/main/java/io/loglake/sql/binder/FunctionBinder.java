@@ -303,7 +303,6 @@ final class FunctionBinder {
           call, "DISTINCT or ORDER BY in the arguments of a window function");
     }
     WindowDefinition window = new WindowBinder(operands).bindWindow(over);
-    window.partitioning().forEach(JsonOperands::requireComparable);
     Expression result =
         expressions
             .deferred()
@@ -360,11 +359,14 @@ final class FunctionBinder {
               JsonOperands.requireComparable(values.removeLast())));
       name = name.replace("_by", "");
     }
-    if (call.getFunctionQuantifier() != null || name.equals("min") || name.equals("max")) {
+    if (call.getFunctionQuantifier() != null && name.equals("count")) {
+      values.replaceAll(value -> JsonOperands.createGroupKey(coercion, value));
+    } else if (call.getFunctionQuantifier() != null || name.equals("min") || name.equals("max")) {
       values.forEach(JsonOperands::requireComparable);
     }
     Literal funnelModes = null;
     if (AggregateCall.FUNNEL_FUNCTIONS.contains(name) && values.size() > 2) {
+      values.set(0, coercion.quoteJsonNumber(values.getFirst()));
       if (ExpressionSimplifier.simplifyExpression(values.get(1)) instanceof Literal literal
           && literal.value() instanceof String modeNames
           && !values.get(2).type().equals(DataType.BOOLEAN)) {

@@ -34,6 +34,7 @@ final class GroupingBinder {
   private static final int MAX_GROUPING_SET_COUNT = 64;
 
   private final ColumnAllocator allocator;
+  private final TypeCoercion coercion;
   private final DeferredColumns deferred;
   private final Scope scope;
   private final SqlSelect select;
@@ -50,6 +51,7 @@ final class GroupingBinder {
       SqlSelect select,
       Function<SqlNode, Expression> keyBinder) {
     this.allocator = binder.getAllocator();
+    this.coercion = binder.getCoercion();
     this.deferred = deferred;
     this.scope = scope;
     this.select = select;
@@ -78,11 +80,14 @@ final class GroupingBinder {
                     columnByKey.computeIfAbsent(
                         key,
                         _ ->
-                            key instanceof ColumnReference column && inputIds.get(column.index())
+                            key instanceof ColumnReference column
+                                    && inputIds.get(column.index())
+                                    && !JsonOperands.hasJsonType(key)
                                 ? column
                                 : allocator.defineColumn(
                                     definitions,
-                                    ExpressionSimplifier.simplifyExpression(key),
+                                    ExpressionSimplifier.simplifyExpression(
+                                        JsonOperands.createGroupKey(coercion, key)),
                                     key.type()))));
     deferred.getConstantOperands().forEach(this::checkConstantOperand);
     Map<ColumnReference, AggregateFunction> calls = new LinkedHashMap<>();

@@ -44,6 +44,16 @@ final class JsonOperands {
     return expression;
   }
 
+  /** Returns {@code expression} as a key that is tested only for equality. */
+  static Expression createGroupKey(TypeCoercion coercion, Expression expression) {
+    return expression.type().equals(DataType.JSONB)
+        ? coercion
+            .getDeclaredTypes()
+            .inheritType(
+                ScalarExpressions.createCall("jsonb_check_group_key", expression), expression)
+        : requireComparable(expression);
+  }
+
   /**
    * Returns the replacement of a call that has a JSON argument, or null if the call is right as it
    * is.
@@ -140,7 +150,14 @@ final class JsonOperands {
   static Expression bindArrow(TypeCoercion coercion, String operator, List<Expression> operands) {
     Expression source = removeMapCast(operands.getFirst());
     if (!source.type().equals(DataType.MAP)) {
-      return coercion.createCall(operator, operands);
+      // As a path step, a JSON number is a key in an object and an index in an array.
+      return coercion.isJsonNumber(operands.getLast())
+          ? coercion.createCall(
+              operator.replace('-', '#'),
+              source,
+              coercion.createCall(
+                  "array", coercion.castExpression(operands.getLast(), DataType.VARCHAR)))
+          : coercion.createCall(operator, operands);
     }
     Expression value = coercion.createCall("element_at", source, operands.getLast());
     return operator.equals("->>")

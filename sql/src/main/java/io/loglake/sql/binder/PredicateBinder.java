@@ -157,7 +157,7 @@ final class PredicateBinder {
   }
 
   private Expression bindArrayComparison(String operator, Expression value, SqlNode arrayNode) {
-    Expression array = bindArray(arrayNode, value);
+    Expression array = bindArray(arrayNode, value, operator.equals("="));
     List<Expression> elements = listElements(array);
     // The array as a whole may be a group key.
     boolean keepsArray =
@@ -183,9 +183,15 @@ final class PredicateBinder {
                     .toList()));
   }
 
-  /** The elements of an untyped array get the type of {@code value}. */
-  private Expression bindArray(SqlNode node, Expression value) {
+  /**
+   * The elements of an untyped array get the type of {@code value}. If {@code ignoresOrder}, JSON
+   * numbers can become text.
+   */
+  private Expression bindArray(SqlNode node, Expression value, boolean ignoresOrder) {
     Expression operand = expressions.bindExpression(node);
+    if (ignoresOrder && !coercion.isUntyped(value) && value.type().equals(DataType.VARCHAR)) {
+      operand = coercion.quoteJsonNumber(operand);
+    }
     if (coercion.isUntyped(operand)) {
       expressions
           .getTypeRules()
@@ -250,7 +256,7 @@ final class PredicateBinder {
         && Set.of("any", "some", "all").contains(FunctionBinder.getFunctionName(quantifier))) {
       Expression value = requireStable(expressions.bindExpression(call.operand(0)));
       List<Expression> patterns =
-          listElements(bindArray(quantifier.operand(0), new Literal(null, DataType.VARCHAR)));
+          listElements(bindArray(quantifier.operand(0), new Literal(null, DataType.VARCHAR), true));
       if (patterns == null) {
         throw BindErrors.createUnsupportedError(
             quantifier, "matching the patterns of an array column");

@@ -149,7 +149,14 @@ final class QueryBinder {
     List<ColumnReference> outputs = allocator.createColumns(projections.getFirst());
     List<Relation> inputs = branches.stream().map(BoundQuery::relation).toList();
     if (!isAll || call.getKind() != SqlKind.UNION) {
-      outputs.forEach(JsonOperands::requireComparable);
+      projections =
+          projections.stream()
+              .map(
+                  row ->
+                      row.stream()
+                          .map(value -> JsonOperands.createGroupKey(binder.getCoercion(), value))
+                          .toList())
+              .toList();
     }
     if (call.getKind() != SqlKind.UNION) {
       return new BoundQuery(

@@ -101,7 +101,6 @@ final class SelectBinder {
                 .map(key -> bindOutputReference(key, expressions, "DISTINCT ON"))
                 .toList());
     checkDistinctOrdering(keywords, distinctKeys, ordering);
-    (keywords.size() == 1 ? items : distinctKeys).forEach(JsonOperands::requireComparable);
     if (select.getGroup() != null
         || select.getHaving() != null
         || !deferred.listDefinitions(DeferredColumns.GroupAggregate.class).isEmpty()) {
@@ -119,6 +118,8 @@ final class SelectBinder {
               relation,
               ExpressionSimplifier.simplifyExpression(grouping.rewriteExpression(having)));
     }
+    (keywords.size() == 1 ? items : distinctKeys)
+        .replaceAll(key -> JsonOperands.createGroupKey(binder.getCoercion(), key));
     return bindResult(relation, ordering, !keywords.isEmpty(), distinctKeys, outerScope);
   }
 
@@ -254,7 +255,7 @@ final class SelectBinder {
     if (itemIndex >= 0) {
       groupedItemIndexes.set(itemIndex);
     }
-    return JsonOperands.requireComparable(expression);
+    return expression;
   }
 
   /** Keys are matched by expression, whereas PostgreSQL tells equal select items apart. */

@@ -26,6 +26,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,8 @@ final class TypeCoercion {
   private static final int NOT_A_PARAMETER = -1;
   private static final MathContext REAL_PRECISION = new MathContext(6, RoundingMode.HALF_EVEN);
   private static final List<String> RELATIVE_DAYS = List.of("yesterday", "today", "tomorrow");
+  private static final Set<String> ORDERING_FUNCTIONS =
+      Set.of("<", "<=", ">", ">=", "least", "greatest");
   private static final Map<DataType, DeclaredTypes.Type> DECLARED_PARAMETER_TYPES =
       Map.of(
           DataType.REAL,
@@ -49,6 +53,11 @@ final class TypeCoercion {
   private final IdentityHashMap<Expression, Integer> parameterIndexByUntypedLiteral =
       new IdentityHashMap<>();
 
+  /** The parameters that are JSON numbers or arrays of them. */
+  private final IdentityHashMap<Expression, Integer> parameterIndexByJsonNumber =
+      new IdentityHashMap<>();
+
+  private final boolean hasJsonParameters;
   private final DeclaredTypes declaredTypes;
   private final Literal currentTime;
   private final ZoneId zone;
@@ -63,6 +72,7 @@ final class TypeCoercion {
       DeclaredTypes declaredTypes) {
     this.declaredTypes = declaredTypes;
     currentTime = new Literal(environment.getTransactionTimeMillis(), DataType.TIMESTAMPTZ);
+    hasJsonParameters = environment.hasJsonParameters();
     zone = environment.getTimeZone();
     literalZone = zone;
     literalTime = currentTime;
@@ -136,11 +146,48 @@ final class TypeCoercion {
       parameterIndexByUntypedLiteral.put(literal, index);
       return literal;
     }
+    DataType scalarType = Objects.requireNonNullElse(declaredType.elementType(), declaredType);
+    if (hasJsonParameters && TypeRules.isNumber(scalarType)) {
+      parameterIndexByJsonNumber.put(literal, index);
+    }
     return declaredTypes.declareType(
-        literal,
-        DECLARED_PARAMETER_TYPES.getOrDefault(
-            Objects.requireNonNullElse(declaredType.elementType(), declaredType),
-            DeclaredTypes.Type.OTHER));
+        literal, DECLARED_PARAMETER_TYPES.getOrDefault(scalarType, DeclaredTypes.Type.OTHER));
+  }
+
+  boolean isJsonNumber(Expression expression) {
+    return parameterIndexByJsonNumber.containsKey(expression);
+  }
+
+  /** Returns a JSON number parameter as its untyped text, and any other expression unchanged. */
+  Expression quoteJsonNumber(Expression expression) {
+    Integer index = parameterIndexByJsonNumber.get(expression);
+    if (index == null) {
+      return expression;
+    }
+    Object value = ((Literal) expression).value();
+    Literal literal =
+        new Literal(
+            value == null ? null : ValueText.format(value, expression.type()), DataType.VARCHAR);
+    parameterIndexByUntypedLiteral.put(literal, index);
+    return literal;
+  }
+
+  /**
+   * Applies {@code resolver} to {@code operands}, and after a type error to their quoted JSON
+   * numbers.
+   */
+  private <T> T resolveOperands(List<Expression> operands, Function<List<Expression>, T> resolver) {
+    try {
+      return resolver.apply(operands);
+    } catch (LogLakeException exception) {
+      boolean isTypeError =
+          exception.getErrorCode() == ErrorCode.UNDEFINED_FUNCTION
+              || exception.getErrorCode() == ErrorCode.DATATYPE_MISMATCH;
+      if (!isTypeError || !Iterables.any(operands, this::isJsonNumber)) {
+        throw exception;
+      }
+      return resolver.apply(operands.stream().map(this::quoteJsonNumber).toList());
+    }
   }
 
   /** Returns the type of each expression, with null for an untyped one. */
@@ -168,7 +215,11 @@ final class TypeCoercion {
     if (declaredTypes.hasType(expression, DeclaredTypes.Type.REAL)) {
       return castRealParameter(expression, type);
     }
-    Expression result = FunctionCatalog.resolveCast(assignType(expression, type), type, zone);
+    Expression result =
+        resolveOperands(
+            List.of(expression),
+            operands ->
+                FunctionCatalog.resolveCast(assignType(operands.getFirst(), type), type, zone));
     return type.isJson()
         ? declaredTypes.declareType(result, JsonOperands.getOrigin(this, expression))
         : result;
@@ -248,16 +299,23 @@ final class TypeCoercion {
 
   /** Resolves a scalar function or operator. */
   Expression createCall(String function, List<Expression> arguments) {
+    // As text, the number 10 would be less than 9.
+    return ORDERING_FUNCTIONS.contains(function) && listTypes(arguments).contains(DataType.VARCHAR)
+        ? createTypedCall(function, arguments)
+        : resolveOperands(arguments, operands -> createTypedCall(function, operands));
+  }
+
+  Expression createCall(String function, Expression... arguments) {
+    return createCall(function, List.of(arguments));
+  }
+
+  private Expression createTypedCall(String function, List<Expression> arguments) {
     List<Expression> operands = JsonOperands.checkMapComparison(this, function, arguments);
     if (Iterables.any(operands, JsonOperands::hasJsonType)
         && JsonOperands.rewriteCall(this, function, operands) instanceof Expression rewritten) {
       return rewritten;
     }
     return new DeclaredTypeRules(this).createCall(function, operands);
-  }
-
-  Expression createCall(String function, Expression... arguments) {
-    return createCall(function, List.of(arguments));
   }
 
   /** Like {@link #createCall}, but by the engine's types alone. */
@@ -289,6 +347,10 @@ final class TypeCoercion {
 
   /** Casts all expressions to their common type. */
   List<Expression> unifyTypes(List<? extends Expression> expressions) {
+    return resolveOperands(List.copyOf(expressions), this::castToCommonType);
+  }
+
+  private List<Expression> castToCommonType(List<Expression> expressions) {
     DeclaredTypeRules rules = new DeclaredTypeRules(this);
     DeclaredTypes.Type declaredType = rules.findCommonType(expressions);
     List<Expression> converted = rules.convertValues(expressions, declaredType);

@@ -55,7 +55,10 @@ final class WindowBinder {
   }
 
   private WindowDefinition bindSpecification(SqlWindow window) {
-    List<Expression> partitioning = expressions.bindExpressions(window.getPartitionList());
+    List<Expression> partitioning =
+        expressions.bindExpressions(window.getPartitionList()).stream()
+            .map(key -> JsonOperands.createGroupKey(expressions.getCoercion(), key))
+            .toList();
     List<Ordering> ordering =
         expressions.bindOrdering(window.getOrderList(), expressions::bindExpression);
     if (window.getRefName() != null) {

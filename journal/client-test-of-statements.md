@@ -1,0 +1,25 @@
+# Row changes, views, cursors and grants, tested through clients
+
+About 400 statements and 1,300 INSERTs (44 values, 10 column types, 3 forms) ran through psycopg on a cluster and on PostgreSQL 15. About 100 HTTP queries were
+compared with e72d234. A restricted user tried SQL, HTTP, system tables and pyiceberg around REVOKE, DELETE and a swap of table names, and read nothing that the manual forbids.
+Warm caches and Iceberg were right after columns were dropped, added again and renamed.
+
+## DELETE USING deleted every row
+
+`DELETE FROM d USING u WHERE k = u.k` became `EXISTS (SELECT FROM u WHERE k = u.k)`, in which `k` is `u.k`. PostgreSQL reports an ambiguous name.
+Running the join itself would produce a row id for each match, and need a grouping to remove the copies. The EXISTS form still runs, and the join is also bound, for its name errors.
+
+## Grouping of jsonb
+
+e72d234 read `::jsonb` as a map, which can be grouped; the real type refused it. Its text is canonical except for trailing zeros, so a key is now checked for those and then compared as text.
+Grouping by the equality key would show `1.5` for `1.50`. `json` stays refused, as in PostgreSQL.
+
+[http-and-iceberg-contracts.md](http-and-iceberg-contracts.md) and [funnel-chart-roles.md](funnel-chart-roles.md) have the other two finds.
+
+## Differences that remain
+
+- A cancel request on an idle connection ends the cursor that was read last (`57014` at the next FETCH). PostgreSQL ignores it.
+- A cursor WITH HOLD is not evaluated at COMMIT, so its error does not undo the transaction. One declared after a savepoint still returns rows that were rolled back.
+- A function or LATERAL subquery in USING can read the target table.
+
+Not tried: JDBC batches, TLS, `/metrics` off loopback, and a held cursor that outlives `catalog.snapshot_retention`.
