@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 /** The Kafka server configuration of one bundled node. */
 final class BrokerProperties {
   static final int SEGMENT_BYTES = 64 << 20;
+  static final int MIN_IN_SYNC_COUNT = 2;
 
   private static final List<String> LISTENER_NAMES = List.of("broker", "controller");
 
@@ -64,7 +65,7 @@ final class BrokerProperties {
     addTopology(properties, context, registry);
     addSecurity(properties, context.settings());
     int replicaCount = registry.controllerCount();
-    int minInSyncCount = Math.min(2, replicaCount);
+    int minInSyncCount = Math.min(MIN_IN_SYNC_COUNT, replicaCount);
     properties.put("log.dirs", logDirectory);
     // Durability applies to every topic, Kafka's internal ones included.
     properties.put("log.flush.interval.messages", 1);

@@ -5,9 +5,12 @@ import io.loglake.ingest.KafkaRegistry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.internals.Topic;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,7 +61,7 @@ final class DiskVerification {
             return false;
           }
           logDirectory.copyLatestMetadataLog(metadataEnds);
-          return copyPartitions(metadataEnds.keySet(), registry.findBrokerId(nodeId));
+          return copyPartitions(metadataEnds.keySet(), registry);
         }
         LOG.warn(
             "Waiting for all Kafka nodes, because this node cannot prove that its disk is current (see kafka.accept_data_loss)");
@@ -79,14 +82,29 @@ final class DiskVerification {
   }
 
   /**
-   * Returns false if the disk is too full, or if a peer has an acknowledged record that does not
-   * continue the local log.
+   * Returns false if the disk is too full, or if a peer may have an acknowledged record that does
+   * not continue the local log.
    */
-  private boolean copyPartitions(Set<KafkaRegistry.Broker> peers, int brokerId) throws IOException {
+  private boolean copyPartitions(Set<KafkaRegistry.Broker> peers, KafkaRegistry registry)
+      throws IOException {
+    int brokerId = registry.findBrokerId(nodeId);
     logDirectory.createAssignedPartitions(brokerId);
-    for (KafkaRegistry.Broker peer : peers) {
-      if (!tailRecovery.copyWholeTails(peer, disk::isReserveExhausted)) {
-        return false;
+    for (TopicPartition partition : SegmentFiles.listPartitions(logDirectory.getPath())) {
+      // After the uncommitted tail of an earlier leader, no later tail would continue the log.
+      for (var entry :
+          peers.stream()
+              .map(peer -> Map.entry(peer, logDirectory.fetchLogEnd(peer, partition)))
+              .sorted(Map.Entry.comparingByValue(LogDirectory.LogEnd.ORDER.reversed()))
+              .toList()) {
+        KafkaRegistry.Broker peer = entry.getKey();
+        LogDirectory.LogEnd peerEnd = entry.getValue();
+        if (!tailRecovery.copyWholeTail(
+                peer, partition, peerEnd.nextOffset(), disk::isReserveExhausted)
+            || (lacksLeaderEpoch(partition, peerEnd.leaderEpoch())
+                && wereLastInSync(
+                    partition, List.of(brokerId, registry.findBrokerId(peer.nodeId()))))) {
+          return false;
+        }
       }
     }
     var unreachedEnds = witness.findUnreachedEnds();
@@ -99,5 +117,29 @@ final class DiskVerification {
       }
     }
     return true;
+  }
+
+  /** Returns whether the local log ends with a record of an epoch below {@code leaderEpoch}. */
+  private boolean lacksLeaderEpoch(TopicPartition partition, int leaderEpoch) {
+    int localEpoch = logDirectory.readLogEnd(partition).leaderEpoch();
+    return localEpoch >= 0 && localEpoch < leaderEpoch;
+  }
+
+  /**
+   * Returns whether the last writable in-sync set may hold all of {@code brokerIds}. Outside that
+   * set, a diverged log is normal after a crash, and Kafka does not elect it.
+   */
+  private boolean wereLastInSync(TopicPartition partition, List<Integer> brokerIds)
+      throws IOException {
+    try {
+      return InSyncHistory.findLastWritableSet(
+              logDirectory.getPartitionPath(Topic.CLUSTER_METADATA_TOPIC_PARTITION),
+              Long.MAX_VALUE,
+              new TopicIdPartition(logDirectory.readPartitionId(partition).topicId(), partition),
+              BrokerProperties.MIN_IN_SYNC_COUNT)
+          .containsAll(brokerIds);
+    } catch (CorruptRecordException _) {
+      return true;
+    }
   }
 }

@@ -90,21 +90,23 @@ final class LogTailRecovery {
   }
 
   /**
-   * As {@link #copyTails}, but also from a replica that is in sync, up to its present end. Throws
-   * if {@code peer} fails, and returns false if the disk has no space for a tail.
+   * As {@link #copyTails} for one partition, but also from a replica that is in sync, up to {@code
+   * endOffset}. Throws if {@code peer} fails, and returns false if the disk has no space.
    */
-  boolean copyWholeTails(KafkaRegistry.Broker peer, BooleanSupplier isDiskFull) throws IOException {
-    for (TopicPartition partition : SegmentFiles.listPartitions(logDirectory.getPath())) {
-      long endOffset = logDirectory.fetchLogEnd(peer, partition).nextOffset();
-      while (logDirectory.readLogEnd(partition).nextOffset() < endOffset) {
-        if (isDiskFull.getAsBoolean()) {
-          return false;
-        }
-        if (!copyBatches(peer, partition, true)) {
-          break;
-        }
-        LOG.info("Extended the log of {} from node {}", partition, peer.nodeId());
+  boolean copyWholeTail(
+      KafkaRegistry.Broker peer,
+      TopicPartition partition,
+      long endOffset,
+      BooleanSupplier isDiskFull)
+      throws IOException {
+    while (logDirectory.readLogEnd(partition).nextOffset() < endOffset) {
+      if (isDiskFull.getAsBoolean()) {
+        return false;
       }
+      if (!copyBatches(peer, partition, true)) {
+        break;
+      }
+      LOG.info("Extended the log of {} from node {}", partition, peer.nodeId());
     }
     return true;
   }

@@ -19,7 +19,6 @@ import org.apache.kafka.common.config.ConfigResource;
 /** Gives every topic three replicas once a cluster with one controller has grown to three nodes. */
 final class ReplicationIncrease {
   private static final int REPLICA_COUNT = 3;
-  private static final int MIN_IN_SYNC_COUNT = 2;
 
   private ReplicationIncrease() {}
 
@@ -45,7 +44,9 @@ final class ReplicationIncrease {
     Collection<AlterConfigOp> change =
         List.of(
             new AlterConfigOp(
-                new ConfigEntry(KafkaMetadata.MIN_IN_SYNC_KEY, Integer.toString(MIN_IN_SYNC_COUNT)),
+                new ConfigEntry(
+                    KafkaMetadata.MIN_IN_SYNC_KEY,
+                    Integer.toString(BrokerProperties.MIN_IN_SYNC_COUNT)),
                 AlterConfigOp.OpType.SET));
     List<ConfigResource> resources = findTopicsWithLowMinInSyncCount(metadata);
     if (!resources.isEmpty()) {
@@ -74,14 +75,15 @@ final class ReplicationIncrease {
   /** A higher count would refuse records while the new replicas copy the topic. */
   private static List<ConfigResource> findTopicsWithLowMinInSyncCount(KafkaMetadata metadata) {
     return metadata.image().topics().topicsByName().values().stream()
-        .filter(topic -> metadata.getMinInSyncCount(topic.name()) < MIN_IN_SYNC_COUNT)
+        .filter(
+            topic -> metadata.getMinInSyncCount(topic.name()) < BrokerProperties.MIN_IN_SYNC_COUNT)
         .filter(
             topic ->
                 topic.partitions().values().stream()
                     .allMatch(
                         state ->
                             state.replicas.length >= REPLICA_COUNT
-                                && state.isr.length >= MIN_IN_SYNC_COUNT))
+                                && state.isr.length >= BrokerProperties.MIN_IN_SYNC_COUNT))
         .map(topic -> new ConfigResource(ConfigResource.Type.TOPIC, topic.name()))
         .toList();
   }

@@ -5,9 +5,12 @@ import static io.loglake.ingest.broker.KafkaTestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
 import io.loglake.core.Futures;
+import io.loglake.testing.ExpectedFailure;
 import java.io.File;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +29,7 @@ import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.storage.internals.log.EpochEntry;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -138,6 +142,32 @@ class ReplicaRecoveryTest {
   }
 
   @Test
+  void keepsRecordsAfterARebootAndARollbackToADivergedLog() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
+      Path segment = cluster.getFirstSegment(2, 0);
+      cluster.startControllers();
+      cluster.createTopic(List.of(List.of(3, 2, 1)));
+      cluster.produceRecords(0, 1, 100);
+      waitUntil("the first record", () -> Files.size(segment) > 100);
+      cluster.waitForInSyncReplicas(1, 2, 3);
+      byte[] firstBatch = Files.readAllBytes(segment);
+      cluster.stopNodes(3);
+      cluster.produceRecords(0, 9, 100);
+      // Node 2 stays the last leader.
+      cluster.stopNodes(1);
+      cluster.stopNodes(2);
+      cluster.simulateCrash(1, false);
+      cluster.simulateCrash(2, true);
+      // Offset 1 holds an uncommitted batch of the first leader epoch.
+      byte[] divergedBatch = ByteBuffer.wrap(firstBatch.clone()).putLong(1).array();
+      Files.write(segment, Bytes.concat(firstBatch, divergedBatch));
+      SegmentFiles.openEpochCheckpoint(segment.getParent()).write(List.of(new EpochEntry(0, 0)));
+
+      assertKeepsRecordsUntilNode1Returns(cluster);
+    }
+  }
+
+  @Test
   void continuesWithTwoNodesAfterACrashAndWithTheOverrideAfterAReboot() throws IOException {
     try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
       cluster.startControllers();
@@ -150,6 +180,24 @@ class ReplicaRecoveryTest {
 
       cluster.launchNode(2, Map.of("kafka.accept_data_loss", "true"));
       cluster.startNodes(1);
+
+      cluster.produceRecords(0, 1, 100);
+      cluster.waitForRecordCount(0, 11);
+    }
+  }
+
+  @Test
+  @ExpectedFailure("B7")
+  void startsARebootedNodeWhileAnotherStaysDown() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
+      cluster.startControllers();
+      cluster.createTopic(List.of(List.of(1, 2, 3)));
+      cluster.stopNodes(3);
+      cluster.produceRecords(0, 10, 100);
+      cluster.stopNodes(2);
+      cluster.simulateCrash(2, true);
+
+      assertThat(cluster.launchNode(2, Map.of()).start()).succeedsWithin(Duration.ofSeconds(20));
 
       cluster.produceRecords(0, 1, 100);
       cluster.waitForRecordCount(0, 11);
