@@ -541,6 +541,10 @@ class BrokerRegistrationTest {
       original.bind(new InetSocketAddress("127.0.0.1", 0)).configureBlocking(false);
       KafkaRegistry backup = createRegistry("127.0.0.1:" + original.socket().getLocalPort());
       cluster.restoreExactRegistry(backup);
+      try (SourceTopics topics =
+          new SourceTopics(Settings.DEFAULTS, cluster.createCatalogClient())) {
+        assertThatThrownBy(topics::getBootstrapServers).hasMessageContaining("No Kafka cluster");
+      }
 
       CompletableFuture<Void> start = cluster.launchNode(nodeNumber, Map.of()).start();
 
