@@ -3,6 +3,7 @@
 About 400 statements and 1,300 INSERTs (44 values, 10 column types, 3 forms) ran through psycopg on a cluster and on PostgreSQL 15. About 100 HTTP queries were
 compared with e72d234. A restricted user tried SQL, HTTP, system tables and pyiceberg around REVOKE, DELETE and a swap of table names, and read nothing that the manual forbids.
 Warm caches and Iceberg were right after columns were dropped, added again and renamed.
+JDBC batches, savepoints and held cursors matched PostgreSQL in four driver modes, as did psql with `FETCH_COUNT` and `\copy`.
 
 ## DELETE USING deleted every row
 
@@ -21,5 +22,6 @@ Grouping by the equality key would show `1.5` for `1.50`. `json` stays refused, 
 - A cancel request on an idle connection ends the cursor that was read last (`57014` at the next FETCH). PostgreSQL ignores it.
 - A cursor WITH HOLD is not evaluated at COMMIT, so its error does not undo the transaction. One declared after a savepoint still returns rows that were rolled back.
 - A function or LATERAL subquery in USING can read the target table.
+- After JDBC closes a partly read FETCH result (a fetch size below its count), the next FETCH of that cursor is refused.
 
-Not tried: JDBC batches, TLS, `/metrics` off loopback, and a held cursor that outlives `catalog.snapshot_retention`.
+Not tried: TLS, `/metrics` off loopback, and a held cursor that outlives `catalog.snapshot_retention`.
