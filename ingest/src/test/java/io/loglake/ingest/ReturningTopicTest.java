@@ -149,6 +149,28 @@ class ReturningTopicTest {
     cluster.assertIds(name, LongStream.range(0, 6));
   }
 
+  /** Before Kafka 3.1, a fetch from another topic of the same name can cause such a stop (N171). */
+  @Test
+  void repeatsNoRowAfterAStopThatAnotherTopicCaused() {
+    String name = "falsely_stopped";
+    cluster.createTable(name, 1);
+    cluster.produceIds(name, 1, 0, 2);
+    cluster.startWriter("a");
+    cluster.assertIds(name, LongStream.range(0, 2));
+    cluster.stopWriter("a");
+    var table = cluster.getTable(name);
+    new StoppedPartition(
+            0, table.getSourcePositions().get(0), "Kafka truncated the log to offset 0")
+        .publish(cluster.catalog, table);
+    cluster.produceIds(name, 1, 2, 4);
+
+    assertThat(cluster.resumeIngest(name)).isOne();
+
+    assertThat(cluster.getTable(name).getSourcePositions()).isEqualTo(table.getSourcePositions());
+    cluster.startWriter("a");
+    cluster.assertIds(name, LongStream.range(0, 4));
+  }
+
   @Test
   void refusesToContinueWithoutATopicIdAFingerprintOrRows() {
     cluster.createTable("rowless", 1);

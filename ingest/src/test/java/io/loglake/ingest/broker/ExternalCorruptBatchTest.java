@@ -9,6 +9,7 @@ import io.loglake.core.table.SourcePosition;
 import io.loglake.ingest.TestCluster;
 import io.loglake.ingest.fetch.BatchFetcher;
 import io.loglake.ingest.fetch.FetchResult;
+import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
@@ -72,7 +73,7 @@ class ExternalCorruptBatchTest {
                 "controller.listener.names", "CONTROLLER",
                 "controller.quorum.voters", "1@" + CONTROLLER_ADDRESS,
                 "initial.broker.registration.timeout.ms", "600000",
-                "num.partitions", "6",
+                "num.partitions", "7",
                 "message.max.bytes", "" + MAX_BATCH_BYTES,
                 "log.dirs", directory.toString()));
     for (String key : List.of("replication.factor", "min.isr", "num.partitions")) {
@@ -131,6 +132,20 @@ class ExternalCorruptBatchTest {
   void rejectsACorruptTransactionIndexBeforeItFetchesTheMarker() throws IOException {
     assertThat(fetchAbortedBatch(5, TestTransactions.LARGE_RECORD_BYTES))
         .noneMatch(FetchResult.SourceBatch::isVisible);
+  }
+
+  @Test
+  @ExpectedFailure("N138")
+  void rejectsACorruptTransactionIndexIfTheMarkerFollowsAnOpenTransaction() throws IOException {
+    try (var aborting = startTransaction("unstable_aborted", 6);
+        var _ = startTransaction("unstable_open", 6)) {
+      aborting.abortTransaction();
+      Path index = directory.resolve("%s-6/%020d.txnindex".formatted(TOPIC, 0));
+      waitUntil("the index entry", () -> index.toFile().length() > 0);
+      CorruptBatchTest.flipBits(index, TestTransactions.PRODUCER_ID_INDEX, 64);
+
+      assertThat(fetchBatches(6, 0, false)).noneMatch(FetchResult.SourceBatch::isVisible);
+    }
   }
 
   /** The second transaction keeps the first one's marker beyond the last stable offset. */
@@ -201,6 +216,25 @@ class ExternalCorruptBatchTest {
 
       assertThat(results).hasOnlyElementsOfType(FetchResult.Failed.class);
     }
+  }
+
+  private static KafkaProducer<byte[], byte[]> startTransaction(
+      String transactionalId, int partition) {
+    var producer =
+        new KafkaProducer<>(
+            Map.<String, Object>of(
+                "bootstrap.servers",
+                CLIENT_ADDRESS,
+                "transactional.id",
+                transactionalId,
+                "transaction.timeout.ms",
+                900_000),
+            new ByteArraySerializer(),
+            new ByteArraySerializer());
+    producer.initTransactions();
+    producer.beginTransaction();
+    Futures.await(producer.send(new ProducerRecord<>(TOPIC, partition, null, new byte[1])));
+    return producer;
   }
 
   private static List<FetchResult.SourceBatch> fetchAbortedBatch(int partition, int recordBytes)

@@ -2,14 +2,49 @@ package io.loglake.ingest.fetch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.loglake.testing.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 
 class ValidatedBatchesTest {
+  /** The producer aborted its transaction of epoch 0, and committed that of epoch 1. */
+  @Test
+  @ExpectedFailure("N186")
+  void hidesAnAbortedTransactionWhoseMarkerKafkaDidNotWrite() {
+    long producerId = 7;
+    ByteBuffer log = ByteBuffer.allocate(1024);
+    for (short epoch = 0; epoch < 2; epoch++) {
+      log.put(
+          MemoryRecords.withTransactionalRecords(
+                  epoch, Compression.NONE, producerId, epoch, 0, 0, new SimpleRecord(new byte[1]))
+              .buffer());
+    }
+    log.put(
+        MemoryRecords.withEndTransactionMarker(
+                2,
+                0,
+                0,
+                producerId,
+                (short) 2,
+                new EndTransactionMarker(ControlRecordType.COMMIT, 0))
+            .buffer());
+
+    ValidatedBatches result =
+        ValidatedBatches.splitRecords(
+                MemoryRecords.readableRecords(log.flip()), List.of(), 0, true, false)
+            .checkMarkers();
+
+    assertThat(result.batches())
+        .noneMatch(batch -> batch.header().baseOffset() == 0 && batch.isVisible());
+  }
+
   @Test
   void stopsBeforeOffsetsThatLogCompactionRemoved() {
     for (List<Long> secondBatch : List.of(List.of(3L, 4L), List.of(2L, 4L))) {
