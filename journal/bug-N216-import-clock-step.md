@@ -10,7 +10,7 @@ No record was lost.
 **Fix.** The import's producer gets the writers' monotonic clock, through a package-private constructor of `KafkaProducer`. Record
 timestamps still come from the wall clock. A thread that closes the producer after a step was rejected as new failure detection.
 
-**Test.** `ClockStepTest.finishesAnImportAfterABrokerFailure`, which timed out before the fix. It steps only the import's clock; the
+**Test.** `ClockStepTest.finishesAnImportAfterABrokerFailure` (now `...AfterABlobNodeFailure`), which timed out before the fix. It steps only the import's clock; the
 finder's script, with three Kafka nodes and all clocks stepped, was not rerun.
 
 **Cost.** A Kafka upgrade may change that constructor, which fails every import test. The admin client keeps the wall clock and is

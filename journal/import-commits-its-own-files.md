@@ -41,9 +41,22 @@ no start offsets or content to check.
 
 ## A copy that ends within its first record (N30)
 
-The state keeps up to 4 KiB of the first record. Hashes were considered, to keep user data out of the catalog, but anything that
-answers "is this text a prefix of the record" for every length reveals it byte by byte. The manual says that `DELETE` does not erase it.
-States of e72d234 lack it.
+The first version kept up to 4 KiB of the first record, because anything that answers "is this text a prefix of the record" for
+every length reveals it byte by byte. A tester found an e-mail address in the catalog's backups after `TRUNCATE`, from a column that the table lacked.
+
+The refusal needs no exact answer, only one without false negatives. A CSV row that is cut before its last required cell is already
+an error, so `RecordOutline` keeps a hash of all that precedes that cell, and its length. A cut JSON record is an unterminated
+object, which is never a row, so it needs only the length. The cost is a false refusal of a file whose only new row has no line
+break and differs from a loaded first row by a shorter last cell alone; the error names the remedy. Hashes at lengths of 32, 64 and so on
+were rejected without a trial: they leave the same gap below 32 bytes, and make each part guessable by itself. As before, whoever
+reads the catalog can confirm a guess of a whole record, and now of a row without its last cell. States of e72d234 have no outline.
+
+## TRUNCATE
+
+A truncated table reported its files as "already loaded". Worse, a `TRUNCATE` between two parts gave "Saved 4000000" with 2,238,720
+rows. `TRUNCATE` now stores a random id in its own commit. The id is a part of the states' keys, and each part's commit requires it, so a
+running import starts again. The ingest coordinator deletes the earlier states. Deleting them in the statement instead was rejected: the command
+would grow with the file count, and an appended file that registers concurrently would keep a state whose prefix is gone.
 
 ## Cost
 
@@ -71,3 +84,17 @@ three alternating runs, in seconds. Counts and sums were equal in all runs.
 - A tab-separated file is refused without `--format` only if all of its backslashes are escapes that an export writes. One `D:\logs`
   shows that they are text.
 - JSON records still reject `8/23/2026`. A stream that accepted it would lose the first twelve days of each month.
+
+## Independent test
+
+All on separate processes, with exact counts and distinct ids, and 4 million rows for each fault.
+
+- **No failure:** SIGKILL of the command, of two of three blob nodes, and of all catalog members; a restore; two imports of one file with
+  its appended copy and `INSERT`s; a full blob store; a pause of 15 s with `catalog.upload_timeout=2s`; `DELETE`, both renames and `DROP COLUMN`.
+  The statements, kills and restore also ran on MinIO.
+- **Upgrade from e72d234**, after a clean stop, after SIGKILL and node by node, and its backup restored by this version: users, compacted files,
+  rejected records, a dropped table, a stopped partition, and a finished and an interrupted import were exact.
+- **20,000 random CSV files** through both versions' readers: no accepted value changed. Of the files without rejections, two kinds are
+  now refused: possible escapes, and a file with one date or time column whose title is a date such as `8/23/2026`.
+- `ClockStepTest` still killed Kafka, which an import no longer uses. It now steps the clock while the import retries a blob write.
+- **Not tried:** a full S3 bucket, network partitions, TLS, and an upgrade with S3, three Kafka nodes or an external Kafka.

@@ -5,7 +5,6 @@ import static org.awaitility.Awaitility.await;
 
 import io.loglake.bench.faults.AgentTransformer;
 import io.loglake.bench.faults.ClockAgent;
-import io.loglake.server.ClusterConnection;
 import io.loglake.server.local.LaunchCustomizer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -63,7 +62,7 @@ class ClockStepTest {
   }
 
   @Test
-  void finishesAnImportAfterABrokerFailure(@TempDir Path directory) throws Exception {
+  void finishesAnImportAfterABlobNodeFailure(@TempDir Path directory) throws Exception {
     Path agentJar = directory.resolve("agent.jar");
     AgentTransformer.writeJar(agentJar, ClockAgent.class);
     Path offsetFile = Files.writeString(directory.resolve("offset"), "0");
@@ -78,21 +77,19 @@ class ClockStepTest {
           Programs.createLogLakeCommand(
               "import", "--dir=" + cluster.getDirectory(), "--table=clicks", file.toString());
       command.add(1, "-javaagent:%s=%s".formatted(agentJar, offsetFile));
+      cluster.getLocalCluster().killNodes(List.of("blob-1"));
       Process process =
           new ProcessBuilder(command)
               .redirectErrorStream(true)
               .redirectOutput(log.toFile())
               .start();
-      try (ClusterConnection connection = cluster.connectAsTool()) {
-        await("the import's state")
+      try {
+        await("the import's retry")
             .atMost(TestCluster.TIMEOUT)
-            .until(
-                () ->
-                    connection.getCatalog().getProperties("ingest/table/").keySet().stream()
-                        .anyMatch(key -> key.contains("/import/")));
+            .until(() -> Files.readString(log).contains("Retrying"));
 
         stepClockBack(offsetFile);
-        cluster.getLocalCluster().killNodes(List.of("kafka-1"));
+        cluster.getLocalCluster().startNodes(List.of("blob-1"));
 
         assertThat(process.waitFor(Duration.ofMinutes(3))).as(Files.readString(log)).isTrue();
         assertThat(process.exitValue()).as(Files.readString(log)).isZero();
