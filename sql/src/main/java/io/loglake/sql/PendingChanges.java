@@ -215,6 +215,17 @@ final class PendingChanges {
     return found.reversed();
   }
 
+  /** Throws if {@code table} was written under another name, which {@link #listEntries} misses. */
+  void checkNotRenamed(TableDefinition table) {
+    if (writes.stream()
+        .map(pending -> pending.write().table())
+        .anyMatch(
+            written ->
+                written.tableId() == table.tableId() && !written.name().equals(table.name()))) {
+      throw createConcurrentDdlError(table);
+    }
+  }
+
   static boolean affectsRelation(Command.Definition definition, String name) {
     return switch (definition) {
       case Command.CreateTable create -> create.name().equals(name);

@@ -199,6 +199,13 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
         // misses.
         .or(() -> write.flatMap(_ -> getLatestSnapshot().findTable(tableName)))
         .ifPresent(table -> transaction.recordTableRead(table.getDefinition().tableId()));
+    // At a pinned snapshot, an earlier name reads that snapshot's rows.
+    if (parameters.getSnapshotId().isEmpty()) {
+      write
+          .map(TableWrite::table)
+          .or(() -> getSnapshot().findTable(tableName).map(TableSnapshot::getDefinition))
+          .ifPresent(transaction.getChanges()::checkNotRenamed);
+    }
     return write;
   }
 

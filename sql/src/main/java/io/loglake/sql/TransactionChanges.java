@@ -3,6 +3,7 @@ package io.loglake.sql;
 import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableWrite;
 import io.loglake.core.vector.ObjectVector;
 import io.loglake.sql.DefinitionExecutor.PendingDefinition;
@@ -44,6 +45,10 @@ final class TransactionChanges {
 
   boolean affectsRelation(String name) {
     return !pending.listEntries(name).isEmpty();
+  }
+
+  void checkNotRenamed(TableDefinition table) {
+    pending.checkNotRenamed(table);
   }
 
   WriteSize getWriteSize() {

@@ -147,6 +147,18 @@ final class WriteTransactionTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"TABLE renamed", "TABLE all_events"})
+  void refusesAReadThatWouldMissItsWritesAfterAConcurrentRename(String sql) {
+    fixture.queryRows("CREATE VIEW all_events AS SELECT * FROM events");
+    fixture.queryRows("BEGIN");
+    fixture.queryRows("TRUNCATE events");
+    queryRows(
+        fixture.service.openSession("admin", Map.of()), "ALTER TABLE events RENAME TO renamed");
+
+    assertErrorCode(fixture.session, sql, ErrorCode.SERIALIZATION_FAILURE);
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "REVOKE TRUNCATE ON events FROM ada, INSUFFICIENT_PRIVILEGE",
     "DROP USER ada, INVALID_AUTHORIZATION",
