@@ -67,4 +67,26 @@ fetches its batch, and commits the fingerprint as an empty range if the epochs a
 - N149's batch that was lowered below the position is lost, after a visible stop: no offset selects it.
 - N138 beyond the read-ahead, and N186: the rows are wrong, and the partition stops. A producer that keeps its epoch hides N186. Neither is
   followed across a gap or a stripe of a compacted topic.
-- New records with the same offsets, values and producer timestamps as lost ones pass for saved.
+- In a reused leader epoch, new records with the offsets and values of lost ones can pass for saved, if their producer timestamps are equal
+  too. Without a `time_column`, and for rejected records, any timestamp up to the lost row's `_arrival_time` suffices.
+
+## Independent test
+
+Three regressions were shown on running clusters, and fixed. Each has a test in `ResumeIngestTest` that failed before.
+
+| Find | Cause | Fix |
+|---|---|---|
+| With aborted transactions, trimming failed, and `RESUME INGEST` failed with "The transaction index is corrupt". | Lookups fetch `READ_UNCOMMITTED`, whose response lists no aborted transactions, and compared that with the markers. | Lookups check no markers. |
+| `RESUME INGEST` repeated rows (118 for 89) if a producer's clock was ahead. | A rejected record has the writer's time, so its later timestamp counted as a difference. | With an equal payload, the result is unknown. |
+| It skipped equal records with past timestamps (70 rows for 90). | An equal row outweighed the broker's divergence offset. | Beyond that offset, a record of a later epoch is unread; any other equal one needs a stated offset. |
+
+Runs:
+
+- Twice, 3 brokers and 3 writers under 12 kills and restarts in all: Java and librdkafka transactions (aborted, abandoned, over 16 MiB), five
+  codecs, stripes, retention, log compaction, `DROP` and `CREATE TABLE`. No partition stopped, and 384,000 rows equalled a `read_committed` consumer's.
+- After the fixes, 209 resumes of 70 random tables over three rollbacks. 142 needed no offset. 67 failed with `55000`, mostly for deleted rows,
+  a dropped or replaced column, or an aborted transaction just before the truncation. One skipped a rejected record (the last item above).
+- Idle partitions whose last batch was trimmed, deleted or aborted, and a `DROP TABLE` within an open transaction, across a crash of the broker.
+
+Not tried: paused or partitioned nodes, unclean elections among several brokers, Kafka before 4.4, tiered storage, an upgrade under load, and
+throughput. By reading, `TopicTrimmer` warns in every pass while retention has removed the last saved batch of a topic that LogLake created.
