@@ -10,6 +10,7 @@ import com.google.common.base.Utf8;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
+import io.loglake.engine.function.BatchTooLargeException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
@@ -60,7 +61,7 @@ public final class JsonText {
         parser -> {
           String value = text;
           if (normalizes) {
-            value = normalizeValue(parser, false);
+            value = normalizeValue(parser, false, 0);
           } else {
             parser.skipChildren().finishToken();
           }
@@ -73,7 +74,7 @@ public final class JsonText {
 
   /** Returns text that is equal for equal values, such as {@code 1.0} and {@code 1}. */
   public static String createEqualityKey(String json) {
-    return readText(json, parser -> normalizeValue(parser, true));
+    return readText(json, parser -> normalizeValue(parser, true, 0));
   }
 
   /** Returns the result of {@code json_typeof}. */
@@ -170,11 +171,16 @@ public final class JsonText {
     return (int) parser.currentLocation().getCharOffset();
   }
 
-  private static String normalizeValue(JsonParser parser, boolean stripsZeros) throws IOException {
+  /** {@code precedingLength} is the length of the earlier values of all enclosing containers. */
+  private static String normalizeValue(JsonParser parser, boolean stripsZeros, long precedingLength)
+      throws IOException {
     JsonToken token = parser.currentToken();
     if (token.isNumeric()) {
       BigDecimal number = Numbers.checkNumeric(parser.getDecimalValue());
-      return (stripsZeros ? number.stripTrailingZeros() : number).toPlainString();
+      String digits = (stripsZeros ? number.stripTrailingZeros() : number).toPlainString();
+      // An exponent expands to many digits.
+      BatchTooLargeException.checkSize(precedingLength + digits.length());
+      return digits;
     }
     if (!token.isStructStart()) {
       return token == JsonToken.VALUE_STRING
@@ -183,10 +189,10 @@ public final class JsonText {
     }
     Map<String, String> fields = new TreeMap<>(KEY_ORDER);
     StringJoiner elements = new StringJoiner(", ", "[", "]");
-    long length = 0;
+    long length = precedingLength;
     while (!parser.nextValue().isStructEnd()) {
       String key = token == JsonToken.START_OBJECT ? checkCharacters(parser.currentName()) : null;
-      String value = normalizeValue(parser, stripsZeros);
+      String value = normalizeValue(parser, stripsZeros, length);
       length += value.length();
       if (length > MAX_LENGTH) {
         throw new LogLakeException(
