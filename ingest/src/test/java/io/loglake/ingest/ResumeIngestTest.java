@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.Catalog.ColumnDefinition;
+import io.loglake.catalog.ReusedOffsets;
 import io.loglake.core.Futures;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.type.DataType;
+import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -69,11 +71,14 @@ class ResumeIngestTest {
     produceRecords("ahead", 0, 2);
     produceCopies(
         cluster, "ahead", "invalid", 1, PRODUCER_MILLIS + Duration.ofMinutes(50).toMillis());
+    cluster.createForeignTopic("identical", Map.of());
+    createTable("identical");
     cluster.createForeignTopic("equal", Map.of());
     createTable("equal");
     produceCopies(cluster, "equal", EQUAL_RECORD, 2, PRODUCER_MILLIS);
     copyDisk(cluster, directory, "copy");
     produceRecords("emptied", 0, 3);
+    produceCopies(cluster, "identical", EQUAL_RECORD, 2, PRODUCER_MILLIS);
     produceRecords("aborted", 2, 4);
     produceRecords("ahead", 2, 4);
     produceCopies(cluster, "equal", EQUAL_RECORD, 2, PRODUCER_MILLIS + 1);
@@ -89,11 +94,13 @@ class ResumeIngestTest {
     cluster.assertIds("emptied", LongStream.range(0, 3));
     cluster.assertIds("aborted", LongStream.range(0, 4));
     cluster.assertIds("ahead", LongStream.range(0, 4));
+    cluster.assertIds("identical", LongStream.of(new long[2]));
     cluster.assertIds("equal", LongStream.of(new long[4]));
     cluster.stopWriter("a");
     restoreDisk(cluster, directory, "copy");
     produceAbortedRecord("aborted");
     produceRecords("aborted", 4, 7);
+    produceCopies(cluster, "identical", EQUAL_RECORD, 1, PRODUCER_MILLIS);
     produceRecords("ahead", 4, 7);
     produceCopies(cluster, "equal", EQUAL_RECORD, 3, PRODUCER_MILLIS + 2);
     names.forEach(name -> produceRecords(name, SAVED_COUNT, TOTAL_COUNT));
@@ -189,6 +196,18 @@ class ResumeIngestTest {
   void requiresAnOffsetIfEqualRecordsReplacedTheLastBatch() {
     assertThatThrownBy(() -> cluster.resumeIngest("equal"))
         .hasMessageContainingAll("equal the rows", "PARTITION p OFFSET n");
+  }
+
+  @Test
+  @ExpectedFailure("K1")
+  void readsAnEqualRecordOfAReusedLeaderEpoch() {
+    cluster.resumeIngest("identical");
+
+    assertThat(
+            ReusedOffsets.listRanges(
+                cluster.catalog, cluster.getTable("identical").getDefinition().tableId()))
+        .extracting(ReusedOffsets.Range::startOffset)
+        .containsExactly(0L);
   }
 
   @Test
