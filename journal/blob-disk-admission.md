@@ -64,3 +64,26 @@ have multiplied its 30 s socket timeouts.
 
 `DiskAdmissionTest`, `BlobOperationsTest.savesNothingOnEmptyDisksUntilTheirLossIsAccepted`,
 `ClusterStartTest.savesNothingUntilTheSecondBlobNodeOfTheLayoutHasStarted` and `S3ObjectStoreTest`.
+
+## Independent test
+
+A model tester ran separate processes under Kafka ingest, compaction and garbage collection, and compared row counts with what it had sent.
+
+| Find | Cause | Fix |
+|---|---|---|
+| **Loss.** Eight nodes started on disk copies that lacked one import. Five were admitted, an `INSERT` succeeded, and its file was gone when the current disks returned. | A rolled-back share is complete if none of the few newer files belongs to it. | Every disk also checks the newest backup and up to eight files of the last commit. |
+| After a lost file, `DROP TABLE` and a restart, nothing was saved in any table. A disk replacement after the override and the drop waited too. | Pending disks waited for files of retained snapshots, which last an hour. | They wait for those only while a node is down or silent. |
+| A full, intact node that restarted beside a down node was never ready. | It had to copy the under-replicated files that it had refused. | Only a pending disk must. |
+| `/v1/status` had no problem while every blob node reported lost files. | It only counted down nodes, against a constant 2. | `StoreProblems` uses `blob.min_replicas`, and asks the live nodes. |
+
+Passed: cold starts of six nodes in both orders; adding two nodes; decommissioning a live and a dead one; a rollback of all disks under ingest; a restore
+beside a replaced disk; a restart and DDL on a full store. A node with 200,000 empty files that the catalog does not name was ready in 3 s.
+After six nodes were killed in turn under ingest, the first four to return were not ready before the fifth. That follows from the rule; the manual says it.
+
+**The rest of N174** has an expected failure, `rolledBackDiskWaitsForTheOtherHolderOfAHandoffReplica`. A loss needs both disks of a two-replica file.
+Two fixes were considered and not built. Checking all paths at each start costs nodes times files lookups, and no intact node would be ready while any
+file is unavailable. A handoff counter on the disk and in the catalog is exact only with a catalog commit in each handoff write.
+
+**Not tried.** A starting node knows only the last commit: if that added no file and no backup followed the disk copies, the first find remains
+possible. Manifests of a large store at a cold start. A cold start with three dead nodes, where an unavailable manifest or newest object keeps every disk
+from admission. A further outage after all nodes lost a file, when none counts as having the markers. S3 was only read, and run with the existing scripts.

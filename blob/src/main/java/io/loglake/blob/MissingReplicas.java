@@ -34,14 +34,20 @@ record MissingReplicas(
       census = new ReplicaCensus(this.placement, client);
     }
 
-    /** Without {@code checksAllPaths}, it checks those for which the disk's node is a target. */
+    /**
+     * Without {@code checksAllPaths}, it checks those for which the disk's node is a target, and
+     * the newest: its share can be complete although all disks are rolled back.
+     */
     MissingReplicas findMissingReplicas(DiskCatalog catalog, boolean checksAllPaths) {
       String nodeId = disk.getState().nodeId();
+      Set<String> newestPaths = catalog.listNewestPaths();
       unavailablePaths.addAll(
           catalog.visitRequiredPaths(
               path -> {
                 requiredCount++;
-                if (checksAllPaths || placement.isPrimaryTarget(path, nodeId)) {
+                if (checksAllPaths
+                    || newestPaths.contains(path)
+                    || placement.isPrimaryTarget(path, nodeId)) {
                   addIfMissing(path);
                 }
               }));

@@ -114,6 +114,21 @@ class DiskAdmissionTest {
   }
 
   @Test
+  void diskWithACompleteShareIsNotAdmittedWhileAllDisksAreRolledBack() throws Exception {
+    cluster.settings.put("blob.repair_delay", "1h");
+    startWithObject(5);
+    cluster.stopNodes(0, 1, 2, 3, 4);
+    for (int index = 0; index < 5; index++) {
+      Files.deleteIfExists(cluster.getReplicaFile(index, "a"));
+    }
+
+    IntStream.range(0, 5).forEach(cluster::startNode);
+
+    IntStream.range(0, 5).forEach(index -> cluster.waitForReason(index, "paths=[a]"));
+    assertThatThrownBy(() -> cluster.commitObject("b")).hasMessageContaining("No admitted");
+  }
+
+  @Test
   void acceptsOnlyTheLossThatOneStartFinds() throws Exception {
     cluster.settings.put("blob.min_replicas", "1");
     startWithObject(1);
@@ -183,6 +198,7 @@ class DiskAdmissionTest {
     startWithObject(4);
     int[] ranking = cluster.rankNodes("b");
     commitWithHandoff("b", 2);
+    cluster.commitObject("newest");
     cluster.stopNodes(ranking[2], ranking[3]);
     Files.delete(cluster.getReplicaFile(ranking[3], "b"));
 
