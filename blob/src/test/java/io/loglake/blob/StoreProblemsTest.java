@@ -75,7 +75,8 @@ class StoreProblemsTest {
     }
     cluster.waitForReason(0, BlobService.DATA_LOSS_REASON);
 
-    assertThat(findProblem()).endsWith("[blob-0] are not ready: " + BlobService.DATA_LOSS_REASON);
+    String expectedSuffix = "[blob-0] are not ready: " + BlobService.DATA_LOSS_REASON;
+    BlobCluster.waitUntil(() -> findProblem().endsWith(expectedSuffix));
   }
 
   private String findProblem() {
