@@ -44,3 +44,20 @@ The producing query is still another, so `53000` becomes `53200` once the rows h
 No stored type has a free scale. `DOUBLE PRECISION` for all would change sums of money, and a fixed scale of 9 would refuse sums above a billion. Choosing by the values makes a
 table's type depend on its data: an average of 2.5 fits `DECIMAL(18, 16)`, and the next one does not. So the expression decides: quotients and the like are doubles, and other results are
 `DECIMAL` in a table that refuses to round. That is a table option and not a column attribute, so it needed no format change; it also covers the table's explicitly cast columns.
+
+## Independent test
+
+A recorded history on 8 processes had Kafka ingest, imports, `DELETE`, `INSERT`, `TRUNCATE`, `CREATE TABLE AS`, swaps, views and grants under kills, pauses, cuts, empty and old disks, a catalog restore
+and a reboot of all nodes. No run lost a change or answered wrongly, and the checker found 43 of 43 planted violations. It accepts `42P01` while the catalog is empty. One run reported a `42P07`,
+because the load derived a `CREATE TABLE` from that empty catalog; the load was corrected.
+
+| Find | Cause | Outcome |
+|---|---|---|
+| `ADD COLUMN` with `INSERT`, beside another session's `ADD COLUMN`, failed with `XX000`. With `IF NOT EXISTS` and two columns in the other order, it stored swapped values. | The field id of an uncommitted column is provisional. Rows were encoded before the definition was checked, and the check ignored names. | `40001`, before any file is written. |
+| After another session renamed a table, a transaction read it without its own changes. | Pending writes are found by name. | `40001`. |
+| TW1: of 21 `DELETE`s from 12 sessions on one file of 12 million rows, 7 committed, 8 got `53000`, 2 timed out and 4 found the 2 GiB blob disk full. No node ran out of memory, and the rows were right. | Each commit voids the other rewrites, whose outputs stay until the upload timeout. | Open. A lock on the coordinator would not cover other nodes; the writers' file reservations could order deletions. Neither was built. |
+
+These passed: 8 kinds of rename and swap of Kafka tables with the writer, Kafka or both down (without Kafka, 4 kinds fail with `58030` and succeed later), 1,224 commits beside column changes,
+951 contended `SERIALIZABLE` and `REPEATABLE READ` commits, and 186 random statements with savepoints against a model.
+
+Untried: erasure times, retention or a full store during a `DELETE`, S3, dropped unsynced writes, and a coordinator that is paused for longer than the catalog keeps a request's result.
