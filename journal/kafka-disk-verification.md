@@ -35,22 +35,52 @@ controller whose metadata log is behind a broker's.
 
 ## Cost
 
-- Speed: one seek and one 32-byte write to a memory file system for each append that a replica fsyncs anyway. Not measured.
+- Speed: one seek and one 32-byte write to a memory file system for each append that a replica fsyncs anyway. See "Independent test".
   A start after a crash reads the batch headers of each last segment once more.
 - Availability: if a Kafka machine crashes and reboots while another Kafka node is down, and the rest cannot lead its partitions, ingest
   waits for that node or for `kafka.accept_data_loss`, as the catalog does in B7. A container whose `/dev/shm` does not outlast it counts
   as a reboot. So does the first start after an upgrade from a killed process. A crash of the process alone costs nothing.
 - Beside an emptied or restored catalog, the only controller waits for all brokers, and so does any node whose machine has rebooted.
 
-## Still possible (by reasoning; none was reproduced)
+## Still possible (by reasoning; not reproduced in three attempts)
 
-- A reboot plus a rollback across a truncation: the copy has a diverged tail, and within the undetected window the node truncated it,
-  became the last leader and acknowledged records. No tail continues that log, and it looks like a leader elected with an uncommitted
-  tail. With a witness this is detected. Waiting at every divergence deadlocks after an ordinary power failure.
-- The witness has the metadata that the broker applied, which trails its controller's acknowledgement by one round trip.
+The witness has the metadata that the broker applied, which trails its controller's acknowledgement by one round trip.
 
 ## Tests
 
 `ReplicaRecoveryTest`: `keepsRecordsAfterSuchARollbackWhileTheirOnlyOtherHolderIsDown` (as leader and as follower),
 `keepsANewTopicAfterSuchARollbackAndAReboot`, `continuesWithTwoNodesAfterACrashAndWithTheOverrideAfterAReboot`.
 `BrokerRegistrationTest.keepsATopicWhenTheCatalogIsEmptiedAndTheOnlyControllerIsRolledBack`.
+
+## Independent test
+
+**A loss, fixed.** A leader's disk is copied while it has an uncommitted tail. In a catalog outage it truncates that tail, leads again and
+acknowledges records. All nodes crash, and this one reboots on the copy. No tail continues its log, so it passed the verification. If Kafka
+elected it, 1 of 200 acknowledged rows remained. That took one of four runs with separate processes, because the election is a race.
+
+Waiting at every divergence would deadlock after an ordinary power failure. So the node rejoins as an outdated disk only if it and the peer
+are both in the last writable in-sync set of the latest metadata log, and the peer's log ends in a later epoch. Tails are now copied from the
+latest log first, because a stale leader's tail would cause the same divergence. Cost, by reasoning: if the power fails between a leader
+change and the followers' truncation, and two nodes have diverged, both wait for `kafka.accept_data_loss`.
+Test: `keepsRecordsAfterARebootAndARollbackToADivergedLog`. Its first version left the epoch checkpoint current, and failed with the fix too,
+because the header repair raised the diverged batch's epoch. Only that version was run without the fix.
+
+**Availability, open.** Node 3 is down, and node 1 crashes and reboots. e72d234 resumes in about 20 s; this version waits for node 3.
+The survivors' disks look the same if node 3 returned during a catalog outage, acknowledged records with node 1 while node 2 was cut off,
+and node 1 was then rolled back. So no fix was attempted. `startsARebootedNodeWhileAnotherStaysDown` is an expected failure under B7.
+
+**No find:** an upgrade from killed e72d234 nodes and a reboot of all nodes under load, each with 1, 3 and 5 brokers; one of five down while
+another reboots; five reboots of all nodes around a leader change; a graceful reboot after which two of three return; a restore without
+`--clone` beside a running original; `--omit-table` with a view, a grant, an import state and a trimmed topic.
+
+**Produce throughput**, in acknowledged records/s, with three brokers, 100-byte records and alternating runs. The machine's load average was
+about 100 on 32 cores, so the noise hides a cost of up to about 20%. The first runs include JIT compilation.
+
+| Records per batch | e72d234 | With the witness | Broker CPU seconds, e72d234 | With the witness |
+|---|---|---|---|---|
+| 1 | 243, 358, 372, 360, 416 | 290, 342, 280, 326 | 84.1, 44.5, 29.9, 30.1, 29.1 | 72.3, 42.3, 34.6, 31.0 |
+| 100 | 13,632, 19,887, 27,488, 26,961 | 13,797, 20,788, 22,715, 27,924 | 29.5, 20.9, 15.3, 14.4 | 29.4, 21.8, 15.3, 14.2 |
+
+**Untried leads.** A copy taken between `beginRun` and Kafka's deletion of the clean-shutdown file counts as confirmed. The witness omits
+metadata without a topic change, such as producer id blocks. A topic re-created after the copy keeps its old directory in the verification.
+A broker that is gone for good stays in the registry, and blocks the start after each power failure.
