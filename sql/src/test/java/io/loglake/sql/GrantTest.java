@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -161,6 +162,12 @@ class GrantTest {
             queryAsAnn(
                 "SELECT has_table_privilege('events', 'select'), has_table_privilege('\"public\".\"plans\"', 'select')"))
         .containsExactly("f|t");
+  }
+
+  @Test
+  @ExpectedFailure("TS1")
+  void castsAnUnreadableTableToRegclass() {
+    assertThat(queryAsAnn("SELECT 'events'::regclass IS NULL")).containsExactly("f");
   }
 
   @Test

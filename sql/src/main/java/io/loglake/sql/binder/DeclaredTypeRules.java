@@ -111,6 +111,15 @@ final class DeclaredTypeRules {
 
   /** Returns the type of a result that is one of {@code values}, as in CASE and UNION. */
   DeclaredTypes.Type findCommonType(List<? extends Expression> values) {
+    if (values.stream().anyMatch(JsonOperands::hasJsonType)) {
+      // The checks of a map include those of its values.
+      for (DeclaredTypes.Type origin :
+          List.of(DeclaredTypes.Type.MAP_OBJECT, DeclaredTypes.Type.MAP_VALUE)) {
+        if (values.stream().anyMatch(value -> JsonOperands.getOrigin(coercion, value) == origin)) {
+          return origin;
+        }
+      }
+    }
     return containsType(values, DeclaredTypes.Type.REAL)
             && values.stream().noneMatch(this::isDoublePrecision)
         ? DeclaredTypes.Type.REAL

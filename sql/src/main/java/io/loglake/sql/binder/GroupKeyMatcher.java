@@ -56,13 +56,22 @@ final class GroupKeyMatcher {
     return node instanceof Literal ? null : keyByFoldedForm.get(negateComparison(node));
   }
 
-  /** Replaces the parts that have the same value in every statement, and changes nothing else. */
+  /**
+   * Replaces the parts that have the same value in every statement, and removes those that cannot
+   * affect an AND or OR.
+   */
   static Expression foldImmutableConstants(Expression expression) {
     if (!(expression instanceof Call call)) {
       return expression;
     }
     List<Expression> arguments = new ArrayList<>(call.arguments());
     arguments.replaceAll(GroupKeyMatcher::foldImmutableConstants);
+    if (call.function().equals("and") || call.function().equals("or")) {
+      Expression neutral = call.function().equals("and") ? Predicates.TRUE : Predicates.FALSE;
+      if (arguments.removeIf(neutral::equals) && arguments.size() < 2) {
+        return arguments.isEmpty() ? neutral : arguments.getFirst();
+      }
+    }
     Call result = new Call(call.function(), arguments, call.type());
     return arguments.stream().anyMatch(Literal.class::isInstance)
             && !isStable(call)

@@ -109,19 +109,23 @@ final class JsonOperands {
     }
     List<DeclaredTypes.Type> origins =
         operands.stream().map(operand -> getOrigin(coercion, operand)).toList();
-    if (origins.stream().noneMatch(DeclaredTypes.Type::isFromMap)) {
+    long mapOperandCount = origins.stream().filter(DeclaredTypes.Type::isFromMap).count();
+    if (mapOperandCount == 0) {
       return operands;
     }
-    String check =
-        origins.contains(DeclaredTypes.Type.MAP_OBJECT)
-            ? "jsonb_check_map"
-            : "jsonb_check_map_value";
     return operands.stream()
         .map(
-            operand ->
-                getOrigin(coercion, operand).isFromMap()
-                    ? operand
-                    : coercion.createCall(check, operand))
+            operand -> {
+              // After CASE or UNION, an operand from a map can also hold other JSON.
+              if (operand.type().equals(DataType.MAP)
+                  || (mapOperandCount == 1 && getOrigin(coercion, operand).isFromMap())) {
+                return operand;
+              }
+              Expression checked = coercion.createCall("jsonb_check_map_value", operand);
+              return origins.contains(DeclaredTypes.Type.MAP_OBJECT)
+                  ? coercion.createCall("jsonb_check_map", checked)
+                  : checked;
+            })
         .toList();
   }
 

@@ -123,7 +123,7 @@ record RecursiveQueryBinder(Binder binder, SqlWithItem item, Scope scope) {
       DeclaredTypes.Type firstType = binder.getAllocator().getDeclaredTypes().getType(first);
       // The driver, not the user, chose smallint for a parameter.
       if (firstType != rules.findCommonType(values)
-          && !firstType.isFromMap()
+          && !JsonOperands.hasJsonType(first)
           && firstType != DeclaredTypes.Type.SMALLINT_PARAMETER) {
         throw BindErrors.createError(
             ErrorCode.DATATYPE_MISMATCH,

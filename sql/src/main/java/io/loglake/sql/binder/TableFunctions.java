@@ -16,6 +16,7 @@ import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.engine.value.Interval;
 import io.loglake.sql.parser.PostgresOperators;
 import io.loglake.sql.plan.ColumnAllocator;
+import io.loglake.sql.plan.DeclaredTypes;
 import io.loglake.sql.plan.Relation;
 import io.loglake.sql.plan.ScalarExpressions;
 import java.math.BigDecimal;
@@ -221,10 +222,15 @@ final class TableFunctions {
         coercion.createCall(listsMap ? "map_keys" : ARRAY_FUNCTIONS.get(name), arguments);
     if (name.contains("_each")) {
       arguments.forEach(PredicateBinder::requireStable);
-      return bindEntries(
-          array,
+      Expression values =
           coercion.createCall(
-              listsMap ? "map_values" : name.replace("_each", "_list_values"), arguments));
+              listsMap ? "map_values" : name.replace("_each", "_list_values"), arguments);
+      if (JsonOperands.hasJsonType(values)
+          && JsonOperands.getOrigin(coercion, arguments.getFirst())
+              == DeclaredTypes.Type.MAP_OBJECT) {
+        values = coercion.getDeclaredTypes().declareType(values, DeclaredTypes.Type.MAP_VALUE);
+      }
+      return bindEntries(array, values);
     }
     BoundQuery elements = bindRows("unnest", call, List.of(array));
     return new BoundQuery(
@@ -243,8 +249,7 @@ final class TableFunctions {
       Expression element =
           coercion.createCall(
               "element_at",
-              allocator.defineColumn(
-                  arrays, ExpressionSimplifier.simplifyExpression(array), array.type()),
+              allocator.defineColumn(arrays, coercion.simplifyValue(array), array.type()),
               ordinality);
       allocator.defineColumn(elements, element, element.type());
     }
