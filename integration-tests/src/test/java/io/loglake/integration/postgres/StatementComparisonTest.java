@@ -116,6 +116,32 @@ RETURNING row_to_json(day_sales)""")
   }
 
   @Test
+  @ExpectedFailure("TS1")
+  void castsACatalogTableToRegclass() {
+    comparison.assertSameResults("SELECT 'pg_class'::regclass IS NULL");
+  }
+
+  @Test
+  @ExpectedFailure("TS1")
+  void showsARegclassAsItsName() {
+    comparison.assertSameResults("SELECT concat('day_sales'::regclass)");
+  }
+
+  @Test
+  @ExpectedFailure("TS2")
+  void recomputesAGroupKeyWithASubqueryInsideAnExpression() {
+    comparison.assertSameResults(
+        "SELECT coalesce((SELECT 2), day) + 1 FROM day_sales GROUP BY day, ROLLUP (coalesce((SELECT 2), day)) ORDER BY 1");
+  }
+
+  @Test
+  @ExpectedFailure("TS2")
+  void recomputesAGroupKeyInsideANestedOr() {
+    comparison.assertSameResults(
+        "SELECT (day > 1 OR day < 0) OR (day > 1 OR day < 0) FROM day_sales GROUP BY GROUPING SETS (day > 1 OR day < 0, day) ORDER BY 1");
+  }
+
+  @Test
   @ExpectedFailure("N102")
   void comparesCharWithATextArray() {
     comparison.assertSameResults(

@@ -244,6 +244,9 @@ SELECT current_date > '2000-01-01', "current_date" FROM (SELECT date '1999-01-01
 SELECT coalesce('a', note), coalesce('a', note) || 'x' FROM day_sales GROUP BY ROLLUP (coalesce('a', note)) ORDER BY 1
 SELECT now() IS NULL, current_timestamp IS NULL FROM day_sales GROUP BY ROLLUP (now()) ORDER BY 1
 SELECT (SELECT 2) + 1 FROM day_sales GROUP BY ROLLUP ((SELECT 2))
+SELECT day, (day > 1 AND 1 = 1) AND day < 9 FROM day_sales GROUP BY ROLLUP (day > 1 AND 1 = 1, day) ORDER BY 1, 2
+SELECT day, count(*) OVER (PARTITION BY day % (SELECT 2), day IN (SELECT 1)) FROM day_sales ORDER BY 1
+SELECT day, count(*) OVER (PARTITION BY (SELECT count(*) / 2 FROM day_sales b WHERE b.day < a.day)) FROM day_sales a GROUP BY day ORDER BY 1
 SELECT day + (1 + 1) FROM day_sales GROUP BY day, ROLLUP (day + 2) ORDER BY 1
 SELECT day + 5000000000, day::bigint + 1 FROM day_sales GROUP BY day, ROLLUP (day::bigint) ORDER BY 1, 2
 SELECT 2 = ANY (ARRAY[day, 3]) FROM day_sales GROUP BY ARRAY[day, 3] ORDER BY 1
