@@ -19,3 +19,5 @@ carries the origin through subqueries; a `CASE` or `UNION` that mixes a map's va
 
 **Privilege functions.** `has_table_privilege` was first written with correlated subqueries, and eight calls exceeded the limit of 2,000
 operators. Its lists of users and grants are uncorrelated now, and become constants.
+
+The loss of the origin in `CASE` and `UNION` was later fixed; see [the independent test](resolve-before-simplify.md#independent-test).

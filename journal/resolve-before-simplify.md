@@ -49,3 +49,21 @@ see the same input. Median microseconds to parse, plan and run on an empty table
 | Funnel | 263, 165, 227 | 250, 280, 186 |
 
 The medians rise by at most 23 microseconds, less than the runs vary. Nothing stored changes, and availability is not affected.
+
+## Independent test
+
+Three query nodes, against PostgreSQL 15 and e72d234: 669 statements (filters, parameters and subqueries in keys, JSON, recursion, the new
+functions), about 15,900 generated grouping queries, 276 plans, and 72 funnel queries against a brute-force model (six mode sets, one key with
+60,000 of 72,000 rows). None of these regressed from e72d234; 18 plans prune more and none prunes less.
+
+The generator gave differences of the same description as the nine, with these causes:
+
+| Cause | Result |
+|---|---|
+| The key `a AND true` was not found inside a larger `AND`. | Fixed by removing neutral operands. Of 3,928 queries over conditions, different rows fell from 9 to 4, and answers where PostgreSQL reports an error rose from 181 to 299. |
+| PostgreSQL recomputes a key that has a subquery, or that a nested `OR` absorbs; we use the key's NULL. | Open as TS2. |
+| PostgreSQL omits the sort for `PARTITION BY` a constant key, and splits the NULL partition. | Its own error, seen in `EXPLAIN` and in its rows. No test. |
+
+A subquery in `PARTITION BY` now parses. A map's origin survives `CASE`, `coalesce`, `UNION` and `jsonb_each`, but not a recursive term (TS3).
+`regclass` stays a number (TS1). Not tried: funnels during node faults, and `jsonb_each` of maps inside views. A lead: `UNION`
+of map values and JSON numbers keeps both `"1"` and `1`.
