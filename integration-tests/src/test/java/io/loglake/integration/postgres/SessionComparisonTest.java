@@ -106,7 +106,7 @@ final class SessionComparisonTest {
         ALTER TABLE vw_base RENAME COLUMN b TO e
         ALTER TABLE vw_base RENAME COLUMN c TO b
         ALTER TABLE vw_base RENAME TO vw_moved
-        CREATE TABLE vw_base AS SELECT 7 AS a, '[1]'::jsonb AS b
+        CREATE TABLE vw_base AS SELECT 7 AS a, '[1]'::text AS b
         SELECT * FROM vw_all, vw_part, vw_base
         DROP TABLE vw_base
         ALTER TABLE vw_moved RENAME TO vw_all
