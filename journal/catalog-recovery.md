@@ -39,6 +39,45 @@ one intact that would block the only correct leader, so replies omit the field t
 place, commit index entries (`log.metadata`) protect nothing more, and we turned them off to save one
 replicated entry per commit.
 
+## A reboot while another of three members is down
+
+Member A is down, B has rebooted with an intact disk, and C has run throughout. We looked for a rule that
+lets B and C continue, and found none that is safe. This sequence looks the same to both:
+
+1. All three hold entries 1 to 10. B's disk is copied.
+2. C is cut off. A and B commit entries 11 to 20, and a client on A's machine sees them.
+3. A's machine fails. B reboots from the copy. C's network returns.
+
+B and C hold exactly the bytes that they would hold had step 2 committed nothing. Any rule that continues in
+the harmless case loses entries 11 to 20 here.
+
+| Further evidence | Why it is not enough |
+|---|---|
+| A clean-shutdown marker or boot id on the disk | The copy has it too. |
+| C was the leader | A and B can elect another during step 2. |
+| The replicas of all reachable nodes | The nodes that saw the commits may be the minority that is down. They can prove a loss, and do, but not its absence. |
+| Claims and backups in the object store | They follow a commit by seconds. |
+| Record "C is behind" on a majority of other nodes before committing without C | With three machines that majority is A and B again. With more, those nodes are voters: a five-member group under a second protocol. |
+
+So three members wait for A, and we recommend five. There, three recovered members bound a rebooted one while
+a fifth is down (`CatalogRecoveryTest.recoversRebootedMemberOfFiveWhileAnotherStaysDown`).
+
+## When may the next member stop?
+
+`CatalogRecoveryTest.catchesUpDamagedFollowerFromSnapshot` failed in two of four full runs: after it stopped a second member,
+the restarted one still waited for its peers. The test took "has the latest snapshot id" for "has caught up". A member
+with a damaged log loads that id from its own Raft snapshot, before it has probed anyone. Ten or more extra log entries
+after the last commit put that commit into the Raft snapshot, and 5 of 8 runs failed.
+
+| Option | Result |
+|---|---|
+| Open the gate once the state equals that of the one peer that answers | Unsafe: it is the sequence above. |
+| Take a witness that is ahead of the disk as the lower bound | Does not remove the race. If the stopped member was the leader, the remaining one may lack the witnessed entry, which may have been committed. Not built. |
+| **Report recovery, and stop the next member only after it** | Chosen. 24 of 24 runs pass with the extra entries. |
+
+`/ready` had the same fault. It asked only the node's catalog client, which the other two members can serve, so a
+rolling reboot could stop a second member too early. It now also needs `RaftMember.hasRecovered`.
+
 ## Linearizable reads
 
 The plan was Ratis's read index. Reading `ReadIndexHeartbeats` (3.3.1) showed that it skips the quorum
@@ -51,6 +90,33 @@ The first version waited for the applied index with `BaseStateMachine.queryStale
 `bench nodes` showed a read p99 of 2,103 ms against a p50 of 1.5 ms: those futures are completed only when
 the same index is applied twice, so such reads ran into their timeout and were retried. We keep our own
 futures now.
+
+## Elections on a slow disk
+
+Five concurrent tests once elected no leader on a loaded CI machine. Limiting the tests to two cores did not
+reproduce that. Delaying every `fsync` through `LD_PRELOAD` did: a vote needs three flushes in a row, the
+candidate gives up after 1 to 2 s, and the next term starts the flushes again. We cannot show that CI failed
+for this reason, but the symptom is the same.
+
+Ratis fixes its timeouts at start. So a member that sees five terms without a leader restarts its Ratis
+server with twice the timeout, up to eight times the setting. One run each, three members:
+
+| Delay per flush | Before | After |
+|---|---|---|
+| 400 ms | First commit after 18 s | Not run |
+| 700 ms | No leader in 70 s | A stable leader after about 35 s, first commit after 60 s |
+| 1,000 ms | No leader in 70 s | A leader, but commits exceed the client's 4 s call timeout |
+
+That restart first shared the 2 s delay of a failed member, and `electsLeaderWhenVotesAreSlowerThanElectionTimeout` once exceeded
+its 30 s on an overloaded machine. Seconds to the first commit in that test, 96 runs each:
+
+| Restart | Median | Maximum |
+|---|---|---|
+| After 2 s, with twice the timeout | 10.4 | 16.6 |
+| **At once, with twice the timeout** | 6.4 | 10.8 |
+| At once, with three times the timeout | 3.9 | 12.0 |
+
+Tripling leaves the worst case, and makes later failovers slower.
 
 ## Other findings
 

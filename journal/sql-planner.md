@@ -44,13 +44,15 @@ Choices inside the planner:
 - Columns have statement-wide ids until the last pass, which prunes columns, merges projections and assigns indexes together.
 - A correlated subquery first tries to lift its predicates into a join. Otherwise it is evaluated for the distinct outer values
   and joined back, which reads the outer relation twice.
-- A subquery with `LIMIT` or a volatile function may differ between two evaluations on a cluster. If a plan reads it twice, it
-  runs once beforehand.
-- An uncorrelated scalar subquery runs while binding and becomes a literal, so it prunes. It therefore also runs, and can
-  fail, where PostgreSQL would never have evaluated it.
+- A relation that a plan reads twice and that may differ between evaluations [runs once beforehand](repeated-relations.md).
+- An uncorrelated scalar subquery runs while binding and becomes a literal, so it prunes. It therefore also runs where
+  PostgreSQL would never have evaluated it, so a data error becomes an expression that fails only when a row reaches it.
 - Preparing and executing in one request share one snapshot and, without parameters, one bound query. That halves the catalog
   reads of a lookup. Describing against the local replica was rejected: `SELECT *` right after `ADD COLUMN` on another node would fail.
-- `unnest` over a column joins a table of (count, index) pairs, which needs no new operator but is limited to 256 elements.
+- `unnest` over a column first joined a table of (count, index) pairs, which needed no new operator but was limited to 256
+  elements. A `Replicate` operator replaced it.
+- Binding normalizes `NOT (y > 0)` and removes casts from comparisons, which hid group keys. Matching the negated key fixed
+  only the first; keys are now wrapped while their enclosing expression is bound.
 - A plan without a stored table runs on the coordinator outside admission control, so system tables answer under overload.
 
 ## Checking against PostgreSQL

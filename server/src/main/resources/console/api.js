@@ -4,6 +4,7 @@
 /** @typedef {{columns: Column[], rows: (string|null)[][], command: string, truncated: boolean, elapsed_ms: number}} Result */
 
 let authorization = "";
+const runningRequestIds = new Set();
 
 /** @param {string} user @param {string} password */
 export function setCredentials(user, password) {
@@ -11,8 +12,9 @@ export function setCredentials(user, password) {
 }
 
 /** Sends a GET, or a POST of `body`. A failure throws an Error with the server's fields. */
-export async function callApi(path, body) {
+export async function callApi(path, body, fetchOptions = {}) {
   const response = await fetch(path, {
+    ...fetchOptions,
     method: body ? "POST" : "GET",
     headers: { Authorization: authorization, "Content-Type": "application/json", "X-Requested-With": "console" },
     body: JSON.stringify(body),

@@ -1,10 +1,14 @@
-// SVG charts of a result. The first column is the x axis or the step; numeric columns are the values.
+// SVG charts of a result. The first column is the x axis; numeric columns are the values.
 import { isNumeric } from "./api.js";
-import { createNote } from "./elements.js";
+import { createElement, createNote } from "./elements.js";
+import { canAccumulate, extractFunnels, findLevelColumn } from "./funnels.js";
 
 const MAX_SERIES_COUNT = 8;
 const MAX_BAR_COUNT = 200;
-const MAX_FUNNEL_STEP_COUNT = 33;
+const FUNNEL_TITLE_HEIGHT = 28;
+const FUNNEL_OPTION_HEIGHT = 28;
+/** A line breaks where x advances by more than this many times its smallest increment. Months differ in length. */
+const GAP_FACTOR = 1.5;
 const MARGIN = { top: 36, right: 32, bottom: 28, left: 60 };
 const CHARACTER_WIDTH = 7.5;
 const tickFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 4 });
@@ -117,19 +121,23 @@ function drawLineChart(chart, result, width, height) {
     MARGIN.left + 16 + (width - MARGIN.left - MARGIN.right - 64) * (last === first ? 0.5 : (positions.get(label) - first) / (last - first));
   const getY = drawFrame(chart, allSeries, width, height);
   drawLabels(chart, labels, getX, width, height);
-  allSeries.forEach((series, index) => {
-    const ownLabels = labels.filter((label) => series.points.has(label));
-    const points = ownLabels.map((label) => ({ cx: getX(label), cy: getY(series.points.get(label)) }));
-    chart.append(
-      createShape(
-        "g",
-        { class: `series-${index}` },
-        createShape("polyline", { points: points.map(({ cx, cy }) => `${cx},${cy}`).join(" ") }),
-        ...points.map((point, pointIndex) =>
-          createShape("circle", { class: "mark", r: points.length > 100 ? 1 : 3, ...point }, createTooltip(series, ownLabels[pointIndex])),
-        ),
+  const increments = labels.map((label, index) => (index === 0 ? Infinity : positions.get(label) - positions.get(labels[index - 1])));
+  const maxIncrement = GAP_FACTOR * Math.min(...increments);
+  allSeries.forEach((series, seriesIndex) => {
+    const segments = [];
+    for (const [index, label] of [...labels.entries()].filter(([, label]) => series.points.has(label))) {
+      if (!series.points.has(labels[index - 1]) || increments[index] > maxIncrement) {
+        segments.push([]);
+      }
+      segments.at(-1).push({ label, cx: getX(label), cy: getY(series.points.get(label)) });
+    }
+    const shapes = segments.flatMap((points) => [
+      createShape("polyline", { points: points.map(({ cx, cy }) => `${cx},${cy}`).join(" ") }),
+      ...points.map(({ label, cx, cy }) =>
+        createShape("circle", { class: "mark", r: labels.length > 100 && points.length > 1 ? 1 : 3, cx, cy }, createTooltip(series, label)),
       ),
-    );
+    ]);
+    chart.append(createShape("g", { class: `series-${seriesIndex}` }, ...shapes));
   });
 }
 
@@ -154,29 +162,13 @@ function drawBarChart(chart, result, width, height) {
   );
 }
 
-/** Returns [label, count] pairs. Integer labels are levels of window_funnel: level k has reached every step up to k. */
-function extractFunnelSteps(result) {
-  const counts = [...extractSeries(result)[0].points];
-  if (counts.length > MAX_FUNNEL_STEP_COUNT || counts.some(([, count]) => count < 0)) {
-    throw new RangeError(`A funnel needs at most ${MAX_FUNNEL_STEP_COUNT} steps with counts of 0 or more.`);
-  }
-  if (!isNumeric(result.columns[0]) || !counts.every(([label]) => /^\d+$/.test(label) && Number(label) < MAX_FUNNEL_STEP_COUNT)) {
-    return counts;
-  }
-  return Array.from({ length: Math.max(1, ...counts.map(([level]) => Number(level))) }, (_, index) => [
-    `Reached step ${index + 1}`,
-    counts.filter(([level]) => Number(level) > index).reduce((sum, [, count]) => sum + count, 0),
-  ]);
-}
-
-function drawFunnelChart(chart, result, width, height) {
-  const steps = extractFunnelSteps(result);
-  const rowHeight = Math.max(44, Math.min(76, height / steps.length));
+/** @param {import("./funnels.js").Funnel} funnel */
+function drawFunnel(chart, { title, steps }, top, width, rowHeight) {
   const trackWidth = Math.max(100, width - 400);
   const maximum = Math.max(...steps.map(([, count]) => count)) || 1;
-  chart.setAttribute("height", rowHeight * steps.length);
+  chart.append(createShape("text", { class: "funnel-title", x: 150, y: top + FUNNEL_TITLE_HEIGHT - 4 }, title));
   steps.forEach(([label, count], index) => {
-    const middle = rowHeight * (index + 0.5);
+    const middle = top + FUNNEL_TITLE_HEIGHT + rowHeight * (index + 0.5);
     const bounds = { x: 150, y: middle - rowHeight * 0.34, height: rowHeight * 0.68, rx: 4 };
     const previousCount = steps[index - 1]?.[1];
     const conversion = previousCount ? `${((100 * count) / previousCount).toFixed(1)}% of the previous step` : "";
@@ -190,14 +182,47 @@ function drawFunnelChart(chart, result, width, height) {
   });
 }
 
+function createSvg(kind, width, height) {
+  return createShape("svg", { class: "chart", role: "img", "aria-label": `${kind} chart`, width, height });
+}
+
+function createFunnelSvg(funnels, width, height) {
+  const titlesHeight = FUNNEL_TITLE_HEIGHT * funnels.length;
+  const rowCount = funnels.flatMap((funnel) => funnel.steps).length;
+  const rowHeight = Math.max(44, Math.min(76, (height - titlesHeight) / rowCount));
+  const chart = createSvg("funnel", width, titlesHeight + rowHeight * rowCount);
+  let top = 0;
+  for (const funnel of funnels) {
+    drawFunnel(chart, funnel, top, width, rowHeight);
+    top += FUNNEL_TITLE_HEIGHT + rowHeight * funnel.steps.length;
+  }
+  return chart;
+}
+
+/** Numbered steps have two readings, so a checkbox shows which one is drawn. */
+function createFunnelChart(result, width, height) {
+  const levelColumn = findLevelColumn(result.columns, result.sql);
+  const checkbox = createElement("input", { id: "accumulate", type: "checkbox", checked: levelColumn?.isHistogram ?? false });
+  const createContent = () => createFunnelSvg(extractFunnels(result, levelColumn, checkbox.checked), width, height - FUNNEL_OPTION_HEIGHT);
+  const container = createElement("div", {}, createContent());
+  if (canAccumulate(result, levelColumn)) {
+    checkbox.onchange = () => container.lastChild.replaceWith(createContent());
+    container.prepend(createElement("label", { className: "muted" }, checkbox, " Accumulate: each row counts those who stopped at its step"));
+  }
+  return container;
+}
+
 /**
  * Returns the chart, or a note that says why the result does not fit it.
- * @param {"line"|"bar"|"funnel"} kind @param {import("./api.js").Result} result
+ * @param {"line"|"bar"|"funnel"} kind @param {import("./api.js").Result & {sql: string}} result
  */
 export function createChart(kind, result, width, height) {
-  const chart = createShape("svg", { class: "chart", role: "img", "aria-label": `${kind} chart`, width, height });
   try {
-    ({ line: drawLineChart, bar: drawBarChart, funnel: drawFunnelChart })[kind](chart, result, width, height);
+    if (kind === "funnel") {
+      return createFunnelChart(result, width, height);
+    }
+    const chart = createSvg(kind, width, height);
+    ({ line: drawLineChart, bar: drawBarChart })[kind](chart, result, width, height);
     return chart;
   } catch (error) {
     if (error instanceof RangeError) {

@@ -51,12 +51,7 @@ function setRunningRequest(requestId) {
   getElement("cancel").hidden = requestId === null;
 }
 
-async function executeEditorText() {
-  if (runningRequestId !== null) {
-    return;
   }
-  const selection = editor.value.slice(editor.selectionStart, editor.selectionEnd);
-  const [sql, offset] = selection ? [selection, editor.selectionStart] : [editor.value, 0];
   setRunningRequest(crypto.getRandomValues(new Uint32Array(4)).join("-"));
   result = null;
   showError("query-error", null);
@@ -90,7 +85,6 @@ function exportCsv() {
 
 function createTableEntry({ name, columns }, index) {
   const previewTable = () => {
-    editor.value = `SELECT * FROM "${name.replaceAll('"', '""')}" LIMIT 100`;
     view = "table";
     executeEditorText();
   };

@@ -1,9 +1,9 @@
 import { callApi, runQuery } from "./api.js";
 import { createElement, createNote, createTable, getElement, showError } from "./elements.js";
 
-const RUNNING_QUERIES_SQL = `SELECT query_id, user_name, elapsed_ms, rows_scanned, sql_text FROM system.queries
-  WHERE lower(state) IN ('running', 'queued') AND coalesce(sql_text, '') NOT LIKE '%system.queries%' ORDER BY elapsed_ms DESC LIMIT 1000`;
-const CACHE_HITS_SQL = "SELECT sum(cache_hits)::float8 / nullif(sum(cache_hits + cache_misses), 0) FROM system.queries";
+const RUNNING_QUERIES_SQL = `SELECT pid, node_id, user_name, elapsed_ms, rows_scanned, sql_text, query_id FROM system.recent_queries
+const CACHE_HITS_SQL = "SELECT sum(cache_hits)::float8 / nullif(sum(cache_hits + cache_misses), 0) FROM system.recent_queries";
+const CANCEL_SQL = "SELECT pg_cancel_backend(pid) FROM system.recent_queries WHERE query_id = $1 AND state = 'running'";
 const UNKNOWN = "–";
 
 function formatCount(count) {
@@ -46,14 +46,30 @@ function renderList(id, items, fields, emptyText) {
   getElement(id).replaceChildren(rows.length > 0 ? createTable(columns, rows) : createNote(emptyText));
 }
 
+function cancelQuery(queryId) {
+  runQuery(CANCEL_SQL, { parameters: [queryId] }).then(refreshStatus, (error) => showError("status-error", error));
+}
+
+/** A user may cancel exactly the queries whose text is visible to that user. */
+function createQueryTable({ columns, rows }) {
+  const table = createTable(columns, rows);
+  table.tHead.rows[0].prepend(createElement("th", {}));
+  for (const [index, row] of rows.entries()) {
+    const [sqlText, queryId] = row.slice(-2);
+    const button = createElement("button", { disabled: sqlText === null, onclick: () => cancelQuery(queryId) }, "Cancel");
+    table.tBodies[0].rows[index].prepend(createElement("td", {}, button));
+  }
+  return table;
+}
+
 function renderStatus({ tables, nodes }, queries, { rows: [[cacheHitRatio]] }) {
   const add = (left, right) => left + right;
   getElement("tiles").replaceChildren(
     createTile("Freshness", formatAge(combineField(tables, "freshness_ms", Math.max)), "age of the oldest waiting record"),
     createTile("Lag", formatCount(combineField(tables, "lag_records", add)), "records not yet saved"),
     createTile("Files", formatCount(combineField(tables, "file_count", add)), "live in all tables"),
-    createTile("Cache hits", formatPercent(cacheHitRatio), "of this node's recent queries"),
-    createTile("Running queries", formatCount(queries.rows.length), "that this node coordinates"),
+    createTile("Cache hits", formatPercent(cacheHitRatio), "of recent queries"),
+    createTile("Running queries", formatCount(queries.rows.length), "on all nodes"),
     createTile("Nodes", `${nodes.filter((node) => node.state !== "down").length} of ${nodes.length}`, "are up"),
   );
   const tableFields = [

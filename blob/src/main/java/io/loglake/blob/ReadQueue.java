@@ -54,9 +54,9 @@ final class ReadQueue {
   private void startReads() {
     for (Entry entry = pollEntry(); entry != null; entry = pollEntry()) {
       int chargedBytes = entry.getChargedBytes();
+      ReplicaRead read = new ReplicaRead(entry.request(), locator, peers, entry.result());
       var _ =
-          entry
-              .result()
+          read.getRelease()
               .whenComplete(
                   (_, _) -> {
                     synchronized (this) {
@@ -64,7 +64,7 @@ final class ReadQueue {
                     }
                     startReads();
                   });
-      new ReplicaRead(entry.request(), locator, peers, entry.result()).start();
+      read.start();
     }
   }
 

@@ -36,6 +36,7 @@ final class ReplicaRead {
   private static final int MAX_FAILED_SEARCHES = 2;
 
   private static final int MAX_SEARCHES = 8;
+  private static final long MAX_CHARGED_SEARCH_MILLIS = 200;
   private static final ScheduledThreadPoolExecutor TIMER =
       new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().name("blob-hedge").daemon().factory());
 
@@ -51,6 +52,7 @@ final class ReplicaRead {
   private final ReplicaLocator locator;
   private final PeerTracker peers;
   private final CompletableFuture<Result> result;
+  private final CompletableFuture<Void> release = new CompletableFuture<>();
   private final long hedgeDelayNanos;
   private final Queue<NodeInfo> candidates = new ArrayDeque<>();
   private final List<Future<?>> cancelables = new ArrayList<>();
@@ -78,7 +80,16 @@ final class ReplicaRead {
     hedgeDelayNanos = TimeUnit.MILLISECONDS.toNanos(baseMillis) + 100L * request.getByteCount();
   }
 
+  /**
+   * Returns a future that completes when this read no longer counts as in flight: it has ended, or
+   * it has searched for so long that it probably waits for unreachable nodes.
+   */
+  CompletableFuture<Void> getRelease() {
+    return release;
+  }
+
   void start() {
+    var _ = result.whenComplete((_, _) -> release.complete(null));
     candidates.addAll(locator.listLikelyNodes(request.path()));
     callNextReplica();
     var _ =
@@ -97,6 +108,9 @@ final class ReplicaRead {
     if (node == null) {
       if (pendingCallCount == 0) {
         pendingCallCount++;
+        cancelables.add(
+            TIMER.schedule(
+                () -> release.complete(null), MAX_CHARGED_SEARCH_MILLIS, TimeUnit.MILLISECONDS));
         Thread.startVirtualThread(this::searchReplica);
       }
       return;

@@ -10,6 +10,7 @@ import io.loglake.blob.BlobProtocol.WritePart;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.storage.ByteRange;
+import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.storage.ObjectStore.ObjectInfo;
 import java.io.IOException;
 import java.nio.ByteBuffer;

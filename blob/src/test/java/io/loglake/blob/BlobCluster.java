@@ -93,7 +93,11 @@ final class BlobCluster implements AutoCloseable {
     registeredNodes.put(
         index,
         new NodeInfo(
-            "blob-" + index, Set.of(Role.BLOB), "zone-" + index % 3, address, 1, state, Map.of()));
+            "blob-" + index,
+            "zone-" + index % 3,
+            address,
+            1,
+            state,
     nodes = List.copyOf(registeredNodes.values());
   }
 

@@ -2,6 +2,8 @@ package io.loglake.cache;
 
 import io.loglake.cache.block.Block;
 import io.loglake.cache.column.RowRanges;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
@@ -86,10 +88,7 @@ public final class KeyOrdinals {
     for (int run = 0; run < reader.getRuns().getRunCount(); run++) {
       firstRows.addRange(run, 0, 1);
     }
-    return Block.create(
-        new long[0],
-        MemorySegment.ofArray(
-            assignOrdinals(KeyOrder.flattenKeys(reader.getKeys().readValues(firstRows)))));
+    return Block.create(new long[0], MemorySegment.ofArray(ordinals));
   }
 
   private synchronized int[] assignOrdinals(ColumnVector keys) {

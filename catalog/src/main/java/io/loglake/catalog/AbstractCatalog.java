@@ -8,6 +8,7 @@ import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TableChange.Operation;
 import io.loglake.core.table.TableDefinition;
+import io.loglake.core.type.DataType;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,12 @@ abstract class AbstractCatalog implements Catalog {
   /** Returns once the local replica holds every commit acknowledged before this call. */
   abstract void synchronizeReplica();
 
+  /** As {@link #synchronizeReplica}; throws {@code UNAVAILABLE} if the catalog is suspended. */
+  void synchronizeActiveReplica() {
+    synchronizeReplica();
+    state.getHeader().checkNotSuspended();
+  }
+
   /** Waits briefly for a snapshot that is on its way to the local replica. */
   void awaitDelivery(long snapshotId) {}
 
@@ -50,7 +57,7 @@ abstract class AbstractCatalog implements Catalog {
 
   @Override
   public CatalogSnapshot openLatestSnapshot() {
-    synchronizeReplica();
+    synchronizeActiveReplica();
     return openLocalSnapshot();
   }
 
@@ -68,8 +75,9 @@ abstract class AbstractCatalog implements Catalog {
     if (snapshotId > state.getLatestSnapshot().snapshotId()) {
       awaitDelivery(snapshotId);
     }
-    if (snapshotId > state.getLatestSnapshot().snapshotId()) {
-      synchronizeReplica();
+    if (snapshotId > state.getLatestSnapshot().snapshotId()
+        || state.getHeader().suspension() != null) {
+      synchronizeActiveReplica();
       long latestId = state.getLatestSnapshot().snapshotId();
       if (snapshotId > latestId) {
         throw new LogLakeException(
@@ -110,6 +118,11 @@ abstract class AbstractCatalog implements Catalog {
   @Override
   public void addColumn(String tableName, ColumnDefinition column) {
     submitCommand(new Command.AddColumn(tableName, column));
+  }
+
+  @Override
+  public void alterColumnType(String tableName, String columnName, DataType type) {
+    submitCommand(new Command.AlterColumnType(tableName, columnName, type));
   }
 
   @Override
@@ -190,7 +203,8 @@ abstract class AbstractCatalog implements Catalog {
 
   @Override
   public long getBackupSnapshotId() {
-    return state.getHeader().backupSnapshotId();
+    CatalogState.Header header = state.getHeader();
+    return header.suspension() == null ? header.backupSnapshotId() : 0;
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.loglake.core.type.DataType;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +33,9 @@ public interface Catalog extends Membership {
   List<SnapshotSummary> listSnapshots();
 
   /**
-   * Calls {@code listener} in commit order after the local replica applies a change. It must not
-   * block. A replica that reloads its state reports one ALTER or DROP per table instead of the
-   * commits that it missed.
+   * Calls {@code listener} in commit order after the local replica applies a change. A statement
+   * may see the change first, and a listener that blocks delays the others. A replica that reloads
+   * its state reports one ALTER or DROP per table instead of the commits that it missed.
    */
   void addChangeListener(Consumer<TableChange> listener);
 
@@ -46,6 +47,9 @@ public interface Catalog extends Membership {
       String name, List<ColumnDefinition> columns, Map<String, String> options);
 
   void addColumn(String tableName, ColumnDefinition column);
+
+  /** Changes a column between TIMESTAMP and TIMESTAMPTZ, which store the same values. */
+  void alterColumnType(String tableName, String columnName, DataType type);
 
   void setTableOptions(String tableName, Map<String, String> options);
 

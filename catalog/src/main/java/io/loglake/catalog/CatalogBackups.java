@@ -1,22 +1,25 @@
 package io.loglake.catalog;
 
-import com.google.common.collect.Comparators;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.storage.ObjectStore;
-import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Writes and finds images of the latest snapshot and the properties in the object store. */
 final class CatalogBackups {
   private static final int RETAINED_BACKUP_COUNT = 2;
+  private static final Pattern PATH =
+      Pattern.compile(ObjectPaths.BACKUP_PREFIX + "(\\w+)/00(\\d{18})-\\w+\\.backup");
 
   private final ObjectStore objectStore;
 
@@ -24,69 +27,90 @@ final class CatalogBackups {
     this.objectStore = objectStore;
   }
 
-  /** Throws {@code DUPLICATE_OBJECT} if {@code state} has tables, which a restore would replace. */
-  static void checkRestorable(CatalogState state) {
-    int tableCount = state.getLatestSnapshot().tables().size();
-    if (tableCount > 0) {
-      throw new LogLakeException(
-          ErrorCode.DUPLICATE_OBJECT,
-          "Restore needs a catalog without tables: tableCount=" + tableCount);
-    }
+  static String parseStorageId(String path) {
+    return matchPath(path).group(1);
   }
 
-  /** Writes {@code image} and deletes older backups. Paths sort by sequence. */
-  void writeBackup(CatalogState.Image image) {
-    String prefix = ObjectPaths.BACKUP_PREFIX + image.header().storageId() + "/";
-    String path =
+  static long parseSequence(String path) {
+    return Long.parseLong(matchPath(path).group(2));
+  }
+
+  private static Matcher matchPath(String path) {
+    Matcher matcher = PATH.matcher(path);
+    if (!matcher.matches()) {
+      throw new LogLakeException(
+          ErrorCode.INVALID_PARAMETER_VALUE,
+          "Expected a path of the form %s<storage id>/<sequence>-<random>.backup: path=%s"
+              .formatted(ObjectPaths.BACKUP_PREFIX, path));
+    }
+    return matcher;
+  }
+
+  /**
+   * Writes {@code image}, deletes older backups, and returns the command that allows expiry and
+   * topic trimming up to it. Ownership is checked after the write: a concurrent restore either
+   * fails that check or finds this backup.
+   */
+  Command writeBackup(CatalogState.Image image, StoreOwnership ownership) {
+    String prefix = getPrefix(image.header().storageId());
+    // A backup of a superseded history must not become the newest one.
+    ownership.renewClaim();
+    String backupPath =
         prefix
             + String.format(
                 Locale.ROOT,
                 "%020d-%s.backup",
                 image.sequence(),
                 ObjectPaths.createRandomId(ThreadLocalRandom.current()));
-    Futures.await(objectStore.writeObject(path, CatalogCodec.encodeWithChecksum(image)));
+    Futures.await(objectStore.writeObject(backupPath, CatalogCodec.encodeWithChecksum(image)));
+    List<String> paths = listBackups(prefix);
+    ownership.checkOwnership();
     // A failed deletion is repeated after the next backup.
-    Futures.await(
-        objectStore
-            .listObjects(prefix)
-            .thenCompose(
-                backups ->
-                    CompletableFuture.allOf(
-                        backups.stream()
-                            .map(ObjectStore.ObjectInfo::path)
-                            .sorted(Comparator.reverseOrder())
-                            .skip(RETAINED_BACKUP_COUNT)
-                            .map(objectStore::deleteObject)
-                            .toArray(CompletableFuture[]::new)))
-            .exceptionally(_ -> null));
+    paths.reversed().stream()
+        .skip(RETAINED_BACKUP_COUNT)
+        .forEach(path -> Futures.await(objectStore.deleteObject(path).exceptionally(_ -> null)));
+    return new Command.RecordBackup(
+        image.header().catalogId(), image.baseSnapshot().snapshotId(), backupPath);
   }
 
-  /** Returns the newest backup of the one catalog that is not {@code currentStorageId}. */
-  String findNewestBackup(String currentStorageId) {
-    Map<String, String> newestByDirectory = new TreeMap<>();
-    for (ObjectStore.ObjectInfo backup :
-        Futures.await(objectStore.listObjects(ObjectPaths.BACKUP_PREFIX))) {
-      newestByDirectory.merge(
-          backup.path().substring(0, backup.path().lastIndexOf('/')),
-          backup.path(),
-          Comparators::max);
-    }
-    newestByDirectory.remove(ObjectPaths.BACKUP_PREFIX + currentStorageId);
-    if (newestByDirectory.size() != 1) {
-      throw new LogLakeException(
-          ErrorCode.UNDEFINED_OBJECT,
-          newestByDirectory.isEmpty()
-              ? "The object store has no backup of an earlier catalog"
-              : "The object store has backups of several catalogs; name one of "
-                  + newestByDirectory.values());
-    }
-    return newestByDirectory.values().iterator().next();
+  Optional<String> findNewestBackup(String storageId) {
+    return listBackups(getPrefix(storageId)).reversed().stream().findFirst();
   }
 
-  /** Reads a backup and checks that every object that it refers to exists. */
-  CatalogState.Image readBackup(String path, ManifestStore manifestStore) {
-    CatalogState.Image image =
-        CatalogCodec.decode(Futures.await(objectStore.readObject(path)), CatalogState.Image.class);
+  /** Returns the sequence of the newest backup of {@code storageId}, or 0 if it has none. */
+  long findNewestSequence(String storageId) {
+    return findNewestBackup(storageId).map(CatalogBackups::parseSequence).orElse(0L);
+  }
+
+  /** Returns the newest backup of each storage id other than {@code storageId}. */
+  List<String> findBackupsOfOtherCatalogs(String storageId) {
+    Map<String, String> newestByStorageId = new TreeMap<>();
+    listBackups(ObjectPaths.BACKUP_PREFIX)
+        .forEach(path -> newestByStorageId.put(parseStorageId(path), path));
+    newestByStorageId.remove(storageId);
+    return List.copyOf(newestByStorageId.values());
+  }
+
+  private static String getPrefix(String storageId) {
+    return ObjectPaths.BACKUP_PREFIX + storageId + "/";
+  }
+
+  /** Returns paths in ascending order of storage id and sequence. */
+  private List<String> listBackups(String prefix) {
+    return Futures.await(objectStore.listObjectsFromQuorum(prefix)).stream()
+        .map(ObjectStore.ObjectInfo::path)
+        .filter(PATH.asMatchPredicate())
+        .sorted()
+        .toList();
+  }
+
+  CatalogState.Image readBackup(String path) {
+    return CatalogCodec.decode(
+        Futures.await(objectStore.readObject(path)), CatalogState.Image.class);
+  }
+
+  /** Throws {@code UNAVAILABLE} unless every object that {@code image} refers to exists. */
+  void checkObjectsExist(CatalogState.Image image, ManifestStore manifestStore) {
     Set<String> storedPaths =
         Futures.await(
                 objectStore.listObjects(ObjectPaths.getTablePrefix(image.header().storageId())))
@@ -103,10 +127,9 @@ final class CatalogBackups {
                       if (!storedPaths.contains(objectPath)) {
                         throw new LogLakeException(
                             ErrorCode.UNAVAILABLE,
-                            "The backup refers to a missing object; start all blob nodes and retry: backup=%s, path=%s"
-                                .formatted(path, objectPath));
+                            "The backup refers to a missing object; start all blob nodes and retry: snapshotId=%d, path=%s"
+                                .formatted(image.baseSnapshot().snapshotId(), objectPath));
                       }
                     }));
-    return image;
   }
 }

@@ -2,6 +2,7 @@ package io.loglake.catalog;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.catalog.CatalogProtocol.CatchUpReply;
 import io.loglake.catalog.CatalogProtocol.Heartbeat;
 import io.loglake.catalog.CatalogProtocol.Position;
@@ -22,10 +23,14 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
@@ -44,6 +49,7 @@ import org.slf4j.LoggerFactory;
 public final class CatalogClient extends AbstractCatalog implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(CatalogClient.class);
   private static final int HEARTBEATS_PER_NODE_TIMEOUT = 6;
+  private static final int CLAIM_INTERVALS_PER_RESTORE = 3;
   private static final Duration SUBMIT_TIMEOUT = Duration.ofSeconds(4);
   private static final Duration POLL_TIMEOUT =
       CatalogProtocol.MAX_POLL_DURATION.plus(SUBMIT_TIMEOUT);
@@ -62,6 +68,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
   private final QuorumReader quorumReader;
   private final Duration requestTimeout;
   private final Duration heartbeatInterval;
+  private final Duration claimInterval;
   private final Supplier<ObjectStore> objectStore;
   private final PeriodicTasks tasks = new PeriodicTasks();
   private final LoadingCache<Long, SnapshotState> fetchedSnapshots;
@@ -84,7 +91,8 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
         context.nodeId(),
         new CatalogState(
             new ManifestStore(
-                objectStore, Math.max(MIN_MANIFEST_CACHE_BYTES, context.heapBytes() / 8))),
+                objectStore, Math.max(MIN_MANIFEST_CACHE_BYTES, context.heapBytes() / 8)),
+            createListenerExecutor()),
         new SecureRandom());
     this.addresses = CatalogSettings.getMemberAddresses(context.settings());
     this.self = self;
@@ -94,6 +102,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
     this.objectStore = objectStore;
     this.quorumReader = new QuorumReader(addresses, rpcClient);
     this.requestTimeout = context.settings().get(CatalogSettings.REQUEST_TIMEOUT);
+    this.claimInterval = context.settings().get(CatalogSettings.CLAIM_INTERVAL);
     this.heartbeatInterval =
         context.settings().get(CatalogSettings.NODE_TIMEOUT).dividedBy(HEARTBEATS_PER_NODE_TIMEOUT);
     this.pollIndex = ThreadLocalRandom.current().nextInt(addresses.size());
@@ -113,6 +122,17 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
                                     BULK_TIMEOUT,
                                     SnapshotState.Image.class)),
                         state.getManifestStore()));
+  }
+
+  /** A slow listener must not delay deltas or reads. The thread ends when it is idle. */
+  private static Executor createListenerExecutor() {
+    return new ThreadPoolExecutor(
+        0,
+        1,
+        10,
+        TimeUnit.SECONDS,
+        new LinkedBlockingQueue<>(),
+        Thread.ofPlatform().daemon().name("catalog-listeners").factory());
   }
 
   /**
@@ -161,6 +181,11 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
                 && Nodes.withState(registered, self.state()).equals(self)));
   }
 
+  /** Returns whether the replica shows a suspension that only a restore ends. Never blocks. */
+  public boolean needsRestore() {
+    return state.getHeader().needsRestore();
+  }
+
   public boolean isClosed() {
     return isClosed;
   }
@@ -179,37 +204,37 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
                 ErrorCode.UNAVAILABLE,
                 state.getHeader().isInitialized()
                     ? "The catalog replica does not list this node as live: nodeId=%s, position=%s"
-                        .formatted(nodeId, Position.of(state))
+                        .formatted(nodeId, state.getPosition())
                     : "The catalog image is not loaded: leaderAddress=%s, lastReadFailure=%s"
                         .formatted(leaderAddress, lastReadFailure));
+          }
+          if (self == null) {
+            // Members share an image for some seconds, and a tool has no registration to wait for.
+            awaitRead(requestTimeout);
           }
           return true;
         });
   }
 
   /**
-   * Loads a backup into a catalog that has no tables, and returns the backup's path.
+   * Loads a backup into a catalog that is suspended or has no tables. Returns the backup's path, or
+   * nothing if the suspended catalog's own state was newer than every backup.
    *
-   * @param backupPath null selects the newest backup of the earlier catalog
+   * @param backupPath null selects the newest state
    */
-  public String restoreBackup(@Nullable String backupPath) {
-    synchronizeReplica();
-    // A catalog with tables rotates its backups, so reading one first could fail for another
-    // reason.
-    CatalogBackups.checkRestorable(state);
-    var backups = new CatalogBackups(objectStore.get());
-    String path =
-        backupPath == null ? backups.findNewestBackup(state.getHeader().storageId()) : backupPath;
-    submitCommand(
-        new Command.Restore(
-            ObjectPaths.createRandomId(new SecureRandom()),
-            backups.readBackup(path, state.getManifestStore())));
-    return path;
+  public Optional<String> restoreBackup(@Nullable String backupPath) {
+    awaitOwnershipCheck();
+    return new CatalogRestorer(state, objectStore.get(), this::submitCommand, new SecureRandom())
+        .restoreBackup(
+            backupPath,
+            () ->
+                Uninterruptibles.sleepUninterruptibly(
+                    claimInterval.multipliedBy(CLAIM_INTERVALS_PER_RESTORE)));
   }
 
   @Override
   public List<SnapshotSummary> listSnapshots() {
-    synchronizeReplica();
+    synchronizeActiveReplica();
     return List.of(
         this.<SnapshotSummary[]>retryOnLeader(
             leader ->
@@ -236,7 +261,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
             leader,
             CatalogProtocol.HEARTBEAT,
             new Heartbeat(
-                Position.of(state),
+                state.getPosition(),
                 nodeId,
                 self == null ? null : Nodes.withState(self, NodeInfo.State.DOWN),
                 OpenSnapshots.Usage.NONE),
@@ -250,19 +275,44 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
 
   @Override
   CommandResult submitRequest(CatalogStateMachine.Request request) {
-    SubmitReply reply =
-        retryOnLeader(
-            leader ->
-                call(
-                    leader,
-                    CatalogProtocol.SUBMIT,
-                    new CatalogProtocol.Submission(Position.of(state), request),
-                    SUBMIT_TIMEOUT,
-                    SubmitReply.class));
+    SubmitReply reply = retryOnLeader(leader -> submitTo(leader, request));
+    if (reply.result().errorCode() == ErrorCode.UNAVAILABLE) {
+      synchronizeActiveReplica();
+      reply = retryOnLeader(leader -> submitTo(leader, request));
+    }
     if (!applyUpdate(reply.update())) {
       synchronizeReplica();
     }
     return reply.result();
+  }
+
+  private SubmitReply submitTo(String address, CatalogStateMachine.Request request) {
+    return call(
+        address,
+        CatalogProtocol.SUBMIT,
+        new CatalogProtocol.Submission(state.getPosition(), request),
+        SUBMIT_TIMEOUT,
+        SubmitReply.class);
+  }
+
+  @Override
+  void synchronizeActiveReplica() {
+    awaitOwnershipCheck();
+    state.getHeader().checkNotSuspended();
+  }
+
+  /** Synchronizes the replica until the catalog is either in service or needs a restore. */
+  private void awaitOwnershipCheck() {
+    long deadlineNanos = System.nanoTime() + requestTimeout.toNanos();
+    retryUntilTimeout(
+        requestTimeout,
+        () -> {
+          awaitRead(Duration.ofNanos(deadlineNanos - System.nanoTime()));
+          if (!state.getHeader().needsRestore()) {
+            state.getHeader().checkNotSuspended();
+          }
+          return true;
+        });
   }
 
   @Override
@@ -332,19 +382,15 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
     }
     CompletableFuture<Void> read = Objects.requireNonNull(nextRead.getAndSet(null));
     try {
-      Position start = Position.of(state);
+      Position start = state.getPosition();
       QuorumReader.LeaderUpdate leader = quorumReader.readLeader(start);
       leaderAddress = leader.leaderAddress();
       Position latest = leader.update().latest();
       if (start.includes(latest) && !start.equals(latest)) {
-        LOGGER.error(
-            "The catalog lost changes that this node had seen: replica={}, leader={}",
-            start,
-            latest);
-        catchUp(leader.leaderAddress(), new Position("", 0), true);
+        throw reportLostChanges(leader.leaderAddress(), latest.catalogId());
       }
       while (!applyUpdate(leader.update())) {
-        catchUp(leader.leaderAddress(), Position.of(state), false);
+        catchUp(leader.leaderAddress(), state.getPosition());
         if (!state.getHeader().catalogId().equals(latest.catalogId())) {
           break;
         }
@@ -359,21 +405,42 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
     }
   }
 
-  private void catchUp(String address, Position start, boolean acceptsOlderImage) {
+  /** Suspends a catalog that is behind this replica, and returns the error of the current read. */
+  private LogLakeException reportLostChanges(String address, String catalogId) {
+    String reason =
+        "it lost changes that a node had seen: nodeId=%s, snapshotId=%d"
+            .formatted(nodeId, state.getLatestSnapshot().snapshotId());
+    submitTo(
+        address,
+        new CatalogStateMachine.Request(
+            "",
+            new Command.Suspend(
+                catalogId, ObjectPaths.createRandomId(new SecureRandom()), true, reason)));
+    return new Suspension(true, reason, 0).createError();
+  }
+
+  private void catchUp(String address, Position start) {
     CatchUpReply reply =
         call(address, CatalogProtocol.CATCH_UP, start, BULK_TIMEOUT, CatchUpReply.class);
     CatalogState.Image image = reply.image();
+    if (image != null
+        && !image.header().needsRestore()
+        && !image.header().catalogId().equals(start.catalogId())
+        && image.header().storageId().equals(state.getHeader().storageId())
+        && image.baseSnapshot().snapshotId() < state.getLatestSnapshot().snapshotId()) {
+      throw reportLostChanges(address, image.header().catalogId());
+    }
     synchronized (state) {
       if (image == null) {
         applyUpdate(Objects.requireNonNull(reply.update()));
       } else if (image.header().isInitialized()
-          && (acceptsOlderImage
-              || !Position.of(state)
-                  .includes(new Position(image.header().catalogId(), image.sequence())))) {
+          && !state
+              .getPosition()
+              .includes(new Position(image.header().catalogId(), image.sequence()))) {
         relay.deltaLog.clear();
         state.loadImage(image);
       }
-      if (!acceptsOlderImage && Position.of(state).equals(start)) {
+      if (state.getPosition().equals(start)) {
         throw new LogLakeException(
             ErrorCode.UNAVAILABLE,
             "The catalog member is behind its earlier reply: address=" + address);
@@ -388,7 +455,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
     synchronized (state) {
       long sequence = update.start().sequence();
       for (byte[] delta : update.deltas()) {
-        if (Position.of(state).equals(new Position(update.start().catalogId(), sequence++))) {
+        if (state.getPosition().equals(new Position(update.start().catalogId(), sequence++))) {
           relay.deltaLog.appendDelta(sequence, delta);
           Delta decoded = CatalogCodec.decode(delta, Delta.class);
           state.applyDelta(decoded, delta.length);
@@ -396,7 +463,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
           relay.notifyChange(decoded);
         }
       }
-      return Position.of(state).includes(update.latest());
+      return state.getPosition().includes(update.latest());
     }
   }
 
@@ -410,7 +477,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
       return;
     }
     Update update =
-        tryCall(relayAddress, CatalogProtocol.RELAY_POLL, Position.of(state), POLL_TIMEOUT);
+        tryCall(relayAddress, CatalogProtocol.RELAY_POLL, state.getPosition(), POLL_TIMEOUT);
     if (update == null || !applyUpdate(update)) {
       relaySelector.suspendRelay();
     }
@@ -440,7 +507,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
     String leader = leaderAddress;
     String address = leader == null || relaySelector.isSuspended() ? addresses.get(index) : leader;
     Update update =
-        call(address, CatalogProtocol.POLL, Position.of(state), POLL_TIMEOUT, Update.class);
+        call(address, CatalogProtocol.POLL, state.getPosition(), POLL_TIMEOUT, Update.class);
     if (!update.latest().catalogId().equals(update.start().catalogId())) {
       throw new LogLakeException(
           ErrorCode.UNAVAILABLE,
@@ -475,13 +542,13 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
   }
 
   private Heartbeat createHeartbeat() {
-    return new Heartbeat(Position.of(state), nodeId, self, openSnapshots.getUsage());
+    return new Heartbeat(state.getPosition(), nodeId, self, openSnapshots.getUsage());
   }
 
   private void sendHeartbeatBatch(List<Heartbeat> heartbeats) {
     reportToLeader(
         CatalogProtocol.HEARTBEAT_BATCH,
-        () -> new CatalogProtocol.HeartbeatBatch(Position.of(state), heartbeats));
+        () -> new CatalogProtocol.HeartbeatBatch(state.getPosition(), heartbeats));
   }
 
   private void reportToLeader(RpcMethod method, Supplier<Object> request) {
@@ -516,6 +583,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
 
   private <T> T retryUntilTimeout(Duration timeout, Supplier<T> operation) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    LogLakeException failure = null;
     for (int attemptCount = 1; ; attemptCount++) {
       Duration delay = RetryDelays.computeDelay(attemptCount, MAX_RETRY_DELAY);
       if (isClosed) {
@@ -528,9 +596,13 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
         if (!isRetryable(exception)) {
           throw exception;
         }
+        // The last attempt may have almost no time, and must not hide why the others failed.
+        if (failure == null || !(exception.getCause() instanceof TimeoutException)) {
+          failure = exception;
+        }
         if (System.nanoTime() + delay.toNanos() - deadlineNanos >= 0) {
           throw new LogLakeException(
-              ErrorCode.UNAVAILABLE, String.valueOf(exception.getMessage()), exception);
+              ErrorCode.UNAVAILABLE, String.valueOf(failure.getMessage()), failure);
         }
       }
       try {

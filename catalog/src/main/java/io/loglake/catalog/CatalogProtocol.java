@@ -44,12 +44,6 @@ final class CatalogProtocol {
 
   /** The last delta that a replica has applied. */
   record Position(String catalogId, long sequence) {
-    static Position of(CatalogState state) {
-      synchronized (state) {
-        return new Position(state.getHeader().catalogId(), state.getSequence());
-      }
-    }
-
     boolean includes(Position other) {
       return catalogId.equals(other.catalogId) && sequence >= other.sequence;
     }

@@ -6,6 +6,7 @@ import io.loglake.catalog.CatalogProtocol.ReadReply;
 import io.loglake.catalog.CatalogProtocol.Submission;
 import io.loglake.catalog.CatalogProtocol.SubmitReply;
 import io.loglake.catalog.CatalogStateMachine.Request;
+import io.loglake.catalog.raft.LogIntegrity;
 import io.loglake.catalog.raft.RaftMember;
 import io.loglake.catalog.raft.RaftOptions;
 import io.loglake.catalog.raft.ReplicatedState;
@@ -20,7 +21,9 @@ import io.loglake.rpc.RpcMethod;
 import io.loglake.rpc.RpcServer;
 import io.micrometer.core.instrument.Timer;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -39,6 +42,7 @@ import org.jspecify.annotations.Nullable;
 public final class CatalogService implements AutoCloseable {
   private static final Duration REPLICATION_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration NODE_CHECK_INTERVAL = Duration.ofMillis(100);
+  private static final Duration TERM_CHECK_INTERVAL = Duration.ofMillis(20);
 
   private final NodeContext context;
   private final ObjectStore objectStore;
@@ -54,7 +58,7 @@ public final class CatalogService implements AutoCloseable {
   private final CommandBatcher batcher;
   private final RaftMember member;
   private final Timer replicationTimer;
-  private @Nullable Leadership leadership;
+  private volatile @Nullable Leadership leadership;
 
   private CatalogService(
       NodeContext context, RpcServer rpcServer, RpcClient rpcClient, ObjectStore objectStore) {
@@ -102,6 +106,11 @@ public final class CatalogService implements AutoCloseable {
 
   public boolean isLeader() {
     return member.findLeaderTerm().isPresent();
+  }
+
+  /** See {@link RaftMember#hasRecovered}. */
+  public boolean hasRecovered() {
+    return member.hasRecovered();
   }
 
   @Override
@@ -181,6 +190,8 @@ public final class CatalogService implements AutoCloseable {
         "catalog-poll-timeout",
         CatalogProtocol.MAX_POLL_DURATION,
         () -> publisher.completePolls(true));
+    tasks.startTask("catalog-term", TERM_CHECK_INTERVAL, this::startTermIfElected);
+    startLeaderTask("catalog-claim", NODE_CHECK_INTERVAL, Leadership::renewClaimIfDue);
     startLeaderTask("catalog-nodes", NODE_CHECK_INTERVAL, Leadership::updateNodesAndEpoch);
     startLeaderTask("catalog-backup", Duration.ofSeconds(1), Leadership::writeBackupIfDue);
     startLeaderTask("catalog-settle", Duration.ofSeconds(1), Leadership::settleFiles);
@@ -188,6 +199,12 @@ public final class CatalogService implements AutoCloseable {
     context
         .meterRegistry()
         .gauge("loglake.catalog.leader", this, service -> service.isLeader() ? 1 : 0);
+    context
+        .meterRegistry()
+        .gauge(
+            "loglake.catalog.suspended",
+            stateMachine.getState(),
+            state -> state.getHeader().suspension() == null ? 0 : 1);
     context
         .meterRegistry()
         .gauge(
@@ -215,16 +232,13 @@ public final class CatalogService implements AutoCloseable {
                 CatalogCodec.encode(
                     new ReadReply(
                         status.term(),
-                        status.isLeader() && stateMachine.getState().getHeader().isInitialized()
+                        status.isLeader() && findLeadership(status.term()).isPresent()
                             ? publisher.createUpdate(position)
                             : null)));
   }
 
   private CompletableFuture<byte[]> handleSubmit(byte[] request) {
     getLeadership();
-    if (!stateMachine.getState().getHeader().isInitialized()) {
-      throw createNotLeaderError();
-    }
     Submission submission = CatalogCodec.decode(request, Submission.class);
     return batcher
         .enqueueRequest(submission.request(), request.length)
@@ -236,10 +250,13 @@ public final class CatalogService implements AutoCloseable {
   }
 
   private List<CommandResult> replicateRequests(List<Request> requests) {
+    return replicateEntry(getLeadership().getCatalogTimeMillis(), requests);
+  }
+
+  private List<CommandResult> replicateEntry(long catalogTimeMillis, List<Request> requests) {
     byte[] entry =
         CatalogCodec.encode(
-            new CatalogStateMachine.Entry(
-                context.clock().millis(), getLeadership().getCatalogTimeMillis(), requests));
+            new CatalogStateMachine.Entry(context.clock().millis(), catalogTimeMillis, requests));
     long startNanos = System.nanoTime();
     byte[] reply =
         Futures.await(
@@ -250,16 +267,51 @@ public final class CatalogService implements AutoCloseable {
     return List.of(CatalogCodec.decode(reply, CommandResult[].class));
   }
 
-  private synchronized Optional<Leadership> findLeadership() {
+  /** A new leader serves only after it has recorded what the members know about the log. */
+  private void startTermIfElected() {
     OptionalLong term = member.findLeaderTerm();
     if (term.isEmpty()) {
       leadership = null;
-    } else if (leadership == null || leadership.getTerm() != term.getAsLong()) {
+      return;
+    }
+    if (findLeadership(term.getAsLong()).isPresent()) {
+      return;
+    }
+    LogIntegrity integrity = member.readLogIntegrity();
+    var random = new SecureRandom();
+    List<Request> requests = new ArrayList<>();
+    String catalogId = stateMachine.getState().getHeader().catalogId();
+    if (catalogId.isEmpty()) {
+      catalogId = ObjectPaths.createRandomId(random);
+      requests.add(new Request("", new Command.Initialize(catalogId)));
+    }
+    if (integrity != LogIntegrity.COMPLETE) {
+      boolean isTruncated = integrity == LogIntegrity.TRUNCATED;
+      String reason =
+          isTruncated
+              ? "a majority of its members lost log entries that they had acknowledged"
+              : "a majority of its members restarted without a witness";
+      requests.add(
+          new Request(
+              "",
+              new Command.Suspend(
+                  catalogId, ObjectPaths.createRandomId(random), isTruncated, reason)));
+    }
+    if (requests.isEmpty()
+        || replicateEntry(stateMachine.getCatalogTimeMillis(), requests).getLast().isApplied()) {
       leadership =
           new Leadership(
               term.getAsLong(), context, stateMachine, objectStore, this::submitLeaderCommand);
     }
-    return Optional.ofNullable(leadership);
+  }
+
+  private Optional<Leadership> findLeadership() {
+    OptionalLong term = member.findLeaderTerm();
+    return term.isPresent() ? findLeadership(term.getAsLong()) : Optional.empty();
+  }
+
+  private Optional<Leadership> findLeadership(long term) {
+    return Optional.ofNullable(leadership).filter(current -> current.getTerm() == term);
   }
 
   private CommandResult submitLeaderCommand(Command command) {

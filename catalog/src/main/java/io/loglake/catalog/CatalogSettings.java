@@ -52,6 +52,11 @@ public final class CatalogSettings {
           "catalog.backup_interval",
           "1m",
           "The longest time between a change and its backup in the object store.");
+  public static final Setting<Duration> CLAIM_INTERVAL =
+      Setting.ofDuration(
+          "catalog.claim_interval",
+          "5s",
+          "How often the leader checks and renews its ownership of the object store. A restore waits three times this long for a running owner.");
   public static final Setting<Integer> INLINE_FILE_LIMIT =
       Setting.ofInteger(
           "catalog.inline_file_limit",
@@ -88,6 +93,7 @@ public final class CatalogSettings {
           REQUEST_TIMEOUT,
           UPLOAD_TIMEOUT,
           BACKUP_INTERVAL,
+          CLAIM_INTERVAL,
           INLINE_FILE_LIMIT,
           LOG_SNAPSHOT_ENTRIES,
           WITNESS_DIRECTORY,

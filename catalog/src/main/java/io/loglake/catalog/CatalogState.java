@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.loglake.catalog.Catalog.Property;
 import io.loglake.catalog.Catalog.SnapshotSummary;
+import io.loglake.catalog.CatalogProtocol.Position;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.table.TableChange;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,6 +30,7 @@ final class CatalogState {
   private static final Logger LOGGER = LoggerFactory.getLogger(CatalogState.class);
 
   private final ManifestStore manifestStore;
+  private final Executor listenerExecutor;
   private final List<Consumer<TableChange>> changeListeners = new CopyOnWriteArrayList<>();
   private final List<Runnable> metadataListeners = new CopyOnWriteArrayList<>();
   private volatile NavigableMap<Long, SnapshotState> snapshots =
@@ -37,15 +40,16 @@ final class CatalogState {
   private volatile Map<String, NodeInfo> nodesById = Map.of();
   private volatile List<NodeInfo> nodes = List.of();
   private volatile Header header = Header.UNINITIALIZED;
-  private volatile long sequence;
+  private volatile Position position = new Position("", 0);
 
   /**
    * The identity of the catalog and the progress of its maintenance.
    *
-   * @param catalogId identifies one history of deltas; a restore starts a new one
+   * @param catalogId identifies one history of deltas; a suspension or a restore starts a new one
    * @param storageId part of every object path; a restore keeps it
    * @param firstRetainedSnapshotId older snapshots have expired and cannot be opened
    * @param firstStoredSnapshotId the objects that only older snapshots used have been collected
+   * @param backupPath null until the first backup after creation or a restore
    */
   record Header(
       String catalogId,
@@ -53,8 +57,44 @@ final class CatalogState {
       long firstRetainedSnapshotId,
       long firstStoredSnapshotId,
       long uploadEpoch,
-      long backupSnapshotId) {
-    static final Header UNINITIALIZED = new Header("", "", 0, 0, 0, 0);
+      long backupSnapshotId,
+      @Nullable String backupPath,
+      @Nullable Suspension suspension) {
+    static final Header UNINITIALIZED = new Header("", "", 0, 0, 0, 0, null, null);
+
+    Header withSuspension(String newCatalogId, @Nullable Suspension newSuspension) {
+      return new Header(
+          newCatalogId,
+          storageId,
+          firstRetainedSnapshotId,
+          firstStoredSnapshotId,
+          uploadEpoch,
+          backupSnapshotId,
+          backupPath,
+          newSuspension);
+    }
+
+    Header withBackup(long snapshotId, String path) {
+      return new Header(
+          catalogId,
+          storageId,
+          firstRetainedSnapshotId,
+          firstStoredSnapshotId,
+          uploadEpoch,
+          snapshotId,
+          path,
+          suspension);
+    }
+
+    boolean needsRestore() {
+      return suspension != null && suspension.needsRestore();
+    }
+
+    void checkNotSuspended() {
+      if (suspension != null) {
+        throw suspension.createError();
+      }
+    }
 
     boolean isInitialized() {
       return !catalogId.isEmpty();
@@ -74,11 +114,18 @@ final class CatalogState {
   record History(Header header, List<SnapshotState> snapshots) {}
 
   CatalogState(ManifestStore manifestStore) {
+    this(manifestStore, Runnable::run);
+  }
+
+  /** {@code listenerExecutor} must run its tasks in order. */
+  CatalogState(ManifestStore manifestStore, Executor listenerExecutor) {
     this.manifestStore = manifestStore;
+    this.listenerExecutor = listenerExecutor;
   }
 
   /** Applies the delta numbered {@code getSequence() + 1}. */
   synchronized void applyDelta(Delta delta, int encodedBytes) {
+    long sequence = getSequence() + 1;
     switch (delta) {
       case Delta.Commit commit -> {
         SnapshotState snapshot = latestSnapshot.applyCommit(commit, encodedBytes, manifestStore);
@@ -89,7 +136,7 @@ final class CatalogState {
         if (change.value() == null) {
           properties.remove(change.key());
         } else {
-          properties.put(change.key(), new Property(sequence + 1, change.value()));
+          properties.put(change.key(), new Property(sequence, change.value()));
         }
       }
       case Delta.MembershipChange change -> {
@@ -103,11 +150,11 @@ final class CatalogState {
         snapshots.headMap(header.firstStoredSnapshotId()).clear();
       }
     }
-    sequence = sequence + 1;
+    position = new Position(header.catalogId(), sequence);
     if (delta instanceof Delta.Commit commit) {
       commit.updates().forEach(update -> notifyChange(update.toChange(commit.snapshotId())));
     } else if (!(delta instanceof Delta.HeaderChange)) {
-      metadataListeners.forEach(CatalogState::runListener);
+      metadataListeners.forEach(this::scheduleListener);
     }
   }
 
@@ -126,8 +173,8 @@ final class CatalogState {
     if (!nodes.equals(image.nodes())) {
       setNodes(image.nodes());
     }
-    sequence = image.sequence();
     header = image.header();
+    position = new Position(header.catalogId(), image.sequence());
     for (long tableId : Sets.union(previous.tables().keySet(), snapshot.tables().keySet())) {
       notifyChange(
           new TableChange(
@@ -139,7 +186,7 @@ final class CatalogState {
               List.of(),
               List.of()));
     }
-    metadataListeners.forEach(CatalogState::runListener);
+    metadataListeners.forEach(this::scheduleListener);
   }
 
   /** Returns an image with all stored snapshots, or with the latest one only. */
@@ -147,7 +194,7 @@ final class CatalogState {
     SnapshotState base = includesHistory ? snapshots.firstEntry().getValue() : latestSnapshot;
     return new Image(
         header,
-        sequence,
+        getSequence(),
         base.toImage(),
         snapshots.tailMap(base.snapshotId(), false).values().stream()
             .map(snapshot -> Objects.requireNonNull(snapshot.commit()))
@@ -214,7 +261,11 @@ final class CatalogState {
   }
 
   long getSequence() {
-    return sequence;
+    return position.sequence();
+  }
+
+  Position getPosition() {
+    return position;
   }
 
   ManifestStore getManifestStore() {
@@ -235,7 +286,11 @@ final class CatalogState {
   }
 
   private void notifyChange(TableChange change) {
-    changeListeners.forEach(listener -> runListener(() -> listener.accept(change)));
+    changeListeners.forEach(listener -> scheduleListener(() -> listener.accept(change)));
+  }
+
+  private void scheduleListener(Runnable listener) {
+    listenerExecutor.execute(() -> runListener(listener));
   }
 
   private static void runListener(Runnable listener) {

@@ -1,6 +1,7 @@
 package io.loglake.catalog;
 
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
 import io.loglake.catalog.CatalogState.Header;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
@@ -14,11 +15,13 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,14 +34,16 @@ final class CatalogStateMachine {
   private static final long MAX_DELTA_LOG_BYTES = 16 << 20;
   private static final int MAX_TABLE_COUNT = 10_000;
 
-  /** A restore skips this many ids, so that none from the lost history is used again. */
-  private static final long RESTORE_ID_GAP = 1_000_000_000;
+  /** A restore skips at least this many ids, so that none from the lost history is used again. */
+  static final long RESTORE_ID_GAP = 1_000_000_000;
 
   private final CatalogState state;
   private final DeltaLog deltaLog = new DeltaLog(MAX_DELTA_LOG_BYTES);
   private final Map<String, Lease> leases = new TreeMap<>();
   private final Set<String> drainingNodeIds = new TreeSet<>();
   private final Map<String, RecentResult> recentResults = new LinkedHashMap<>();
+  private final ClaimHistory claims = new ClaimHistory();
+  private final List<Command.StageRestorePart> restoreParts = new ArrayList<>();
   private volatile long catalogTimeMillis;
   private long wallTimeMillis;
 
@@ -60,7 +65,9 @@ final class CatalogStateMachine {
       long catalogTimeMillis,
       Map<String, Lease> leases,
       List<String> drainingNodeIds,
-      List<RecentResult> recentResults) {}
+      List<RecentResult> recentResults,
+      @Nullable List<Claim> claims,
+      @Nullable List<Command.StageRestorePart> restoreParts) {}
 
   record Lease(String nodeId, long expiryMillis) {}
 
@@ -85,6 +92,10 @@ final class CatalogStateMachine {
 
   long getCatalogTimeMillis() {
     return catalogTimeMillis;
+  }
+
+  synchronized Optional<Claim> findClaim(String token) {
+    return claims.listClaims().stream().filter(claim -> claim.token().equals(token)).findFirst();
   }
 
   /** Returns one result per request. Consecutive checkpoints share a snapshot. */
@@ -114,7 +125,9 @@ final class CatalogStateMachine {
         catalogTimeMillis,
         new TreeMap<>(leases),
         List.copyOf(drainingNodeIds),
-        List.copyOf(recentResults.values()));
+        List.copyOf(recentResults.values()),
+        claims.listClaims(),
+        List.copyOf(restoreParts));
   }
 
   synchronized void loadImage(Image image) {
@@ -127,6 +140,9 @@ final class CatalogStateMachine {
     drainingNodeIds.addAll(image.drainingNodeIds());
     recentResults.clear();
     image.recentResults().forEach(result -> recentResults.put(result.key(), result));
+    claims.replaceClaims(Objects.requireNonNullElse(image.claims(), List.of()));
+    restoreParts.clear();
+    restoreParts.addAll(Objects.requireNonNullElse(image.restoreParts(), List.of()));
   }
 
   /**
@@ -141,6 +157,11 @@ final class CatalogStateMachine {
     if (earlier != null) {
       return earlier.result();
     }
+    Suspension suspension = state.getHeader().suspension();
+    if (suspension != null && !isAllowedWhileSuspended(request.command())) {
+      // The result is not remembered, so that a retry succeeds after the suspension.
+      return CommandResult.createError(suspension.createError());
+    }
     CommandResult result;
     try {
       result = applyCommand(request.command(), pendingAppends);
@@ -153,6 +174,19 @@ final class CatalogStateMachine {
       recentResults.put(key, new RecentResult(key, catalogTimeMillis, result));
     }
     return result;
+  }
+
+  private static boolean isAllowedWhileSuspended(Command command) {
+    return switch (command) {
+      case Command.UpdateNodes _,
+          Command.RemoveNode _,
+          Command.Suspend _,
+          Command.CheckOwnership _,
+          Command.StageRestorePart _,
+          Command.Restore _ ->
+          true;
+      default -> false;
+    };
   }
 
   private static String computeContentKey(Command command) {
@@ -195,12 +229,18 @@ final class CatalogStateMachine {
       case Command.Initialize(String catalogId) ->
           state.getHeader().isInitialized()
               ? CommandResult.APPLIED
-              : emitDelta(new Delta.HeaderChange(new Header(catalogId, catalogId, 0, 0, 0, 0)));
+              : emitDelta(
+                  new Delta.HeaderChange(new Header(catalogId, catalogId, 0, 0, 0, 0, null, null)));
       case Command.CreateTable create -> createTable(create);
       case Command.AddColumn add ->
           commitDdl(
               Operation.ALTER,
               TableDefinitions.addColumn(getDefinition(add.tableName()), add.column()));
+      case Command.AlterColumnType alter ->
+          commitDdl(
+              Operation.ALTER,
+              TableDefinitions.alterColumnType(
+                  getDefinition(alter.tableName()), alter.columnName(), alter.columnType()));
       case Command.SetTableOptions set ->
           commitDdl(
               Operation.ALTER,
@@ -225,6 +265,10 @@ final class CatalogStateMachine {
       case Command.SetNodeDraining set -> setNodeDraining(set);
       case Command.RemoveNode remove -> removeNode(remove.nodeId());
       case Command.AdvanceHeader advance -> advanceHeader(advance);
+      case Command.RecordBackup backup -> recordBackup(backup);
+      case Command.Suspend suspend -> suspendCatalog(suspend);
+      case Command.CheckOwnership check -> checkOwnership(check);
+      case Command.StageRestorePart part -> stageRestorePart(part);
       case Command.Restore restore -> restoreBackup(restore);
     };
   }
@@ -434,8 +478,7 @@ final class CatalogStateMachine {
   private CommandResult advanceHeader(Command.AdvanceHeader advance) {
     Header header = state.getHeader();
     if (!header.catalogId().equals(advance.catalogId())) {
-      return CommandResult.createConflict(
-          "The catalog was restored: catalogId=" + header.catalogId());
+      return createHistoryConflict();
     }
     leases.values().removeIf(lease -> lease.expiryMillis() <= catalogTimeMillis);
     long firstRetainedId =
@@ -451,17 +494,128 @@ final class CatalogStateMachine {
             Math.clamp(
                 advance.firstStoredSnapshotId(), header.firstStoredSnapshotId(), firstRetainedId),
             Math.max(header.uploadEpoch(), advance.uploadEpoch()),
-            Math.max(header.backupSnapshotId(), advance.backupSnapshotId()));
+            Math.max(header.backupSnapshotId(), advance.backupSnapshotId()),
+            header.backupPath(),
+            null);
     return advanced.equals(header)
         ? CommandResult.APPLIED
         : emitDelta(new Delta.HeaderChange(advanced));
   }
 
+  private CommandResult recordBackup(Command.RecordBackup backup) {
+    Header header = state.getHeader();
+    return header.catalogId().equals(backup.catalogId())
+            && backup.snapshotId() >= header.backupSnapshotId()
+        ? emitDelta(new Delta.HeaderChange(header.withBackup(backup.snapshotId(), backup.path())))
+        : createHistoryConflict();
+  }
+
+  private CommandResult createHistoryConflict() {
+    return CommandResult.createConflict(
+        "The catalog was suspended or restored: position=" + state.getPosition());
+  }
+
+  private CommandResult suspendCatalog(Command.Suspend suspend) {
+    Header header = state.getHeader();
+    if (header.needsRestore()) {
+      return CommandResult.APPLIED;
+    }
+    if (!header.catalogId().equals(suspend.catalogId())) {
+      return createHistoryConflict();
+    }
+    var suspension = new Suspension(suspend.needsRestore(), suspend.reason(), getActiveSequence());
+    return emitDelta(
+        new Delta.HeaderChange(header.withSuspension(suspend.newCatalogId(), suspension)));
+  }
+
+  /** Excludes the deltas of a suspension, which could otherwise hide that the state is behind. */
+  private long getActiveSequence() {
+    Suspension suspension = state.getHeader().suspension();
+    return suspension == null ? state.getSequence() : suspension.sequence();
+  }
+
+  private CommandResult checkOwnership(Command.CheckOwnership check) {
+    if (!state.getPosition().includes(check.position())) {
+      return createHistoryConflict();
+    }
+    findOwnershipViolation(check)
+        .ifPresent(
+            reason ->
+                suspendCatalog(
+                    new Command.Suspend(
+                        check.position().catalogId(), check.token(), true, reason)));
+    Header header = state.getHeader();
+    if (header.suspension() != null) {
+      if (header.needsRestore()) {
+        return CommandResult.createError(header.suspension().createError());
+      }
+      emitDelta(new Delta.HeaderChange(header.withSuspension(header.catalogId(), null)));
+    }
+    if (check.addsClaim()) {
+      claims.addClaim(check.token());
+    }
+    return CommandResult.APPLIED;
+  }
+
+  private Optional<String> findOwnershipViolation(Command.CheckOwnership check) {
+    String reason = "its disks were rolled back, or another cluster has taken over its files: ";
+    return check.backupSequence() > getActiveSequence()
+        ? Optional.of(
+            reason
+                + "sequence=%d, backupSequence=%d"
+                    .formatted(getActiveSequence(), check.backupSequence()))
+        : check.storedClaims().stream()
+            .filter(claims::isForeign)
+            .findFirst()
+            .map(
+                claim ->
+                    reason + "unknownClaim=" + claim.formatPath(state.getHeader().storageId()));
+  }
+
+  private CommandResult stageRestorePart(Command.StageRestorePart part) {
+    CatalogRestorer.checkRestorable(state);
+    if (part.index() == 0) {
+      restoreParts.clear();
+    } else {
+      checkStagedRestore(part.catalogId());
+    }
+    restoreParts.add(part);
+    return CommandResult.APPLIED;
+  }
+
+  private void checkStagedRestore(String catalogId) {
+    if (restoreParts.isEmpty() || !restoreParts.getFirst().catalogId().equals(catalogId)) {
+      throw new LogLakeException(
+          ErrorCode.DUPLICATE_OBJECT,
+          "Another restore has replaced this one: catalogId=" + catalogId);
+    }
+  }
+
   private CommandResult restoreBackup(Command.Restore restore) {
-    CatalogBackups.checkRestorable(state);
+    CatalogRestorer.checkRestorable(state);
     CatalogState.Image backup = restore.backup();
+    if (backup == null) {
+      checkStagedRestore(restore.catalogId());
+      backup =
+          CatalogCodec.decode(
+              Bytes.concat(
+                  restoreParts.stream()
+                      .map(Command.StageRestorePart::content)
+                      .toArray(byte[][]::new)),
+              CatalogState.Image.class);
+    }
+    restoreParts.clear();
+    Claim claim = restore.claim();
+    if (claim != null) {
+      claims.replaceClaims(List.of(claim));
+      // A remembered commit may not be part of the backup.
+      recentResults.clear();
+    }
+    LongUnaryOperator computeFirstId =
+        usedId -> claim == null ? usedId + RESTORE_ID_GAP : claim.number();
     long snapshotId =
-        Math.max(getNextSnapshotId(), backup.baseSnapshot().snapshotId()) + RESTORE_ID_GAP;
+        computeFirstId.applyAsLong(
+            Math.max(getNextSnapshotId(), backup.baseSnapshot().snapshotId()));
     deltaLog.clear();
     state.loadImage(
         new CatalogState.Image(
@@ -470,9 +624,12 @@ final class CatalogStateMachine {
                 backup.header().storageId(),
                 snapshotId,
                 snapshotId,
-                backup.header().uploadEpoch() + RESTORE_ID_GAP,
-                snapshotId),
-            Math.max(state.getSequence(), backup.sequence()) + RESTORE_ID_GAP,
+                computeFirstId.applyAsLong(backup.header().uploadEpoch()),
+                // The restored state may be newer than every stored backup.
+                claim == null ? snapshotId : 0,
+                null,
+                null),
+            computeFirstId.applyAsLong(Math.max(state.getSequence(), backup.sequence())),
             new SnapshotState.Image(snapshotId, backup.baseSnapshot().tables(), null),
             List.of(),
             state.getNodes(),

@@ -1,5 +1,6 @@
 package io.loglake.catalog;
 
+import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;

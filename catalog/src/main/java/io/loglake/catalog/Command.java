@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.loglake.catalog.Catalog.ColumnDefinition;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.table.SourcePosition;
+import io.loglake.core.type.DataType;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,9 @@ sealed interface Command {
       implements Command {}
 
   record AddColumn(String tableName, ColumnDefinition column) implements Command {}
+
+  record AlterColumnType(String tableName, String columnName, DataType columnType)
+      implements Command {}
 
   record SetTableOptions(String tableName, Map<String, String> options) implements Command {}
 
@@ -54,6 +58,39 @@ sealed interface Command {
       long backupSnapshotId)
       implements Command {}
 
-  /** Replaces a catalog that has no tables with a backup, under a new catalog id. */
-  record Restore(String catalogId, CatalogState.Image backup) implements Command {}
+  /** Allows expiry and topic trimming up to {@code snapshotId}, which {@code path} holds. */
+  record RecordBackup(String catalogId, long snapshotId, String path) implements Command {}
+
+  /** Suspends the history {@code catalogId}. {@code newCatalogId} makes every replica reload. */
+  record Suspend(String catalogId, String newCatalogId, boolean needsRestore, String reason)
+      implements Command {}
+
+  /**
+   * Compares the state with a listing of the object store, and suspends or resumes the catalog.
+   *
+   * @param position the leader's position before the listing
+   * @param backupSequence the sequence of the newest stored backup, or 0
+   * @param token a random id for the new claim, or for the suspended history
+   */
+  record CheckOwnership(
+      CatalogProtocol.Position position,
+      List<Claim> storedClaims,
+      long backupSequence,
+      String token,
+      boolean addsClaim)
+      implements Command {}
+
+  /** One part of the encoded backup for the {@link Restore} with the same {@code catalogId}. */
+  @SuppressWarnings("ArrayRecordComponent") // Jackson encodes only arrays as binary.
+  record StageRestorePart(String catalogId, int index, byte[] content) implements Command {}
+
+  /**
+   * Replaces an empty or suspended catalog with a backup, under a new catalog id.
+   *
+   * @param backup null selects the staged parts; stored log entries may hold the backup itself
+   * @param claim its number is the first snapshot id, sequence and upload epoch; null in those
+   *     entries
+   */
+  record Restore(String catalogId, CatalogState.@Nullable Image backup, @Nullable Claim claim)
+      implements Command {}
 }

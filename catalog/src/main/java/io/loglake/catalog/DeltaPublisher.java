@@ -37,7 +37,7 @@ final class DeltaPublisher {
 
   /** Completes at the next change. Replicas at the same position share one encoded reply. */
   synchronized CompletableFuture<byte[]> awaitUpdate(Position start) {
-    Position latest = Position.of(state);
+    Position latest = state.getPosition();
     return start.includes(latest)
         ? pollsByPosition.computeIfAbsent(start, _ -> new CompletableFuture<>()).copy()
         : CompletableFuture.supplyAsync(() -> CatalogCodec.encode(createUpdate(start)), executor);
@@ -45,7 +45,7 @@ final class DeltaPublisher {
 
   /** Answers the polls that have something new, or all polls. */
   synchronized void completePolls(boolean includesUnchanged) {
-    Position latest = Position.of(state);
+    Position latest = state.getPosition();
     pollsByPosition
         .entrySet()
         .removeIf(
@@ -83,7 +83,7 @@ final class DeltaPublisher {
   }
 
   private Update createUpdate(Position start, int maxBytes) {
-    Position latest = Position.of(state);
+    Position latest = state.getPosition();
     return new Update(
         latest,
         start,

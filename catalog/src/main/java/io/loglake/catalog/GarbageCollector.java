@@ -22,7 +22,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Expires snapshots and deletes the objects that no snapshot can use again. Every decision follows
  * from committed state and stays true later, so a deposed leader that still runs does no harm. Any
- * failure to read that state throws before anything is deleted.
+ * failure to read that state throws before anything is deleted. So does the ownership check, which
+ * runs after the objects are chosen: a later owner starts from a backup that uses none of them.
  */
 final class GarbageCollector {
   private static final Logger LOGGER = LoggerFactory.getLogger(GarbageCollector.class);
@@ -31,12 +32,17 @@ final class GarbageCollector {
   private final CatalogState state;
   private final ObjectStore objectStore;
   private final Function<Command, CommandResult> submitter;
+  private final StoreOwnership ownership;
 
   GarbageCollector(
-      CatalogState state, ObjectStore objectStore, Function<Command, CommandResult> submitter) {
+      CatalogState state,
+      ObjectStore objectStore,
+      Function<Command, CommandResult> submitter,
+      StoreOwnership ownership) {
     this.state = state;
     this.objectStore = objectStore;
     this.submitter = submitter;
+    this.ownership = ownership;
   }
 
   /**
@@ -96,6 +102,9 @@ final class GarbageCollector {
   int collectOrphans() {
     History history = state.getHistory();
     Header header = history.header();
+    if (header.backupPath() == null) {
+      return 0;
+    }
     Set<String> orphans =
         Futures.await(objectStore.listObjects(ObjectPaths.getTablePrefix(header.storageId())))
             .stream()
@@ -147,6 +156,9 @@ final class GarbageCollector {
 
   /** An object whose deletion fails is found again as an orphan. */
   private int deleteObjects(List<String> paths) {
+    if (!paths.isEmpty()) {
+      ownership.checkOwnership();
+    }
     int deletedCount = 0;
     for (List<String> group : Lists.partition(paths, CONCURRENT_DELETE_COUNT)) {
       List<CompletableFuture<Integer>> deletions =

@@ -1,7 +1,6 @@
 package io.loglake.catalog;
 
-import io.loglake.core.ErrorCode;
-import io.loglake.core.LogLakeException;
+import com.google.common.util.concurrent.RateLimiter;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.config.Settings;
@@ -12,9 +11,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The duties and the unreplicated state of one leader in one term. */
 final class Leadership {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Leadership.class);
   private static final Duration MAX_USAGE_TIMEOUT = Duration.ofMinutes(5);
 
   /**
@@ -34,16 +36,19 @@ final class Leadership {
   private final long retentionMillis;
   private final long epochMillis;
   private final long backupIntervalMillis;
+  private final long claimIntervalMillis;
+  private final StoreOwnership ownership;
   private final NodeTracker nodeTracker;
   private final GarbageCollector collector;
   private final FileSettler settler;
   private final CatalogBackups backups;
   private final Counter deletedObjects;
+  private final RateLimiter errorLimiter = RateLimiter.create(1.0 / 60);
   private long epochCheckMillis;
   private long nextBackupMillis;
   private long nextOrphanScanMillis;
   private List<?> backupContent = List.of();
-  private volatile boolean isStoreFull;
+  private long nextClaimMillis;
 
   Leadership(
       long term,
@@ -70,7 +75,9 @@ final class Leadership {
             startCatalogTimeMillis,
             settings.get(CatalogSettings.NODE_TIMEOUT).toMillis(),
             Math.min(retentionMillis, MAX_USAGE_TIMEOUT.toMillis()));
-    this.collector = new GarbageCollector(state, objectStore, submitter);
+    this.claimIntervalMillis = settings.get(CatalogSettings.CLAIM_INTERVAL).toMillis();
+    this.ownership = new StoreOwnership(stateMachine, objectStore, submitter, new SecureRandom());
+    this.collector = new GarbageCollector(state, objectStore, submitter, ownership);
     this.settler =
         new FileSettler(
             state, submitter, settings.get(CatalogSettings.INLINE_FILE_LIMIT), new SecureRandom());
@@ -100,17 +107,13 @@ final class Leadership {
 
   /** Commits what depends only on time and heartbeats. It never waits for the object store. */
   void updateNodesAndEpoch() {
-    if (!state.getHeader().isInitialized()) {
-      var _ =
-          submitter.apply(new Command.Initialize(ObjectPaths.createRandomId(new SecureRandom())));
-    }
     long nowMillis = getCatalogTimeMillis();
     List<NodeInfo> changedNodes = nodeTracker.findChangedNodes(state, nowMillis);
     if (!changedNodes.isEmpty()
         || nowMillis - stateMachine.getCatalogTimeMillis() > MAX_IDLE_MILLIS) {
       var _ = submitter.apply(new Command.UpdateNodes(changedNodes));
     }
-    if (nowMillis / epochMillis > epochCheckMillis / epochMillis) {
+    if (!isSuspended() && nowMillis / epochMillis > epochCheckMillis / epochMillis) {
       CatalogState.Header header = state.getHeader();
       var _ =
           submitter.apply(
@@ -119,40 +122,42 @@ final class Leadership {
     epochCheckMillis = nowMillis;
   }
 
+  /** A suspension that a successful check can end is checked at every call. */
+  void renewClaimIfDue() {
+    long nowMillis = getCatalogTimeMillis();
+    Suspension suspension = state.getHeader().suspension();
+    if (suspension != null && suspension.needsRestore()) {
+      if (errorLimiter.tryAcquire()) {
+        LOGGER.error("{}", suspension.createError().getMessage());
+      }
+    } else if (suspension != null || nowMillis >= nextClaimMillis) {
+      nextClaimMillis = nowMillis + claimIntervalMillis;
+      ownership.renewClaim();
+    }
+  }
+
   void writeBackupIfDue() {
     long snapshotId = state.getLatestSnapshot().snapshotId();
     List<?> content = List.of(snapshotId, state.getProperties(""));
-    if (snapshotId == 0
+    if (isSuspended()
         || getCatalogTimeMillis() < nextBackupMillis
         || content.equals(backupContent)) {
       return;
     }
-    CatalogState.Image image = state.createImage(false);
-    try {
-      backups.writeBackup(image);
-      isStoreFull = false;
-    } catch (LogLakeException exception) {
-      isStoreFull = exception.getErrorCode() == ErrorCode.DISK_FULL;
-      throw exception;
-    }
-    var _ =
-        submitter.apply(
-            new Command.AdvanceHeader(
-                image.header().catalogId(), 0, 0, 0, image.baseSnapshot().snapshotId()));
+    var _ = submitter.apply(backups.writeBackup(state.createImage(false), ownership));
     backupContent = content;
     nextBackupMillis = getCatalogTimeMillis() + backupIntervalMillis;
   }
 
-  /**
-   * Keeps the files of the newest backup, unless only their deletion can make room for a newer one.
-   */
+  /** Keeps the files of the newest backup. */
   void collectGarbage() {
+    if (isSuspended()) {
+      return;
+    }
     long nowMillis = getCatalogTimeMillis();
     OpenSnapshots.Usage usage = nodeTracker.getUsage(state);
     collector.expireSnapshots(
-        nowMillis - retentionMillis,
-        isStoreFull ? Long.MAX_VALUE : state.getHeader().backupSnapshotId(),
-        usage);
+        nowMillis - retentionMillis, state.getHeader().backupSnapshotId(), usage);
     deletedObjects.increment(collector.collectReplacedObjects(usage));
     if (nowMillis >= nextOrphanScanMillis && state.getHeader().isInitialized()) {
       long fileCount =
@@ -166,6 +171,12 @@ final class Leadership {
   }
 
   void settleFiles() {
-    settler.settleFiles();
+    if (!isSuspended()) {
+      settler.settleFiles();
+    }
+  }
+
+  private boolean isSuspended() {
+    return state.getHeader().suspension() != null;
   }
 }

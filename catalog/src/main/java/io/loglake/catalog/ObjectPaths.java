@@ -1,5 +1,6 @@
 package io.loglake.catalog;
 
+import io.loglake.core.storage.ObjectStore;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.regex.Matcher;
@@ -13,7 +14,8 @@ final class ObjectPaths {
   /** An object can be committed in its own upload epoch and in this many later ones. */
   static final int COMMITTABLE_EPOCH_COUNT = 2;
 
-  static final String BACKUP_PREFIX = "catalog-backups/";
+  static final String BACKUP_PREFIX = ObjectStore.CATALOG_PREFIX + "backups/";
+  static final String CLAIM_PREFIX = ObjectStore.CATALOG_PREFIX + "claims/";
   private static final Pattern TABLE_OBJECT =
       Pattern.compile("tables/(\\w+)/(\\d{1,18})/(\\d{1,18})-\\w+\\.(?:parquet|manifest)");
 

@@ -6,6 +6,7 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
+import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,7 +19,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** Validates DDL and derives table definitions from it. */
-final class TableDefinitions {
+public final class TableDefinitions {
   private static final int MAX_COLUMN_COUNT = 1600;
   private static final int MAX_NAME_LENGTH = 255;
   private static final Set<TypeKind> BUCKET_KEY_TYPES =
@@ -36,7 +37,7 @@ final class TableDefinitions {
 
   private TableDefinitions() {}
 
-  static TableDefinition createTable(
+  public static TableDefinition createTable(
       long tableId, String name, List<ColumnDefinition> definitions, Map<String, String> options) {
     validateName("table", name);
     TableOptions.parse(name, options);
@@ -76,7 +77,7 @@ final class TableDefinitions {
         tableId, name, schema, Collections.unmodifiableMap(new TreeMap<>(options)));
   }
 
-  static TableDefinition addColumn(TableDefinition table, ColumnDefinition definition) {
+  public static TableDefinition addColumn(TableDefinition table, ColumnDefinition definition) {
     TableSchema schema = table.schema();
     List<Column> columns = new ArrayList<>(schema.columns());
     insertColumn(columns, definition);
@@ -97,7 +98,7 @@ final class TableDefinitions {
         table.options());
   }
 
-  static TableDefinition setOptions(TableDefinition table, Map<String, String> changes) {
+  public static TableDefinition setOptions(TableDefinition table, Map<String, String> changes) {
     Map<String, String> options = new TreeMap<>(table.options());
     options.putAll(changes);
     TableOptions.parse(table.name(), options);

@@ -11,6 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -23,12 +24,17 @@ import org.jspecify.annotations.Nullable;
  * @param epochUnit the unit of numeric timestamps
  */
 public record TableOptions(
-    String kafkaTopic, int kafkaPartitions, @Nullable Duration retention, TimeUnit epochUnit) {
+    String kafkaTopic,
+    int kafkaPartitions,
+    @Nullable Duration retention,
+    TimeUnit epochUnit,
   public static final String TIME_COLUMN = "time_column";
   public static final String PARTITION_BY = "partition_by";
   public static final String BUCKET_BY = "bucket_by";
   public static final String KAFKA_TOPIC = "kafka_topic";
   public static final String KAFKA_PARTITIONS = "kafka_partitions";
+  public static final String KAFKA_START = "kafka_start";
+  public static final String KAFKA_ALLOW_COMPACTED = "kafka_allow_compacted";
   public static final String FORMAT = "format";
   public static final String RETENTION = "retention";
   public static final String EPOCH_UNIT = "epoch_unit";
@@ -40,11 +46,15 @@ public record TableOptions(
           BUCKET_BY,
           KAFKA_TOPIC,
           KAFKA_PARTITIONS,
+          KAFKA_START,
+          KAFKA_ALLOW_COMPACTED,
           FORMAT,
           RETENTION,
           EPOCH_UNIT);
   private static final Pattern TOPIC_NAME =
       Pattern.compile("(?!\\.{1,2}$)(?!__)[A-Za-z0-9._-]{1,249}");
+  private static final Pattern RETENTION_PATTERN =
+      Pattern.compile("\\s*(\\d{1,18}(?:\\.\\d{1,9})?)\\s*([a-z]+)\\s*");
   private static final int MAX_KAFKA_PARTITIONS = 10_000;
   private static final Map<String, TimeUnit> EPOCH_UNITS =
       Map.of(
@@ -75,6 +85,20 @@ public record TableOptions(
     if (!format.equalsIgnoreCase("json")) {
       throw createValueError(FORMAT, format, "'json'");
     }
+    String unitText = options.getOrDefault(EPOCH_UNIT, "ms");
+    TimeUnit epochUnit = EPOCH_UNITS.get(unitText.toLowerCase(Locale.ROOT));
+    if (epochUnit == null) {
+      throw createValueError(EPOCH_UNIT, unitText, "'s', 'ms', 'us' or 'ns'");
+    }
+    String start = options.get(KAFKA_START);
+    return new TableOptions(
+        parseTopic(tableName, options),
+        parsePartitionCount(options.getOrDefault(KAFKA_PARTITIONS, "16")),
+        parseRetention(options.getOrDefault(RETENTION, "none")),
+        epochUnit,
+  }
+
+  private static String parseTopic(String tableName, Map<String, String> options) {
     String topic = options.getOrDefault(KAFKA_TOPIC, tableName);
     if (!TOPIC_NAME.matcher(topic).matches()) {
       throw createValueError(
@@ -82,22 +106,33 @@ public record TableOptions(
           topic,
           "1 to 249 letters, digits, '.', '_' or '-', not starting with '__' (the default is the table name)");
     }
-    String unitText = options.getOrDefault(EPOCH_UNIT, "ms");
-    TimeUnit epochUnit = EPOCH_UNITS.get(unitText.toLowerCase(Locale.ROOT));
-    if (epochUnit == null) {
-      throw createValueError(EPOCH_UNIT, unitText, "'s', 'ms', 'us' or 'ns'");
+    return topic;
+  }
+
+  /** Refuses values in a new statement that {@link #parse} must accept in a stored table. */
+  public static void validateNewOptions(Map<String, String> options) {
+    String retention = options.getOrDefault(RETENTION, "none");
+    Matcher matcher = RETENTION_PATTERN.matcher(retention.toLowerCase(Locale.ROOT));
+    if (matcher.matches() && matcher.group(2).equals("m")) {
+      throw createValueError(
+          RETENTION,
+          retention,
+          "'%1$s minutes' or '%1$s months'; the unit m is ambiguous".formatted(matcher.group(1)));
     }
-    return new TableOptions(
-        topic,
-        parsePartitionCount(options.getOrDefault(KAFKA_PARTITIONS, "16")),
-        parseRetention(options.getOrDefault(RETENTION, "none")),
-        epochUnit);
   }
 
   static LogLakeException createValueError(String key, String value, String expectedForm) {
     return new LogLakeException(
         ErrorCode.INVALID_PARAMETER_VALUE,
         "Invalid value '%s' of table option %s: expected %s".formatted(value, key, expectedForm));
+  }
+
+  private static boolean parseBoolean(String key, String text) {
+    try {
+      return Units.parseBoolean(text);
+    } catch (IllegalArgumentException _) {
+      throw createValueError(key, text, "'true' or 'false'");
+    }
   }
 
   private static int parsePartitionCount(String text) {
@@ -113,16 +148,39 @@ public record TableOptions(
     if (text.equalsIgnoreCase("none")) {
       return null;
     }
-    String expectedForm = "a positive duration such as '12h' or '30d', or 'none'";
-    Duration retention;
-    try {
-      retention = Units.parseDuration(text);
-    } catch (IllegalArgumentException _) {
-      throw createValueError(RETENTION, text, expectedForm);
+    Matcher matcher = RETENTION_PATTERN.matcher(text.toLowerCase(Locale.ROOT));
+    long millis =
+        matcher.matches()
+            ? convertToMillis(Double.parseDouble(matcher.group(1)), matcher.group(2))
+            : 0;
+    if (millis <= 0) {
+      throw createValueError(
+          RETENTION,
+          text,
+          "a positive duration such as '12 hours', '30 days' or '13 months', or 'none'");
     }
-    if (!retention.isPositive()) {
-      throw createValueError(RETENTION, text, expectedForm);
-    }
-    return retention;
+    return Duration.ofMillis(millis);
+  }
+
+  /**
+   * Returns 0 for an unknown unit. Months and years have their maximum length, so no row expires
+   * early.
+   */
+  private static long convertToMillis(double count, String unit) {
+    long dayMillis = TimeUnit.DAYS.toMillis(1);
+    return (long)
+        switch (unit) {
+          case "ms", "millisecond", "milliseconds" -> count;
+          case "s", "sec", "second", "seconds" -> count * TimeUnit.SECONDS.toMillis(1);
+          // Only stored options can have "m"; see validateNewOptions.
+          case "m", "min", "mins", "minute", "minutes" -> count * TimeUnit.MINUTES.toMillis(1);
+          case "h", "hour", "hours" -> count * TimeUnit.HOURS.toMillis(1);
+          case "d", "day", "days" -> count * dayMillis;
+          case "w", "week", "weeks" -> count * 7 * dayMillis;
+          case "mon", "mons", "month", "months" ->
+              (Math.floor(count / 12) * 366 + (count % 12) * 31) * dayMillis;
+          case "y", "year", "years" -> count * 366 * dayMillis;
+          default -> 0;
+        };
   }
 }

@@ -68,7 +68,12 @@ class AgedCatalogBenchmark {
             ((InstantSource) () -> Instant.ofEpochMilli(nowMillis.get())).withZone(ZoneOffset.UTC));
     catalog.submitCommand(new Command.Initialize("aged" + commitCount));
     var writer = new Writer(catalog, TestTables.createTable(catalog, "events"));
-    var collector = new GarbageCollector(state, objectStore, catalog::submitCommand);
+    var collector =
+        new GarbageCollector(
+            state,
+            objectStore,
+            catalog::submitCommand,
+            new StoreOwnership(stateMachine, objectStore, catalog::submitCommand, new Random(1)));
     var settler =
         new FileSettler(
             state,
@@ -102,7 +107,7 @@ class AgedCatalogBenchmark {
     try (var cluster =
         new TestCluster(Files.createTempDirectory(directory, name), 3, objectStore)) {
       CatalogClient client = cluster.startAll().startClient("writer");
-      client.submitCommand(new Command.Restore("restored", image));
+      client.submitCommand(new Command.Restore("restored", image, null));
       var writer = new Writer(client, 1);
       double[] commitMillis =
           IntStream.range(firstSecond, firstSecond + COMMITS_PER_HOUR)

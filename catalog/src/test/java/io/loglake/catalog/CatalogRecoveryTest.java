@@ -13,6 +13,7 @@ import io.loglake.core.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -147,6 +148,35 @@ class CatalogRecoveryTest {
     }
   }
 
+  @Test
+  void recoversRebootedMemberOfFiveWhileAnotherStaysDown() throws IOException {
+    try (var cluster = new TestCluster(directory, 5).startAll()) {
+      CatalogClient client = cluster.startClient("writer");
+      long tableId = createTable(client, "events");
+      waitUntil(() -> Stream.of(1, 2, 3, 4).allMatch(index -> cluster.getSnapshotId(index) == 1));
+      cluster.stopMember(0);
+      cluster.stopMember(1);
+      cluster.deleteWitness(1);
+      appendRows(client, tableId, 0, 1);
+
+      cluster.startMember(1);
+
+      waitUntil(() -> cluster.getSnapshotId(1) == 2);
+      cluster.stopMember(2);
+      appendRows(client, tableId, 1, 2);
+    }
+  }
+
+  @Test
+  void electsLeaderWhenVotesAreSlowerThanElectionTimeout() {
+    try (var cluster = new TestCluster(directory, 3)) {
+      cluster.settings.put("catalog.election_timeout", "300ms");
+      cluster.voteReplyDelay = Duration.ofMillis(700);
+
+      assertThat(createTable(cluster.startAll().startClient("writer"), "events")).isEqualTo(1);
+    }
+  }
+
   enum FollowerDamage {
     EMPTY,
     OLD_COPY,
@@ -196,9 +226,36 @@ class CatalogRecoveryTest {
       cluster.startMember(follower);
 
       waitUntil(() -> cluster.getSnapshotId(follower) == 61);
+      cluster.awaitRecovery();
       cluster.stopMember((follower + 1) % 3);
       appendRows(client, tableId, 60, 61);
       assertThat(readTable(client, tableId).getRowCount()).isEqualTo(61);
+    }
+  }
+
+  @Test
+  void reportsNoRecoveryForStateLoadedFromUnprovenDisk() throws IOException {
+    try (var cluster = new TestCluster(directory, 3)) {
+      cluster.settings.put("catalog.log_snapshot_entries", "1");
+      CatalogClient client = cluster.startAll().startClient("writer");
+      long tableId = createTable(client, "events");
+      // A member writes its Raft snapshot before it applies further entries.
+      waitUntil(() -> cluster.getSnapshotId(1) == 1);
+      appendRows(client, tableId, 0, 1);
+      waitUntil(() -> cluster.getSnapshotId(1) == 2);
+      cluster.stopMember(1);
+      cluster.deleteWitness(1);
+      cluster.cutLink("member1", 0);
+
+      cluster.startMember(1);
+
+      waitUntil(() -> cluster.getSnapshotId(1) >= 1);
+      appendRows(client, tableId, 1, 2);
+      assertThat(cluster.hasRecovered(1)).isFalse();
+      cluster.healLinks();
+      cluster.awaitRecovery();
+      cluster.stopMember(0);
+      appendRows(client, tableId, 2, 3);
     }
   }
 

@@ -46,7 +46,8 @@ final class CatalogSimulation {
 
   private final Random random;
   private final MemoryObjectStore objects = new MemoryObjectStore();
-  private final ObjectStore faultyStore = new FaultyStore();
+  private final ObjectStore faultyStore =
+      new InterleavingStore(new FaultyStore(), this::interleaveSteps);
   private final ManifestStore manifestStore =
       new ManifestStore(() -> faultyStore, 0, Runnable::run);
   private final CatalogStateMachine leader = new CatalogStateMachine(manifestStore);
@@ -81,6 +82,7 @@ final class CatalogSimulation {
     submitAsLeader(new Command.Initialize("simulated"));
     IntStream.range(0, 3).forEach(index -> nodes.add(new Node("node" + index)));
     TestTables.createTable(nodes.getFirst(), "events");
+    submitAsLeader(new Command.RecordBackup("simulated", 1, "backup"));
     hasFaults = true;
     for (int step = 0; step < STEP_COUNT; step++) {
       runStep();
@@ -323,7 +325,7 @@ final class CatalogSimulation {
 
   /** Retention is 0, so only the nodes' reports protect their snapshots. */
   private void collectGarbage() {
-    var collector = new GarbageCollector(state, faultyStore, this::submitAsLeader);
+    var collector = createCollector();
     OpenSnapshots.Usage usage = nodeTracker.getUsage(state);
     interleaveSteps();
     collector.expireSnapshots(nowMillis, Long.MAX_VALUE, usage);
@@ -331,10 +333,15 @@ final class CatalogSimulation {
   }
 
   private void collectOrphans() {
-    eventCounts.merge(
-        "deleted orphan",
-        new GarbageCollector(state, faultyStore, this::submitAsLeader).collectOrphans(),
-        Integer::sum);
+    eventCounts.merge("deleted orphan", createCollector().collectOrphans(), Integer::sum);
+  }
+
+  private GarbageCollector createCollector() {
+    return new GarbageCollector(
+        state,
+        faultyStore,
+        this::submitAsLeader,
+        new StoreOwnership(leader, faultyStore, this::submitAsLeader, random));
   }
 
   private CommandResult submitAsLeader(Command command) {
@@ -527,24 +534,21 @@ final class CatalogSimulation {
     }
   }
 
-  /**
-   * Fails calls, omits listed objects, and lets other actors run around writes, listings and
-   * deletions.
-   */
+  /** Fails calls and omits listed objects. */
   private final class FaultyStore implements ObjectStore {
     @Override
     public CompletableFuture<Void> writeObject(String path, byte[] content) {
-      return runInterleaved(() -> objects.writeObject(path, content));
+      return runOrFail(() -> objects.writeObject(path, content));
     }
 
     @Override
     public CompletableFuture<Void> deleteObject(String path) {
-      return runInterleaved(() -> objects.deleteObject(path));
+      return runOrFail(() -> objects.deleteObject(path));
     }
 
     @Override
     public CompletableFuture<byte[]> readObject(String path) {
-      return drawFault() ? CompletableFuture.failedFuture(createFault()) : objects.readObject(path);
+      return runOrFail(() -> objects.readObject(path));
     }
 
     @Override
@@ -555,7 +559,7 @@ final class CatalogSimulation {
 
     @Override
     public CompletableFuture<List<ObjectInfo>> listObjects(String prefix) {
-      return runInterleaved(
+      return runOrFail(
           () ->
               objects
                   .listObjects(prefix)
@@ -567,12 +571,8 @@ final class CatalogSimulation {
                               .toList()));
     }
 
-    private <T> CompletableFuture<T> runInterleaved(Supplier<CompletableFuture<T>> operation) {
-      interleaveSteps();
-      CompletableFuture<T> result =
-          drawFault() ? CompletableFuture.failedFuture(createFault()) : operation.get();
-      interleaveSteps();
-      return result;
+    private <T> CompletableFuture<T> runOrFail(Supplier<CompletableFuture<T>> operation) {
+      return drawFault() ? CompletableFuture.failedFuture(createFault()) : operation.get();
     }
   }
 }

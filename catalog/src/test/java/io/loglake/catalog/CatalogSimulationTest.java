@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.stream.LongStream;
@@ -26,32 +27,45 @@ class CatalogSimulationTest {
 
   @Test
   void keepsInvariantsUnderRaces() {
-    Map<String, Integer> eventCounts = new ConcurrentHashMap<>();
+    assertSeedsPass(
+        (seed, eventCounts) -> new CatalogSimulation(seed, eventCounts).run(),
+        List.of(
+            "append",
+            "append conflict",
+            "compact",
+            "compact conflict",
+            "fenced",
+            "settle",
+            "drop",
+            "node down",
+            "deleted replaced",
+            "deleted orphan"));
+  }
 
+  @Test
+  void keepsFilesAndSourceThroughRollbacksAndTakeovers() {
+    assertSeedsPass(
+        (seed, eventCounts) -> new OwnershipSimulation(seed, eventCounts).run(),
+        List.of(
+            "rollback", "superseded", "restored backup", "restored own state", "restore refused"));
+  }
+
+  private static void assertSeedsPass(
+      BiConsumer<Long, Map<String, Integer>> simulation, List<String> expectedEvents) {
+    Map<String, Integer> eventCounts = new ConcurrentHashMap<>();
     LongStream.range(0, SEED_COUNT)
         .parallel()
         .forEach(
             seed -> {
               try {
-                new CatalogSimulation(seed, eventCounts).run();
+                simulation.accept(seed, eventCounts);
               } catch (AssertionError | RuntimeException failure) {
                 throw new AssertionError("Simulation failed: seed=" + seed, failure);
               }
             });
 
     System.out.println("seedCount=" + SEED_COUNT + ", eventCounts=" + new TreeMap<>(eventCounts));
-    assertThat(
-            List.of(
-                "append",
-                "append conflict",
-                "compact",
-                "compact conflict",
-                "fenced",
-                "settle",
-                "drop",
-                "node down",
-                "deleted replaced",
-                "deleted orphan"))
+    assertThat(expectedEvents)
         .allSatisfy(event -> assertThat(eventCounts.get(event)).as(event).isPositive());
   }
 

@@ -78,7 +78,8 @@ class LocalCatalogTest {
         .extracting(Column::fieldId)
         .containsExactly(10, 13, 16, 19, 1, 2, 3);
     assertThat(TableOptions.parse(definition))
-        .isEqualTo(new TableOptions("events", 16, Duration.ofDays(30), TimeUnit.MILLISECONDS));
+        .isEqualTo(
+            new TableOptions(
   }
 
   @Test

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
@@ -45,13 +46,20 @@ class ReplicatedCatalogTest {
       long tableId = createTable(writer, "events");
       readTable(reader, tableId);
       List<Long> notifiedIds = new CopyOnWriteArrayList<>();
-      reader.addChangeListener(change -> notifiedIds.add(change.snapshotId()));
+      var listenerRelease = new CompletableFuture<Void>();
+      reader.addChangeListener(
+          change -> {
+            listenerRelease.join();
+            notifiedIds.add(change.snapshotId());
+          });
 
       for (int offset = 0; offset < 50; offset++) {
         appendRows(writer, tableId, offset, offset + 1);
         assertThat(readTable(reader, tableId).getRowCount()).isEqualTo(offset + 1);
       }
 
+      listenerRelease.complete(null);
+      waitUntil(() -> notifiedIds.size() == 50);
       assertThat(notifiedIds).isEqualTo(LongStream.rangeClosed(2, 51).boxed().toList());
       assertThat(reader.listSnapshots())
           .hasSize(51)

@@ -12,6 +12,7 @@ import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
 import io.loglake.core.config.Settings;
 import io.loglake.core.storage.MemoryObjectStore;
+import io.loglake.core.storage.ObjectStore;
 import io.loglake.rpc.NettyRpcClient;
 import io.loglake.rpc.NettyRpcServer;
 import io.loglake.rpc.RpcClient;
@@ -39,15 +40,23 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 
 /**
  * Catalog members and clients in one process, on real sockets and directories, with links that a
  * test can cut.
  */
 final class TestCluster implements AutoCloseable {
-  final MemoryObjectStore objectStore;
+  final ObjectStore objectStore;
   final Map<String, String> settings =
-      new HashMap<>(Map.of("catalog.commit_interval", "0ms", "catalog.request_timeout", "30s"));
+      new HashMap<>(
+          Map.of(
+              "catalog.commit_interval",
+              "0ms",
+              "catalog.request_timeout",
+              "30s",
+              "catalog.claim_interval",
+              "1s"));
   private final Path directory;
   private final RpcOptions rpcOptions = RpcOptions.create("secret");
   private final NettyRpcClient rpcClient = new NettyRpcClient(rpcOptions);
@@ -60,12 +69,13 @@ final class TestCluster implements AutoCloseable {
       new ConcurrentHashMap<>();
   private final Set<String> cutLinks = ConcurrentHashMap.newKeySet();
   final AtomicInteger submitRepliesToLose = new AtomicInteger();
+  volatile Duration voteReplyDelay = Duration.ZERO;
 
   TestCluster(Path directory, int memberCount) {
     this(directory, memberCount, new MemoryObjectStore());
   }
 
-  TestCluster(Path directory, int memberCount, MemoryObjectStore objectStore) {
+  TestCluster(Path directory, int memberCount, ObjectStore objectStore) {
     this.objectStore = objectStore;
     this.directory = directory;
     for (int index = 0; index < memberCount; index++) {
@@ -182,8 +192,13 @@ final class TestCluster implements AutoCloseable {
     return leader.get();
   }
 
-  CatalogService getMember(int index) {
-    return members.get(index);
+  boolean hasRecovered(int index) {
+    return members.get(index).hasRecovered();
+  }
+
+  /** Waits until every running member counts toward a majority, so that another can be stopped. */
+  void awaitRecovery() {
+    waitUntil(() -> members.keySet().stream().allMatch(this::hasRecovered));
   }
 
   long getSnapshotId(int index) {
@@ -285,6 +300,12 @@ final class TestCluster implements AutoCloseable {
       }
       return rpcClient
           .call(address, method, request, timeout)
+          .thenApplyAsync(
+              reply -> reply,
+              isVote(method, request)
+                  ? CompletableFuture.delayedExecutor(
+                      voteReplyDelay.toMillis(), TimeUnit.MILLISECONDS)
+                  : Runnable::run)
           .thenApply(
               reply -> {
                 if (method.equals(CatalogProtocol.SUBMIT)
@@ -294,6 +315,16 @@ final class TestCluster implements AutoCloseable {
                 return reply;
               });
     };
+  }
+
+  /** A pre-vote writes nothing to disk. */
+  private static boolean isVote(RpcMethod method, byte[] request) {
+    try {
+      return method.name().endsWith("request_vote")
+          && !RequestVoteRequestProto.parseFrom(request).getPreVote();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   private NodeContext createContext(String nodeId, Map<String, String> extraSettings) {

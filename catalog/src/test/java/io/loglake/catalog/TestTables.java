@@ -15,6 +15,7 @@ import io.loglake.core.table.TimeRange;
 import io.loglake.core.type.DataType;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 
 /** Builds tables, files and checkpoints for tests. */
 final class TestTables {
@@ -43,6 +44,21 @@ final class TestTables {
         BucketRange.ALL,
         new TimeRange(0, 1000),
         rowCount,
+        Map.of());
+  }
+
+  /** Returns a one-row file whose metadata does not compress. */
+  static DataFile createRandomFile(String path, Random random) {
+    long minMillis = random.nextLong(1L << 60);
+    return new DataFile(
+        path,
+        0,
+        1,
+        random.nextLong(1 << 30, 1L << 60),
+        random.nextInt(1, 1 << 30),
+        BucketRange.ALL,
+        new TimeRange(minMillis, minMillis + random.nextLong(1L << 60)),
+        random.nextLong(),
         Map.of());
   }
 

@@ -17,17 +17,22 @@ final class CatalogCommand {
 
   @Command(
       name = "restore",
-      description = "Load a backup from the object store into a catalog that has no tables.")
+      description =
+          "Load a backup from the object store into a catalog that is suspended or has no tables.")
   void restoreBackup(
       @Mixin ClusterLocation location,
       @Option(
               names = "--backup",
               paramLabel = "PATH",
-              description = "Default: the newest backup of the earlier catalog.")
+              description = "Default: the newest state that exists.")
           @Nullable String backupPath) {
     try (ClusterConnection connection = location.connect()) {
-      String path = connection.getCatalog().restoreBackup(backupPath);
-      Objects.requireNonNull(specification).commandLine().getOut().println("Restored " + path);
+      String source =
+          connection
+              .getCatalog()
+              .restoreBackup(backupPath)
+              .orElse("the catalog's own state, which no backup is newer than");
+      Objects.requireNonNull(specification).commandLine().getOut().println("Restored " + source);
     }
   }
 }

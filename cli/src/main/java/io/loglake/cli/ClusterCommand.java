@@ -5,6 +5,7 @@ import io.loglake.core.Json;
 import io.loglake.core.cluster.Role;
 import io.loglake.core.config.Settings;
 import io.loglake.server.config.ServerSettings;
+import io.loglake.server.http.MonitoringEndpoints;
 import io.loglake.server.local.ClusterOptions;
 import io.loglake.server.local.ClusterStatus;
 import io.loglake.server.local.LocalCluster;
@@ -182,6 +183,7 @@ final class ClusterCommand {
     @Override
     public void run() {
       LocalCluster cluster = new LocalCluster(directory);
+      cluster.checkRollingRestart(MonitoringEndpoints.COMPATIBILITY_VERSION);
       boolean hasRestartedQueryNode = false;
       for (ClusterStatus.NodeStatus node : cluster.getStatus().nodes()) {
         if (node.sqlUrl() != null && hasRestartedQueryNode) {

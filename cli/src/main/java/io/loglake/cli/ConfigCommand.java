@@ -69,6 +69,7 @@ final class ConfigCommand {
         new ArrayList<>(List.of(NodeSettings.CLUSTER_SECRET, ServerSettings.ADMIN_PASSWORD));
     if (!values.containsKey(IngestSettings.BOOTSTRAP_SERVERS.key())) {
       secrets.add(IngestSettings.PASSWORD);
+      secrets.add(IngestSettings.PRODUCER_PASSWORD);
     }
     secrets.forEach(secret -> values.putIfAbsent(secret.key(), Secrets.generateSecret()));
     PrivateFiles.writeFile(file.toAbsolutePath(), Configuration.formatFile(values));

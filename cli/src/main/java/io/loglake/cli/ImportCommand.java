@@ -8,6 +8,7 @@ import io.loglake.server.ClusterLocation;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -21,9 +22,11 @@ import picocli.CommandLine.Spec;
 /** {@code loglake import}. */
 @Command(
     name = "import",
-    description = "Load JSON Lines or CSV files, plain or gzip, into a table.")
+    description = "Load JSON or CSV files, plain or gzip, into a table, exactly once.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 final class ImportCommand implements Callable<Integer> {
+  private static final int REJECTIONS_EXIT_CODE = 3;
+
   @Spec private CommandSpec command;
   @Mixin private ClusterLocation location;
 
@@ -45,11 +48,30 @@ final class ImportCommand implements Callable<Integer> {
   @Option(
       names = "--null",
       paramLabel = "TEXT",
-      description = "CSV cell that means NULL, besides the empty one.")
+      description = "Unquoted CSV cell that means NULL, besides the empty one.")
   private String nullText = ImportOptions.DEFAULTS.nullText();
 
   @Option(names = "--decimal-comma", description = "CSV numbers are written like 1.234,5.")
   private boolean hasDecimalComma;
+
+  @Option(
+      names = "--columns",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Columns of CSV files that have no header, in order.")
+  private List<String> columnNames = new ArrayList<>();
+
+  @Option(
+      names = "--quoting",
+      paramLabel = "Q",
+      description = "csv (quotes enclose cells) or none (quotes are text). Default: by content.")
+  private ImportOptions.@Nullable Quoting quoting;
+
+  @Option(
+      names = "--import-id",
+      paramLabel = "ID",
+      description = "A file is loaded once for each ID. Pass a new one to load it again.")
+  private String importId = ImportOptions.DEFAULTS.importId();
 
   @Parameters(arity = "1..*", paramLabel = "FILE", description = "Files to load.")
   private List<Path> files;
@@ -61,16 +83,22 @@ final class ImportCommand implements Callable<Integer> {
       FileImporter.Result result =
           new FileImporter(connection.getCatalog(), topics, command.commandLine().getErr()::println)
               .importFiles(
-                  tableName, files, new ImportOptions(format, charset, nullText, hasDecimalComma));
+                  tableName,
+                  files,
+                  new ImportOptions(
+                      format, charset, nullText, hasDecimalComma, columnNames, quoting, importId));
       command
           .commandLine()
           .getOut()
           .printf(
-              "Saved %d records, rejected %d%s%n",
+              "Saved %d records, rejected %d%s%s%n",
               result.savedCount(),
               result.rejectedCount(),
-              result.rejectedCount() > 0 ? " (see system.rejected_records)" : "");
+              result.rejectedCount() > 0 ? " (see system.rejected_records)" : "",
+              result.alreadyLoadedCount() > 0
+                  ? "; %d were already loaded".formatted(result.alreadyLoadedCount())
+                  : "");
+      return result.rejectedCount() > 0 ? REJECTIONS_EXIT_CODE : 0;
     }
-    return 0;
   }
 }

@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Objects;
@@ -23,7 +24,9 @@ import org.jline.terminal.Terminal;
 import org.jline.terminal.TerminalBuilder;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
+import org.postgresql.core.BaseConnection;
 import org.postgresql.core.Parser;
+import org.postgresql.core.TransactionState;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -35,6 +38,8 @@ import picocli.CommandLine.Spec;
     description = "Run SQL from -c or standard input, or open an interactive shell.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 final class SqlCommand implements Callable<Integer> {
+  private static final Pattern BEGIN_STATEMENT =
+      Pattern.compile("(?is)(?>\\s+|--[^\\n]*|/\\*.*?\\*/)*+(BEGIN|START)\\b");
   private static final Pattern QUIT_COMMAND =
       Pattern.compile("(?i)\\s*(\\\\q|quit|exit)\\s*;?\\s*");
 
@@ -145,19 +150,36 @@ final class SqlCommand implements Callable<Integer> {
       if (removeLineComments(statementText).isEmpty()) {
         continue;
       }
+      // A transaction that the user began stays open until the user ends it.
+      boolean commitsStatement =
+          connection.unwrap(BaseConnection.class).getTransactionState() == TransactionState.IDLE
+              && !BEGIN_STATEMENT.matcher(statementText).lookingAt();
+      boolean hasResult;
       try (Statement statement = connection.createStatement()) {
         statement.setEscapeProcessing(false);
         statement.setFetchSize(10_000);
-        if (statement.execute(statementText)) {
+        hasResult = statement.execute(statementText);
+        printNotices(statement.getWarnings());
+        if (hasResult) {
           ResultPrinter.printResult(output, statement.getResultSet(), format);
-        } else if (format == ResultPrinter.Format.TABLE) {
-          output.println("OK");
         }
       } finally {
-        if (!connection.isClosed()) {
+        if (commitsStatement && !connection.isClosed()) {
           connection.commit();
         }
       }
+      // DDL takes effect at commit, whose notices the driver attaches to the connection.
+      printNotices(connection.getWarnings());
+      connection.clearWarnings();
+      if (!hasResult && format == ResultPrinter.Format.TABLE) {
+        output.println("OK");
+      }
+    }
+  }
+
+  private void printNotices(@Nullable SQLWarning first) {
+    for (SQLWarning notice = first; notice != null; notice = notice.getNextWarning()) {
+      command.commandLine().getErr().println("NOTICE: " + notice.getMessage());
     }
   }
 

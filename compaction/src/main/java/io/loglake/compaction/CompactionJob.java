@@ -8,6 +8,7 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.storage.ByteRange;
 import io.loglake.core.storage.MemoryObjectStore;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.BucketRange;
@@ -61,6 +62,7 @@ final class CompactionJob {
         plan.inputs().stream()
             .filter(file -> !RetentionPolicy.isFullyExpired(file, plan.expiryMillis()))
             .toList();
+    checkReachable(readFiles);
     List<MergeTask.Result> results =
         runTasks(
             isMerge
@@ -93,6 +95,8 @@ final class CompactionJob {
 
   /**
    * The plan came from the local replica, which may be stale, and its tasks may have taken minutes.
+   * Fails with the paths of all unreachable {@code files}. A task would find only one of them for
+   * each attempt, so the other files might never merge.
    */
   private boolean isRetentionUnchanged() {
     try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
@@ -103,6 +107,24 @@ final class CompactionJob {
                   Objects.equals(
                       TableOptions.parse(table.getDefinition()).retention(), plan.retention()))
           .isPresent();
+  private void checkReachable(List<DataFile> files) {
+    List<String> paths =
+        files.stream()
+            .map(
+                file ->
+                    store
+                        .readRanges(
+                            file.path(),
+                            List.of(new ByteRange(0, 1)),
+                            ObjectStore.ReadPriority.BACKGROUND)
+                        .handle((_, failure) -> Optional.ofNullable(failure).map(_ -> file.path())))
+            .toList()
+            .stream()
+            .flatMap(read -> Futures.await(read).stream())
+            .toList();
+    if (!paths.isEmpty()) {
+      throw new LogLakeException(
+          ErrorCode.UNAVAILABLE, "Input files are unreachable: paths=" + paths);
     }
   }
 
@@ -131,7 +153,7 @@ final class CompactionJob {
                     targetFileBytes,
                     Long.MIN_VALUE,
                     mainTimes,
-                    parts.size() > 1))
+                    parts.size() > 1,
         .filter(task -> !task.inputs().isEmpty())
         .toList();
   }
@@ -146,7 +168,7 @@ final class CompactionJob {
         targetFileBytes,
         plan.expiryMillis(),
         new TimeRange(plan.expiryMillis(), Long.MAX_VALUE),
-        false);
+        false,
   }
 
   private List<MergeTask.Result> runTasks(List<MergeTask> tasks) {
@@ -180,6 +202,7 @@ final class CompactionJob {
             targetFileBytes,
             Long.MIN_VALUE,
             TimeRange.ALL,
+            false,
             false);
     return new MergeRunner(
             task,

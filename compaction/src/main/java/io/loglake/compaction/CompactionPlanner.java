@@ -1,5 +1,6 @@
 package io.loglake.compaction;
 
+import com.google.common.base.Ascii;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.CommitResult;
@@ -277,7 +278,7 @@ final class CompactionPlanner implements AutoCloseable {
           job.key.tableId(),
           job.plan.operation(),
           job.plan.inputs().size(),
-          problem);
+          Ascii.truncate(problem, MAX_LOGGED_CAUSE_LENGTH, "..."));
     }
     return true;
   }

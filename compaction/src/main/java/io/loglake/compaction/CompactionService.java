@@ -39,10 +39,10 @@ public final class CompactionService implements AutoCloseable {
   private final MergeWorker worker;
   private final Supplier<CompactionPlanner> plannerFactory;
 
-  /** Two threads, so that the lease is renewed while the planner loads manifests. */
+  /** One thread per step, so that the lease is renewed while the planner loads manifests. */
   private final ScheduledExecutorService scheduler =
       Executors.newScheduledThreadPool(
-          2, Thread.ofPlatform().daemon().name("compaction-planner-", 0).factory());
+          3, Thread.ofPlatform().daemon().name("compaction-planner-", 0).factory());
 
   private volatile @Nullable CompactionPlanner planner;
   private volatile boolean holdsLease;
@@ -63,7 +63,7 @@ public final class CompactionService implements AutoCloseable {
                 store,
                 client,
                 MONOTONIC_MILLIS,
-                retentionClock::readMillis);
+                () -> Math.min(retentionClock.readMillis(), peerMillis));
   }
 
   public static CompactionService start(

@@ -25,7 +25,7 @@ record MergeTask(
     long targetFileBytes,
     long expiryMillis,
     TimeRange mainTimes,
-    boolean returnsOutliers) {
+    boolean returnsOutliers,
   /** The stored files, the returned ones, and the count and checksum of the expired rows. */
   record Result(
       List<DataFile> storedFiles,

@@ -109,6 +109,7 @@ final class CompactionBenchmark {
                         TARGET_BYTES,
                         Long.MIN_VALUE,
                         mainTimes,
+                        false,
                         false))
             .flatMap(
                 task ->

@@ -22,6 +22,7 @@ import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TimeRange;
 import io.loglake.core.type.DataType;
+import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.Vectors;
 import io.loglake.format.DataFileReader;
 import io.loglake.format.DataFileWriter;
@@ -153,7 +154,7 @@ final class CompactionHarness implements AutoCloseable {
     commitRows(TableSchema.REJECTED_RECORDS, 1, () -> List.of("malformed", new byte[] {'{'}));
   }
 
-  private DataFile commitRows(TableSchema schema, int rowCount, Supplier<List<Object>> values) {
+  DataFile commitRows(TableSchema schema, int rowCount, Supplier<List<Object>> values) {
     long startOffset = nextOffset;
     List<List<Object>> rows = new ArrayList<>();
     while (rows.size() < rowCount) {
@@ -203,6 +204,17 @@ final class CompactionHarness implements AutoCloseable {
 
   private static List<DataType> getTypes(TableSchema schema) {
     return schema.columns().stream().map(Column::type).toList();
+  }
+
+  Batch readFile(DataFile file) {
+    DataFileReader reader = await(DataFileReader.open(store, file, ReadPriority.SCAN));
+    return await(
+            reader.fetchBuckets(
+                getTable().getDefinition().schema().columns(),
+                BucketRange.ALL,
+                TimeRange.ALL,
+                ReadPriority.SCAN))
+        .decodeBatch();
   }
 
   /** Returns all rows in the order of their source offsets. */

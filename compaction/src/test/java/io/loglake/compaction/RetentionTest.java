@@ -6,11 +6,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableChange;
+import io.loglake.core.table.TableSchema;
+import io.loglake.core.type.DataType;
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.BytesVector;
+import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.DictionaryVector;
+import io.loglake.core.vector.MapVector;
+import io.loglake.core.vector.Vectors;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -49,6 +59,45 @@ class RetentionTest {
       assertThat(harness.getTable().getVersion()).isEqualTo(version);
       assertThat(harness.readRows()).isEqualTo(expected);
       assertThat(harness.verifyTable().problems()).isEmpty();
+    }
+  }
+
+  @Test
+  void leavesNoTextOfExpiredRowsInDictionaries() {
+    try (CompactionHarness harness = new CompactionHarness(Map.of())) {
+      harness.catalog.addColumn("events", new Catalog.ColumnDefinition("tags", DataType.MAP, true));
+      TableSchema schema = harness.getTable().getDefinition().schema();
+      Random random = new Random(3);
+      for (int index = 0; index < 20; index++) {
+        harness.commitRows(
+            schema,
+            2000,
+            () -> {
+              boolean isLate = random.nextInt(200) == 0;
+              String text = (isLate ? "late-" : "kept-") + random.nextInt(3);
+              return List.of(
+                  random.nextLong(),
+                  NOW_MILLIS - (isLate ? 10 * DAY_MILLIS : random.nextInt(1000)),
+                  text,
+                  Map.of(text, text));
+            });
+      }
+      harness.runUntilIdle();
+      harness.catalog.setTableOptions("events", Map.of("retention", "3d"));
+      harness.runJobs(Duration.ofMinutes(1));
+
+      Set<Object> entries = new HashSet<>();
+      for (DataFile file : harness.listFiles()) {
+        Batch batch = harness.readFile(file);
+        MapVector tags = (MapVector) batch.getColumn(3);
+        for (ColumnVector column : List.of(batch.getColumn(2), tags.keys(), tags.values())) {
+          BytesVector dictionary = ((DictionaryVector) column).dictionary();
+          Vectors.toRows(
+                  List.of(DataType.VARCHAR), new Batch(List.of(dictionary), dictionary.size()))
+              .forEach(entries::addAll);
+        }
+      }
+      assertThat(entries).containsExactlyInAnyOrder("kept-0", "kept-1", "kept-2");
     }
   }
 

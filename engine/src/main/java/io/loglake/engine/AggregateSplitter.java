@@ -32,7 +32,8 @@ import java.util.stream.Stream;
  * Rewrites an aggregation for distribution. The partial output has the group columns, then the
  * arguments of DISTINCT calls that may repeat across shards, then one column per partial result.
  * Each such DISTINCT argument list has its own branch of a UNION ALL, in which the other columns
- * are NULL.
+ * are NULL. Only a repeatable scan is read once per branch; the rows of any other input are
+ * replicated.
  */
 public final class AggregateSplitter {
   private final Aggregate aggregate;
@@ -309,7 +310,66 @@ public final class AggregateSplitter {
             && distinctInputs.stream().allMatch(input -> input.filterColumn() >= 0))) {
       branches.add(padBranch(plainBranch, keyCount, types));
     }
-    return branches.size() == 1 ? branches.getFirst() : new UnionAll(branches);
+    if (branches.size() == 1) {
+      return branches.getFirst();
+    }
+        ? new UnionAll(branches)
+        : createReplicatedPartial(branches.size());
+  }
+
+  /**
+   * Computes all branches from one evaluation of the input. Copy {@code n} of a row serves the n-th
+   * DISTINCT argument list, and the copy after those serves the other calls.
+   */
+  private PlanNode createReplicatedPartial(long branchCount) {
+    List<Expression> columns = new ArrayList<>(Expressions.createReferences(inputTypes));
+    PlanNode copies =
+        new PlanNode.Replicate(
+            new Project(
+                aggregate.input(),
+                Stream.concat(
+                        columns.stream(), Stream.of(new Literal(branchCount, DataType.BIGINT)))
+                    .toList()),
+            inputTypes.size());
+    List<Integer> groupColumns = new ArrayList<>(aggregate.groupColumns());
+    long copyNumber = 1;
+    for (DistinctInput input : distinctInputs) {
+      Expression condition = createCopyCondition(copyNumber++, input.filterColumn());
+      for (int argument : input.arguments()) {
+        groupColumns.add(columns.size());
+        columns.add(Expressions.createGuardedValue(condition, columns.get(argument)));
+      }
+    }
+    List<AggregateCall> calls = new ArrayList<>();
+    for (AggregateCall call : partialCalls) {
+      calls.add(
+          new AggregateCall(
+              call.function(),
+              call.arguments(),
+              call.constants(),
+              call.distinct(),
+              columns.size(),
+              call.ordering(),
+              call.type()));
+      columns.add(createCopyCondition(copyNumber, call.filterColumn()));
+    }
+    return new Aggregate(new Project(copies, columns), groupColumns, calls);
+  }
+
+  private Expression createCopyCondition(long copyNumber, int filterColumn) {
+    Expression isCopy =
+        new Call(
+            "=",
+            List.of(
+                new ColumnReference(inputTypes.size() + 1, DataType.BIGINT),
+                new Literal(copyNumber, DataType.BIGINT)),
+            DataType.BOOLEAN);
+    return filterColumn < 0
+        ? isCopy
+        : new Call(
+            "and",
+            List.of(isCopy, new ColumnReference(filterColumn, DataType.BOOLEAN)),
+            DataType.BOOLEAN);
   }
 
   private List<Integer> listGroupColumns(DistinctInput input) {

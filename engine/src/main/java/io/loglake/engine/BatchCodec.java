@@ -12,6 +12,7 @@ import io.loglake.core.vector.MapVector;
 import io.loglake.core.vector.ObjectVector;
 import io.loglake.engine.value.ByteReader;
 import io.loglake.engine.value.ByteWriter;
+import io.loglake.engine.value.Interval;
 import io.loglake.engine.value.Numbers;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -45,7 +46,8 @@ public final class BatchCodec {
     COMPACT_NUMERIC,
     NUMERIC,
     TEXT,
-    LIST
+    LIST,
+    INTERVAL
   }
 
   private static final Tag[] TAGS = Tag.values();
@@ -249,6 +251,12 @@ public final class BatchCodec {
   private static void writeObject(ByteWriter writer, @Nullable Object value) {
     switch (value) {
       case null -> writer.writeByte(Tag.NULL.ordinal());
+      case Interval interval -> {
+        writer.writeByte(Tag.INTERVAL.ordinal());
+        writer.writeSignedVarLong(interval.months());
+        writer.writeSignedVarLong(interval.days());
+        writer.writeSignedVarLong(interval.micros());
+      }
       case BigDecimal number when Numbers.isCompact(number) -> {
         writer.writeByte(Tag.COMPACT_NUMERIC.ordinal());
         writer.writeSignedVarLong(Numbers.getUnscaledLong(number));
@@ -307,6 +315,11 @@ public final class BatchCodec {
           BigDecimal.valueOf(reader.readSignedVarLong(), (int) reader.readSignedVarLong());
       case NUMERIC ->
           new BigDecimal(new BigInteger(reader.readByteArray()), (int) reader.readSignedVarLong());
+      case INTERVAL ->
+          new Interval(
+              (int) reader.readSignedVarLong(),
+              (int) reader.readSignedVarLong(),
+              reader.readSignedVarLong());
       case LONG -> reader.readSignedVarLong();
       case DOUBLE -> Double.longBitsToDouble(reader.readLong());
       case TEXT -> new String(reader.readByteArray(), StandardCharsets.UTF_8);

@@ -3,18 +3,28 @@ package io.loglake.engine;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.Vectors;
 import io.loglake.engine.expression.NodeFactory;
 import io.loglake.engine.function.ScalarRegistry;
+import io.loglake.engine.function.ValueScope;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.Literal;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Compiles expressions to evaluators, and folds their constant parts. */
 public final class ExpressionCompiler {
   private static final Batch SINGLE_ROW = new Batch(List.of(), 1);
+
+  /** Keeps the constants of a plan proportional to the statement, whose memory is reserved. */
+  private static final long MAX_FOLDING_GROWTH = 1024;
+
+  private static final long MAX_BYTES_PER_CHARACTER = 64;
 
   private ExpressionCompiler() {}
 
@@ -29,7 +39,7 @@ public final class ExpressionCompiler {
 
   /**
    * Replaces constant subexpressions with literals. One that fails is kept, to fail only if a row
-   * reaches it.
+   * reaches it, and so is one whose value is much longer than its arguments.
    */
   public static Expression foldConstants(Expression expression) {
     return expression instanceof Call call
@@ -74,10 +84,31 @@ public final class ExpressionCompiler {
       return call;
     }
     try {
-      return new Literal(
-          Vectors.getValue(compile(call).evaluate(SINGLE_ROW), call.type(), 0), call.type());
+      long maxLength =
+          MAX_FOLDING_GROWTH
+              + call.arguments().stream()
+                  .mapToLong(argument -> 1 + measureLength(((Literal) argument).value()))
+                  .sum();
+      ColumnVector result =
+          ValueScope.evaluateCall(
+              MAX_BYTES_PER_CHARACTER * maxLength, () -> compile(call).evaluate(SINGLE_ROW));
+      Object value = Vectors.getValue(result, call.type(), 0);
+      return measureLength(value) <= maxLength ? new Literal(value, call.type()) : call;
     } catch (LogLakeException _) {
       return call;
     }
+  }
+
+  /** Returns about the number of characters that {@code value} takes in a statement. */
+  private static long measureLength(@Nullable Object value) {
+    return switch (value) {
+      case String text -> text.length();
+      case byte[] bytes -> bytes.length;
+      case Long number -> (Long.SIZE - Long.numberOfLeadingZeros(Math.abs(number))) / 4;
+      case Collection<?> elements ->
+          elements.stream().mapToLong(element -> 1 + measureLength(element)).sum();
+      case Map<?, ?> entries -> measureLength(entries.keySet()) + measureLength(entries.values());
+      case null, default -> 1;
+    };
   }
 }

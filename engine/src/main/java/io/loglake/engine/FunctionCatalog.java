@@ -6,18 +6,22 @@ import io.loglake.core.type.DataType;
 import io.loglake.engine.aggregate.AggregateRegistry;
 import io.loglake.engine.function.Casts;
 import io.loglake.engine.function.ScalarRegistry;
+import io.loglake.engine.function.TemporalCasts;
+import io.loglake.engine.function.TemporalRewrites;
 import io.loglake.engine.function.TypeRules;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.Literal;
+import io.loglake.engine.value.TimeZones;
 import io.loglake.engine.value.ValueOrder;
 import io.loglake.engine.window.WindowFunctions;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +46,10 @@ public final class FunctionCatalog {
           "<=",
           "is_distinct_from",
           "is_distinct_from");
+
+  /** The functions that convert arguments of any type to text. */
+  private static final Set<String> FORMATTING_FUNCTIONS =
+      Set.of("concat", "concat_ws", "format", "array_to_string");
 
   private FunctionCatalog() {}
 
@@ -99,44 +107,89 @@ public final class FunctionCatalog {
 
   /**
    * Resolves a call, casts its arguments and folds constants. VARCHAR literals count as untyped if
-   * no overload accepts them as text. A comparison gets its literal on the right.
+   * no overload accepts them as text. A comparison gets its literal on the right. A call or a cast
+   * that depends on the session's {@code zone} gets it as a last, literal argument.
    */
-  public static Expression createCall(String name, List<Expression> arguments) {
+  public static Expression createCall(
+      String name, List<Expression> arguments, @Nullable ZoneId zone) {
     String mirrored = MIRRORED_COMPARISONS.get(name);
     if (mirrored != null
         && arguments.size() == 2
         && arguments.get(0) instanceof Literal
         && !(arguments.get(1) instanceof Literal)) {
-      return createCall(mirrored, List.copyOf(arguments.reversed()));
+      return createCall(mirrored, List.copyOf(arguments.reversed()), zone);
     }
     Signature signature = resolveWithLiterals(name, arguments);
-    List<Expression> coerced =
-        IntStream.range(0, arguments.size())
-            .mapToObj(
-                index -> createCast(arguments.get(index), signature.argumentTypes().get(index)))
-            .toList();
-    return ExpressionCompiler.foldCall(
-        new Call(
-            name,
-            mirrored != null || name.equals("in") ? removeComparisonCasts(coerced) : coerced,
-            signature.resultType()));
+    List<Expression> coerced = new ArrayList<>();
+    for (DataType type : signature.argumentTypes()) {
+      coerced.add(
+          coerced.size() == arguments.size()
+              ? createZoneLiteral(zone)
+              : createCast(
+                  arguments.get(coerced.size()),
+                  FORMATTING_FUNCTIONS.contains(name) ? replaceInstantsWithText(type) : type,
+                  zone));
+    }
+    boolean isComparison = mirrored != null || name.equals("in");
+    Call call =
+        TemporalRewrites.rewriteCall(
+            new Call(
+                name,
+                isComparison ? removeComparisonCasts(coerced) : List.copyOf(coerced),
+                signature.resultType()));
+    return ExpressionCompiler.foldCall(call);
+  }
+
+  /** Resolves a call that does not depend on a time zone. */
+  public static Expression createCall(String name, List<Expression> arguments) {
+    return createCall(name, arguments, null);
+  }
+
+  private static DataType replaceInstantsWithText(DataType type) {
+    return !TemporalCasts.hasTimeZone(type)
+        ? type
+        : type.elementType() == null ? DataType.VARCHAR : DataType.createArray(DataType.VARCHAR);
+  }
+
+  private static Literal createZoneLiteral(@Nullable ZoneId zone) {
+    return new Literal(TimeZones.formatArgument(requireZone(zone)), DataType.VARCHAR);
+  }
+
+  private static ZoneId requireZone(@Nullable ZoneId zone) {
+    return Objects.requireNonNull(zone, "The expression depends on a time zone, but zone is null");
+  }
+
+  /** Creates a cast that does not depend on a time zone. */
+  public static Expression createCast(Expression argument, DataType type) {
+    return createCast(argument, type, null);
   }
 
   /** Casts {@code argument}; a quoted literal is parsed at once. */
-  public static Expression createCast(Expression argument, DataType type) {
+  public static Expression createCast(Expression argument, DataType type, @Nullable ZoneId zone) {
     if (argument.type().equals(type)) {
       return argument;
     }
     if (argument instanceof Literal(Object value, _)
         && (value == null || value instanceof String)) {
-      return new Literal(value instanceof String text ? ValueText.parse(text, type) : null, type);
+      return new Literal(
+          value instanceof String text
+              ? ValueText.parse(
+                  text, type, TemporalCasts.hasTimeZone(type) ? requireZone(zone) : ZoneOffset.UTC)
+              : null,
+          type);
     }
     if (!Casts.isSupported(argument.type(), type)) {
       throw new LogLakeException(
           ErrorCode.DATATYPE_MISMATCH,
           "Cannot cast type %s to %s".formatted(argument.type(), type));
     }
-    return ExpressionCompiler.foldCall(new Call("cast", List.of(argument), type));
+    return ExpressionCompiler.foldCall(
+        new Call(
+            "cast",
+            TemporalCasts.needsZone(argument.type(), type)
+                ? List.of(argument, createZoneLiteral(zone))
+                : List.of(argument),
+            type));
   }
 
   private static Signature resolveWithLiterals(String name, List<Expression> arguments) {
@@ -165,6 +218,7 @@ public final class FunctionCatalog {
         && function.equals("cast")) {
       DataType type = arguments.getFirst().type();
       if (type.isLongBacked()
+          && !TypeRules.isDateOrTimestamp(type)
           && !wideType.equals(DataType.DOUBLE)
           && wideType.equals(TypeRules.findCommonType(List.of(type, wideType)))) {
         List<Expression> narrowed = new ArrayList<>(arguments);

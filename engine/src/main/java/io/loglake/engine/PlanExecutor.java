@@ -18,9 +18,17 @@ public interface PlanExecutor {
   /** Returns the distributed plan as text lines for {@code EXPLAIN}. */
   List<String> explainQuery(Request request);
 
-  /** {@code inputs} holds the rows of each {@code PlanNode.Input}, indexed by its id. */
+  /**
+   * {@code inputs} holds the rows of each {@code PlanNode.Input}, indexed by its id. {@code
+   * maxMemoryBytes} is the user's limit on one node.
+   */
   record Request(
-      String queryId, PlanNode plan, List<List<Batch>> inputs, long snapshotId, Duration timeout) {}
+      String queryId,
+      PlanNode plan,
+      List<List<Batch>> inputs,
+      long snapshotId,
+      Duration timeout,
+      long maxMemoryBytes) {}
 
   /**
    * A running query. {@code readBatch} blocks and does the work; {@code close} frees its resources.

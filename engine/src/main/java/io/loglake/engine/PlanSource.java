@@ -12,4 +12,9 @@ public interface PlanSource {
    * let the engine execute it. Never returns null for a {@code TableScan} or an {@code Input}.
    */
   @Nullable BatchStream tryOpen(PlanNode node);
+
+  /** Returns whether an {@code Input} can be opened again after a part of it was read. */
+  default boolean canReopenInputs() {
+    return false;
+  }
 }

@@ -1,6 +1,8 @@
 package io.loglake.engine;
 
+import io.loglake.engine.memory.Spiller;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The cancellation state, memory account and counters of one query on one node. Thread-safe. */
 public interface QueryContext {
@@ -20,6 +22,11 @@ public interface QueryContext {
    */
   default long getOperatorMemoryShare() {
     return Long.MAX_VALUE;
+  }
+
+  /** Returns null if this context has no disk. */
+  default @Nullable Spiller getSpiller() {
+    return null;
   }
 
   void addCount(Counter counter, long amount);

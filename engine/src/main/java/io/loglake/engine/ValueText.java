@@ -12,12 +12,17 @@ import io.loglake.core.type.DataType;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.Vectors;
 import io.loglake.engine.value.ArrayText;
+import io.loglake.engine.value.BinaryText;
+import io.loglake.engine.value.Interval;
 import io.loglake.engine.value.IntervalText;
 import io.loglake.engine.value.Numbers;
 import io.loglake.engine.value.TemporalText;
+import io.loglake.engine.value.Timestamps;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
-import java.nio.charset.StandardCharsets;
+import java.math.MathContext;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,13 +34,11 @@ import org.jspecify.annotations.Nullable;
 /** PostgreSQL's text form of values, which are boxed as {@code Vectors} defines. */
 public final class ValueText {
   private static final Pattern INTEGER_PATTERN = Pattern.compile("[+-]?[0-9]++");
+  private static final Pattern NON_ZERO_PATTERN = Pattern.compile("[-+0.]*+[1-9]");
   private static final Pattern NUMBER_PATTERN =
       Pattern.compile("[+-]?(?:[0-9]++\\.?[0-9]*+|\\.[0-9]++)(?:[eE][+-]?[0-9]{1,8})?");
 
   private ValueText() {}
-
-  /** An interval's calendar months and its fixed-length remainder. */
-  public record Interval(int months, long millis) {}
 
   /** Returns the text at {@code position} of {@code vector}, or null for NULL. */
   public static @Nullable String format(ColumnVector vector, DataType type, int position) {
@@ -43,8 +46,13 @@ public final class ValueText {
     return value == null ? null : format(value, type);
   }
 
-  /** Formats as the wire protocol does: a BOOLEAN is {@code t} or {@code f}, and a map is JSON. */
+  /** Formats instants in UTC. */
   public static String format(Object value, DataType type) {
+    return format(value, type, ZoneOffset.UTC);
+  }
+
+  /** Formats as the wire protocol does: a BOOLEAN is {@code t} or {@code f}, and a map is JSON. */
+  public static String format(Object value, DataType type, ZoneId zone) {
     return switch (type.kind()) {
       case BOOLEAN -> (Long) value != 0 ? "t" : "f";
       case INTEGER, BIGINT, VARCHAR -> value.toString();
@@ -53,15 +61,25 @@ public final class ValueText {
       case NUMERIC -> ((BigDecimal) value).toPlainString();
       case BINARY -> "\\x" + HexFormat.of().formatHex((byte[]) value);
       case DATE -> TemporalText.formatDate((Long) value);
-      case TIMESTAMP -> TemporalText.formatTimestamp((Long) value);
-      case INTERVAL -> IntervalText.format((Long) value);
+      case TIMESTAMP -> {
+        long micros = (Long) value * Timestamps.getUnitMicros(type);
+        yield type.withTimeZone()
+            ? TemporalText.formatInstant(micros, zone)
+            : TemporalText.formatTimestamp(micros);
+      }
+      case INTERVAL -> IntervalText.format((Interval) value);
       case MAP -> formatMap(value);
-      case ARRAY -> ArrayText.format((List<?>) value, requireNonNull(type.elementType()));
+      case ARRAY -> ArrayText.format((List<?>) value, requireNonNull(type.elementType()), zone);
     };
   }
 
-  /** Parses {@code text}, or throws an error of class 22. DECIMAL values are rounded to scale. */
+  /** Reads an instant that has no offset as UTC. */
   public static Object parse(String text, DataType type) {
+    return parse(text, type, ZoneOffset.UTC);
+  }
+
+  /** Parses {@code text}, or throws an error of class 22. DECIMAL values are rounded to scale. */
+  public static Object parse(String text, DataType type, ZoneId zone) {
     return switch (type.kind()) {
       case BOOLEAN -> parseBoolean(text);
       case INTEGER, BIGINT -> Numbers.toStoredValue(parseNumber(text, INTEGER_PATTERN, type), type);
@@ -69,28 +87,18 @@ public final class ValueText {
       case NUMERIC -> parseNumber(text, NUMBER_PATTERN, type);
       case DOUBLE -> parseDouble(text);
       case VARCHAR -> text;
-      case BINARY -> parseBinary(text);
+      case BINARY -> BinaryText.parse(text);
       case DATE -> TemporalText.parseDate(text);
-      case TIMESTAMP -> TemporalText.parseTimestamp(text);
-      case INTERVAL -> parseFixedInterval(text);
+      case TIMESTAMP ->
+          Math.floorDiv(
+              type.withTimeZone()
+                  ? TemporalText.parseInstant(text, zone)
+                  : TemporalText.parseTimestamp(text),
+              Timestamps.getUnitMicros(type));
+      case INTERVAL -> IntervalText.parse(text);
       case MAP -> parseMap(text);
-      case ARRAY -> ArrayText.parse(text, requireNonNull(type.elementType()));
+      case ARRAY -> ArrayText.parse(text, requireNonNull(type.elementType()), zone);
     };
-  }
-
-  public static Interval parseInterval(String text) {
-    return IntervalText.parse(text);
-  }
-
-  private static long parseFixedInterval(String text) {
-    Interval interval = parseInterval(text);
-    if (interval.months() != 0) {
-      throw new LogLakeException(
-          ErrorCode.FEATURE_NOT_SUPPORTED,
-          "An interval with months or years can only be added to or subtracted from a date or timestamp: \"%s\""
-              .formatted(text));
-    }
-    return interval.millis();
   }
 
   private static String formatDouble(double value) {
@@ -100,13 +108,29 @@ public final class ValueText {
     if (value == 0) {
       return 1 / value < 0 ? "-0" : "0";
     }
-    BigDecimal decimal = BigDecimal.valueOf(value).stripTrailingZeros();
+    BigDecimal decimal = findShortestDecimal(value);
     int exponent = decimal.precision() - decimal.scale() - 1;
     if (exponent >= -4 && exponent < 15) {
       return decimal.toPlainString();
     }
     return decimal.scaleByPowerOfTen(-exponent).toPlainString()
         + String.format(Locale.ROOT, "e%+03d", exponent);
+  }
+
+  /** Unlike Java, PostgreSQL avoids a decimal that lies exactly between two doubles. */
+  private static BigDecimal findShortestDecimal(double value) {
+    BigDecimal decimal = BigDecimal.valueOf(value).stripTrailingZeros();
+    if (Math.ulp(value) <= 1) {
+      return decimal;
+    }
+    BigDecimal exact = new BigDecimal(value);
+    BigDecimal maxError = new BigDecimal(Math.ulp(value) / 2);
+    for (int digitCount = decimal.precision() + 1;
+        decimal.subtract(exact).abs().compareTo(maxError) >= 0;
+        digitCount++) {
+      decimal = exact.round(new MathContext(digitCount));
+    }
+    return decimal;
   }
 
   private static String formatMap(Object value) {
@@ -140,7 +164,8 @@ public final class ValueText {
     String trimmed = text.strip();
     if (NUMBER_PATTERN.matcher(trimmed).matches()) {
       double value = Double.parseDouble(trimmed);
-      if (Double.isInfinite(value)) {
+      if (Double.isInfinite(value)
+          || (value == 0 && NON_ZERO_PATTERN.matcher(trimmed).lookingAt())) {
         throw Numbers.createOverflowError(DataType.DOUBLE);
       }
       return value;
@@ -151,17 +176,6 @@ public final class ValueText {
       case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
       default -> throw createSyntaxError(text, DataType.DOUBLE);
     };
-  }
-
-  private static byte[] parseBinary(String text) {
-    if (!text.startsWith("\\x")) {
-      return text.getBytes(StandardCharsets.UTF_8);
-    }
-    try {
-      return HexFormat.of().parseHex(text, 2, text.length());
-    } catch (IllegalArgumentException _) {
-      throw createSyntaxError(text, DataType.BINARY);
-    }
   }
 
   private static Map<String, @Nullable String> parseMap(String text) {

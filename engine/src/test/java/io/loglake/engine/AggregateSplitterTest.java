@@ -4,7 +4,6 @@ import static io.loglake.core.type.DataType.BIGINT;
 import static io.loglake.core.type.DataType.BOOLEAN;
 import static io.loglake.core.type.DataType.DOUBLE;
 import static io.loglake.core.type.DataType.INTEGER;
-import static io.loglake.core.type.DataType.INTERVAL;
 import static io.loglake.core.type.DataType.TIMESTAMP;
 import static io.loglake.core.type.DataType.VARCHAR;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -68,7 +67,7 @@ class AggregateSplitterTest {
             new AggregateCall(
                 "window_funnel",
                 List.of(5, 4, 6, 4),
-                List.of(new Literal(3L, INTERVAL)),
+                List.of(new Literal(3L, BIGINT)),
                 false,
                 -1,
                 List.of(),

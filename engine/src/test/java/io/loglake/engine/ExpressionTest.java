@@ -169,7 +169,7 @@ class ExpressionTest {
         List.of(
             createCall("repeat", TEXT, Integer.MAX_VALUE),
             createCall("lpad", TEXT, Integer.MAX_VALUE),
-            createCall("~", TEXT, "((a{1000}){1000}){1000}"))) {
+            createCall("~", TEXT, "((a{255}){255}){255}"))) {
       assertThatThrownBy(() -> evaluate(expression, createText("ab")))
           .extracting("errorCode")
           .isEqualTo(ErrorCode.PROGRAM_LIMIT_EXCEEDED);

@@ -4,7 +4,6 @@ import static io.loglake.core.type.DataType.BIGINT;
 import static io.loglake.core.type.DataType.BOOLEAN;
 import static io.loglake.core.type.DataType.DOUBLE;
 import static io.loglake.core.type.DataType.INTEGER;
-import static io.loglake.core.type.DataType.INTERVAL;
 import static io.loglake.core.type.DataType.MAP;
 import static io.loglake.core.type.DataType.NUMERIC;
 import static io.loglake.core.type.DataType.TIMESTAMP;
@@ -333,7 +332,7 @@ class OperatorTest {
         new AggregateCall(
             "window_funnel",
             List.of(1, 2, 3, 4, 5),
-            List.of(new Literal(windowMillis, INTERVAL)),
+            List.of(new Literal(windowMillis, BIGINT)),
             false,
             -1,
             List.of(),

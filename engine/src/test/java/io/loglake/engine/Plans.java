@@ -11,6 +11,7 @@ import io.loglake.core.vector.DictionaryVector;
 import io.loglake.core.vector.Vectors;
 import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.PlanNode;
+import io.loglake.engine.value.Interval;
 import io.loglake.engine.value.ValueOrder;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
@@ -149,6 +150,10 @@ final class Plans {
               : List.of("a", "common prefix ", "\uFFFD", "😀", "x".repeat(150), "a\0")
                       .get(Math.floorMod(number, 6))
                   + number;
+      case INTERVAL ->
+          isBoundary
+              ? new Interval(Integer.MIN_VALUE, Integer.MAX_VALUE, Long.MIN_VALUE)
+              : new Interval((int) number % 14, (int) -number % 3, number * 1001);
       case BINARY -> new byte[] {(byte) number};
       case MAP ->
           isBoundary

@@ -9,6 +9,7 @@ import io.loglake.core.vector.Vectors;
 import io.loglake.format.ParquetSchema.Leaf;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -79,8 +80,8 @@ final class ColumnChunkWriter {
    * Returns the values of {@code slices} as codes of this chunk's dictionary, or null once it is
    * full.
    */
-  @Nullable DictionaryVector encodeWithDictionary(List<VectorSlice> slices) {
-    return dictionary.encode(slices);
+  @Nullable DictionaryVector encodeWithDictionary(List<VectorSlice> slices, BitSet skipped) {
+    return dictionary.encode(slices, skipped);
   }
 
   /**

@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -116,6 +117,14 @@ public final class DataFileWriter {
 
     List<RowRange> pages = PageSplitter.splitRows(batches, inputRowCount, positions, maxPageRows);
     ColumnGatherer gatherer = new ColumnGatherer(inputRowCount, positions, maxPageRows);
+    // The text of a row that is not written must not outlive that row in a dictionary of this file.
+    BitSet skippedRows = new BitSet();
+    if (positions.length < inputRowCount) {
+      skippedRows.set(0, inputRowCount);
+      for (int position : positions) {
+        skippedRows.clear(position);
+      }
+    }
     RowChecksum checksum = new RowChecksum(positions.length);
     try (PageCodec codec = PageCodec.acquire()) {
       // The bucket key comes first, because its bounds tell the other columns which pages have one
@@ -124,7 +133,11 @@ public final class DataFileWriter {
       for (int step = 0; step < writersByColumn.size(); step++) {
         int columnIndex = (keyIndex + step) % writersByColumn.size();
         writeColumn(
-            columnIndex, stageColumn(columnIndex, batches, gatherer), pages, checksum, codec);
+            columnIndex,
+            stageColumn(columnIndex, batches, skippedRows, gatherer),
+            pages,
+            checksum,
+            codec);
       }
     }
     pages.forEach(page -> index.finishPage(page.getRowCount()));
@@ -133,26 +146,50 @@ public final class DataFileWriter {
   }
 
   private ColumnGatherer.StagedColumn stageColumn(
-      int columnIndex, List<Batch> batches, ColumnGatherer gatherer) {
+      int columnIndex, List<Batch> batches, BitSet skippedRows, ColumnGatherer gatherer) {
     List<ColumnChunkWriter> leaves = writersByColumn.get(columnIndex);
     List<VectorSlice> slices = VectorSlice.listColumn(batches, columnIndex);
     return switch (schema.columns().get(columnIndex).type().kind()) {
       case VARCHAR ->
-          leaves.getFirst().encodeWithDictionary(slices) instanceof DictionaryVector codes
+          leaves.getFirst().encodeWithDictionary(slices, skippedRows)
+                  instanceof DictionaryVector codes
               ? gatherer.stageCodes(codes)
               : gatherer.stageText(slices);
       case BINARY -> gatherer.stageText(slices);
-      case MAP ->
-          gatherer.stageMaps(
-              slices,
-              joinEntries(slices, MapVector::keys, leaves.getFirst()),
-              joinEntries(slices, MapVector::values, leaves.getLast()));
+      case MAP -> {
+        BitSet skippedEntries = findEntriesOfRows(slices, skippedRows);
+        yield gatherer.stageMaps(
+            slices,
+            joinEntries(slices, skippedEntries, MapVector::keys, leaves.getFirst()),
+            joinEntries(slices, skippedEntries, MapVector::values, leaves.getLast()));
+      }
       default -> gatherer.stageNumbers(slices);
     };
   }
 
+  /** Returns the positions of the entries of {@code rows} among all entries of {@code maps}. */
+  private static BitSet findEntriesOfRows(List<VectorSlice> maps, BitSet rows) {
+    BitSet entries = new BitSet();
+    int row = rows.nextSetBit(0);
+    int firstRow = 0;
+    int firstEntry = 0;
+    for (VectorSlice slice : maps) {
+      int[] offsets = ((MapVector) slice.vector()).offsets();
+      int shift = firstEntry - offsets[0];
+      for (; row >= 0 && row < firstRow + slice.size(); row = rows.nextSetBit(row + 1)) {
+        entries.set(offsets[row - firstRow] + shift, offsets[row - firstRow + 1] + shift);
+      }
+      firstRow += slice.size();
+      firstEntry = offsets[slice.size()] + shift;
+    }
+    return entries;
+  }
+
   private static ColumnVector joinEntries(
-      List<VectorSlice> maps, Function<MapVector, ColumnVector> child, ColumnChunkWriter leaf) {
+      List<VectorSlice> maps,
+      BitSet skippedEntries,
+      Function<MapVector, ColumnVector> child,
+      ColumnChunkWriter leaf) {
     List<VectorSlice> entries = maps.stream().map(slice -> slice.sliceEntries(child)).toList();
     return Objects.requireNonNullElseGet(
         leaf.encodeWithDictionary(entries), () -> VectorSlice.concatenate(entries));

@@ -3,6 +3,7 @@ package io.loglake.format;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.DictionaryVector;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -51,29 +52,34 @@ final class DictionaryBuilder {
 
   /**
    * Returns the values of {@code slices} as codes, or null if they or earlier values did not fit.
+   * The values at the positions in {@code skipped} become NULL and add no entry.
    */
-  @Nullable DictionaryVector encode(List<VectorSlice> slices) {
+  @Nullable DictionaryVector encode(List<VectorSlice> slices, BitSet skipped) {
     if (ordersByFrequency && entryCount == 0 && !isFull) {
-      addEntriesByFrequency(slices);
+      addEntriesByFrequency(slices, skipped);
     }
     if (isFull) {
       return null;
     }
     int[] codes = new int[slices.stream().mapToInt(VectorSlice::size).sum()];
     int position = 0;
+    int nextSkipped = skipped.nextSetBit(0);
     for (VectorSlice slice : slices) {
-      if (slice.vector() instanceof DictionaryVector encoded) {
-        translateCodes(encoded, slice.start(), slice.end(), codes, position);
-      } else {
-        encodeValues((BytesVector) slice.vector(), slice.start(), slice.end(), codes, position);
+      int start = 0;
+      while (nextSkipped >= 0 && nextSkipped < position + slice.size()) {
+        encodeRange(slice, start, nextSkipped - position, codes, position);
+        codes[nextSkipped] = -1;
+        start = nextSkipped - position + 1;
+        nextSkipped = skipped.nextSetBit(nextSkipped + 1);
       }
+      encodeRange(slice, start, slice.size(), codes, position);
       if (isFull) {
         translations.clear();
         return null;
       }
       position += slice.size();
     }
-    valueCount += codes.length;
+    valueCount += codes.length - skipped.cardinality();
     // A merge's first chunk is too short to use each entry of a large, useful dictionary twice.
     long maxEntryCount = valueCount < MAX_ENTRY_COUNT / 2 ? valueCount / 2 : valueCount * 2 / 3;
     if (entryCount > MAX_UNCONDITIONAL_ENTRY_COUNT && entryCount > maxEntryCount) {
@@ -84,8 +90,25 @@ final class DictionaryBuilder {
     return new DictionaryVector(codes, acceptedEntries, codes.length);
   }
 
-  private void addEntriesByFrequency(List<VectorSlice> slices) {
-    DictionaryVector sample = new DictionaryBuilder(maxBytes, false).encode(slices);
+  /**
+   * {@code start} and {@code end} are relative to {@code slice}, whose codes start at {@code
+   * position}.
+   */
+  private void encodeRange(VectorSlice slice, int start, int end, int[] codes, int position) {
+    if (slice.vector() instanceof DictionaryVector encoded) {
+      translateCodes(encoded, slice.start() + start, slice.start() + end, codes, position + start);
+    } else {
+      encodeValues(
+          (BytesVector) slice.vector(),
+          slice.start() + start,
+          slice.start() + end,
+          codes,
+          position + start);
+    }
+  }
+
+  private void addEntriesByFrequency(List<VectorSlice> slices, BitSet skipped) {
+    DictionaryVector sample = new DictionaryBuilder(maxBytes, false).encode(slices, skipped);
     if (sample == null) {
       isFull = true;
       return;

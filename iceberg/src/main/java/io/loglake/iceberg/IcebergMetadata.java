@@ -137,7 +137,8 @@ final class IcebergMetadata {
       case VARCHAR -> Types.StringType.get();
       case BINARY -> Types.BinaryType.get();
       case DATE -> Types.DateType.get();
-      case TIMESTAMP -> Types.TimestampType.withoutZone();
+      case TIMESTAMP ->
+          type.withTimeZone() ? Types.TimestampType.withZone() : Types.TimestampType.withoutZone();
       case MAP ->
           Types.MapType.ofOptional(
               column.fieldId() + 1,

@@ -98,11 +98,6 @@ public final class S3Credentials {
             authorization.group("headers"),
             getHeader(exchange, "x-amz-content-sha256"));
     byte[] signature =
-        ("AWS4"
-                + deriveSecret(
-                    authorization.group("keyId"),
-                    new String(NAME_ENCODING.decode(authorization.group("user")), UTF_8)))
-            .getBytes(UTF_8);
     for (String part : authorization.group("scope").split("/", -1)) {
       signature = computeHmac(signature, part);
     }

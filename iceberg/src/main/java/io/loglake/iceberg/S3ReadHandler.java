@@ -19,10 +19,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * S3's GetObject and HeadObject, in path style, for the files that {@link RestCatalogHandler}
@@ -39,9 +41,17 @@ public final class S3ReadHandler implements HttpHandler {
   private static final int PIECE_BYTES = 1 << 20;
   private static final int MAX_DOWNLOAD_COUNT = 128;
   private static final long MANIFEST_CACHE_BYTES = 128 << 20;
+  private static final long FOOTER_CACHE_BYTES = 8 << 20;
+  private final Catalog catalog;
   private final ObjectStore store;
   private final S3Credentials credentials;
   private final LoadingCache<SnapshotKey, Map<String, byte[]>> manifests;
+  private final LoadingCache<FileKey, ServedFooter> footers =
+      Caffeine.newBuilder()
+          .maximumWeight(FOOTER_CACHE_BYTES)
+          .expireAfterAccess(Duration.ofMinutes(5))
+          .weigher((FileKey _, ServedFooter footer) -> footer.bytes().capacity())
+          .build(this::readFooter);
 
   /** Bounds the memory of responses, which hold one piece each. */
   private final Semaphore downloadSlots = new Semaphore(MAX_DOWNLOAD_COUNT);
@@ -49,6 +59,7 @@ public final class S3ReadHandler implements HttpHandler {
   private record SnapshotKey(long tableId, long snapshotId) {}
 
   public S3ReadHandler(Catalog catalog, ObjectStore store, S3Credentials credentials) {
+    this.catalog = catalog;
     this.store = store;
     this.credentials = credentials;
     manifests =
@@ -110,13 +121,10 @@ public final class S3ReadHandler implements HttpHandler {
       throw new HttpFailure(403, "AccessDenied", "The access key is for another table");
     }
     if (key.group("path") != null) {
-      sendRange(
+      sendDataFile(
           exchange,
-          Long.parseLong(key.group("size")),
-          range ->
-              Futures.await(
-                      store.readRanges(key.group("path"), List.of(range), ReadPriority.BACKGROUND))
-                  .getFirst());
+          new FileKey(
+              key.group("path"), Long.parseLong(key.group("size")), listZonedFieldIds(tableId)));
       return;
     }
     byte[] content =
@@ -132,6 +140,48 @@ public final class S3ReadHandler implements HttpHandler {
         range ->
             Arrays.copyOfRange(
                 content, (int) range.offset(), (int) range.offset() + range.length()));
+  }
+
+  private Set<Integer> listZonedFieldIds(long tableId) {
+    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
+      return snapshot
+          .findTable(tableId)
+          .orElseThrow(S3ReadHandler::createNoSuchKey)
+          .getDefinition()
+          .schema()
+          .columns()
+          .stream()
+          .filter(column -> column.type().withTimeZone())
+          .map(Column::fieldId)
+          .collect(Collectors.toUnmodifiableSet());
+    }
+  }
+
+  private void sendDataFile(HttpExchange exchange, FileKey file) throws IOException {
+    sendRange(
+        exchange,
+        file.sizeBytes,
+        range -> {
+          ServedFooter footer = footers.get(file);
+          byte[] content = readRange(file, range);
+          footer.overwriteFooter(content, range.offset());
+          return content;
+        });
+  }
+
+  private ServedFooter readFooter(FileKey file) throws IOException {
+    ServedFooter footer =
+        ServedFooter.readFooter(
+            file.sizeBytes, file.zonedFieldIds, range -> readRange(file, range));
+    if (footer == null) {
+      throw createNoSuchKey();
+    }
+    return footer;
+  }
+
+  private byte[] readRange(FileKey file, ByteRange range) {
+    return Futures.await(store.readRanges(file.path, List.of(range), ReadPriority.BACKGROUND))
+        .getFirst();
   }
 
   private void sendRange(HttpExchange exchange, long sizeBytes, Function<ByteRange, byte[]> reader)

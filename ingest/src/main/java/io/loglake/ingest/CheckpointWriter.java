@@ -18,8 +18,11 @@ import io.loglake.format.EncodedFile;
 import io.loglake.slices.SliceSink;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -42,6 +45,7 @@ public final class CheckpointWriter {
   private final ObjectStore objectStore;
   private final long targetFileBytes;
   private final SliceSink slices;
+  private final Map<String, String> uploadFailuresByPath = new ConcurrentHashMap<>();
 
   /** A checkpoint whose file would exceed twice {@code targetFileBytes} gets several files. */
   public CheckpointWriter(Catalog catalog, ObjectStore objectStore, long targetFileBytes) {
@@ -80,6 +84,11 @@ public final class CheckpointWriter {
    */
   public CommitResult commitCheckpoint(Checkpoint checkpoint) {
     return retryWhileUnavailable("commit", () -> catalog.commitCheckpoint(checkpoint));
+  }
+
+  /** Returns the last error of an upload that is being retried. */
+  public Optional<String> findUploadFailure() {
+    return uploadFailuresByPath.values().stream().findAny();
   }
 
   /** Repeats an idempotent {@code operation} while it fails with a transient error. */
@@ -141,13 +150,25 @@ public final class CheckpointWriter {
         schema.equals(TableSchema.REJECTED_RECORDS)
             ? CompletableFuture.completedFuture(null)
             : slices.pushSlices(tableId, encoded);
-    return retryWhileUnavailable(
-        "file upload",
-        () -> {
-          Futures.await(objectStore.writeObject(path, encoded.content()));
-          Futures.await(
-              push.completeOnTimeout(null, MAX_PUSH_DELAY.toMillis(), TimeUnit.MILLISECONDS));
-          return List.of(encoded.file());
-        });
+    uploadFile(path, encoded.content());
+    Futures.await(push.completeOnTimeout(null, MAX_PUSH_DELAY.toMillis(), TimeUnit.MILLISECONDS));
+    return List.of(encoded.file());
+  }
+
+  private void uploadFile(String path, byte[] content) {
+    try {
+      retryWhileUnavailable(
+          "file upload",
+          () -> {
+            try {
+              return Futures.await(objectStore.writeObject(path, content));
+            } catch (LogLakeException exception) {
+              uploadFailuresByPath.put(path, "Cannot store a file: " + exception.getMessage());
+              throw exception;
+            }
+          });
+    } finally {
+      uploadFailuresByPath.remove(path);
+    }
   }
 }

@@ -5,6 +5,8 @@ import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.CommitResult;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.cluster.Role;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
@@ -14,12 +16,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.jspecify.annotations.Nullable;
 
 /** The state of source partitions, and the operator's action on stopped ones. Thread-safe. */
 public final class IngestAdmin {
   private static final Duration OFFSET_TIMEOUT = Duration.ofSeconds(3);
+  private static final int MAX_CONCURRENT_TABLES = 64;
 
   private final Catalog catalog;
   private final SourceTopics topics;
@@ -27,7 +34,8 @@ public final class IngestAdmin {
   /**
    * A row of {@code system.ingest_partitions}. Offsets are null while they are unknown.
    *
-   * @param state {@code running}, {@code stopped} (needs an operator) or {@code unavailable}
+   * @param state {@code running}, {@code waiting}, {@code stalled}, {@code stopped} (needs an
+   *     operator) or {@code unavailable}
    */
   public record PartitionStatus(
       String tableName,
@@ -47,7 +55,8 @@ public final class IngestAdmin {
   public List<PartitionStatus> listPartitions() {
     try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
       return snapshot.getTables().stream()
-          .flatMap(table -> listPartitions(table).stream())
+          .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_TABLES, this::listPartitions))
+          .flatMap(List::stream)
           .toList();
     }
   }
@@ -59,15 +68,7 @@ public final class IngestAdmin {
   public int resumePartitions(String tableName) {
     try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
       TableSnapshot table = snapshot.getTable(tableName);
-      topics.createTopicIfMissing(table.getDefinition());
-      SourceTopics.Topic topic =
-          topics
-              .findTopic(SourceTopics.getTopicName(table.getDefinition()))
-              .orElseThrow(
-                  () ->
-                      new LogLakeException(
-                          ErrorCode.UNAVAILABLE,
-                          "The topic of table " + tableName + " is not visible yet; retry"));
+      SourceTopics.Topic topic = topics.getOrCreateTopic(table.getDefinition());
       Map<Integer, Long> startOffsets =
           topics.listOffsets(topic, OffsetSpec.earliest(), OFFSET_TIMEOUT);
       Map<Integer, StoppedPartition> stoppedPartitions = StoppedPartition.findAll(catalog, table);
@@ -122,13 +123,23 @@ public final class IngestAdmin {
   public List<PartitionStatus> listPartitions(TableSnapshot table) {
     TableDefinition definition = table.getDefinition();
     Map<Integer, Long> endOffsets = Map.of();
+    Map<Integer, Long> stableOffsets = Map.of();
     String outage = "The partition does not exist yet or has no reachable leader";
     String topicError = null;
     try {
-      Optional<SourceTopics.Topic> topic = topics.findTopic(SourceTopics.getTopicName(definition));
+      Optional<SourceTopics.Topic> topic =
+          topics.findTopic(SourceTopics.getTopicName(definition), OFFSET_TIMEOUT);
       topicError = findTopicError(table, topic).orElse(null);
       if (topic.isPresent()) {
-        endOffsets = topics.listOffsets(topic.get(), OffsetSpec.latest(), OFFSET_TIMEOUT);
+        endOffsets =
+            topics.listUncommittedOffsets(topic.get(), OffsetSpec.latest(), OFFSET_TIMEOUT);
+        // Read second, so that only an open transaction puts a stable offset below the end offset.
+        stableOffsets =
+            topics.listOffsets(
+                topic.get().name(),
+                List.copyOf(endOffsets.keySet()),
+                OffsetSpec.latest(),
+                OFFSET_TIMEOUT);
       }
     } catch (LogLakeException exception) {
       outage = exception.getMessage();
@@ -136,6 +147,13 @@ public final class IngestAdmin {
     Assignment assignment = Assignment.openProperty(catalog, definition.tableId()).read().value();
     List<List<String>> writerIds = assignment == null ? List.of() : assignment.listWriterIds();
     Map<Integer, StoppedPartition> stoppedPartitions = StoppedPartition.findAll(catalog, table);
+    Map<String, StallReport> reports = StallReport.findAll(catalog, definition.tableId());
+    Set<String> liveWriterIds =
+        catalog.getNodes().stream()
+            .filter(
+                node -> node.roles().contains(Role.WRITER) && node.state() != NodeInfo.State.DOWN)
+            .map(NodeInfo::nodeId)
+            .collect(Collectors.toSet());
     int partitionCount = Math.max(1, Math.max(writerIds.size(), endOffsets.size()));
     List<PartitionStatus> statuses = new ArrayList<>();
     for (int partition = 0; partition < partitionCount; partition++) {
@@ -144,19 +162,57 @@ public final class IngestAdmin {
       Long endOffset = endOffsets.get(partition);
       StoppedPartition stopped = stoppedPartitions.get(partition);
       String stopReason = topicError == null && stopped != null ? stopped.reason() : topicError;
+      List<String> assignedIds =
+          partition < writerIds.size() ? writerIds.get(partition) : List.of();
+      String state = "running";
+      String error = null;
+      if (stopReason != null) {
+        state = "stopped";
+        error = stopReason;
+      } else if (endOffset == null) {
+        state = "unavailable";
+        error = outage;
+      } else if (findStallCause(partition, assignedIds, liveWriterIds, reports)
+          instanceof String cause) {
+        state = "stalled";
+        error = cause;
+      } else if (nextOffset != null
+          && nextOffset < endOffset
+          && nextOffset >= stableOffsets.getOrDefault(partition, endOffset)) {
+        state = "waiting";
+        error = "An open transaction holds back the records from offset " + nextOffset;
+      }
       statuses.add(
           new PartitionStatus(
               definition.name(),
               partition,
-              partition < writerIds.size() ? writerIds.get(partition) : List.of(),
+              assignedIds,
               nextOffset,
               endOffset,
               nextOffset == null || endOffset == null || topicError != null
                   ? null
                   : Math.max(0, endOffset - nextOffset),
-              stopReason != null ? "stopped" : endOffset == null ? "unavailable" : "running",
-              stopReason == null && endOffset == null ? outage : stopReason));
+              state,
+              error));
     }
     return statuses;
+  }
+
+  private static @Nullable String findStallCause(
+      int partition,
+      List<String> assignedIds,
+      Set<String> liveWriterIds,
+      Map<String, StallReport> reports) {
+    if (liveWriterIds.isEmpty()) {
+      return "No writer is up";
+    }
+    if (!liveWriterIds.containsAll(assignedIds)) {
+      return "An assigned writer is down: writerIds=" + assignedIds;
+    }
+    return Stream.concat(assignedIds.stream(), Stream.of(StallReport.COORDINATOR_ID))
+        .flatMap(reporterId -> Stream.ofNullable(reports.get(reporterId)))
+        .flatMap(report -> report.findCause(partition).stream())
+        .findFirst()
+        .orElse(null);
   }
 }

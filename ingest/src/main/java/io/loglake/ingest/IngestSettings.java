@@ -18,6 +18,11 @@ public final class IngestSettings {
           "kafka.password",
           "",
           "SASL password of Kafka connections. Empty: no SASL, which the `kafka` role accepts on loopback only.");
+  public static final Setting<String> PRODUCER_PASSWORD =
+      Setting.ofString(
+          "kafka.producer_password",
+          "",
+          "SASL password of the bundled Kafka's user `producer`, which can only write records. Empty: no such user.");
   public static final Setting<String> SASL_MECHANISM =
       Setting.ofString(
           "kafka.sasl_mechanism",
@@ -77,6 +82,7 @@ public final class IngestSettings {
           BOOTSTRAP_SERVERS,
           USERNAME,
           PASSWORD,
+          PRODUCER_PASSWORD,
           SASL_MECHANISM,
           TLS,
           TLS_CA_FILE,

@@ -11,11 +11,15 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Properties;
+import java.util.stream.Collectors;
 
 /** Translates LogLake's security settings to Kafka properties. */
 public final class KafkaSecurity {
   /** The only SASL mechanism of the bundled cluster. */
   public static final String BUNDLED_MECHANISM = "SCRAM-SHA-256";
+
+  /** The user of the bundled cluster that can only produce. */
+  public static final String PRODUCER_USER = "producer";
 
   private KafkaSecurity() {}
 
@@ -34,7 +38,7 @@ public final class KafkaSecurity {
       String mechanism =
           isBundled ? BUNDLED_MECHANISM : settings.get(IngestSettings.SASL_MECHANISM);
       properties.put("sasl.mechanism", mechanism);
-      properties.put("sasl.jaas.config", createJaasConfiguration(settings, mechanism));
+      properties.put("sasl.jaas.config", createJaasConfiguration(settings, mechanism, Map.of()));
     }
     addTrustedCertificates(
         properties,
@@ -64,20 +68,31 @@ public final class KafkaSecurity {
     return (usesSasl(settings) ? "SASL_" : "") + (usesTls ? "SSL" : "PLAINTEXT");
   }
 
-  public static String createJaasConfiguration(Settings settings, String mechanism) {
-    return "org.apache.kafka.common.security.%s required username=%s password=%s;"
+  public static boolean hasProducerUser(Settings settings) {
+    return !settings.get(IngestSettings.PRODUCER_PASSWORD).isEmpty();
+  }
+
+  /** Returns the JAAS entry of a bundled listener: its own login, and the users that it accepts. */
+  public static String createServerConfiguration(Settings settings, String mechanism) {
+    Map<String, String> options = new HashMap<>();
+    options.put(
+        "user_" + settings.get(IngestSettings.USERNAME), settings.get(IngestSettings.PASSWORD));
+    if (hasProducerUser(settings)) {
+      options.put("user_" + PRODUCER_USER, settings.get(IngestSettings.PRODUCER_PASSWORD));
+    }
+    return createJaasConfiguration(settings, mechanism, options);
+  }
+
+  private static String createJaasConfiguration(
+      Settings settings, String mechanism, Map<String, String> extraOptions) {
+    return "org.apache.kafka.common.security.%s required username=%s password=%s%s;"
         .formatted(
             mechanism.equals("PLAIN") ? "plain.PlainLoginModule" : "scram.ScramLoginModule",
             quoteValue(settings.get(IngestSettings.USERNAME)),
-            quoteValue(settings.get(IngestSettings.PASSWORD)));
-  }
-
-  /** Returns the JAAS entry with which a broker accepts the one user by SASL PLAIN. */
-  public static String createPlainServerConfiguration(Settings settings) {
-    return "org.apache.kafka.common.security.plain.PlainLoginModule required %s=%s;"
-        .formatted(
-            "user_" + settings.get(IngestSettings.USERNAME),
-            quoteValue(settings.get(IngestSettings.PASSWORD)));
+            quoteValue(settings.get(IngestSettings.PASSWORD)),
+            extraOptions.entrySet().stream()
+                .map(option -> " " + option.getKey() + "=" + quoteValue(option.getValue()))
+                .collect(Collectors.joining()));
   }
 
   /** Trusts the PEM certificates in {@code caFile}, unless it is empty. */

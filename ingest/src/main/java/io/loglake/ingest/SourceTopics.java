@@ -18,7 +18,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.CreateTopicsResult;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -26,6 +28,8 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -126,22 +130,65 @@ public final class SourceTopics implements AutoCloseable {
         throw exception;
       }
     }
-    // Brokers learn of a topic shortly after the controller has created it.
+    waitForPartitions(name, 1);
+  }
+
+  Topic getOrCreateTopic(TableDefinition table) {
+    createTopicIfMissing(table);
+    return findTopic(getTopicName(table))
+        .orElseThrow(
+            () ->
+                new LogLakeException(
+                    ErrorCode.UNAVAILABLE,
+                    "The topic of table " + table.name() + " is not visible yet; retry"));
+  }
+
+  void increasePartitionCount(Topic topic, int partitionCount) {
+    awaitResult(
+        getAdmin()
+            .createPartitions(Map.of(topic.name(), NewPartitions.increaseTo(partitionCount)))
+            .all());
+    waitForPartitions(topic.name(), partitionCount);
+  }
+
+  /** Brokers learn of partitions shortly after the controller has created them. */
+  private void waitForPartitions(String name, int minPartitionCount) {
     for (int attempt = 0;
-        attempt < MAX_VISIBILITY_ATTEMPTS && findTopic(name).isEmpty();
+        attempt < MAX_VISIBILITY_ATTEMPTS
+            && findTopic(name).map(Topic::partitionCount).orElse(0) < minPartitionCount;
         attempt++) {
       Uninterruptibles.sleepUninterruptibly(VISIBILITY_DELAY);
     }
   }
 
-  public boolean isOwnedTopic(Topic topic) {
-    return !catalog.getProperties(OWNED_TOPIC_PREFIX + topic.topicId()).isEmpty();
+  public boolean isOwnedTopic(String topicId) {
+    return !catalog.getProperties(OWNED_TOPIC_PREFIX + topicId).isEmpty();
+  }
+
+  /** Returns false without the DescribeConfigs permission. Readers still detect removed records. */
+  boolean isKnownToBeCompacted(Topic topic) {
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic.name());
+    try {
+      return awaitResult(getAdmin().describeConfigs(List.of(resource)).all()).values().stream()
+          .map(configuration -> configuration.get("cleanup.policy"))
+          .anyMatch(policy -> policy != null && policy.value().contains("compact"));
+    } catch (LogLakeException exception) {
+      if (exception.getCause() instanceof AuthorizationException) {
+        return false;
+      }
+      throw exception;
+    }
   }
 
   public Optional<Topic> findTopic(String name) {
+    return findTopic(name, Duration.ofMillis(CALL_TIMEOUT_MILLIS));
+  }
+
+  public Optional<Topic> findTopic(String name, Duration timeout) {
+    var options = new DescribeTopicsOptions().timeoutMs((int) timeout.toMillis());
     try {
       TopicDescription description =
-          awaitResult(getAdmin().describeTopics(List.of(name)).allTopicNames()).get(name);
+          awaitResult(getAdmin().describeTopics(List.of(name), options).allTopicNames()).get(name);
       return Optional.ofNullable(description)
           .map(found -> new Topic(name, found.topicId().toString(), found.partitions().size()));
     } catch (LogLakeException exception) {
@@ -166,15 +213,23 @@ public final class SourceTopics implements AutoCloseable {
 
   public Map<Integer, Long> listOffsets(
       String topicName, List<Integer> partitions, OffsetSpec specification, Duration timeout) {
+    return listOffsets(
+        topicName, partitions, specification, IsolationLevel.READ_COMMITTED, timeout);
+  }
+
+  private Map<Integer, Long> listOffsets(
+      String topicName,
+      List<Integer> partitions,
+      OffsetSpec specification,
+      IsolationLevel isolation,
+      Duration timeout) {
     Map<TopicPartition, OffsetSpec> request = new HashMap<>();
     partitions.forEach(
         partition -> request.put(new TopicPartition(topicName, partition), specification));
     var result =
         getAdmin()
             .listOffsets(
-                request,
-                new ListOffsetsOptions(IsolationLevel.READ_COMMITTED)
-                    .timeoutMs((int) timeout.toMillis()));
+                request, new ListOffsetsOptions(isolation).timeoutMs((int) timeout.toMillis()));
     Map<Integer, Long> offsets = new HashMap<>();
     for (TopicPartition partition : request.keySet()) {
       try {
@@ -186,6 +241,17 @@ public final class SourceTopics implements AutoCloseable {
       }
     }
     return offsets;
+  }
+
+  /** Like {@link #listOffsets(Topic, OffsetSpec, Duration)}, but includes open transactions. */
+  public Map<Integer, Long> listUncommittedOffsets(
+      Topic topic, OffsetSpec specification, Duration timeout) {
+    return listOffsets(
+        topic.name(),
+        IntStream.range(0, topic.partitionCount()).boxed().toList(),
+        specification,
+        IsolationLevel.READ_UNCOMMITTED,
+        timeout);
   }
 
   /** Deletes the records below the given offset of each partition. */

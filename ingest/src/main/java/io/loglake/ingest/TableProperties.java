@@ -10,7 +10,7 @@ public final class TableProperties {
 
   private TableProperties() {}
 
-  static String getKeyPrefix(long tableId) {
+  public static String getKeyPrefix(long tableId) {
     return KEY_PREFIX + tableId + "/";
   }
 

@@ -3,11 +3,14 @@ package io.loglake.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.loglake.core.Futures;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -54,6 +57,8 @@ class OutsideKafkaTest {
                 "reader",
                 "kafka.password",
                 PASSWORD,
+                "kafka.producer_password",
+                "producer-secret",
                 "tls.certificate_file",
                 certificateFile,
                 "tls.key_file",
@@ -70,7 +75,7 @@ class OutsideKafkaTest {
   @ParameterizedTest
   @ValueSource(strings = {"SCRAM-SHA-256", "PLAIN"})
   void createsAndReadsATopic(String mechanism) {
-    try (TestCluster cluster = connect("kafka.sasl_mechanism", mechanism)) {
+    try (TestCluster cluster = connect(Map.of("kafka.sasl_mechanism", mechanism))) {
       cluster.createTable(mechanism, 2);
       cluster.startWriter("a");
 
@@ -87,13 +92,49 @@ class OutsideKafkaTest {
   })
   void reportsAWrongPasswordOrAnUntrustedCertificate(
       String key, String value, String expectedMessage) {
-    try (TestCluster cluster = connect(key, value)) {
+    try (TestCluster cluster = connect(Map.of(key, value))) {
       assertThatThrownBy(() -> cluster.createTable("events", 1))
           .hasMessageContaining(expectedMessage)
           .hasMessageNotContaining("wrong-secret");
       assertThat(cluster.admin.listPartitions())
           .singleElement()
           .satisfies(status -> assertThat(status.error()).contains(expectedMessage));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SCRAM-SHA-256", "PLAIN"})
+  void letsTheProducerUserOnlyProduce(String mechanism) {
+    String name = "produced-" + mechanism;
+    outside.createTable(name, 1);
+    try (TestCluster client = connectAsProducer(mechanism);
+        var producer = client.createProducer(Map.of("transactional.id", name))) {
+      client.produceIds(name, 1, 0, 5);
+      producer.initTransactions();
+      producer.beginTransaction();
+      assertThat(Futures.await(producer.send(TestCluster.createRecord(name, 0, "{}"))).offset())
+          .isEqualTo(5);
+      producer.commitTransaction();
+
+      SourceTopics.Topic topic = client.topics.findTopic(name).orElseThrow();
+      assertThatThrownBy(() -> client.topics.getAdmin().deleteTopics(List.of(name)).all().get())
+          .hasCauseInstanceOf(AuthorizationException.class);
+      assertThatThrownBy(() -> client.topics.deleteRecords(topic, Map.of(0, 1L)))
+          .hasCauseInstanceOf(AuthorizationException.class);
+      assertThatThrownBy(() -> client.createTable("other", 1))
+          .hasCauseInstanceOf(AuthorizationException.class);
+    }
+  }
+
+  @Test
+  void showsAMissingReadPermissionAsAStall() {
+    outside.createTable("unreadable", 1);
+    outside.produceIds("unreadable", 1, 0, 5);
+    try (TestCluster cluster = connectAsProducer("PLAIN")) {
+      cluster.createTable("unreadable", 1);
+      cluster.startWriter("a");
+
+      TestCluster.waitUntil(
     }
   }
 
@@ -106,7 +147,18 @@ class OutsideKafkaTest {
         .hasMessageContaining("needs kafka.password");
   }
 
-  private static TestCluster connect(String key, String value) {
+  private static TestCluster connectAsProducer(String mechanism) {
+    return connect(
+        Map.of(
+            "kafka.username",
+            "producer",
+            "kafka.password",
+            "producer-secret",
+            "kafka.sasl_mechanism",
+            mechanism));
+  }
+
+  private static TestCluster connect(Map<String, String> overrides) {
     Map<String, String> settings =
         new HashMap<>(
             Map.of(
@@ -120,7 +172,7 @@ class OutsideKafkaTest {
                 "true",
                 "kafka.tls_ca_file",
                 certificateFile));
-    settings.put(key, value);
+    settings.putAll(overrides);
     return new TestCluster(settings);
   }
 }

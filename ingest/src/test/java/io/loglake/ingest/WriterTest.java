@@ -34,9 +34,13 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -297,6 +301,7 @@ class WriterTest {
   @Test
   void stopsAtExpiredOffsetsUntilResumed() {
     cluster.createTable("expired", 1);
+    cluster.catalog.setTableOptions("expired", Map.of("kafka_start", "earliest"));
     cluster.produceIds("expired", 1, 0, 10);
     SourceTopics.Topic topic = cluster.topics.findTopic("expired").orElseThrow();
     cluster.topics.deleteRecords(topic, Map.of(0, 5L));
@@ -313,6 +318,108 @@ class WriterTest {
     assertThat(cluster.admin.resumePartitions("expired")).isEqualTo(1);
     cluster.assertIds(
         "expired", LongStream.concat(LongStream.range(5, 10), LongStream.range(20, 30)));
+  }
+
+  @Test
+  void stopsIfItsOwnTopicIsTrimmedBeforeTheFirstRead() {
+    cluster.createTable("trimmed", 1);
+    cluster.produceIds("trimmed", 1, 0, 10);
+    cluster.topics.deleteRecords(cluster.topics.findTopic("trimmed").orElseThrow(), Map.of(0, 5L));
+
+    cluster.startWriter("a");
+
+    waitUntilStopped(cluster, "Offsets 0 to 4 were deleted");
+  }
+
+  @Test
+  void stallsAtRecordsThatLogCompactionRemovedUntilThatIsAllowed() {
+    cluster.createTable("cleaned", 1);
+    setTopicOptions(
+        "cleaned",
+        Map.of(
+            "cleanup.policy",
+            "compact",
+            "segment.bytes",
+            "" + (1 << 20),
+            "min.cleanable.dirty.ratio",
+            "0"));
+    SourceTopics.Topic topic = cluster.topics.findTopic("cleaned").orElseThrow();
+    waitUntil("the new options", () -> cluster.topics.isKnownToBeCompacted(topic));
+    // Each record fills a segment, and has the same key.
+    try (var producer = cluster.createProducer(Map.of())) {
+      for (int id = 0; id < 3; id++) {
+        String value = "{\"id\":" + id + " ".repeat(600_000) + "}";
+        Futures.await(
+            producer.send(
+                new ProducerRecord<>(
+                    "cleaned", new byte[1], value.getBytes(StandardCharsets.UTF_8))));
+      }
+    }
+
+    // A search by timestamp returns offset 0 until that record is removed.
+    waitUntil(
+        "log compaction",
+        () ->
+            cluster
+                    .topics
+                    .listOffsets(topic, OffsetSpec.forTimestamp(0), Duration.ofSeconds(5))
+                    .getOrDefault(0, 0L)
+                != 0);
+
+    cluster.startWriter("a");
+
+    waitUntil(
+        "a stall",
+        () ->
+            String.valueOf(cluster.admin.listPartitions().getFirst().error())
+                .contains("cleanup.policy"));
+    assertThat(cluster.getTable("cleaned").getRowCount()).isZero();
+    cluster.catalog.setTableOptions("cleaned", Map.of("kafka_allow_compacted", "true"));
+    cluster.assertIds("cleaned", LongStream.of(1, 2));
+  }
+
+  @Test
+  void trimsOtherTopicsWhileOneFails() {
+    List<String> names = List.of("trim_a", "trim_b", "trim_c");
+    for (String name : names) {
+      cluster.createTable(name, 1);
+      cluster.produceIds(name, 1, 0, 10);
+    }
+    // Kafka refuses to delete records of a compacted topic.
+    setTopicOptions("trim_b", Map.of("cleanup.policy", "compact"));
+
+    cluster.startWriter(
+        "a", cluster.catalog.createClient("a"), cluster.store, Map.of("kafka.trim_delay", "0s"));
+
+    waitUntil("trimming", () -> getLogStart("trim_a") == 9 && getLogStart("trim_c") == 9);
+  }
+
+  @Test
+  void showsAFullStoreAndAMissingWriterAsStalls() {
+    AtomicBoolean isFull = new AtomicBoolean(true);
+    ObjectStore store =
+        intercept(
+            ObjectStore.class,
+            cluster.store,
+            "writeObject",
+            (call, _) ->
+                isFull.get()
+                    ? CompletableFuture.failedFuture(
+                        new LogLakeException(ErrorCode.DISK_FULL, "Disk is full"))
+                    : call.call());
+    cluster.createTable("full", 1);
+    cluster.produceIds("full", 1, 0, 10);
+    waitForStatus("stalled: No writer is up");
+
+    cluster.startWriter("a", cluster.catalog.createClient("a"), store, Map.of());
+    waitForStatus("stalled: Cannot store a file: Disk is full");
+
+    isFull.set(false);
+    cluster.assertIds("full", LongStream.range(0, 10));
+    waitForStatus("running: null");
+  }
+
+  @Test
   }
 
   @Test
@@ -554,5 +661,31 @@ class WriterTest {
             throw exception.getCause();
           }
         });
+  }
+
+  private static void waitForStatus(String expected) {
+    waitUntil(
+        expected,
+        () ->
+            cluster.admin.listPartitions().stream()
+                .allMatch(status -> expected.equals(status.state() + ": " + status.error())));
+  }
+
+  private static void setTopicOptions(String topic, Map<String, String> options) {
+    Futures.await(
+        cluster
+            .topics
+            .getAdmin()
+            .incrementalAlterConfigs(
+                Map.of(
+                    new ConfigResource(ConfigResource.Type.TOPIC, topic),
+                    options.entrySet().stream()
+                        .map(
+                            option ->
+                                new AlterConfigOp(
+                                    new ConfigEntry(option.getKey(), option.getValue()),
+                                    AlterConfigOp.OpType.SET))
+                        .toList()))
+            .all());
   }
 }

@@ -46,7 +46,7 @@ class ArchitectureTest {
       compaction: core rpc blob format catalog
       iceberg:    core format catalog
       query:      core rpc catalog engine scan slices
-      sql:        core format catalog engine
+      sql:        core rpc format catalog engine
       server:     core rpc blob catalog ingest compaction engine query sql iceberg s3
       """)
   void moduleUsesOnlyItsAllowedModules(String module, String allowedModules) {

@@ -165,7 +165,11 @@ final class CatalogBrowsingTest {
         .containsExactly("up");
     assertThat(runPsql("EXPLAIN ANALYZE SELECT * FROM browsed WHERE id = 1"))
         .contains(
-            "TableScan", "Result: rows=1", "Pruned: partitions=", "Cache: hits=", "Slowest task: ");
+            "TableScan",
+            "Result: rows=1",
+            "Pruned: buckets=65535 files=0",
+            "Cache: hits=",
+            "Slowest task: ");
   }
 
   @Test

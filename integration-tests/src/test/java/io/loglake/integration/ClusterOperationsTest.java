@@ -1,6 +1,7 @@
 package io.loglake.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -12,6 +13,7 @@ import io.loglake.core.config.NodeSettings;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.TimeRange;
 import io.loglake.server.ClusterConnection;
+import io.loglake.server.http.MonitoringEndpoints;
 import io.loglake.server.local.ClusterOptions;
 import io.loglake.server.local.ClusterStatus;
 import io.loglake.server.local.SqlConnections;
@@ -176,6 +178,16 @@ class ClusterOperationsTest {
       assertThat(restart.requireSuccess().lines()).hasSameSizeAs(cluster.getStatus().nodes());
       assertThat(clients).map(Futures::await).allMatch(queryCount -> queryCount > 10);
     }
+  }
+
+  @Test
+  void refusesRollingRestartToAnIncompatibleVersion() {
+    assertThatThrownBy(
+            () ->
+                cluster
+                    .getLocalCluster()
+                    .checkRollingRestart(MonitoringEndpoints.COMPATIBILITY_VERSION + 1))
+        .hasMessageContainingAll("catalog-1", "loglake cluster stop", "loglake cluster start");
   }
 
   @Test

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
+import org.openqa.selenium.WebDriverException;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
@@ -43,6 +44,15 @@ class ConsoleTest {
             WHERE event_time >= now() - INTERVAL '1' HOUR AND user_id IS NOT NULL
             GROUP BY user_id) AS per_user
       GROUP BY funnel_level ORDER BY funnel_level""";
+  private static final String LEVELS_SQL =
+      """
+      WITH levels AS (
+        SELECT site, window_funnel(INTERVAL '1' HOUR, TIMESTAMP '2027-01-01 00:00:00', -- view, cart, buy
+                                   kind IN ('view', 'x'), kind = 'cart', kind = 'buy,)') AS level
+        FROM (VALUES (1, 'a', 'view'), (2, 'a', 'view'), (2, 'a', 'cart'), (3, 'b', 'view'), (3, 'b', 'cart'))
+          AS t (id, site, kind)
+        GROUP BY id, site)
+      """;
 
   @TempDir static Path downloadDirectory;
   private static TestCluster cluster;
@@ -109,7 +119,7 @@ class ConsoleTest {
   @BeforeEach
   void openConsole() {
     submitPassword(cluster.getAdminPassword());
-    waitForText("#schema", "campaign_id");
+    waitForText("#current-user", "admin");
   }
 
   private static void submitPassword(String password) {
@@ -161,9 +171,11 @@ class ConsoleTest {
 
   @Test
   void previewsATableWithOnlyItsOwnAssets() throws IOException {
+    findElement("#sql").sendKeys("SELECT unfinished");
     findElement("#schema button").click();
 
     waitForText("#summary", "100 rows");
+    assertThat(findElement("#sql").getDomProperty("value")).isEqualTo("SELECT unfinished");
     assertThat(readTexts("#result th")).startsWith("event_id", "event_time");
     assertThat(
             (List<?>)
@@ -192,11 +204,66 @@ class ConsoleTest {
   }
 
   @Test
+  void funnelChartDrawsEveryGroupAndUnreachedSteps() throws IOException {
+    runQuery(
+        LEVELS_SQL + "SELECT site, level, count(*) AS users FROM levels GROUP BY 1, 2", "funnel");
+    assertThat(readTexts(".funnel-title")).containsExactly("users, site = a", "users, site = b");
+    assertThat(readTexts(".chart .count")).containsExactly("2", "1", "0", "1", "1", "0");
+    saveScreenshot("grouped-funnel");
+
+    assertFunnelCounts(
+        LEVELS_SQL + "SELECT level AS depth, site, count(*) FROM levels GROUP BY 1, 2",
+        "2 1 0 1 1 0");
+    assertFunnelCounts(
+        LEVELS_SQL + "SELECT level, count(*) FROM levels WHERE site = 'b' GROUP BY 1", "1 1 0");
+  }
+
+  @Test
+  void funnelChartKeepsCumulativeCounts() {
+    assertFunnelCounts("SELECT 9 AS views, 4 AS carts, 1 AS purchases", "9 4 1");
+    assertFunnelCounts("SELECT * FROM (VALUES ('view', 9), ('cart', 4)) AS t (name, users)", "9 4");
+    assertFunnelCounts(
+        "SELECT * FROM (VALUES (2, 'cart', 4), (1, 'view', 9)) AS t (step, name, users)", "9 4");
+    assertFunnelCounts(
+        LEVELS_SQL
+            + "SELECT level, sum(count(*)) OVER (ORDER BY level DESC) FROM levels GROUP BY 1",
+        "3 2 0");
+    assertFunnelCounts(
+        LEVELS_SQL
+            + "SELECT step, count(*) FROM levels JOIN (VALUES (1), (2)) AS steps (step) ON level >= step GROUP BY 1",
+        "3 2");
+    assertFunnelCounts("SELECT * FROM (VALUES (1, 9), (2, 4)) AS t (step, users)", "9 4");
+
+    findElement("#accumulate").click();
+    assertThat(readTexts(".chart .count")).containsExactly("13", "4");
+  }
+
+  private static void assertFunnelCounts(String sql, String expectedCounts) {
+    runQuery(sql, "funnel");
+    assertThat(readTexts(".chart .count")).as(sql).containsExactly(expectedCounts.split(" "));
+  }
+
+  @Test
+  void lineBreaksAtNullsAndMissingMonths() throws IOException {
+    runQuery(
+        """
+        SELECT x::date, y
+        FROM (VALUES ('2027-01-01', 1), ('2027-02-01', 2), ('2027-03-01', 3), ('2027-04-01', NULL),
+                     ('2027-05-01', 5), ('2027-07-01', 7), ('2027-08-01', 8)) AS t (x, y)""",
+        "line");
+
+    assertThat(browser.findElements(By.cssSelector(".chart polyline")))
+        .map(line -> line.getDomAttribute("points").split(" ").length)
+        .containsExactly(3, 1, 2);
+    saveScreenshot("line-gaps");
+  }
+
+  @Test
   void drawsLineAndBarCharts() throws IOException {
     runQuery(
         "SELECT date_trunc('minute', event_time) AS minute, platform, count(*) AS events\nFROM events WHERE event_time >= now() - INTERVAL '18 minutes'\nGROUP BY 1, 2",
         "line");
-    assertThat(readTexts(".chart polyline")).hasSize(EventSchema.PLATFORMS.size());
+    assertThat(readTexts(".chart g")).hasSize(EventSchema.PLATFORMS.size());
     saveScreenshot("line");
 
     runQuery(
@@ -247,7 +314,7 @@ class ConsoleTest {
     waitForText("#status-queries", "events a, events b");
 
     findElement("#query-link").click();
-    await().until(() -> findElement("#cancel").isDisplayed());
+    await().atMost(TestCluster.TIMEOUT).until(() -> findElement("#cancel").isDisplayed());
     findElement("#cancel").click();
 
     waitForText("#query-error", "57014");
@@ -269,5 +336,17 @@ class ConsoleTest {
             nodes -> assertThat(nodes).isEqualTo("5 of 5"));
     assertThat(readTexts("#status-nodes td")).contains("writer-1", "query-1");
     saveScreenshot("status");
+  }
+
+  @Test
+    findElement("#status-link").click();
+    waitForText("#tiles", "5 of 5");
+
+    try {
+      waitForText("#status-error", "No status within");
+      assertThat(readTexts("#tiles strong, #status-tables td, #status-nodes td")).isEmpty();
+    } finally {
+    }
+    waitForText("#tiles", "5 of 5");
   }
 }

@@ -14,8 +14,12 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -39,7 +43,8 @@ class IngestCommandsTest {
 
     Programs.Outcome outcome = runImport("imported", csv, json);
 
-    assertThat(outcome.requireSuccess()).startsWith("Saved 2 records, rejected 2");
+    assertThat(outcome.exitCode()).isEqualTo(3);
+    assertThat(outcome.output()).startsWith("Saved 2 records, rejected 2");
     assertThat(outcome.errorOutput())
         .contains(
             "export.csv: line 5 is rejected: Column id",
@@ -50,6 +55,82 @@ class IngestCommandsTest {
             cluster.queryRows(
                 "SELECT count(*) FROM system.rejected_records WHERE table_name = 'imported'"))
         .containsExactly("2");
+  }
+
+  @Test
+  void resumesAnImportThatWasKilled(@TempDir Path directory) throws Exception {
+    cluster.execute("CREATE TABLE killed_import (id BIGINT) WITH (kafka_partitions = '2')");
+    Path file =
+        Files.write(
+            directory.resolve("ids.jsonl"),
+            IntStream.range(0, 1_000_000).mapToObj(id -> "{\"id\":" + id + "}").toList());
+    Process process =
+        new ProcessBuilder(
+                Programs.createLogLakeCommand(
+                    "import",
+                    "--dir",
+                    cluster.getDirectory().toString(),
+                    "--table",
+                    "killed_import",
+                    file.toString()))
+            .start();
+    try (ClusterConnection connection = cluster.connectAsTool();
+        SourceTopics topics = new SourceTopics(connection.getSettings(), connection.getCatalog())) {
+      TopicPartition partition = new TopicPartition("killed_import", 0);
+      await("sent records")
+          .atMost(TestCluster.TIMEOUT)
+          .until(
+              () ->
+                  Futures.await(
+                              topics
+                                  .getAdmin()
+                                  .listOffsets(Map.of(partition, OffsetSpec.latest()))
+                                  .partitionResult(partition))
+                          .offset()
+                      > 0);
+    } finally {
+      process.destroyForcibly().waitFor();
+    }
+
+    runImport("killed_import", file).requireSuccess();
+
+    assertThat(cluster.queryRows("SELECT count(*), count(DISTINCT id) FROM killed_import"))
+        .containsExactly("1000000|1000000");
+    assertThat(runImport("killed_import", file).requireSuccess())
+        .startsWith("Saved 0 records, rejected 0; 1000000 were already loaded");
+  }
+
+  @Test
+  void importsTheOutputOfTheSqlCommand(@TempDir Path directory) throws Exception {
+    cluster.execute(
+        "CREATE TABLE exported (id BIGINT, at TIMESTAMPTZ, ok BOOLEAN, amount DECIMAL(9, 3), note VARCHAR, tags MAP<VARCHAR, VARCHAR>) WITH (kafka_partitions = '1')");
+    cluster.produce(
+        "exported",
+        List.of(
+            """
+        {"id":9007199254740993,"at":1700000000123,"ok":true,"amount":1.25,"note":"a,\\"b\\n","tags":{"k":null}}""",
+            "{\"note\":\"\"}"));
+    cluster.waitForRowCount("exported", 2);
+    List<String> rows = cluster.queryRows("SELECT * FROM exported");
+    for (String format : List.of("json", "csv")) {
+      Files.writeString(
+          directory.resolve(format),
+          Programs.runLogLake(
+                  "sql",
+                  "--url",
+                  cluster.getSqlUrl(),
+                  "--format",
+                  format,
+                  "-c",
+                  "SELECT * FROM exported")
+              .requireSuccess());
+    }
+
+    runImport("exported", directory.resolve("json"), directory.resolve("csv")).requireSuccess();
+
+    assertThat(cluster.queryRows("SELECT * FROM exported"))
+        .containsExactlyInAnyOrderElementsOf(
+            Stream.of(rows, rows, rows).flatMap(List::stream).toList());
   }
 
   @Test

@@ -223,13 +223,10 @@ final class PostgresConformanceTest {
         + " rows)";
   }
 
-  /**
-   * Ignores the scale of fractions, their digits after the ninth, and the offset of a timestamp
-   * with time zone.
-   */
+  /** Ignores the scale of fractions and their digits after the ninth. */
   private static String normalizeValue(String value) {
     return value.matches("-?\\d+\\.\\d+(e[-+]\\d+)?")
         ? new BigDecimal(value).round(new MathContext(9)).stripTrailingZeros().toPlainString()
-        : value.replaceAll("(:\\d\\d(\\.\\d+)?)\\+00$", "$1").replace("\n", "\\n");
+        : value.replace("\n", "\\n");
   }
 }

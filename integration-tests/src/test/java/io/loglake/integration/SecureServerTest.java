@@ -179,9 +179,9 @@ class SecureServerTest {
                 "-X",
                 "sasl.mechanism=PLAIN",
                 "-X",
-                "sasl.username=loglake",
+                "sasl.username=producer",
                 "-X",
-                "sasl.password=" + settings.get(IngestSettings.PASSWORD)),
+                "sasl.password=" + settings.get(IngestSettings.PRODUCER_PASSWORD)),
             "{\"written_at\": \"2026-01-01 00:00:00\", \"body\": \"hello\"}\n")
         .requireSuccess();
 

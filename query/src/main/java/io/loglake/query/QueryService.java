@@ -9,13 +9,13 @@ import io.loglake.core.config.Setting;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.engine.PlanExecutor;
+import io.loglake.engine.memory.MemoryPool;
 import io.loglake.query.coordinator.Combiner;
 import io.loglake.query.coordinator.CombinerRouter;
 import io.loglake.query.coordinator.Coordinator;
 import io.loglake.query.coordinator.WorkerRouter;
 import io.loglake.query.layout.LayoutService;
 import io.loglake.query.layout.ShardLayout;
-import io.loglake.query.worker.MemoryPool;
 import io.loglake.query.worker.Protocol;
 import io.loglake.query.worker.ShardOwnership;
 import io.loglake.query.worker.Worker;
@@ -95,8 +95,11 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
     this.catalog = catalog;
     long poolBytes = (long) (node.heapBytes() * QUERY_HEAP_SHARE);
     long maxMemoryBytes = node.settings().get(MAX_MEMORY);
-    MemoryPool memory =
-        new MemoryPool(poolBytes, maxMemoryBytes == 0 ? poolBytes * 3 / 4 : maxMemoryBytes);
+    memory =
+        new MemoryPool(
+            poolBytes,
+            maxMemoryBytes == 0 ? poolBytes * 3 / 4 : maxMemoryBytes,
+            node.dataDirectory().resolve("spill"));
     this.scans = scans;
     ownership = new ShardOwnership(scans, node.settings().get(WARM_STANDBYS));
     worker = new Worker(node, catalog, scans, ownership, memory, server, rpc);
@@ -120,6 +123,11 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
     node.meterRegistry()
         .gauge("loglake.query.running", coordinator, Coordinator::getRunningQueryCount);
     node.meterRegistry().gauge("loglake.query.memory.bytes", memory, MemoryPool::getReservedBytes);
+    node.meterRegistry().gauge("loglake.query.spilled.bytes", memory, MemoryPool::getSpilledBytes);
+  }
+
+  public MemoryPool getMemoryPool() {
+    return memory;
   }
 
   public static QueryService start(

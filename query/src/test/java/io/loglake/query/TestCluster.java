@@ -193,7 +193,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   private SqlSession openSession(PlanExecutor executor) {
-    return new SqlService(catalog, executor, store, Settings.DEFAULTS, _ -> {})
+    return new SqlService(catalog, executor, store, Settings.DEFAULTS)
         .openSession("admin", Map.of());
   }
 

@@ -24,12 +24,14 @@ import java.util.stream.Collectors;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /**
  * An object store in a bucket of Amazon S3 or a compatible server, in place of the blob service.
@@ -80,6 +82,9 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     S3ClientBuilder builder =
         S3Client.builder()
             .defaultsMode(DefaultsMode.STANDARD)
+            // Some compatible servers store aws-chunked framing and checksum trailers as content.
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .serviceConfiguration(service -> service.chunkedEncodingEnabled(false))
             .region(Region.of(settings.get(REGION)))
             .credentialsProvider(
                 StaticCredentialsProvider.create(
@@ -119,7 +124,11 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     return submitRequest(
             writeExecutor,
             path,
-            () -> client.putObject(request -> request.bucket(bucket).key(path), body))
+            () ->
+                client.putObject(
+                    request ->
+                        request.bucket(bucket).key(path).contentMD5(Md5Utils.md5AsBase64(content)),
+                    body))
         .thenAccept(_ -> {});
   }
 

@@ -167,11 +167,6 @@ final class ShardSource implements PlanSource {
                   task,
                   () ->
                       FunnelKernel.isFunnel(aggregate)
-                          ? new FunnelKernel(task, aggregate).computeRows()
-                          : computeAggregate(task, aggregate));
-      return result == null
-          ? tryOpenDistinctRows(aggregate, pipeline)
-          : BatchStream.of(result.rowCount() == 0 ? List.of() : List.of(result));
     }
     FunnelHistogram histogram = FunnelHistogram.tryMatch(aggregate);
     pipeline = histogram == null ? null : tryMatchPipeline(histogram.funnel().input());

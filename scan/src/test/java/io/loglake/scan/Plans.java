@@ -104,8 +104,7 @@ record Plans(TableSchema schema) {
       long windowMillis,
       List<Expression> steps) {
     List<Expression> arguments =
-        new ArrayList<>(
-            List.of(new Literal(windowMillis, DataType.INTERVAL), column("event_time")));
+        new ArrayList<>(List.of(new Literal(windowMillis, DataType.BIGINT), column("event_time")));
     arguments.addAll(steps);
     return aggregate(
         scan(conjuncts),

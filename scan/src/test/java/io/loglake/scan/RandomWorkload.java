@@ -9,6 +9,7 @@ import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.engine.plan.Expressions;
 import io.loglake.engine.plan.PlanNode;
+import io.loglake.engine.value.Interval;
 import io.loglake.scan.Plans.Measure;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -5,6 +5,7 @@ import io.loglake.blob.BlobService;
 import io.loglake.catalog.CatalogClient;
 import io.loglake.catalog.CatalogService;
 import io.loglake.compaction.CompactionService;
+import io.loglake.compaction.PeerClocks;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeContext;
@@ -17,7 +18,6 @@ import io.loglake.core.storage.ObjectStore;
 import io.loglake.iceberg.RestCatalogHandler;
 import io.loglake.iceberg.S3Credentials;
 import io.loglake.iceberg.S3ReadHandler;
-import io.loglake.ingest.IngestAdmin;
 import io.loglake.ingest.SourceTopics;
 import io.loglake.ingest.broker.KafkaService;
 import io.loglake.ingest.writer.WriterService;
@@ -145,7 +145,12 @@ public final class Node implements AutoCloseable {
         new Authenticator(settings.get(ServerSettings.ADMIN_PASSWORD), this::findStoredVerifier);
     HttpAuthenticator httpAuthenticator = new HttpAuthenticator(authenticator);
     HttpListener http = addService(new HttpListener(settings, ServerSettings.HTTP_PORT));
-    MonitoringEndpoints.register(http, httpAuthenticator, this::isReady, meterRegistry);
+    MonitoringEndpoints.register(
+        http,
+        httpAuthenticator,
+        this::isReady,
+        this::needsCatalogRestore,
+        meterRegistry);
     NettyRpcServer rpcServer =
         addService(
             new NettyRpcServer(
@@ -175,8 +180,9 @@ public final class Node implements AutoCloseable {
     ObjectStore objectStore = connection.getObjectStore();
     addService(connection);
     if (roles.contains(Role.CATALOG)) {
-      addService(
-          CatalogService.start(createContext(Role.CATALOG), rpcServer, rpcClient, objectStore));
+      catalogMember =
+          addService(
+              CatalogService.start(createContext(Role.CATALOG), rpcServer, rpcClient, objectStore));
     }
     BlobService blob =
         roles.contains(Role.BLOB)
@@ -261,9 +267,8 @@ public final class Node implements AutoCloseable {
             connection.getCatalog(),
             new MeteredPlanExecutor(executor, meterRegistry),
             connection.getObjectStore(),
-            settings,
-            topics::createTopicIfMissing);
-    sql.attachIngest(new SqlIngestControl(new IngestAdmin(connection.getCatalog(), topics)));
+            settings);
+    sql.attachIngest(new SqlIngestControl(connection.getCatalog(), topics));
     sql.warmUp();
     new QueryEndpoint(context, httpAuthenticator, sql::openSession).register(http);
     new StatusEndpoint(context, connection.getCatalog(), topics).register(http, httpAuthenticator);
@@ -304,7 +309,12 @@ public final class Node implements AutoCloseable {
 
   private boolean isReady() {
     CatalogClient client = catalog;
-    return isServing && client != null && client.isReady();
+    CatalogService member = catalogMember;
+    // The other members can serve the client, but a rolling restart stops one of them next.
+    return isServing
+        && client != null
+        && client.isReady()
+        && (member == null || member.hasRecovered());
   }
 
   private Optional<String> findPasswordFingerprint(String userName) {

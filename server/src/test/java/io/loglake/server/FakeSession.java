@@ -9,6 +9,8 @@ import io.loglake.core.vector.BatchStream;
 import io.loglake.core.vector.Vectors;
 import io.loglake.sql.SqlException;
 import io.loglake.sql.SqlSession;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -147,8 +149,30 @@ public final class FakeSession implements SqlSession {
   }
 
   @Override
+  public void checkSyntax(String sql) {}
+
+  @Override
+  public void beginBatch() {}
+
+  @Override
+  public List<String> takeNotices() {
+    return List.of();
+  }
+
+  @Override
+  public void commitBatch() {}
+
+  @Override
+  public void recordFailure() {}
+
+  @Override
   public boolean isInTransaction() {
     return isInTransaction;
+  }
+
+  @Override
+  public ZoneId getTimeZone() {
+    return ZoneOffset.UTC;
   }
 
   @Override
@@ -192,4 +216,12 @@ public final class FakeSession implements SqlSession {
       return new Result(command, body.apply(parameters));
     }
   }
+
+  @Override
+  public int getProcessId() {
+    return System.identityHashCode(this);
+  }
+
+  @Override
+  public void setTerminationHandler(Runnable handler) {}
 }

@@ -7,12 +7,18 @@ import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.core.vector.Vectors;
+import io.loglake.engine.FunctionCatalog;
+import io.loglake.engine.plan.Expression;
 import io.loglake.sql.binder.Binder;
 import io.loglake.sql.binder.BoundQuery;
 import io.loglake.sql.parser.Command;
 import io.loglake.sql.parser.StatementParser;
 import io.loglake.sql.plan.PlanBuilder;
 import io.loglake.sql.plan.QueryPlan;
+import java.lang.ref.WeakReference;
+import java.sql.Statement;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +41,8 @@ final class ClientSession implements SqlSession {
   private final SqlService service;
   private final String userName;
   private final SessionParameters parameters;
+  private final Backend backend;
+  private final Transaction transaction;
   private final List<RunningQuery> openQueries = new ArrayList<>();
   private volatile @Nullable RunningQuery activeQuery;
   private @Nullable Description pendingDescription;
@@ -64,6 +72,31 @@ final class ClientSession implements SqlSession {
   }
 
   @Override
+  public void checkSyntax(String sql) {
+    runPositioned(sql, () -> StatementParser.parseStatement(sql));
+  }
+
+  @Override
+  public void beginBatch() {
+    transaction.beginBatch();
+  }
+
+  @Override
+  public List<String> takeNotices() {
+    return transaction.takeNotices();
+  }
+
+  @Override
+  public void commitBatch() {
+    transaction.commitBatch();
+  }
+
+  @Override
+  public void recordFailure() {
+    transaction.recordFailure();
+  }
+
+  @Override
   public Statement prepareStatement(String sql, List<@Nullable DataType> parameterTypes) {
     finishRequest();
     return runPositioned(
@@ -75,7 +108,7 @@ final class ClientSession implements SqlSession {
                   .map(type -> Objects.requireNonNullElse(type, DataType.VARCHAR))
                   .toList();
           return switch (command) {
-            case Command.Query query -> new QueryStatement(sql, query, null, parameterTypes);
+            case Command.Query query -> new QueryStatement(sql, query, command, parameterTypes);
             case Command.Explain explain ->
                 new QueryStatement(sql, explain.query(), explain, parameterTypes);
             case Command.ShowTables _ -> prepareStatement(SHOW_TABLES, parameterTypes);
@@ -109,6 +142,16 @@ final class ClientSession implements SqlSession {
   }
 
   @Override
+  public int getProcessId() {
+    return backend.getProcessId();
+  }
+
+  @Override
+  public void setTerminationHandler(Runnable handler) {
+    backend.setTerminationHandler(handler);
+  }
+
+  @Override
   public void cancelStatement() {
     RunningQuery query = activeQuery;
     if (query != null) {
@@ -118,7 +161,7 @@ final class ClientSession implements SqlSession {
 
   @Override
   public boolean isInTransaction() {
-    return parameters.isInTransaction();
+    return transaction.isInBlock();
   }
 
   @Override
@@ -127,7 +170,13 @@ final class ClientSession implements SqlSession {
   }
 
   @Override
+  public ZoneId getTimeZone() {
+    return parameters.getTimeZone();
+  }
+
+  @Override
   public void close() {
+    service.getQueries().removeBackend(backend);
     finishRequest();
     openQueries.forEach(RunningQuery::close);
   }
@@ -153,22 +202,44 @@ final class ClientSession implements SqlSession {
   /** Executes a statement that returns no rows, and returns its tag. */
   private String executeCommand(Command command) {
     finishRequest();
+    transaction.prepareChange();
     return switch (command) {
-      case Command.Definition definition ->
-          service
-              .getDefinitions()
-              .executeDefinition(definition, service.getUsers().getAccount(userName));
+      case Command.AlterColumnType alter
+          when !alter.convertsInUtc() && !getTimeZone().equals(ZoneOffset.UTC) ->
+          throw new SqlException(
+              ErrorCode.FEATURE_NOT_SUPPORTED,
+              "stored times can be converted only in UTC: TimeZone=" + getTimeZone(),
+              0,
+              "Add: USING %s AT TIME ZONE 'UTC'."
+                  .formatted(StatementParser.quoteIdentifier(alter.columnName())));
       case Command.SetParameter set -> {
         setParameter(set);
         yield set.tag();
       }
       case Command.Begin begin -> {
-        parameters.beginTransaction(begin.isolationLevel());
+        transaction.beginBlock(begin.modes());
         yield begin.tag();
       }
-      case Command.EndTransaction end -> {
-        parameters.endTransaction(end.tag().equals("ROLLBACK"));
-        yield end.tag();
+      case Command.SetTransaction set -> {
+        set.modes()
+            .forEach(
+                (name, value) ->
+                    parameters.setValue(
+                        set.setsDefaults() ? "default_" + name : name, value, false));
+        yield "SET";
+      }
+      case Command.EndTransaction end -> transaction.endTransaction(end.tag().equals("ROLLBACK"));
+      case Command.Savepoint savepoint -> {
+        transaction.createSavepoint(savepoint.name());
+        yield "SAVEPOINT";
+      }
+      case Command.ReleaseSavepoint release -> {
+        transaction.releaseSavepoint(release.name());
+        yield "RELEASE";
+      }
+      case Command.RollbackToSavepoint rollback -> {
+        transaction.rollBackToSavepoint(rollback.name());
+        yield "ROLLBACK";
       }
       case Command.DiscardAll _ -> {
         parameters.setValue("all", null, false);
@@ -199,7 +270,8 @@ final class ClientSession implements SqlSession {
   }
 
   private StatementEnvironment createEnvironment() {
-    return new StatementEnvironment(service, parameters, service.getUsers().getAccount(userName));
+    return new StatementEnvironment(
+        service, getProcessId(), parameters, service.getUsers().getAccount(userName), transaction);
   }
 
   private static BatchStream createTextRows(List<String> lines) {
@@ -252,19 +324,21 @@ final class ClientSession implements SqlSession {
   /** A query or its EXPLAIN. Each execution plans it again, with the parameters as literals. */
   private final class QueryStatement implements Statement {
     private final String sql;
-    private final Command.Query query;
-    private final Command.@Nullable Explain explain;
+
+    /** A syntax tree is up to 200 times larger than its text, so it is parsed again if needed. */
+    private WeakReference<Command.Query> parsedQuery;
+
+    private final boolean isExplain;
+    private final boolean runsPlan;
     private final List<DataType> parameterTypes;
     private final List<ResultColumn> columns;
 
     QueryStatement(
-        String sql,
-        Command.Query query,
-        Command.@Nullable Explain explain,
-        List<@Nullable DataType> declaredTypes) {
+        String sql, Command.Query query, Command command, List<@Nullable DataType> declaredTypes) {
       this.sql = sql;
-      this.query = query;
-      this.explain = explain;
+      parsedQuery = new WeakReference<>(query);
+      isExplain = command instanceof Command.Explain;
+      runsPlan = !(command instanceof Command.Explain explain) || explain.analyze();
       StatementEnvironment environment = createEnvironment();
       try {
         Binder binder = new Binder(environment, declaredTypes, null);
@@ -279,8 +353,7 @@ final class ClientSession implements SqlSession {
                     .bindStatement(query.tree());
         columns = listColumns(bound);
         pendingDescription =
-            new Description(
-                this, environment, binder.isExecutable() && explain == null ? bound : null);
+            new Description(this, environment, binder.isExecutable() && !isExplain ? bound : null);
       } finally {
         if (pendingDescription == null) {
           environment.close();
@@ -295,7 +368,7 @@ final class ClientSession implements SqlSession {
 
     @Override
     public List<ResultColumn> getColumns() {
-      return explain == null ? columns : EXPLAIN_COLUMNS;
+      return !isExplain ? columns : EXPLAIN_COLUMNS;
     }
 
     @Override
@@ -318,7 +391,7 @@ final class ClientSession implements SqlSession {
       execution.startQuery(
           runner ->
               runPositioned(sql, () -> openRows(runner, environment, described, parameterValues)));
-      return new Result(explain == null ? "SELECT" : "EXPLAIN", execution);
+      return new Result(!isExplain ? "SELECT" : "EXPLAIN", execution);
     }
 
     private BatchStream openRows(
@@ -327,22 +400,52 @@ final class ClientSession implements SqlSession {
         @Nullable BoundQuery described,
         List<@Nullable Object> parameterValues) {
       long startNanos = System.nanoTime();
-      if (explain == null || explain.analyze()) {
+      if (runsPlan) {
         environment.setScalarEvaluator(runner::evaluateScalar);
       }
       BoundQuery bound =
           described != null
               ? described
               : new Binder(environment, new ArrayList<>(parameterTypes), parameterValues)
-                  .bindStatement(query.tree());
-      if (described == null && !listColumns(bound).equals(columns)) {
+                  .bindStatement(getQuery().tree());
+      List<Expression> outputs = conformOutputs(bound);
+      QueryPlan plan = PlanBuilder.buildPlan(bound.relation(), outputs);
+      return !isExplain
+          ? runner.openPlan(plan)
+          : createTextRows(ExplainReport.explainPlan(runner, plan, runsPlan, startNanos));
+    }
+
+    /**
+     * Returns the outputs in the described types. Parameter values can narrow a timestamp's unit.
+     */
+    private List<Expression> conformOutputs(BoundQuery bound) {
+      if (!(bound.names().equals(columns.stream().map(ResultColumn::name).toList())
+          && IntStream.range(0, columns.size())
+              .allMatch(
+                  index ->
+                      canConform(bound.columns().get(index).type(), columns.get(index).type())))) {
         throw new LogLakeException(
             ErrorCode.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
       }
-      QueryPlan plan = PlanBuilder.buildPlan(bound.relation(), bound.columns());
-      return explain == null
-          ? runner.openPlan(plan)
-          : createTextRows(ExplainReport.explainPlan(runner, plan, explain.analyze(), startNanos));
+      return IntStream.range(0, columns.size())
+          .mapToObj(
+              index ->
+                  FunctionCatalog.createCast(bound.columns().get(index), columns.get(index).type()))
+          .toList();
+    }
+
+    private static boolean canConform(DataType boundType, DataType describedType) {
+      return describedType.equals(boundType) || describedType.equals(boundType.widenToMicros());
+    }
+
+    private Command.Query getQuery() {
+      Command.Query query = parsedQuery.get();
+      if (query == null) {
+        Command command = StatementParser.parseStatement(sql);
+        query =
+        parsedQuery = new WeakReference<>(query);
+      }
+      return query;
     }
 
     private static List<ResultColumn> listColumns(BoundQuery bound) {

@@ -1,10 +1,22 @@
 package io.loglake.sql;
 
+import io.loglake.core.table.TableDefinition;
+import io.loglake.core.table.TableSnapshot;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The view of ingest that SQL exposes to operators. */
+/** The part of table definitions that concerns Kafka, and the state of ingest. */
 public interface IngestControl {
+  /**
+   */
+
+  /** Adds partitions to the topic of {@code table} until it has {@code kafka_partitions}. */
+  void resizeTopic(TableDefinition table);
+
+  /** Called before {@code table} is dropped. */
+  void prepareDrop(TableSnapshot table);
+
   /** Returns the rows of {@code system.ingest_partitions}. */
   List<PartitionState> listPartitions();
 

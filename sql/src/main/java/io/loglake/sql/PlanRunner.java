@@ -11,6 +11,7 @@ import io.loglake.engine.Engine;
 import io.loglake.engine.PlanExecutor;
 import io.loglake.engine.QueryContext;
 import io.loglake.engine.QueryContext.Counter;
+import io.loglake.engine.memory.MemoryPool;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.sql.plan.QueryPlan;
@@ -36,6 +37,7 @@ final class PlanRunner implements QueryContext, AutoCloseable {
   private final StatementEnvironment environment;
   private final String queryId;
   private final long deadlineNanos;
+  private final MemoryPool.Owner memory;
   private final List<PlanExecutor.Execution> executions = new CopyOnWriteArrayList<>();
   private final AtomicLong reservedBytes = new AtomicLong();
   private volatile @Nullable LogLakeException cancellationCause;
@@ -44,7 +46,14 @@ final class PlanRunner implements QueryContext, AutoCloseable {
     this.service = service;
     this.environment = environment;
     this.queryId = queryId;
-    deadlineNanos = System.nanoTime() + environment.getParameters().getStatementTimeout().toNanos();
+    UserAccount user = environment.getUser();
+    deadlineNanos =
+        System.nanoTime()
+            + user.limitTimeout(environment.getParameters().getStatementTimeout()).toNanos();
+    memory =
+        service
+            .getMemory()
+            .createQueryOwner(queryId, MemoryPool.Priority.LOOKUP, user.getMaxMemoryBytes());
   }
 
   BatchStream openPlan(QueryPlan plan) {
@@ -133,7 +142,8 @@ final class PlanRunner implements QueryContext, AutoCloseable {
         root,
         inputs,
         environment.getSnapshot().getSnapshotId(),
-        Duration.ofNanos(Math.max(1, deadlineNanos - System.nanoTime())));
+        Duration.ofNanos(Math.max(1, deadlineNanos - System.nanoTime())),
+        environment.getUser().getMaxMemoryBytes());
   }
 
   private BatchStream openRows(QueryPlan.Rows rows) {
@@ -188,13 +198,13 @@ final class PlanRunner implements QueryContext, AutoCloseable {
 
   @Override
   public void reserveMemory(long bytes) {
-    service.getLocalMemory().reserveMemory(bytes);
+    memory.reserve(bytes);
     reservedBytes.addAndGet(bytes);
   }
 
   @Override
   public void releaseMemory(long bytes) {
-    service.getLocalMemory().releaseMemory(bytes);
+    memory.release(bytes);
     reservedBytes.addAndGet(-bytes);
   }
 

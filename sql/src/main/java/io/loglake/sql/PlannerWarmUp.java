@@ -36,7 +36,7 @@ final class PlannerWarmUp implements PlanExecutor {
       GROUP BY level ORDER BY level""");
 
   private final SqlSession session =
-      new SqlService(new LocalCatalog(), this, new MemoryObjectStore(), Settings.DEFAULTS, _ -> {})
+      new SqlService(new LocalCatalog(), this, new MemoryObjectStore(), Settings.DEFAULTS)
           .openSession(UserDirectory.ADMIN_NAME, Map.of());
 
   /**

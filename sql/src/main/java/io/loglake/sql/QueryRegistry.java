@@ -1,5 +1,6 @@
 package io.loglake.sql;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.EvictingQueue;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
@@ -10,23 +11,36 @@ import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The running and recently finished queries of this node, and each user's concurrency limit.
- * Thread-safe.
+ * The sessions and the running and recently finished queries of this node, and each user's
+ * concurrency limit. Thread-safe.
  */
 final class QueryRegistry {
+  /** Workers report the CPU time of a canceled query's tasks after the query has ended. */
+  private static final Executor AFTER_WORKER_REPORTS =
+      CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS, Runnable::run);
+
   private final String idPrefix =
       HexFormat.of().toHexDigits(new SplittableRandom().nextInt()) + "-";
   private final AtomicLong nextQueryNumber = new AtomicLong(1);
   private final Set<RunningQuery> runningQueries = new LinkedHashSet<>();
   private final Map<String, Integer> runningCountByUser = new HashMap<>();
-  private final Queue<QuerySummary> finishedQueries;
+  private final Queue<AtomicReference<Supplier<QuerySummary>>> finishedQueries;
+  private final Map<Integer, Backend> backends = new ConcurrentHashMap<>();
 
   /**
    * A row of {@code system.queries}. {@code counts} is indexed by the ordinals of {@code
@@ -34,6 +48,8 @@ final class QueryRegistry {
    */
   record QuerySummary(
       String queryId,
+      String nodeId,
+      int processId,
       String userName,
       String sqlText,
       String state,
@@ -74,17 +90,45 @@ final class QueryRegistry {
       runningCountByUser.computeIfPresent(
           summary.userName(), (_, count) -> count == 1 ? null : count - 1);
     }
-    finishedQueries.add(summary);
+    AtomicReference<Supplier<QuerySummary>> entry = new AtomicReference<>(() -> summary);
+    if (ErrorCode.QUERY_CANCELED.getSqlState().equals(summary.errorCode())) {
+      entry.set(query::createSummary);
+      AFTER_WORKER_REPORTS.execute(() -> entry.set(Suppliers.ofInstance(query.createSummary())));
+    }
+    finishedQueries.add(entry);
   }
 
-  List<QuerySummary> listQueries() {
-    List<QuerySummary> summaries;
+  /** Returns the newest {@code maxFinishedCount} finished queries, and the running ones. */
+  List<QuerySummary> listQueries(int maxFinishedCount) {
+    List<QuerySummary> summaries = new ArrayList<>();
     List<RunningQuery> running;
     synchronized (this) {
-      summaries = new ArrayList<>(finishedQueries);
+      finishedQueries.stream()
+          .skip(Math.max(0, finishedQueries.size() - maxFinishedCount))
+          .forEach(entry -> summaries.add(Objects.requireNonNull(entry.get()).get()));
       running = List.copyOf(runningQueries);
     }
     running.forEach(query -> summaries.add(query.createSummary()));
     return summaries;
+  }
+
+  /** The id is one of 2^31 at random, so nodes need no coordination to open a session. */
+  Backend addBackend(String userName, Runnable cancelHandler) {
+    while (true) {
+      Backend backend =
+          new Backend(
+              ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE), userName, cancelHandler);
+      if (backends.putIfAbsent(backend.getProcessId(), backend) == null) {
+        return backend;
+      }
+    }
+  }
+
+  void removeBackend(Backend backend) {
+    backends.remove(backend.getProcessId(), backend);
+  }
+
+  @Nullable Backend findBackend(int processId) {
+    return backends.get(processId);
   }
 }

@@ -5,7 +5,9 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.QueryContext.Counter;
+import io.loglake.engine.function.BackendSignals;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -30,6 +32,7 @@ final class RunningQuery implements BatchStream {
   private BatchStream rows = BatchStream.of(List.of());
   private volatile String state = "running";
   private volatile @Nullable LogLakeException failure;
+  private volatile long endNanos;
   private volatile boolean isClosed;
 
   /**
@@ -47,6 +50,7 @@ final class RunningQuery implements BatchStream {
     sqlText = truncateText(sql);
     queryId = service.getQueries().createQueryId();
     runner = new PlanRunner(service, environment, queryId);
+    environment.setRunner(runner);
   }
 
   /**
@@ -77,12 +81,14 @@ final class RunningQuery implements BatchStream {
     LogLakeException error = failure;
     return new QueryRegistry.QuerySummary(
         queryId,
+        service.getSessions().getNodeId(),
+        environment.getProcessId(),
         environment.getUser().name(),
         sqlText,
         state,
         environment.findSnapshotId(),
         environment.getStartTimeMillis(),
-        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
+        TimeUnit.NANOSECONDS.toMillis((isClosed ? endNanos : System.nanoTime()) - startNanos),
         Stream.of(Counter.values()).map(runner::getCount).toList(),
         error == null ? null : error.getErrorCode().getSqlState(),
         error == null ? null : truncateText(String.valueOf(error.getMessage())));
@@ -105,6 +111,7 @@ final class RunningQuery implements BatchStream {
     if (isClosed) {
       return;
     }
+    endNanos = System.nanoTime();
     isClosed = true;
     LogLakeException error = failure;
     state =
@@ -122,7 +129,12 @@ final class RunningQuery implements BatchStream {
   private @Nullable Batch runStep(Supplier<@Nullable Batch> step) {
     activationListener.accept(this);
     try {
-      return step.get();
+      return ScopedValue.where(
+              BackendSignals.SENDER,
+              (processId, terminates) ->
+                  service.getSessions().signalBackend(processId, terminates, environment.getUser()))
+          .call(() -> Optional.ofNullable(step.get()))
+          .orElse(null);
     } catch (RuntimeException | StackOverflowError exception) {
       LogLakeException error = ClientSession.convertFailure(exception);
       failure = error;

@@ -1,9 +1,12 @@
 package io.loglake.sql;
 
+import com.google.common.collect.Maps;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Units;
+import io.loglake.engine.value.TimeZones;
 import java.time.Duration;
+import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,6 +36,10 @@ final class SessionParameters {
           "standard_conforming_strings",
           "TimeZone");
   private static final String ISOLATION_LEVELS = "read (un)?committed|repeatable read|serializable";
+  private static final String TRUE_VALUES = "on|true|yes|1";
+  private static final String BOOLEAN_VALUES = TRUE_VALUES + "|off|false|no|0";
+  private static final List<String> TRANSACTION_MODES =
+      List.of("transaction_isolation", "transaction_read_only");
   private static final int MAX_VALUE_LENGTH = 1024;
   private static final Map<String, Definition> DEFINITIONS = new TreeMap<>();
 
@@ -59,7 +66,7 @@ final class SessionParameters {
     defineFixed("client_encoding", "UTF8", "utf-?8|unicode|sql_ascii");
     defineFixed("datestyle", "ISO, MDY", "iso(, ?(mdy|ymd))?");
     defineFixed("intervalstyle", "postgres", "postgres");
-    defineFixed("timezone", "UTC", "(etc/)?(utc|uct|gmt|zulu)|z|(utc|gmt)?[+-]?0?0(:00)?");
+    defineVariable("timezone", "UTC", ".+");
     defineFixed("standard_conforming_strings", "on", "on|true");
     defineFixed("bytea_output", "hex", "hex");
     defineFixed(
@@ -69,8 +76,8 @@ final class SessionParameters {
     defineVariable("application_name", "", ".*");
     defineVariable("extra_float_digits", "1", "[0-3]");
     defineVariable("client_min_messages", "notice", "debug[1-5]?|log|notice|warning|error");
-    defineVariable("default_transaction_read_only", "off", "on|off");
-    defineVariable("transaction_read_only", "off", "on|off");
+    defineVariable("default_transaction_read_only", "off", BOOLEAN_VALUES);
+    defineVariable("transaction_read_only", "off", BOOLEAN_VALUES);
     defineVariable("lock_timeout", "0", "\\d+ ?[a-z]*");
     defineVariable("idle_in_transaction_session_timeout", "0", "\\d+ ?[a-z]*");
     defineVariable("jit", "off", "on|off");
@@ -81,7 +88,9 @@ final class SessionParameters {
   private final Map<String, String> resetValues = new HashMap<>();
   private final Map<String, String> values = new HashMap<>();
   private final Map<String, String> localValues = new HashMap<>();
+  private OptionalLong transactionSnapshotId = OptionalLong.empty();
   private @Nullable Map<String, String> valuesBeforeTransaction;
+  private long transactionTimeMillis;
 
   SessionParameters(
       String userName,
@@ -96,9 +105,11 @@ final class SessionParameters {
         timeoutMillis > 0 && timeoutMillis % 60_000 == 0
             ? statementTimeout.toMinutes() + "min"
             : timeoutMillis + "ms");
+    StartupOptions.parseOptions(startupParameters.getOrDefault("options", ""))
+        .forEach((name, value) -> setValue(name, value, false));
     startupParameters.forEach(
         (name, value) -> {
-          // Drivers send their host's time zone and encoding unasked. They learn the actual values
+          // Drivers send their host's encoding unasked. They learn the actual values
           // from the reported parameters.
           Definition definition = DEFINITIONS.get(name.toLowerCase(Locale.ROOT));
           if (definition != null && definition.canChange()) {
@@ -131,7 +142,7 @@ final class SessionParameters {
 
   String getValue(String name) {
     String effectiveName =
-        name.equals("transaction_isolation") && !isInTransaction() ? "default_" + name : name;
+        TRANSACTION_MODES.contains(name) && !isInTransaction() ? "default_" + name : name;
     return localValues.getOrDefault(
         effectiveName, values.getOrDefault(effectiveName, getDefinition(name).defaultValue()));
   }
@@ -139,9 +150,13 @@ final class SessionParameters {
   /**
    * A null {@code value} resets the parameter, or every parameter if {@code name} is {@code all}.
    */
-  void setValue(String name, @Nullable String value, boolean isLocal) {
+  void setValue(String name, @Nullable String value, boolean isSetLocal) {
+    boolean isLocal = isSetLocal || TRANSACTION_MODES.contains(name);
     if (value == null && name.equals("all")) {
+      Map<String, String> modes =
+          Map.copyOf(Maps.filterKeys(localValues, TRANSACTION_MODES::contains));
       restoreValues(resetValues);
+      localValues.putAll(modes);
       return;
     }
     Definition definition = getDefinition(name);
@@ -151,20 +166,17 @@ final class SessionParameters {
       throw definition.canChange()
           ? new LogLakeException(
               ErrorCode.INVALID_PARAMETER_VALUE, "invalid value for parameter \"" + name + "\"")
-          : new SqlException(
+          : new LogLakeException(
               ErrorCode.FEATURE_NOT_SUPPORTED,
-              "parameter \"%s\" is always \"%s\"".formatted(getDisplayName(name), getValue(name)),
-              0,
-              name.equals("timezone")
-                  ? "Convert a value with: value AT TIME ZONE 'UTC' AT TIME ZONE 'zone'."
-                  : null);
+              "parameter \"%s\" is always \"%s\"".formatted(getDisplayName(name), getValue(name)));
     }
     if (definition.canChange() && (!isLocal || isInTransaction())) {
+      String newValue =
+          value == null
+              ? resetValues.getOrDefault(name, definition.defaultValue())
+              : name.equals("timezone") ? TimeZones.normalizeSetting(value) : value;
       localValues.remove(name);
-      (isLocal ? localValues : values)
-          .put(
-              name,
-              value != null ? value : resetValues.getOrDefault(name, definition.defaultValue()));
+      (isLocal ? localValues : values).put(name, newValue);
     }
   }
 
@@ -175,9 +187,18 @@ final class SessionParameters {
     return reportedValues;
   }
 
+  ZoneId getTimeZone() {
+    return TimeZones.parseSetting(getValue("timezone"));
+  }
+
+  /** Returns when the open transaction began. */
+  long getTransactionTimeMillis() {
+    return transactionTimeMillis;
+  }
+
   OptionalLong getSnapshotId() {
     return getValue("snapshot_id").isEmpty()
-        ? OptionalLong.empty()
+        ? transactionSnapshotId
         : OptionalLong.of(Long.parseLong(getValue("snapshot_id")));
   }
 
@@ -193,13 +214,25 @@ final class SessionParameters {
     return valuesBeforeTransaction != null;
   }
 
-  void beginTransaction(@Nullable String isolationLevel) {
+  boolean isReadOnly() {
+    return getValue("transaction_read_only").toLowerCase(Locale.ROOT).matches(TRUE_VALUES);
+  }
+
+  /** Returns an action that restores the current values. */
+  Runnable saveValues() {
+    Map<String, String> savedValues = Map.copyOf(values);
+    Map<String, String> savedLocalValues = Map.copyOf(localValues);
+    return () -> {
+      restoreValues(savedValues);
+      localValues.putAll(savedLocalValues);
+    };
+  }
+
+  void beginTransaction() {
     if (!isInTransaction()) {
       valuesBeforeTransaction = Map.copyOf(values);
-      setValue(
-          "transaction_isolation",
-          isolationLevel == null ? getValue("default_transaction_isolation") : isolationLevel,
-          true);
+      transactionTimeMillis = System.currentTimeMillis();
+      TRANSACTION_MODES.forEach(name -> setValue(name, getValue("default_" + name), true));
     }
   }
 
@@ -207,7 +240,7 @@ final class SessionParameters {
   void recordSnapshotRead(long snapshotId) {
     if (isInTransaction()
         && !getValue("transaction_isolation").toLowerCase(Locale.ROOT).endsWith("committed")) {
-      setValue("snapshot_id", String.valueOf(snapshotId), true);
+      transactionSnapshotId = OptionalLong.of(transactionSnapshotId.orElse(snapshotId));
     }
   }
 
@@ -217,6 +250,7 @@ final class SessionParameters {
             ? valuesBeforeTransaction
             : Map.copyOf(values));
     valuesBeforeTransaction = null;
+    transactionSnapshotId = OptionalLong.empty();
   }
 
   private void restoreValues(Map<String, String> savedValues) {

@@ -6,15 +6,14 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Setting;
 import io.loglake.core.config.Settings;
 import io.loglake.core.storage.ObjectStore;
-import io.loglake.core.table.TableDefinition;
 import io.loglake.engine.PlanExecutor;
-import io.loglake.engine.QueryContext;
-import io.loglake.engine.SimpleQueryContext;
+import io.loglake.engine.memory.MemoryPool;
+import io.loglake.rpc.RpcClient;
+import io.loglake.rpc.RpcServer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The SQL layer of one query node. Thread-safe. */
@@ -39,34 +38,38 @@ public final class SqlService {
   private final SystemTables systemTables;
   private final DefinitionExecutor definitions;
 
-  /** Accounts for the memory of all plans that run on the coordinator alone. */
-  private final QueryContext localMemory =
-      new SimpleQueryContext(Runtime.getRuntime().maxMemory() / 8);
+  private final ClusterSessions sessions;
+
+  /** For plans that run on the coordinator alone. A node replaces it with its pool. */
+  private volatile MemoryPool memory =
+      new MemoryPool(Runtime.getRuntime().maxMemory() / 8, Long.MAX_VALUE);
 
   private volatile @Nullable IngestControl ingest;
 
-  /**
-   * @param topicCreator creates the Kafka topic of a table when it is missing; called after CREATE
-   *     TABLE and ALTER TABLE SET
-   */
   public SqlService(
-      Catalog catalog,
-      PlanExecutor executor,
-      ObjectStore objectStore,
-      Settings settings,
-      Consumer<TableDefinition> topicCreator) {
+      Catalog catalog, PlanExecutor executor, ObjectStore objectStore, Settings settings) {
     this.catalog = catalog;
     this.executor = executor;
     statementTimeout = settings.get(STATEMENT_TIMEOUT);
     queries = new QueryRegistry(settings.get(QUERY_HISTORY_SIZE));
+    sessions = new ClusterSessions(catalog, queries, settings.get(QUERY_HISTORY_SIZE));
     users = new UserDirectory(catalog);
-    systemTables = new SystemTables(catalog, objectStore, queries, users, this::getIngest);
-    definitions = new DefinitionExecutor(catalog, topicCreator, this::getIngest, users);
+    systemTables = new SystemTables(catalog, objectStore, sessions, users, this::getIngest);
+    definitions =
   }
 
-  /** Enables {@code system.ingest_partitions} and {@code ALTER TABLE ... RESUME INGEST}. */
+  /**
+   * Enables source topics, {@code system.ingest_partitions} and {@code ALTER TABLE ... RESUME
+   * INGEST}.
+   */
   public void attachIngest(IngestControl control) {
     ingest = control;
+  }
+
+  /** Shares the memory of a node, and makes the sessions of the other nodes visible. */
+  public void attachNode(String nodeId, MemoryPool nodeMemory, RpcServer server, RpcClient rpc) {
+    memory = nodeMemory;
+    sessions.connectNodes(nodeId, server, rpc);
   }
 
   /**
@@ -113,8 +116,12 @@ public final class SqlService {
     return definitions;
   }
 
-  QueryContext getLocalMemory() {
-    return localMemory;
+  MemoryPool getMemory() {
+    return memory;
+  }
+
+  ClusterSessions getSessions() {
+    return sessions;
   }
 
   private IngestControl getIngest() {

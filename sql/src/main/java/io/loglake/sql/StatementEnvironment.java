@@ -6,7 +6,9 @@ import io.loglake.sql.binder.BindEnvironment;
 import io.loglake.sql.binder.BoundQuery;
 import io.loglake.sql.plan.ColumnAllocator;
 import io.loglake.sql.plan.QueryPlan;
+import java.time.ZoneId;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
@@ -21,14 +23,35 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   private final SqlService service;
   private final SessionParameters parameters;
   private final UserAccount user;
+  private final int processId;
+  private final Transaction transaction;
+
   private final long startTimeMillis = System.currentTimeMillis();
   private volatile @Nullable CatalogSnapshot snapshot;
   private @Nullable Function<QueryPlan, Literal> scalarEvaluator;
 
-  StatementEnvironment(SqlService service, SessionParameters parameters, UserAccount user) {
+  StatementEnvironment(
+      SqlService service,
+      int processId,
+      SessionParameters parameters,
+      UserAccount user,
+      Transaction transaction) {
+    this.transaction = transaction;
     this.service = service;
+    this.processId = processId;
     this.parameters = parameters;
     this.user = user;
+  }
+
+  @Override
+  public int getProcessId() {
+    return processId;
+  }
+
+  }
+
+  /** Reserves heap until the running statement ends. */
+  void reserveMemory(long bytes) {
   }
 
   UserAccount getUser() {
@@ -67,6 +90,7 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
 
   @Override
   public Optional<BoundQuery> findSystemTable(String name, ColumnAllocator allocator) {
+    transaction.checkCatalogRead();
     return service.getSystemTables().findTable(name, allocator, this);
   }
 
@@ -78,6 +102,15 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   @Override
   public long getStartTimeMillis() {
     return startTimeMillis;
+  }
+
+  @Override
+  public long getTransactionTimeMillis() {
+    return parameters.isInTransaction() ? parameters.getTransactionTimeMillis() : startTimeMillis;
+  }
+
+  @Override
+  public ZoneId getTimeZone() {
   }
 
   @Override

@@ -40,6 +40,7 @@ final class SystemTables {
   private static final long FIRST_TABLE_OID = 16384;
 
   private static final long FIRST_SYSTEM_TABLE_OID = 12001;
+  private static final int RECENT_QUERY_COUNT = 10;
 
   private final Catalog catalog;
   private final Map<String, Table> tables = new LinkedHashMap<>();
@@ -53,18 +54,19 @@ final class SystemTables {
   SystemTables(
       Catalog catalog,
       ObjectStore objectStore,
-      QueryRegistry queries,
+      ClusterSessions sessions,
       UserDirectory users,
       Supplier<IngestControl> ingest) {
     this.catalog = catalog;
     defineCatalogTables();
-    defineClusterTables(objectStore, queries, users, ingest);
+    defineClusterTables(objectStore, sessions, users, ingest);
+    defineQueryTable("recent_queries", sessions, RECENT_QUERY_COUNT);
   }
 
   private void defineCatalogTables() {
     defineTable(
         "snapshots",
-        "table_name text, snapshot_id int8, committed_at timestamp, operation text, row_count int8, file_count int8, metadata_bytes int8",
+        "table_name text, snapshot_id int8, committed_at timestamptz, operation text, row_count int8, file_count int8, metadata_bytes int8",
         this::streamSnapshots);
     defineTable(
         "source_offsets",
@@ -122,16 +124,10 @@ final class SystemTables {
 
   private void defineClusterTables(
       ObjectStore objectStore,
-      QueryRegistry queries,
+      ClusterSessions sessions,
       UserDirectory users,
       Supplier<IngestControl> ingest) {
-    defineTable(
-        "queries",
-        "query_id text, user_name text, sql_text text, state text, snapshot_id int8, elapsed_ms int8, cpu_ms int8, rows_scanned int8, files_scanned int8, remote_bytes int8, "
-            + "started_at timestamp, cache_hits int8, cache_misses int8, error_code text, error_message text",
-        environment ->
-            queries.listQueries().stream()
-                .map(query -> describeQuery(query, environment.getUser())));
+    defineQueryTable("queries", sessions, Integer.MAX_VALUE);
     defineTable(
         "nodes",
         "node_id text, role text, zone text, state text, address text, core_count int4",
@@ -152,7 +148,7 @@ final class SystemTables {
                                         node.coreCount()))));
     defineTable(
         "users",
-        "user_name text, role text, query_limit int4",
+        "user_name text, role text, query_limit int4, time_limit_ms int8, memory_limit_bytes int8",
         _ ->
             users.listAccounts().stream()
                 .map(
@@ -160,9 +156,9 @@ final class SystemTables {
                         createRow(
                             user.name(),
                             user.isAdmin() ? "admin" : "read_only",
-                            user.maxConcurrentQueries() == 0
-                                ? null
-                                : user.maxConcurrentQueries())));
+                            user.maxConcurrentQueries() == 0 ? null : user.maxConcurrentQueries(),
+                            user.timeLimitMillis() == 0 ? null : user.timeLimitMillis(),
+                            user.memoryLimitBytes() == 0 ? null : user.memoryLimitBytes())));
     defineTable(
         "settings",
         "name text, setting text",
@@ -191,14 +187,24 @@ final class SystemTables {
                             partition.error())));
     defineSource(
         "rejected_records",
-        "table_name text, source_partition int4, source_offset int8, reason text, payload bytea, arrival_time timestamp",
+        "table_name text, source_partition int4, source_offset int8, reason text, payload bytea, arrival_time timestamptz",
         (environment, outputs) ->
             new Relation.Source(
                 outputs,
                 1000,
+                false,
                 indexes ->
                     new RejectedRecordStream(
-                        objectStore, environment.getSnapshot().getTables(), indexes)));
+  }
+
+  private void defineQueryTable(String name, ClusterSessions sessions, int maxFinishedCount) {
+    defineTable(
+        name,
+        "query_id text, user_name text, sql_text text, state text, snapshot_id int8, elapsed_ms int8, cpu_ms int8, rows_scanned int8, files_scanned int8, remote_bytes int8, "
+            + "started_at timestamptz, cache_hits int8, cache_misses int8, error_code text, error_message text, node_id text, pid int4",
+        environment ->
+            sessions.listQueries(maxFinishedCount, environment::reserveMemory).stream()
+                .map(query -> describeQuery(query, environment.getUser())));
   }
 
   Optional<BoundQuery> findTable(
@@ -221,7 +227,7 @@ final class SystemTables {
         name,
         columns,
         (environment, outputs) ->
-            Relation.createSource(outputs, 1000, () -> rows.apply(environment).iterator()));
+            Relation.createSource(outputs, 1000, true, () -> rows.apply(environment).iterator()));
   }
 
   private void defineSource(
@@ -398,7 +404,9 @@ final class SystemTables {
         query.getCount(Counter.CACHE_HITS),
         query.getCount(Counter.CACHE_MISSES),
         query.errorCode(),
-        showsText ? query.errorMessage() : null);
+        showsText ? query.errorMessage() : null,
+        query.nodeId(),
+        query.processId());
   }
 
   private static Stream<TableSnapshot> streamTables(StatementEnvironment environment) {

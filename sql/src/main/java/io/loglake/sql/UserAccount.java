@@ -5,6 +5,7 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Optional;
 
 /**
@@ -12,14 +13,19 @@ import java.util.Optional;
  *
  * @param scramVerifier PostgreSQL's form, {@code SCRAM-SHA-256$iterations:salt$storedKey:serverKey}
  * @param maxConcurrentQueries the limit on each query node, or 0 for none
+ * @param timeLimitMillis the ceiling of {@code statement_timeout}, or 0 for none
+ * @param memoryLimitBytes the heap of one query on one node, or 0 for {@code query.max_memory}
  */
 public record UserAccount(
     int formatVersion,
     String name,
     String scramVerifier,
     boolean isAdmin,
-    int maxConcurrentQueries) {
+    int maxConcurrentQueries,
+    long timeLimitMillis,
+    long memoryLimitBytes,
   public static final int FORMAT_VERSION = 1;
+
   public static final String KEY_PREFIX = "user/";
 
   /** Returns the user from the catalog's local replica. */
@@ -37,6 +43,18 @@ public record UserAccount(
           "Unsupported user record: formatVersion=" + account.formatVersion);
     }
     return account;
+  }
+
+  }
+
+  Duration limitTimeout(Duration timeout) {
+    return timeLimitMillis > 0 && timeLimitMillis < timeout.toMillis()
+        ? Duration.ofMillis(timeLimitMillis)
+        : timeout;
+  }
+
+  long getMaxMemoryBytes() {
+    return memoryLimitBytes > 0 ? memoryLimitBytes : Long.MAX_VALUE;
   }
 
   public String encode() {

@@ -50,7 +50,8 @@ final class UserDirectory {
         .toList();
   }
 
-  void defineUser(Command.DefineUser command) {
+  static void validateCommand(Command.DefineUser command, boolean userExists) {
+    checkNotBuiltIn(command.name());
     if (command.name().length() > MAX_NAME_LENGTH
         || command.name().chars().anyMatch(Character::isISOControl)) {
       throw new LogLakeException(
@@ -61,20 +62,43 @@ final class UserDirectory {
       throw new LogLakeException(
           ErrorCode.INVALID_PARAMETER_VALUE, "CREATE USER requires PASSWORD");
     }
-    String verifier = command.password() == null ? null : createVerifier(command.password());
+    String password = command.password();
+    if (password != null && (password.isEmpty() || password.length() > MAX_PASSWORD_LENGTH)) {
+      throw new LogLakeException(
+          ErrorCode.INVALID_PARAMETER_VALUE,
+          "a password has 1 to " + MAX_PASSWORD_LENGTH + " characters");
+    }
+    if (command.isNew() && userExists) {
+      throw new LogLakeException(
+          ErrorCode.DUPLICATE_OBJECT, "user \"" + command.name() + "\" already exists");
+    }
+    if (!command.isNew() && !userExists) {
+      throw createUndefinedUserError(command.name());
+    }
+  }
+
+  static void validateCommand(Command.DropUser command, boolean userExists) {
+    checkNotBuiltIn(command.name());
+    if (!userExists && !command.ifExists()) {
+      throw createUndefinedUserError(command.name());
+    }
+  }
+
     updateAccount(
         command.name(),
         current -> {
-          if (command.isNew() && current != null) {
-            throw new LogLakeException(
-                ErrorCode.DUPLICATE_OBJECT, "user \"" + command.name() + "\" already exists");
-          }
-          if (!command.isNew() && current == null) {
-            throw createUndefinedUserError(command.name());
-          }
+          validateCommand(command, current != null);
+          String verifier = command.password() == null ? null : createVerifier(command.password());
           UserAccount base =
               current == null
-                  ? new UserAccount(UserAccount.FORMAT_VERSION, command.name(), "", false, 0)
+                  ? new UserAccount(
+                      UserAccount.FORMAT_VERSION,
+                      command.name(),
+                      "",
+                      false,
+                      0,
+                      0,
+                      0,
                   : current;
           return new UserAccount(
               UserAccount.FORMAT_VERSION,
@@ -82,7 +106,9 @@ final class UserDirectory {
               Objects.requireNonNullElse(verifier, base.scramVerifier()),
               Objects.requireNonNullElse(command.isAdmin(), base.isAdmin()),
               Objects.requireNonNullElse(
-                  command.maxConcurrentQueries(), base.maxConcurrentQueries()));
+                  command.maxConcurrentQueries(), base.maxConcurrentQueries()),
+              Objects.requireNonNullElse(command.timeLimitMillis(), base.timeLimitMillis()),
+              Objects.requireNonNullElse(command.memoryLimitBytes(), base.memoryLimitBytes()),
         });
   }
 
@@ -90,25 +116,18 @@ final class UserDirectory {
     updateAccount(
         command.name(),
         current -> {
-          if (current == null && !command.ifExists()) {
-            throw createUndefinedUserError(command.name());
-          }
+          validateCommand(command, current != null);
           return null;
         });
   }
 
   /** psql's password command sends a verifier in place of the password. */
   private static String createVerifier(String password) {
-    if (password.isEmpty() || password.length() > MAX_PASSWORD_LENGTH) {
-      throw new LogLakeException(
-          ErrorCode.INVALID_PARAMETER_VALUE,
-          "a password has 1 to " + MAX_PASSWORD_LENGTH + " characters");
-    }
+
     return ScramVerifier.parse(password).orElseGet(() -> ScramVerifier.create(password)).format();
   }
 
-  private void updateAccount(
-      String name, Function<@Nullable UserAccount, @Nullable UserAccount> update) {
+  private static void checkNotBuiltIn(String name) {
     if (name.equals(ADMIN_NAME)) {
       throw new LogLakeException(
           ErrorCode.INSUFFICIENT_PRIVILEGE,

@@ -44,7 +44,7 @@ final class SessionTest {
             "time|TIMESTAMP(3)|t|time_column",
             "value|DOUBLE PRECISION|f|NULL",
             "tags|MAP<VARCHAR, VARCHAR>|t|NULL");
-    assertThat(fixture.createdTopics.getLast().options()).containsEntry("retention", "30d");
+    assertThat(fixture.getDefinition("It's").options()).containsEntry("retention", "30d");
     fixture.queryRows("DROP TABLE \"It's\"");
     fixture.queryRows("DROP TABLE IF EXISTS \"It's\"");
     assertFails("DESCRIBE \"It's\"", ErrorCode.UNDEFINED_TABLE);
@@ -96,7 +96,7 @@ final class SessionTest {
     assertThat(statement.getParameterTypes())
         .containsExactly(
             DataType.createArray(DataType.BIGINT),
-            DataType.TIMESTAMP,
+            DataType.TIMESTAMP_MICROS,
             DataType.NUMERIC,
             DataType.BIGINT,
             DataType.VARCHAR);
@@ -129,6 +129,15 @@ final class SessionTest {
   }
 
   @Test
+  void validatesTableOptionsBeforeCommit() {
+    fixture.queryRows("BEGIN");
+    assertFails("ALTER TABLE events SET (retention = '13m')", ErrorCode.INVALID_PARAMETER_VALUE);
+    assertFails(
+        "CREATE TABLE other (a INTEGER) WITH (retention = '13m')",
+        ErrorCode.INVALID_PARAMETER_VALUE);
+  }
+
+  @Test
   void keepsOneSnapshotInARepeatableReadTransaction() {
     fixture.queryRows("SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL REPEATABLE READ");
     fixture.queryRows("BEGIN");
@@ -139,18 +148,6 @@ final class SessionTest {
     assertThat(fixture.queryRows("SELECT current_snapshot_id('events')")).isNotEqualTo(firstId);
     assertThat(fixture.queryRows("SHOW TRANSACTION ISOLATION LEVEL"))
         .containsExactly("repeatable read");
-  }
-
-  @Test
-  void staysInUtc() {
-    assertThat(
-            fixture
-                .service
-                .openSession("admin", Map.of("TimeZone", "Asia/Tokyo"))
-                .getReportedParameters())
-        .containsEntry("TimeZone", "UTC");
-    fixture.queryRows("SET TIME ZONE 'Etc/UTC'");
-    assertFails("SET TIME ZONE 'Asia/Tokyo'", ErrorCode.FEATURE_NOT_SUPPORTED);
   }
 
   @Test
@@ -204,17 +201,17 @@ final class SessionTest {
   }
 
   @Test
-  void readsVersionOneOfAUserRecordOnly() {
+  void readsVersionOneOfAUserRecordAndRefusesAnUnknownOne() {
     String json =
         "{\"formatVersion\":1,\"name\":\"ann\",\"scramVerifier\":\"v\",\"isAdmin\":true,\"maxConcurrentQueries\":3}";
-    assertThat(UserAccount.decode(json)).isEqualTo(new UserAccount(1, "ann", "v", true, 3));
-    assertThatThrownBy(() -> UserAccount.decode(json.replace(":1,", ":2,")))
-        .hasMessageContaining("formatVersion=2");
+    assertThat(UserAccount.decode(json))
+    assertThatThrownBy(() -> UserAccount.decode(json.replace(":1,", ":3,")))
+        .hasMessageContaining("formatVersion=3");
   }
 
   @Test
   void readsRejectedRecords() {
-    long tableId = fixture.createdTopics.getFirst().tableId();
+    long tableId = fixture.getDefinition("events").tableId();
     Batch batch =
         Vectors.createBatch(
             TableSchema.REJECTED_RECORDS.columns().stream().map(Column::type).toList(),
@@ -232,7 +229,7 @@ final class SessionTest {
             List.of(new Checkpoint.SourceRange(3, 7, new SourcePosition("topic", 8, -1))),
             List.of(),
             List.of(file.file()),
-            Checkpoint.computeParsingFingerprint(fixture.createdTopics.getFirst())));
+            Checkpoint.computeParsingFingerprint(fixture.getDefinition("events"))));
     assertThat(
             fixture.queryRows(
                 "SELECT table_name, source_partition, source_offset, reason, payload FROM system.rejected_records"))
@@ -266,21 +263,28 @@ final class SessionTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "INSERT INTO events VALUES (1)",
+        "UPDATE events SET user_id = 1",
         "SELECT (SELECT 1 OFFSET user_id) FROM events",
         "SELECT n FROM events, generate_series(1, 5, user_id) AS n",
-        "CREATE VIEW v AS SELECT 1",
-        "WITH RECURSIVE t AS (SELECT 1) TABLE t",
+        "CREATE MATERIALIZED VIEW v AS SELECT 1",
+        "WITH RECURSIVE t AS (TABLE u), u AS (SELECT 1) TABLE t",
         "SELECT * FROM events TABLESAMPLE system (1)",
         "SELECT * FROM events FOR UPDATE",
-        "SELECT INTERVAL '1 month'",
+        "SELECT (WITH RECURSIVE t (n) AS (SELECT user_id UNION SELECT n FROM t) SELECT count(*) FROM t) FROM events",
+        "SELECT set_config('jit', 'on', false), current_setting('jit')",
+        "SELECT DISTINCT properties -> 'plan' FROM events",
+        "SELECT 1 FROM events ORDER BY properties -> 'plan'",
+        "COPY events TO 'events.csv'",
+        "COPY events FROM STDIN",
+        "FETCH BACKWARD 1 FROM c",
         "SET ROLE admin",
         "SELECT event_type COLLATE \"de_DE\" FROM events",
         "SELECT (SELECT sum(e.amount)) FROM events e",
         "SELECT random() BETWEEN 0 AND 1",
         "CREATE TABLE t (id int PRIMARY KEY)",
         "CREATE TABLE t (id numeric)",
-        "SELECT t AT TIME ZONE 'Asia/Tokyo' FROM (SELECT now() AS t) AS s",
+        "CREATE TABLE t (price real)",
+        "CREATE TABLE t (price float(24))",
         "SELECT sum(amount) OVER (ORDER BY user_id GROUPS 1 PRECEDING) FROM events"
       })
   void refusesUnsupportedSql(String sql) {

@@ -1,5 +1,6 @@
 package io.loglake.sql;
 
+import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.LocalCatalog;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Settings;
@@ -21,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.parallel.Execution;
 
 /**
  * A SQL service over an in-process catalog, with tables in memory and plans run by the engine on
@@ -28,10 +30,9 @@ import java.util.stream.IntStream;
  */
 final class SqlFixture implements PlanExecutor {
   final LocalCatalog catalog = new LocalCatalog();
-  final List<TableDefinition> createdTopics = new ArrayList<>();
+
   final MemoryObjectStore store = new MemoryObjectStore();
-  final SqlService service =
-      new SqlService(catalog, this, store, Settings.DEFAULTS, createdTopics::add);
+  final SqlService service = new SqlService(catalog, this, store, Settings.DEFAULTS);
   final SqlSession session = service.openSession("admin", Map.of());
   final List<PlanNode> executedPlans = new ArrayList<>();
   private final Map<Long, List<Batch>> batchesByTableId = new HashMap<>();
@@ -46,7 +47,7 @@ final class SqlFixture implements PlanExecutor {
         "events",
         """
         SELECT n::bigint % 3, TIMESTAMP '2024-01-01' + n * INTERVAL '1 minute', (ARRAY['view', 'buy'])[n % 2 + 1], n,
-          (n / 4.0)::decimal(12, 2), '{"plan": "pro"}'::json
+          (n / 4.0)::decimal(12, 2), '{"plan": "pro"}'::map<varchar, varchar>
         FROM generate_series(1, 10) AS n""");
   }
 
@@ -146,5 +147,11 @@ final class SqlFixture implements PlanExecutor {
                         (column.fieldId() - Column.FIRST_USER_FIELD_ID) / Column.FIELD_ID_STEP))
             .toList(),
         batch.rowCount());
+  }
+
+  TableDefinition getDefinition(String tableName) {
+    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
+      return snapshot.getTable(tableName).getDefinition();
+    }
   }
 }

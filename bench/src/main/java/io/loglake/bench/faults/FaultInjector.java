@@ -85,6 +85,7 @@ final class FaultInjector {
             yield shuffled.subList(0, 3);
           }
           case RESTART_ALL -> allIds;
+          case ROLL_BACK_CATALOG, SECOND_OWNER -> FaultCluster.getNodeIds(Role.CATALOG);
           default -> List.of(nodeId);
         };
     boolean isLong =
@@ -153,6 +154,13 @@ final class FaultInjector {
         sleep(plan.duration());
         cluster.setClockOffset(nodeId, Duration.ZERO);
       }
+      case ROLL_BACK_CATALOG -> rollBackCatalog(targets, plan.duration());
+      case SECOND_OWNER -> {
+        try (var faults = new CatalogFaults(nodes.getSettings())) {
+          faults.restoreIntoSecondCatalog(
+              Files.createTempDirectory(nodes.getDirectory(), "second-catalog-"));
+        }
+      }
       case RESTART_ALL -> {
         nodes.killNodes(targets);
         for (String target : targets) {
@@ -205,6 +213,34 @@ final class FaultInjector {
     nodes.launchNodes(List.of(rolledBackId));
     sleep(duration.plusSeconds(12));
     cluster.sendSignal(pausedId, "CONT");
+  }
+
+  /**
+   * Writers stop until a backup has every commit, so that the restore repeats no record and the
+   * checker's rules apply unchanged. Queries continue, and must fail until the restore.
+   */
+  private void rollBackCatalog(List<String> memberIds, Duration age) throws IOException {
+    List<String> writerIds = FaultCluster.getNodeIds(Role.WRITER);
+    String staleId = pick(memberIds, random);
+    nodes.killNodes(List.of(staleId));
+    sleep(age);
+    nodes.killNodes(writerIds);
+    try (var faults = new CatalogFaults(nodes.getSettings())) {
+      faults.waitForBackup();
+    }
+    nodes.killNodes(memberIds);
+    for (String memberId : memberIds) {
+      if (!memberId.equals(staleId)) {
+        clearDirectory(cluster.getDataDirectory(memberId));
+      }
+      rebootSometimes(memberId);
+    }
+    nodes.launchNodes(memberIds);
+    try (var faults = new CatalogFaults(nodes.getSettings())) {
+      faults.restoreBackup();
+    } finally {
+      nodes.startNodes(writerIds);
+    }
   }
 
   private void flapNode(String nodeId) {

@@ -39,7 +39,11 @@ enum FaultKind {
    */
   OVERLAP,
   /** SIGKILL of all nodes, which restart as after a reboot. */
-  RESTART_ALL;
+  RESTART_ALL,
+  /** One catalog member misses commits and the other two lose their disks. A restore follows. */
+  ROLL_BACK_CATALOG,
+  /** A second catalog on the same object store tries to restore the running cluster's backup. */
+  SECOND_OWNER;
 
   boolean needsNamespaces() {
     return Set.of(ISOLATE, CUT_LINK, ONE_WAY_CUT, CUT_MINORITY, FILL_DISK, OVERLAP).contains(this);

@@ -53,7 +53,7 @@ public final class FaultsCommand implements Callable<Integer> {
 
   @Option(
       names = "--count",
-      description = "Number of faults; each 17 include every kind. Default: 20.")
+      description = "Number of faults; each 19 include every kind. Default: 20.")
   private int faultCount = 20;
 
   @Option(

@@ -262,8 +262,6 @@ final class HistoryChecker {
                               && read.startMicros()
                                   <= fault.endMicros()
                                       + TimeUnit.MICROSECONDS.convert(RECOVERY_TIMEOUT));
-      if (!sqlState.equals(OVERLOAD_STATE)
-          && !(isDuringFault && (sqlState.startsWith("08") || FAULT_STATES.contains(sqlState)))) {
         addViolation(Kind.UNEXPECTED_ERROR, read.toString());
       }
     }

@@ -1,6 +1,7 @@
 package io.loglake.cache.block;
 
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -11,8 +12,6 @@ public final class Block {
   /** Lets word and vector loads read past the end of the last section. */
   private static final int PADDING_BYTES = 128;
 
-  private static final SlabAllocator ALLOCATOR = new SlabAllocator();
-
   private final long address;
   private final long[] sectionOffsets;
   private final long[] header;
@@ -21,25 +20,32 @@ public final class Block {
   Block(long[] header, long[] sectionOffsets) {
     this.header = header;
     this.sectionOffsets = sectionOffsets;
-    address = ALLOCATOR.allocate(getSizeBytes() + PADDING_BYTES);
+    address = BlockMemory.allocate(getSizeBytes() + PADDING_BYTES);
+  }
+
+  /** Returns a block whose creator fills it through {@link #getWritableSection}. */
+  public static Block allocate(long[] header, long... sectionSizes) {
+    long[] offsets = new long[sectionSizes.length + 1];
+    for (int index = 0; index < sectionSizes.length; index++) {
+      offsets[index + 1] = (offsets[index] + sectionSizes[index] + 63) & ~63L;
+    }
+    return new Block(header, offsets);
   }
 
   /** Copies {@code sections}, which wrap heap arrays, to native memory. */
   public static Block create(long[] header, MemorySegment... sections) {
-    long[] offsets = new long[sections.length + 1];
+    Block block =
+        allocate(header, Arrays.stream(sections).mapToLong(MemorySegment::byteSize).toArray());
     for (int index = 0; index < sections.length; index++) {
-      offsets[index + 1] = (offsets[index] + sections[index].byteSize() + 63) & ~63L;
-    }
-    Block block = new Block(header, offsets);
-    for (int index = 0; index < sections.length; index++) {
-      MemorySegment.copy(
-          sections[index],
-          0,
-          NativeMemory.ALL,
-          block.getSection(index),
-          sections[index].byteSize());
+      block.getWritableSection(index).copyFrom(sections[index]);
     }
     return block;
+  }
+
+  /** Only for the creator, before it shares the block. */
+  public MemorySegment getWritableSection(int index) {
+    return NativeMemory.ALL.asSlice(
+        getSection(index), sectionOffsets[index + 1] - sectionOffsets[index]);
   }
 
   public long getHeader(int index) {
@@ -62,8 +68,12 @@ public final class Block {
 
   public void release() {
     if (referenceCount.decrementAndGet() == 0) {
-      ALLOCATOR.free(address, getSizeBytes() + PADDING_BYTES);
+      BlockMemory.free(address, getSizeBytes() + PADDING_BYTES);
     }
+  }
+
+  boolean hasSingleReference() {
+    return referenceCount.get() == 1;
   }
 
   boolean isFreed() {

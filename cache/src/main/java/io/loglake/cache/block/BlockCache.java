@@ -104,10 +104,12 @@ public final class BlockCache implements AutoCloseable {
         .register(registry);
     Gauge.builder("loglake.cache.pinned.bytes", this, BlockCache::measurePinnedBytes)
         .register(registry);
+    Gauge.builder("loglake.cache.resident.bytes", BlockMemory::getResidentBytes).register(registry);
     diskReadBytes = registry.counter("loglake.cache.disk.read.bytes");
     evictedBytes = registry.counter("loglake.cache.evicted.bytes");
     corruptFiles = registry.counter("loglake.cache.corrupt.files");
     resizeTiers();
+    BlockMemory.addCache(this);
   }
 
   /** Returns a new reference to a cached block, which the caller must release, or null. */
@@ -168,6 +170,23 @@ public final class BlockCache implements AutoCloseable {
           "Running queries reference all cache memory: pinnedBytes=%d, limitBytes=%d"
               .formatted(pinnedBytes, limits.nativeBytes));
     }
+  long getNativeLimitBytes() {
+    return limits.nativeBytes;
+  }
+
+  /**
+   */
+  boolean evictUnreferencedBlocks(long neededBytes) {
+    List<Runnable> cleanup = new ArrayList<>();
+    synchronized (this) {
+      evictVictims(
+              memoryEntries.stream()
+                  .filter(entry -> Objects.requireNonNull(entry.block).hasSingleReference())
+          Math.min((double) (memory.usedBytes - neededBytes), EVICTION_TARGET * memory.usedBytes),
+          cleanup);
+    }
+    cleanup.forEach(Runnable::run);
+    return !cleanup.isEmpty();
   }
 
   /**
@@ -317,6 +336,7 @@ public final class BlockCache implements AutoCloseable {
   /** Frees the memory and leaves the files. */
   @Override
   public void close() {
+    BlockMemory.removeCache(this);
     runLocked(
         cleanup -> {
           isClosed = true;
@@ -401,7 +421,10 @@ public final class BlockCache implements AutoCloseable {
     excessBytes =
         Math.clamp(
             sharedBytes - (long) (MAX_SHARED_SCAN_SHARE * memory.capacityBytes), 0, reserveBytes);
-    double targetBytes = EVICTION_TARGET * (memory.capacityBytes + excessBytes);
+    evictVictims(victims, EVICTION_TARGET * (memory.capacityBytes + excessBytes), cleanup);
+  }
+
+  private void evictVictims(List<Victim> victims, double targetBytes, List<Runnable> cleanup) {
     // A heap is built in linear time, and only a few of the blocks are evicted.
     Queue<Victim> queue = new PriorityQueue<>(victims);
     while (memory.usedBytes > targetBytes && !queue.isEmpty()) {

@@ -2,71 +2,64 @@ package io.loglake.cache.block;
 
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.ValueLayout;
-import java.lang.invoke.MethodHandle;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
  * Best-fit allocation of cache-line-aligned native memory from large slabs backed by huge pages.
- * With 4 KiB pages, nearly every access of a kernel would also miss the TLB. Thread-safe.
+ * With 4 KiB pages, nearly every access of a kernel would also miss the TLB. The limit applies to
+ * resident pages, so it includes fragmentation. Thread-safe.
  */
 final class SlabAllocator {
-  private static final long SLAB_BYTES = 64 << 20;
-  private static final long HUGE_PAGE_BYTES = 2 << 20;
+  private static final long SLAB_BYTES = 256 << 20;
   private static final long LINE_BYTES = 64;
 
-  /** Linux's advice number. Other systems refuse it, and the slab keeps small pages. */
-  private static final int MADV_HUGEPAGE = 14;
+  /** The first touch of a page costs more than filling it, so free pages stay for later blocks. */
+  private static final long MIN_RETAINED_BYTES = 64 << 20;
 
-  private static final MethodHandle ALIGNED_ALLOC =
-      link(
-          "aligned_alloc",
-          FunctionDescriptor.of(
-              ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG));
-  private static final MethodHandle MADVISE =
-      link(
-          "madvise",
-          FunctionDescriptor.ofVoid(
-              ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG, ValueLayout.JAVA_INT));
-  private static final MethodHandle FREE =
-      link("free", FunctionDescriptor.ofVoid(ValueLayout.JAVA_LONG));
+  private static final Comparator<Extent> SIZE_ORDER =
+      Comparator.comparingLong(Extent::size).thenComparingLong(Extent::address);
 
+  private final ResidentPages pages = new ResidentPages();
   private final Map<Long, Long> slabSizeByAddress = new HashMap<>();
   private final TreeMap<Long, Extent> freeByAddress = new TreeMap<>();
-  private final TreeSet<Extent> freeBySize =
-      new TreeSet<>(Comparator.comparingLong(Extent::size).thenComparingLong(Extent::address));
-  private long freeBytes;
-  private long reservedBytes;
+
+  /** Free extents that may contain resident pages. */
+  private final TreeSet<Extent> dirtyExtents = new TreeSet<>(SIZE_ORDER);
+
+  private final TreeSet<Extent> cleanExtents = new TreeSet<>(SIZE_ORDER);
+  private long usedBytes;
 
   private record Extent(long address, long size) {}
 
-  synchronized long allocate(long sizeBytes) {
+  /** Returns no address if the resident size would exceed {@code limitBytes}. */
+  synchronized OptionalLong tryAllocate(long sizeBytes, long limitBytes) {
     long size = roundUp(sizeBytes, LINE_BYTES);
-    Extent extent = freeBySize.ceiling(new Extent(0, size));
-    if (extent == null) {
-      // Empty slabs that are too small must not add to the peak.
-      freeEmptySlabs(0);
-      extent = allocateSlab(Math.max(SLAB_BYTES, roundUp(size, HUGE_PAGE_BYTES)));
-    } else {
-      removeExtent(extent);
+    if (usedBytes + size > limitBytes) {
+      return OptionalLong.empty();
     }
-    if (extent.size > size) {
-      addExtent(new Extent(extent.address + size, extent.size - size));
+    Extent extent = takeExtent(size);
+    usedBytes += size;
+    pages.addRange(extent.address, size);
+    releaseFreePages(limitBytes);
+    if (pages.getSizeBytes() > limitBytes) {
+      free(extent.address, size);
+      releaseFreePages(limitBytes);
+      return OptionalLong.empty();
     }
-    return extent.address;
+    return OptionalLong.of(extent.address);
   }
 
   /** {@code sizeBytes} is the size that was allocated. */
   synchronized void free(long address, long sizeBytes) {
     long start = address;
     long end = address + roundUp(sizeBytes, LINE_BYTES);
+    usedBytes -= end - start;
     Map.Entry<Long, Extent> before = freeByAddress.lowerEntry(address);
     if (before != null
         && before.getKey() + before.getValue().size == start
@@ -79,69 +72,72 @@ final class SlabAllocator {
       end += after.size;
       removeExtent(after);
     }
-    addExtent(new Extent(start, end - start));
-    // The first touch of a page costs more than filling it, so empty slabs stay for later blocks.
-    if (slabSizeByAddress.containsKey(start) && freeBytes > SLAB_BYTES + reservedBytes / 2) {
-      freeEmptySlabs(SLAB_BYTES);
+    addExtent(new Extent(start, end - start), dirtyExtents);
+    releaseFreePages(2 * usedBytes + MIN_RETAINED_BYTES);
+  }
+
+  synchronized long getResidentBytes() {
+    return pages.getSizeBytes();
+  }
+
+  private Extent takeExtent(long size) {
+    Extent minimum = new Extent(0, size);
+    TreeSet<Extent> extents = dirtyExtents.ceiling(minimum) != null ? dirtyExtents : cleanExtents;
+    Extent extent = extents.ceiling(minimum);
+    if (extent == null) {
+      freeEmptySlabs();
+      extent = allocateSlab(Math.max(SLAB_BYTES, roundUp(size, ResidentPages.HUGE_PAGE_BYTES)));
+    }
+    removeExtent(extent);
+    if (extent.size > size) {
+      addExtent(new Extent(extent.address + size, extent.size - size), extents);
+    }
+    return new Extent(extent.address, size);
+  }
+
+  /** Starts with the largest extents, which splits the fewest huge pages. */
+  private void releaseFreePages(long targetBytes) {
+    while (pages.getSizeBytes() > targetBytes && !dirtyExtents.isEmpty()) {
+      Extent extent = dirtyExtents.last();
+      if (pages.releaseRange(extent.address, extent.size, targetBytes)) {
+        cleanExtents.add(dirtyExtents.removeLast());
+      }
     }
   }
 
-  /** Returns the size of all slabs. */
-  synchronized long getReservedBytes() {
-    return reservedBytes;
-  }
-
-  /** Frees empty slabs for as long as at least {@code minFreeBytes} stay free. */
-  private void freeEmptySlabs(long minFreeBytes) {
-    for (Extent extent : List.copyOf(freeBySize.tailSet(new Extent(0, SLAB_BYTES)))) {
-      if (freeBytes - extent.size >= minFreeBytes
-          && slabSizeByAddress.remove(extent.address, extent.size)) {
+  private void freeEmptySlabs() {
+    for (long address : List.copyOf(slabSizeByAddress.keySet())) {
+      Extent extent = freeByAddress.get(address);
+      if (extent != null && slabSizeByAddress.remove(address, extent.size)) {
         removeExtent(extent);
-        reservedBytes -= extent.size;
-        try {
-          FREE.invokeExact(extent.address);
-        } catch (Throwable failure) {
-          throw LogLakeException.from(failure);
-        }
+        pages.releaseRange(address, extent.size, 0);
+        Libc.free(address);
       }
     }
   }
 
   private Extent allocateSlab(long size) {
-    long address;
-    try {
-      address = (long) ALIGNED_ALLOC.invokeExact(HUGE_PAGE_BYTES, size);
-      MADVISE.invokeExact(address, address == 0 ? 0 : size, MADV_HUGEPAGE);
-    } catch (Throwable failure) {
-      throw LogLakeException.from(failure);
-    }
+    long address = Libc.allocateAligned(ResidentPages.HUGE_PAGE_BYTES, size);
     if (address == 0) {
       throw new LogLakeException(
           ErrorCode.OUT_OF_MEMORY, "Cannot allocate cache memory: sizeBytes=" + size);
     }
     slabSizeByAddress.put(address, size);
-    reservedBytes += size;
     return new Extent(address, size);
   }
 
-  private void addExtent(Extent extent) {
+  private void addExtent(Extent extent, TreeSet<Extent> extents) {
     freeByAddress.put(extent.address, extent);
-    freeBySize.add(extent);
-    freeBytes += extent.size;
+    extents.add(extent);
   }
 
   private void removeExtent(Extent extent) {
     freeByAddress.remove(extent.address);
-    freeBySize.remove(extent);
-    freeBytes -= extent.size;
+    dirtyExtents.remove(extent);
+    cleanExtents.remove(extent);
   }
 
   private static long roundUp(long value, long unit) {
     return Math.ceilDiv(value, unit) * unit;
-  }
-
-  private static MethodHandle link(String name, FunctionDescriptor descriptor) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
   }
 }

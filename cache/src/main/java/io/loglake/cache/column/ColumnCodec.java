@@ -1,14 +1,11 @@
 package io.loglake.cache.column;
 
-import com.google.common.collect.Streams;
 import io.loglake.cache.block.Block;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DictionaryVector;
-import io.loglake.core.vector.MapVector;
-import io.loglake.core.vector.Vectors;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -59,12 +56,8 @@ public final class ColumnCodec {
     if (type.isLongBacked() || type.kind() == TypeKind.DOUBLE) {
       return NumberColumnEncoder.encodeNumbers(parts, rowCount, rows);
     }
-    ColumnVector values =
-        VectorParts.gather(
-            type, Streams.stream(parts).map(ColumnCodec::copyCodes).toList(), rows.listPositions());
-    return values instanceof MapVector maps
-        ? VariableColumn.encodeMaps(maps, mapKeyDictionary, dictionary)
-        : VariableColumn.encodeText(Vectors.flatten(values));
+    return type.kind() == TypeKind.MAP
+        ? VariableColumnEncoder.encodeMaps(
   }
 
   /**
@@ -121,12 +114,5 @@ public final class ColumnCodec {
       }
     }
     return rows;
-  }
-
-  private static ColumnVector copyCodes(ColumnVector part) {
-    return part instanceof DictionaryVector text
-        ? new DictionaryVector(
-            Arrays.copyOf(text.codes(), text.size()), text.dictionary(), text.size())
-        : part;
   }
 }

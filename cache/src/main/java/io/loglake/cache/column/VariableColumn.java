@@ -6,10 +6,6 @@ import io.loglake.cache.block.Prefetcher;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.MapVector;
-import io.loglake.core.vector.Vectors;
-import java.lang.foreign.MemorySegment;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,27 +14,10 @@ import org.jspecify.annotations.Nullable;
  * entry offsets, followed by the text sequences of its keys and its values.
  */
 final class VariableColumn {
-  private static final int SEQUENCE_SECTION_COUNT = 3;
+  static final int SEQUENCE_SECTION_COUNT = 3;
   private static final long SPARSE_ROW_SPACING = 4;
-  private static final MemorySegment EMPTY = MemorySegment.ofArray(new byte[0]);
 
   private VariableColumn() {}
-
-  static Block encodeText(BytesVector text) {
-    return Block.create(
-        new long[] {ColumnCodec.TEXT}, createSections(text).toArray(MemorySegment[]::new));
-  }
-
-  static Block encodeMaps(
-      MapVector maps, ValueDictionary keyDictionary, ValueDictionary valueDictionary) {
-    List<MemorySegment> sections =
-        new ArrayList<>(List.of(createNullFlags(maps), MemorySegment.ofArray(maps.offsets())));
-    long hasKeyCodes = addSequence(maps.keys(), keyDictionary, sections);
-    long hasValueCodes = addSequence(maps.values(), valueDictionary, sections);
-    return Block.create(
-        new long[] {ColumnCodec.MAP, hasKeyCodes, hasValueCodes},
-        sections.toArray(MemorySegment[]::new));
-  }
 
   static ColumnVector readText(Block block, int[] rows) {
     return readText(block, 0, rows);
@@ -62,18 +41,6 @@ final class VariableColumn {
         rows.length);
   }
 
-  /** Returns 1 if the sequence is stored as codes, else 0. */
-  private static long addSequence(
-      ColumnVector text, ValueDictionary dictionary, List<MemorySegment> sections) {
-    char[] codes = DictionaryEncoder.encodeParts(List.of(text), text.size(), dictionary);
-    if (codes == null) {
-      sections.addAll(createSections(Vectors.flatten(text)));
-      return 0;
-    }
-    sections.addAll(List.of(EMPTY, EMPTY, MemorySegment.ofArray(codes)));
-    return 1;
-  }
-
   private static ColumnVector readSequence(
       Block block, int sequence, int[] entries, ValueDictionary dictionary) {
     int firstSection = 2 + SEQUENCE_SECTION_COUNT * sequence;
@@ -86,21 +53,6 @@ final class VariableColumn {
       codes[index] = NativeMemory.getUnsignedShort(address, entries[index]);
     }
     return dictionary.decodeCodes(codes, codes.length);
-  }
-
-  private static List<MemorySegment> createSections(BytesVector text) {
-    return List.of(
-        createNullFlags(text),
-        MemorySegment.ofArray(text.offsets()),
-        MemorySegment.ofArray(text.bytes()).asSlice(0, text.offsets()[text.size()]));
-  }
-
-  private static MemorySegment createNullFlags(ColumnVector vector) {
-    byte[] flags = new byte[vector.size()];
-    for (int position = 0; position < flags.length; position++) {
-      flags[position] = (byte) (vector.isNull(position) ? 1 : 0);
-    }
-    return MemorySegment.ofArray(flags);
   }
 
   private static BytesVector readText(Block block, int firstSection, int[] rows) {

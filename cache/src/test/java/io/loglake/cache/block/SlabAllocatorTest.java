@@ -2,13 +2,14 @@ package io.loglake.cache.block;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SlabAllocatorTest {
@@ -25,7 +26,7 @@ class SlabAllocatorTest {
         allocator.free(address, sizeByAddress.remove(address));
       }
       long size = (long) Math.pow(8 << 20, random.nextDouble());
-      long address = allocator.allocate(size);
+      long address = allocator.tryAllocate(size, Long.MAX_VALUE).orElseThrow();
       Map.Entry<Long, Long> before = sizeByAddress.lowerEntry(address + size);
       assertThat(before == null || before.getKey() + before.getValue() <= address).isTrue();
       assertThat(address % 64).isZero();
@@ -34,25 +35,35 @@ class SlabAllocatorTest {
     }
 
     long usedBytes = sizeByAddress.values().stream().mapToLong(Long::longValue).sum();
-    assertThat(allocator.getReservedBytes()).isLessThan(2 * usedBytes);
+    assertThat(allocator.getResidentBytes()).isLessThan(2 * usedBytes);
     sizeByAddress.forEach(allocator::free);
-    assertThat(allocator.getReservedBytes()).isLessThanOrEqualTo(128 << 20);
+    assertThat(allocator.getResidentBytes()).isLessThanOrEqualTo(128 << 20);
   }
 
   @Test
-  void reusesEmptySlabsAndFreesThemBeforeItGrows() {
+  void releasesFragmentedPagesAtTheLimitAndKeepsLiveBytes() {
     SlabAllocator allocator = new SlabAllocator();
-    long slabBytes = 64 << 20;
-    long[] addresses = LongStream.range(0, 8).map(_ -> allocator.allocate(slabBytes)).toArray();
+    long limitBytes = 200 << 20;
+    long smallBytes = 1_000_000;
+    List<Long> addresses =
+        Stream.generate(() -> allocator.tryAllocate(smallBytes, limitBytes))
+            .takeWhile(OptionalLong::isPresent)
+            .map(OptionalLong::getAsLong)
+            .toList();
+    addresses.forEach(address -> NativeMemory.ALL.asSlice(address, smallBytes).fill((byte) 7));
+    assertThat(addresses).hasSizeGreaterThan(200);
+    assertThat(allocator.tryAllocate(80 << 20, limitBytes)).isEmpty();
 
-    Arrays.stream(addresses, 0, 3).forEach(address -> allocator.free(address, slabBytes));
-    assertThat(allocator.getReservedBytes()).isEqualTo(8 * slabBytes);
+    for (int index = 0; index < addresses.size(); index += 2) {
+      allocator.free(addresses.get(index), smallBytes);
+    }
 
-    long largeAddress = allocator.allocate(2 * slabBytes);
-    assertThat(allocator.getReservedBytes()).isEqualTo(7 * slabBytes);
-
-    allocator.free(largeAddress, 2 * slabBytes);
-    Arrays.stream(addresses, 3, 8).forEach(address -> allocator.free(address, slabBytes));
-    assertThat(allocator.getReservedBytes()).isLessThanOrEqualTo(2 * slabBytes);
+    assertThat(allocator.tryAllocate(80 << 20, limitBytes)).isPresent();
+    assertThat(allocator.getResidentBytes()).isLessThanOrEqualTo(limitBytes);
+    MemorySegment expected = MemorySegment.ofArray(new byte[(int) smallBytes]).fill((byte) 7);
+    for (int index = 1; index < addresses.size(); index += 2) {
+      assertThat(NativeMemory.ALL.asSlice(addresses.get(index), smallBytes).mismatch(expected))
+          .isEqualTo(-1);
+    }
   }
 }

@@ -6,6 +6,7 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,6 +24,7 @@ final class ProgressWitness implements AutoCloseable {
   private static final int SIZE_BYTES = 4 * Long.BYTES;
 
   private final Path path;
+  private final Path lostPath;
   private @Nullable RandomAccessFile file;
   private boolean isDisabled;
 
@@ -33,9 +35,19 @@ final class ProgressWitness implements AutoCloseable {
                 + Hashing.murmur3_128()
                     .hashUnencodedChars(
                         dataDirectory.toAbsolutePath().normalize() + "@" + memberAddress));
+    this.lostPath = path.resolveSibling(path.getFileName() + ".lost");
   }
 
   Optional<Progress> readProgress() {
+    return readFile(path);
+  }
+
+  /** Returns the progress that {@link #markProgressLost} kept. */
+  Optional<Progress> readLostProgress() {
+    return readFile(lostPath);
+  }
+
+  private static Optional<Progress> readFile(Path path) {
     try {
       ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(path));
       return content.remaining() == SIZE_BYTES
@@ -50,8 +62,9 @@ final class ProgressWitness implements AutoCloseable {
     }
   }
 
-  void deleteProgress() throws IOException {
-    Files.deleteIfExists(path);
+  /** Invalidates the witness, and keeps it as evidence until the member has recovered. */
+  void markProgressLost() throws IOException {
+    Files.move(path, lostPath, StandardCopyOption.REPLACE_EXISTING);
   }
 
   void writeProgress(Progress progress) throws IOException {
@@ -67,6 +80,7 @@ final class ProgressWitness implements AutoCloseable {
             .array();
     try {
       if (file == null) {
+        Files.deleteIfExists(lostPath);
         Files.deleteIfExists(path);
         file = new RandomAccessFile(Files.createFile(path).toFile(), "rw");
       }

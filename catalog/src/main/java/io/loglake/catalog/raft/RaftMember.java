@@ -1,6 +1,7 @@
 package io.loglake.catalog.raft;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Comparators;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.RateLimiter;
@@ -16,13 +17,16 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.apache.ratis.server.DivisionInfo;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,6 +42,8 @@ public final class RaftMember implements AutoCloseable {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration SUPERVISION_INTERVAL = Duration.ofMillis(100);
   private static final Duration RESTART_DELAY = Duration.ofSeconds(2);
+  private static final int MAX_FAILED_ELECTION_COUNT = 4;
+  private static final int MAX_ELECTION_TIMEOUT_FACTOR = 8;
 
   private final RaftOptions options;
   private final RpcClient rpcClient;
@@ -49,6 +55,8 @@ public final class RaftMember implements AutoCloseable {
   private final RateLimiter warningLimiter = RateLimiter.create(0.1);
   private final Thread supervisor;
   private volatile @Nullable RatisInstance instance;
+  private volatile boolean hasRecovered;
+  private int electionTimeoutFactor = 1;
 
   /**
    * A member's part of a linearizable read. The read is valid if a majority, asked after it began,
@@ -83,6 +91,15 @@ public final class RaftMember implements AutoCloseable {
         (running, _) -> Json.encode(running.getGate().createStatus(running.getProgress())));
     member.supervisor.start();
     return member;
+  }
+
+  /**
+   * Returns whether this member has, since its start, proved or regained all that it may have
+   * acknowledged before. Until then it may not count toward a majority, whatever state it has
+   * loaded.
+   */
+  public boolean hasRecovered() {
+    return hasRecovered;
   }
 
   /** Returns the term if this member leads and has applied every entry of earlier terms. */
@@ -122,6 +139,32 @@ public final class RaftMember implements AutoCloseable {
             false));
   }
 
+  /**
+   * Returns the worst integrity that a majority reports. A leader must call this before its first
+   * {@link #submitEntry} of a term, and record the result in that entry: applying it resets the
+   * members' reports.
+   */
+  public LogIntegrity readLogIntegrity() {
+    RatisInstance running = getInstance();
+    BlockingQueue<Optional<RecoveryGate.Status>> replies = new LinkedBlockingQueue<>();
+    replies.add(Optional.of(running.getGate().createStatus(running.getProgress())));
+    for (var probe : startProbes()) {
+      var _ = probe.thenAccept(replies::add);
+    }
+    int memberCount = options.addresses().size();
+    List<RecoveryGate.Status> statuses = new ArrayList<>();
+    for (int replyCount = 0; statuses.size() <= memberCount / 2; replyCount++) {
+      if (replyCount == memberCount) {
+        throw createUnavailableError("reaches no majority");
+      }
+      Uninterruptibles.takeUninterruptibly(replies).ifPresent(statuses::add);
+    }
+    return statuses.stream()
+        .map(RecoveryGate.Status::warning)
+        .map(warning -> warning == null ? LogIntegrity.COMPLETE : warning.integrity())
+        .reduce(LogIntegrity.COMPLETE, Comparators::max);
+  }
+
   /** Replicates and applies {@code entry}. After a failure it may still be applied. */
   public CompletableFuture<byte[]> submitEntry(byte[] entry) {
     try {
@@ -153,33 +196,60 @@ public final class RaftMember implements AutoCloseable {
 
   private void superviseInstances() {
     boolean trustsLocalState = options.trustsLocalState();
+    Duration restartDelay;
     do {
       try {
         runInstance(trustsLocalState);
+        restartDelay = Duration.ZERO;
       } catch (IOException | RuntimeException exception) {
         LOGGER.error(
             "The catalog member failed and restarts: directory={}",
             options.dataDirectory(),
             exception);
+        restartDelay = RESTART_DELAY;
       }
       trustsLocalState = false;
-    } while (!awaitClose(RESTART_DELAY));
+    } while (!awaitClose(restartDelay));
   }
 
   private void runInstance(boolean trustsLocalState) throws IOException {
-    Files.createDirectories(options.getStorageDirectory());
     boolean hasStarted = false;
-    try (var running = new RatisInstance(options, rpcClient, state)) {
+    try (var running =
+        new RatisInstance(
+            options.withElectionTimeout(
+                options.electionTimeout().multipliedBy(electionTimeoutFactor)),
+            rpcClient,
+            state)) {
       running.start(trustsLocalState);
       hasStarted = true;
       instance = running;
       try {
+        long lastTerm = running.getProgress().term();
+        int failedElectionCount = 0;
         do {
           if (!running.getGate().isOpen()) {
             tryOpenGate(running);
           }
           if (running.hasFailed()) {
             throw new IOException("The Raft server stopped");
+          }
+          if (!hasRecovered && running.getGate().isCaughtUp(running.getProgress())) {
+            hasRecovered = true;
+          }
+          DivisionInfo info = running.getDivision().getInfo();
+          long term = info.getCurrentTerm();
+          failedElectionCount =
+              info.getLeaderId() != null ? 0 : failedElectionCount + (term > lastTerm ? 1 : 0);
+          lastTerm = term;
+          // A vote needs three flushes. If they exceed the timeout, no election can succeed.
+          if (failedElectionCount > MAX_FAILED_ELECTION_COUNT
+              && electionTimeoutFactor < MAX_ELECTION_TIMEOUT_FACTOR) {
+            electionTimeoutFactor =
+                Math.min(MAX_ELECTION_TIMEOUT_FACTOR, 4 * electionTimeoutFactor);
+            LOGGER.warn(
+                "Elections time out, so the catalog member restarts with a multiple of catalog.election_timeout: factor={}",
+                electionTimeoutFactor);
+            return;
           }
         } while (!awaitClose(SUPERVISION_INTERVAL));
       } finally {
@@ -234,17 +304,18 @@ public final class RaftMember implements AutoCloseable {
   }
 
   private List<RecoveryGate.Status> probePeers() {
-    List<CompletableFuture<Optional<RecoveryGate.Status>>> probes =
-        options.addresses().stream()
-            .filter(address -> !address.equals(options.getSelfAddress()))
-            .map(
-                address ->
-                    probePeer(rpcClient, address)
-                        .thenApply(
-                            reply -> Optional.of(Json.decode(reply, RecoveryGate.Status.class)))
-                        .exceptionally(_ -> Optional.empty()))
-            .toList();
-    return probes.stream().flatMap(probe -> probe.join().stream()).toList();
+    return startProbes().stream().flatMap(probe -> probe.join().stream()).toList();
+  }
+
+  private List<CompletableFuture<Optional<RecoveryGate.Status>>> startProbes() {
+    return options.addresses().stream()
+        .filter(address -> !address.equals(options.getSelfAddress()))
+        .map(
+            address ->
+                probePeer(rpcClient, address)
+                    .thenApply(reply -> Optional.of(Json.decode(reply, RecoveryGate.Status.class)))
+                    .exceptionally(_ -> Optional.empty()))
+        .toList();
   }
 
   private boolean awaitClose(Duration timeout) {

@@ -40,6 +40,17 @@ public record RaftOptions(
           UUID.nameUUIDFromBytes("loglake-catalog".getBytes(StandardCharsets.UTF_8)));
   private static final String PEER_ID_PREFIX = "member";
 
+  RaftOptions withElectionTimeout(Duration timeout) {
+    return new RaftOptions(
+        addresses,
+        selfIndex,
+        dataDirectory,
+        witnessDirectory,
+        trustsLocalState,
+        timeout,
+        snapshotEntryCount);
+  }
+
   String getSelfAddress() {
     return addresses.get(selfIndex);
   }

@@ -1,5 +1,6 @@
 package io.loglake.catalog.raft;
 
+import com.google.common.io.MoreFiles;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.rpc.RpcClient;
@@ -13,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
@@ -49,6 +51,7 @@ final class RatisInstance implements AutoCloseable {
   private final AtomicLong nextCallId = new AtomicLong();
   private final Lock persistLock = new ReentrantLock();
   private Progress persistedProgress = Progress.EMPTY;
+  private Progress witnessedProgress = Progress.EMPTY;
 
   RatisInstance(RaftOptions options, RpcClient rpcClient, ReplicatedState state)
       throws IOException {
@@ -80,19 +83,36 @@ final class RatisInstance implements AutoCloseable {
 
   void start(boolean trustsLocalState) throws IOException {
     Optional<Progress> witnessed = witness.readProgress();
+    boolean isEmpty =
+        MoreFiles.listFiles(Files.createDirectories(options.getStorageDirectory())).isEmpty();
     server.start();
     validateStorage();
     forceStorageToDisk();
     Progress local = getProgress();
-    if (trustsLocalState || witnessed.filter(local::isAtLeast).isPresent()) {
+    // A sole member needs no vote, so its log may already end with an entry of a new term.
+    boolean isSoleMember = options.addresses().size() == 1;
+    Predicate<Progress> isStored =
+        progress -> isSoleMember ? holdsEntry(progress.lastEntry()) : local.isAtLeast(progress);
+    if (trustsLocalState || (isSoleMember && isEmpty) || witnessed.filter(isStored).isPresent()) {
       gate.trustLocalState(local);
     } else if (witnessed.isPresent()) {
-      witness.deleteProgress();
+      witness.markProgressLost();
       LOGGER.warn(
           "The catalog directory is empty or rolled back: stored={}, acknowledged={}",
           local,
           witnessed.get());
     }
+    witness
+        .readLostProgress()
+        .filter(isStored.negate())
+        .ifPresent(lost -> gate.recordLostEntry(lost.lastEntry()));
+  }
+
+  private boolean holdsEntry(LogPosition entry) {
+    SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
+    return entry.equals(LogPosition.EMPTY)
+        || (snapshot != null && snapshot.getIndex() >= entry.index())
+        || entry.equals(LogPosition.of(getDivision().getRaftLog().getTermIndex(entry.index())));
   }
 
   RecoveryGate getGate() {
@@ -202,10 +222,12 @@ final class RatisInstance implements AutoCloseable {
       if (hasVoted || !progress.equals(persistedProgress)) {
         RatisStateMachine.forceToDisk(
             getDivision().getRaftStorage().getStorageDir().getCurrentDir().toPath());
-        if (gate.isCaughtUp(progress)) {
-          witness.writeProgress(progress);
-        }
         persistedProgress = progress;
+      }
+      // The gate can open, or its warning end, without any further progress.
+      if (!progress.equals(witnessedProgress) && gate.isCaughtUp(progress)) {
+        witness.writeProgress(progress);
+        witnessedProgress = progress;
       }
     } finally {
       persistLock.unlock();
@@ -244,9 +266,17 @@ final class RatisInstance implements AutoCloseable {
           "The log does not continue the snapshot: snapshotIndex=%d, logStartIndex=%d"
               .formatted(snapshotIndex, getDivision().getRaftLog().getStartIndex()));
     }
+    // Ratis cuts the log at a corrupt entry, and cannot append across the resulting gap.
+    TermIndex lastEntry = getDivision().getRaftLog().getLastEntryTermIndex();
+    if (lastEntry != null && lastEntry.getIndex() < snapshotIndex) {
+      throw new IOException(
+          "The log ends before the snapshot: snapshotIndex=%d, logEndIndex=%d"
+              .formatted(snapshotIndex, lastEntry.getIndex()));
+    }
   }
 
-  private void persistBeforeApply() {
+  private void persistBeforeApply(LogPosition entry) {
+    gate.recordAppliedEntry(entry);
     try {
       persistProgress(false);
     } catch (IOException exception) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -33,11 +34,11 @@ import org.apache.ratis.util.MD5FileUtil;
 final class RatisStateMachine extends BaseStateMachine {
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final ReplicatedState state;
-  private final Runnable beforeApply;
+  private final Consumer<LogPosition> beforeApply;
   private final NavigableMap<Long, CompletableFuture<Void>> futuresByIndex = new TreeMap<>();
   private volatile boolean hasLogFailed;
 
-  RatisStateMachine(ReplicatedState state, Runnable beforeApply) {
+  RatisStateMachine(ReplicatedState state, Consumer<LogPosition> beforeApply) {
     this.state = state;
     this.beforeApply = beforeApply;
   }
@@ -126,7 +127,7 @@ final class RatisStateMachine extends BaseStateMachine {
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
-    beforeApply.run();
+    beforeApply.accept(new LogPosition(entry.getTerm(), entry.getIndex()));
     byte[] reply = state.applyEntry(entry.getStateMachineLogEntry().getLogData().toByteArray());
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     return CompletableFuture.completedFuture(Message.valueOf(ByteString.copyFrom(reply)));

@@ -1,5 +1,6 @@
 package io.loglake.catalog.raft;
 
+import com.google.common.collect.Comparators;
 import io.loglake.core.LogLakeException;
 import io.loglake.rpc.RpcClient;
 import io.loglake.rpc.RpcMethod;
@@ -33,17 +34,20 @@ final class RatisTransport implements RaftServerRpc {
   static final RpcMethod REQUEST_VOTE = new RpcMethod("catalog.raft.request_vote", false);
   static final RpcMethod APPEND_ENTRIES = new RpcMethod("catalog.raft.append_entries", false);
   static final RpcMethod INSTALL_SNAPSHOT = new RpcMethod("catalog.raft.install_snapshot", true);
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration MIN_REQUEST_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration SNAPSHOT_TIMEOUT = Duration.ofSeconds(30);
 
   private final RaftOptions options;
   private final RpcClient rpcClient;
   private final RatisInstance instance;
+  private final Duration requestTimeout;
 
   RatisTransport(RaftOptions options, RpcClient rpcClient, RatisInstance instance) {
     this.options = options;
     this.rpcClient = rpcClient;
     this.instance = instance;
+    this.requestTimeout =
+        Comparators.max(MIN_REQUEST_TIMEOUT, options.electionTimeout().multipliedBy(3));
   }
 
   @Override
@@ -51,7 +55,7 @@ final class RatisTransport implements RaftServerRpc {
     instance.checkCandidate(request);
     instance.persistProgress(!request.getPreVote());
     return RequestVoteReplyProto.parseFrom(
-        sendRequest(request.getServerRequest(), REQUEST_VOTE, request, REQUEST_TIMEOUT));
+        sendRequest(request.getServerRequest(), REQUEST_VOTE, request, requestTimeout));
   }
 
   @Override
@@ -59,7 +63,7 @@ final class RatisTransport implements RaftServerRpc {
       throws IOException {
     instance.persistProgress(false);
     return AppendEntriesReplyProto.parseFrom(
-        sendRequest(request.getServerRequest(), APPEND_ENTRIES, request, REQUEST_TIMEOUT));
+        sendRequest(request.getServerRequest(), APPEND_ENTRIES, request, requestTimeout));
   }
 
   @Override

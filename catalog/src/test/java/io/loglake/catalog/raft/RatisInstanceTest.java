@@ -38,10 +38,11 @@ class RatisInstanceTest {
           .build();
 
   private final BlockingQueue<String> appliedEntries = new LinkedBlockingQueue<>();
+  @TempDir private Path directory;
   private RatisInstance instance;
 
   @BeforeEach
-  void startMember(@TempDir Path directory) throws IOException {
+  void startMember() throws IOException {
     var options =
         new RaftOptions(
             List.of("a:1", "b:1", "c:1"),
@@ -93,8 +94,31 @@ class RatisInstanceTest {
   }
 
   @Test
+  void refusesToStartWithCorruptEntryBeforeSnapshot() throws Exception {
+    instance.getGate().trustLocalState(Progress.EMPTY);
+    appendEntries(1, 3, "first", "second", "damaged", "last");
+    instance.awaitApplied(3).get(30, TimeUnit.SECONDS);
+    instance.getDivision().getStateMachine().takeSnapshot();
+    Path segment =
+        instance
+            .getDivision()
+            .getRaftStorage()
+            .getStorageDir()
+            .getCurrentDir()
+            .toPath()
+            .resolve("log_inprogress_0");
+    instance.close();
+    Files.writeString(
+        segment,
+        Files.readString(segment, StandardCharsets.ISO_8859_1).replace("damaged", "Damaged"),
+        StandardCharsets.ISO_8859_1);
+
+    assertThatThrownBy(this::startMember).hasMessageContaining("The log ends before the snapshot");
+  }
+
+  @Test
   void refusesLeadersAndCandidatesBelowLowerBound() throws IOException {
-    var peer = new RecoveryGate.Status(new Progress(6, new LogPosition(5, 20)), true);
+    var peer = new RecoveryGate.Status(new Progress(6, new LogPosition(5, 20)), true, null, null);
     assertThat(instance.getGate().tryOpen(Progress.EMPTY, List.of(peer))).isFalse();
     assertThatThrownBy(() -> appendEntries(6, -1)).hasMessageContaining("refuses the leader");
     assertThatThrownBy(() -> requestVote(7, 5, 20)).hasMessageContaining("refuses the candidate");
@@ -103,7 +127,10 @@ class RatisInstanceTest {
         .getGate()
         .tryOpen(
             Progress.EMPTY,
-            List.of(peer, new RecoveryGate.Status(new Progress(5, new LogPosition(5, 10)), false)));
+            List.of(
+                peer,
+                new RecoveryGate.Status(
+                    new Progress(5, new LogPosition(5, 10)), false, null, null)));
 
     assertThatThrownBy(() -> appendEntries(5, -1)).hasMessageContaining("refuses the leader");
     assertThatThrownBy(() -> requestVote(7, 5, 10)).hasMessageContaining("refuses the candidate");

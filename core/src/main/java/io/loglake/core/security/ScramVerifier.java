@@ -3,6 +3,8 @@ package io.loglake.core.security;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import com.ongres.saslprep.SASLprep;
+import com.ongres.stringprep.Tables;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
@@ -11,6 +13,7 @@ import java.util.Base64;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.crypto.SecretKeyFactory;
 import javax.crypto.spec.PBEKeySpec;
 
@@ -24,7 +27,7 @@ public record ScramVerifier(int iterationCount, String salt, String storedKey, S
   public static ScramVerifier create(String password) {
     byte[] salt = new byte[16];
     new SecureRandom().nextBytes(salt);
-    return derive(password, salt, ITERATION_COUNT);
+    return derive(preparePassword(password), salt, ITERATION_COUNT);
   }
 
   /** Parses the result of {@link #format}; returns empty for any other text. */
@@ -45,10 +48,17 @@ public record ScramVerifier(int iterationCount, String salt, String storedKey, S
     return "SCRAM-SHA-256$%d:%s$%s:%s".formatted(iterationCount, salt, storedKey, serverKey);
   }
 
+  /** Also accepts a verifier of an earlier release, which was derived after NFKC alone. */
   public boolean matchesPassword(String password) {
     return !password.isEmpty()
-        && MessageDigest.isEqual(
-            decode(storedKey), decode(derive(password, decode(salt), iterationCount).storedKey));
+        && Stream.of(
+                preparePassword(password), Normalizer.normalize(password, Normalizer.Form.NFKC))
+            .distinct()
+            .anyMatch(
+                prepared ->
+                    MessageDigest.isEqual(
+                        decode(storedKey),
+                        decode(derive(prepared, decode(salt), iterationCount).storedKey)));
   }
 
   /** Checks the ClientProof of an exchange whose AuthMessage is {@code authMessage}. */
@@ -74,12 +84,27 @@ public record ScramVerifier(int iterationCount, String salt, String storedKey, S
     return "ScramVerifier";
   }
 
-  private static ScramVerifier derive(String password, byte[] salt, int iterationCount) {
-    char[] normalized = Normalizer.normalize(password, Normalizer.Form.NFKC).toCharArray();
+  /**
+   * Applies SASLprep (RFC 4013). As in PostgreSQL and libpq, a password that it prohibits is used
+   * unchanged.
+   */
+  private static String preparePassword(String password) {
+    if (password.codePoints().allMatch(Tables::mapToNothing)) {
+      return password;
+    }
+    try {
+      return new SASLprep().prepareStored(password);
+    } catch (IllegalArgumentException _) {
+      return password;
+    }
+  }
+
+  private static ScramVerifier derive(String preparedPassword, byte[] salt, int iterationCount) {
     try {
       byte[] saltedPassword =
           SecretKeyFactory.getInstance("PBKDF2WithHmacSHA256")
-              .generateSecret(new PBEKeySpec(normalized, salt, iterationCount, 256))
+              .generateSecret(
+                  new PBEKeySpec(preparedPassword.toCharArray(), salt, iterationCount, 256))
               .getEncoded();
       byte[] storedKey =
           Hashing.sha256().hashBytes(computeHmac(saltedPassword, "Client Key")).asBytes();

@@ -36,4 +36,9 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   public CompletableFuture<List<ObjectInfo>> listObjects(String prefix) {
     return delegate.listObjects(prefix);
   }
+
+  @Override
+  public CompletableFuture<List<ObjectInfo>> listObjectsFromQuorum(String prefix) {
+    return delegate.listObjectsFromQuorum(prefix);
+  }
 }

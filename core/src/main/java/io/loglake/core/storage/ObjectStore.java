@@ -8,6 +8,12 @@ import java.util.concurrent.CompletableFuture;
  * replica answers, and never complete with corrupted bytes.
  */
 public interface ObjectStore {
+  /**
+   * The prefix of the catalog's own few objects. They may use a store's reserved space, because no
+   * data file can be deleted until a newer backup exists.
+   */
+  String CATALOG_PREFIX = "catalog-";
+
   /** Completes once {@code content} is durable. Repeating a write of the same bytes is harmless. */
   CompletableFuture<Void> writeObject(String path, byte[] content);
 
@@ -22,6 +28,11 @@ public interface ObjectStore {
 
   /** Lists objects for garbage collection and restore. Unreachable objects may be omitted. */
   CompletableFuture<List<ObjectInfo>> listObjects(String prefix);
+
+  /** As {@link #listObjects}, but fails if more than a minority of the store does not answer. */
+  default CompletableFuture<List<ObjectInfo>> listObjectsFromQuorum(String prefix) {
+    return listObjects(prefix);
+  }
 
   /** The order in which queued reads are served, most urgent first. */
   enum ReadPriority {

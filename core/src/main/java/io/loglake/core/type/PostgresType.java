@@ -13,6 +13,7 @@ public enum PostgresType {
   FLOAT8(701, 1022, 8),
   DATE(1082, 1182, 4),
   TIMESTAMP(1114, 1115, 8),
+  TIMESTAMPTZ(1184, 1185, 8),
   INTERVAL(1186, 1187, 16),
   NUMERIC(1700, 1231, -1);
 
@@ -37,7 +38,7 @@ public enum PostgresType {
       case VARCHAR -> TEXT;
       case BINARY -> BYTEA;
       case DATE -> DATE;
-      case TIMESTAMP -> TIMESTAMP;
+      case TIMESTAMP -> type.withTimeZone() ? TIMESTAMPTZ : TIMESTAMP;
       case INTERVAL -> INTERVAL;
       case MAP -> JSON;
       case ARRAY -> of(Objects.requireNonNull(type.elementType()));
@@ -57,7 +58,7 @@ public enum PostgresType {
   public static int getModifier(DataType type) {
     return switch (type.kind()) {
       case DECIMAL -> ((type.precision() << 16) | type.scale()) + 4;
-      case TIMESTAMP -> 3;
+      case TIMESTAMP -> type.scale() == 0 ? 3 : -1;
       default -> -1;
     };
   }

@@ -20,9 +20,9 @@ public enum TypeKind {
   BINARY,
   /** LongVector of days since 1970-01-01. */
   DATE,
-  /** LongVector of UTC epoch milliseconds. */
+  /** LongVector of milliseconds or microseconds since 1970-01-01; see {@link DataType}. */
   TIMESTAMP,
-  /** LongVector of milliseconds. Query results only. */
+  /** ObjectVector of the engine's Interval. Query results only. */
   INTERVAL,
   /** MapVector from VARCHAR to nullable VARCHAR; boxed as a Map. */
   MAP,

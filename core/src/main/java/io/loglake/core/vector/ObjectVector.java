@@ -6,7 +6,7 @@ import java.util.Collection;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** NUMERIC or ARRAY values as objects. A null element is NULL. */
+/** NUMERIC, INTERVAL or ARRAY values as objects. A null element is NULL. */
 public record ObjectVector(@Nullable Object[] values, int size) implements ColumnVector {
   /** Estimates the heap size of a boxed value. */
   public static long estimateBytes(@Nullable Object value) {

@@ -113,7 +113,7 @@ public final class VectorBuilder {
     return switch (type.kind()) {
       case DOUBLE -> new DoubleVector(doubles, nullFlags, size);
       case VARCHAR, BINARY -> new BytesVector(bytes, offsets, nullFlags, size);
-      case NUMERIC, ARRAY -> new ObjectVector(objects, size);
+      case NUMERIC, INTERVAL, ARRAY -> new ObjectVector(objects, size);
       case MAP ->
           new MapVector(
               offsets, entryBuilders.get(0).build(), entryBuilders.get(1).build(), nullFlags, size);
@@ -135,7 +135,7 @@ public final class VectorBuilder {
     switch (type.kind()) {
       case DOUBLE -> doubles = Arrays.copyOf(doubles, capacity);
       case VARCHAR, BINARY, MAP -> offsets = Arrays.copyOf(offsets, capacity + 1);
-      case NUMERIC, ARRAY -> objects = Arrays.copyOf(objects, capacity);
+      case NUMERIC, INTERVAL, ARRAY -> objects = Arrays.copyOf(objects, capacity);
       default -> longs = Arrays.copyOf(longs, capacity);
     }
   }

@@ -6,12 +6,13 @@ import static io.loglake.core.type.DataType.DOUBLE;
 import static io.loglake.core.type.DataType.INTEGER;
 import static io.loglake.core.type.DataType.INTERVAL;
 import static io.loglake.core.type.DataType.NUMERIC;
-import static io.loglake.core.type.DataType.TIMESTAMP;
 import static io.loglake.core.type.DataType.VARCHAR;
 
+import com.google.common.collect.Sets;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
+import io.loglake.core.type.TypeKind;
 import io.loglake.engine.FunctionCatalog;
 import io.loglake.engine.FunctionCatalog.Signature;
 import io.loglake.engine.aggregate.LongFoldAccumulator.Operator;
@@ -36,19 +37,13 @@ public final class AggregateRegistry {
   private static final DataType FRACTION_ARRAY = DataType.createArray(DOUBLE);
   private static final Set<String> ORDER_STATISTICS =
       Set.of("percentile_cont", "percentile_disc", "median", "mode");
+
+  /** The functions that fold their values with one commutative and associative operator. */
+  private static final Set<String> COMMUTATIVE_FOLDS =
+      Set.of("min", "max", "bool_and", "bool_or", "every", "bit_and", "bit_or", "bit_xor");
+
   private static final Set<String> SELF_COMBINING =
-      Set.of(
-          "min",
-          "max",
-          "any_value",
-          "bool_and",
-          "bool_or",
-          "every",
-          "bit_and",
-          "bit_or",
-          "bit_xor",
-          "string_agg",
-          "array_concat_agg");
+      Sets.union(COMMUTATIVE_FOLDS, Set.of("any_value", "string_agg", "array_concat_agg"));
   private static final Set<String> NAMES =
       Stream.of(
               ORDER_STATISTICS,
@@ -124,7 +119,7 @@ public final class AggregateRegistry {
           case AggregateCall.FUNNEL_FUNCTION -> resolveFunnel(types.size() - 2);
           default ->
               MomentsState.UNARY_NAMES.contains(name)
-                  ? new Signature(name, List.of(DOUBLE), DOUBLE)
+                  ? resolveVariance(name, first)
                   : MomentsState.BINARY_NAMES.contains(name)
                       ? new Signature(
                           name,
@@ -137,6 +132,12 @@ public final class AggregateRegistry {
         : null;
   }
 
+  private static Signature resolveVariance(String name, DataType type) {
+    return TypeRules.isExact(type)
+        ? new Signature(name, List.of(type), NUMERIC)
+        : new Signature(name, List.of(DOUBLE), DOUBLE);
+  }
+
   private static Signature resolvePercentile(
       String name, DataType fractionType, DataType valueType, DataType resultType) {
     return fractionType.elementType() == null
@@ -144,7 +145,8 @@ public final class AggregateRegistry {
         : new Signature(name, List.of(FRACTION_ARRAY, valueType), DataType.createArray(resultType));
   }
 
-  private static Signature resolveFunnel(int conditionCount) {
+  /** The binder converts the window from an interval to a count of the time argument's units. */
+    int conditionCount = types.size() - 2;
     if (conditionCount < 1 || conditionCount > FunnelAccumulator.MAX_CONDITION_COUNT) {
       throw new LogLakeException(
           ErrorCode.UNDEFINED_FUNCTION,
@@ -154,10 +156,15 @@ public final class AggregateRegistry {
     return new Signature(
         AggregateCall.FUNNEL_FUNCTION,
         Stream.concat(
-                Stream.of(INTERVAL, TIMESTAMP),
+                Stream.of(BIGINT, getFunnelTimeType(types.get(1))),
                 Collections.nCopies(conditionCount, BOOLEAN).stream())
             .toList(),
         INTEGER);
+  }
+
+  /** Returns the type that {@code window_funnel} casts a time argument of {@code type} to. */
+  public static DataType getFunnelTimeType(@Nullable DataType type) {
+    return type != null && type.kind() == TypeKind.TIMESTAMP ? type : DataType.TIMESTAMP_MICROS;
   }
 
   public static DataType getSumType(DataType inputType) {
@@ -199,6 +206,15 @@ public final class AggregateRegistry {
         : function.startsWith("approx_") || function.equals(AggregateCall.FUNNEL_FUNCTION)
             ? function
             : null;
+  }
+
+  /**
+   * Returns whether {@code name} has one result for every row order, with arguments of any type.
+   */
+  public static boolean ignoresRowOrder(String name) {
+    return COMMUTATIVE_FOLDS.contains(name)
+        || ORDER_STATISTICS.contains(name)
+        || Set.of("count", "regr_count", "single_value").contains(name);
   }
 
   /** Returns whether the result depends on the order in which rows arrive. */
@@ -258,7 +274,9 @@ public final class AggregateRegistry {
   static Accumulator createSum(DataType inputType, DataType resultType, MemoryAccount memory) {
     return inputType.equals(DOUBLE)
         ? new DoubleSumAccumulator(memory)
-        : new ExactSumAccumulator(inputType, resultType, memory);
+        : inputType.equals(INTERVAL)
+            ? new IntervalSumAccumulator(memory)
+            : new ExactSumAccumulator(inputType, resultType, memory);
   }
 
   private static Accumulator createFunction(
@@ -312,7 +330,9 @@ public final class AggregateRegistry {
       return () ->
           type.isLongBacked() || type.equals(DOUBLE)
               ? new NumberCountsState(statistic, sorter, memory)
-              : new ObjectCountsState(statistic, memory);
+              : type.equals(INTERVAL)
+                  ? new IntervalCountsState(statistic, sorter, memory)
+                  : new ObjectCountsState(statistic, memory);
     }
     return switch (function) {
       case "string_agg" ->
@@ -330,7 +350,10 @@ public final class AggregateRegistry {
         if (findStateFunction(function) == null) {
           throw TypeRules.createUndefinedError(function, List.of(type));
         }
-        yield () -> new MomentsState(function);
+        yield () ->
+            TypeRules.isExact(type)
+                ? new ExactVarianceState(function, type)
+                : new MomentsState(function);
       }
     };
   }

@@ -7,7 +7,9 @@ import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.engine.sort.RadixSorter;
 import io.loglake.engine.value.ByteReader;
 import io.loglake.engine.value.ByteWriter;
+import io.loglake.engine.value.Interval;
 import io.loglake.engine.value.ValueOrder;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,14 @@ final class NumberCountsState implements GroupState.Mergeable {
 
   @Override
   public void addRow(ColumnVector[] arguments, int row) {
+    addValue(
+        arguments[0] instanceof LongVector longs
+            ? longs.values()[row]
+            : ValueOrder.toSortableLong(((DoubleVector) arguments[0]).values()[row]));
+  }
+
+  /** Adds a stored value, a sortable DOUBLE or the microseconds of a difference of timestamps. */
+  void addValue(long value) {
     if (bufferedCount == buffer.length) {
       if (bufferedCount >= Math.max(MIN_BUFFER_LIMIT, 4L * valueCount)) {
         flushBuffer();
@@ -41,10 +51,7 @@ final class NumberCountsState implements GroupState.Mergeable {
         buffer = memory.grow(buffer, bufferedCount + 4L);
       }
     }
-    buffer[bufferedCount++] =
-        arguments[0] instanceof LongVector longs
-            ? longs.values()[row]
-            : ValueOrder.toSortableLong(((DoubleVector) arguments[0]).values()[row]);
+    buffer[bufferedCount++] = value;
   }
 
   private void flushBuffer() {
@@ -112,12 +119,23 @@ final class NumberCountsState implements GroupState.Mergeable {
   @Override
   public @Nullable Object computeResult() {
     flushBuffer();
-    return statistic.compute(
-        index ->
-            statistic.inputType().isLongBacked()
-                ? (Object) values[index]
-                : (Object) ValueOrder.fromSortableLong(values[index]),
-        counts,
-        valueCount);
+    return statistic.compute(this::getBoxedValue, counts, valueCount);
+  }
+
+  /** Moves each boxed value, with its count, to {@code consumer}. */
+  void drainValues(ObjLongConsumer<Object> consumer) {
+    flushBuffer();
+    for (int index = 0; index < valueCount; index++) {
+      consumer.accept(getBoxedValue(index), counts[index]);
+    }
+    valueCount = 0;
+  }
+
+  private Object getBoxedValue(int index) {
+    return switch (statistic.inputType().kind()) {
+      case DOUBLE -> ValueOrder.fromSortableLong(values[index]);
+      case INTERVAL -> Interval.computeDifference(values[index], 0);
+      default -> values[index];
+    };
   }
 }

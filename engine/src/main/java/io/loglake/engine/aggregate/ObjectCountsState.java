@@ -38,7 +38,14 @@ final class ObjectCountsState implements GroupState.Mergeable {
   }
 
   private void addValue(ColumnVector vector, int row, long count) {
-    Object value = requireNonNull(Vectors.getValue(vector, statistic.inputType(), row));
+    addValue(requireNonNull(Vectors.getValue(vector, statistic.inputType(), row)), count);
+  }
+
+  boolean isEmpty() {
+    return countByValue.isEmpty();
+  }
+
+  void addValue(Object value, long count) {
     if (countByValue.merge(value, count, Long::sum) == count) {
       memory.reserve(ENTRY_OVERHEAD_BYTES + ObjectVector.estimateBytes(value));
     }

@@ -3,8 +3,8 @@ package io.loglake.engine.aggregate;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
-import io.loglake.core.type.TypeKind;
 import io.loglake.engine.function.Casts;
+import io.loglake.engine.value.Interval;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -75,8 +75,8 @@ record OrderStatistic(
     double share = rank - Math.floor(rank);
     Object low = valueAtRank.apply((long) Math.floor(rank));
     Object high = valueAtRank.apply((long) Math.ceil(rank));
-    if (inputType.kind() == TypeKind.INTERVAL) {
-      return (Long) low + (long) Math.rint(share * ((double) (Long) high - (double) (Long) low));
+    if (low instanceof Interval start && high instanceof Interval end) {
+      return start.add(end.subtract(start).multiply(share));
     }
     double lowValue = (Double) Casts.convertValue(low, inputType, DataType.DOUBLE);
     return share == 0

@@ -5,8 +5,10 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.ColumnVector;
+import io.loglake.engine.function.BatchTooLargeException;
 import io.loglake.engine.function.Kernel;
 import io.loglake.engine.function.ScalarRegistry;
+import io.loglake.engine.function.ValueScope;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.ColumnReference;
@@ -113,22 +115,26 @@ public final class NodeFactory {
 
   private static ExpressionNode createKernelNode(Call call, List<ExpressionNode> operands) {
     Kernel kernel = ScalarRegistry.createKernel(call);
-    return rows -> {
-      ColumnVector[] arguments = new ColumnVector[operands.size()];
-      for (int index = 0; index < arguments.length; index++) {
-        arguments[index] = operands.get(index).evaluateRows(rows);
-      }
-      try {
-        return kernel.apply(Arrays.asList(arguments), rows.count());
-      } catch (ArithmeticException _) {
-        throw Numbers.createOverflowError(call.type());
-      } catch (DateTimeException exception) {
-        throw new LogLakeException(
-            ErrorCode.DATETIME_OVERFLOW,
-            "Date or time field is out of range in %s: %s"
-                .formatted(call.function(), exception.getMessage()),
-            exception);
-      }
-    };
+    ExpressionNode node =
+        rows -> {
+          BatchTooLargeException.checkSize((long) Long.BYTES * operands.size() * rows.count());
+          ColumnVector[] arguments = new ColumnVector[operands.size()];
+          for (int index = 0; index < arguments.length; index++) {
+            arguments[index] = operands.get(index).evaluateRows(rows);
+          }
+          try {
+            return kernel.apply(Arrays.asList(arguments), rows.count());
+          } catch (ArithmeticException _) {
+            throw Numbers.createOverflowError(call.type());
+          } catch (DateTimeException exception) {
+            throw new LogLakeException(
+                ErrorCode.DATETIME_OVERFLOW,
+                "Date or time field is out of range in %s: %s"
+                    .formatted(call.function(), exception.getMessage()),
+                exception);
+          }
+        };
+    return rows ->
+        ValueScope.evaluateCall(ValueScope.MAX_LIVE_BYTES, () -> node.evaluateRows(rows));
   }
 }

@@ -2,6 +2,7 @@ package io.loglake.engine.function;
 
 import static java.util.Objects.requireNonNull;
 
+import io.loglake.engine.value.Interval;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
@@ -59,6 +60,10 @@ final class Arguments {
 
   BigDecimal getNumeric(int index) {
     return (BigDecimal) getValue(index);
+  }
+
+  Interval getInterval(int index) {
+    return (Interval) getValue(index);
   }
 
   byte[] getBytes(int index) {

@@ -2,7 +2,6 @@ package io.loglake.engine.function;
 
 import static io.loglake.core.type.DataType.DOUBLE;
 import static io.loglake.core.type.DataType.INTEGER;
-import static io.loglake.core.type.DataType.INTERVAL;
 import static io.loglake.core.type.DataType.NUMERIC;
 import static io.loglake.core.type.DataType.VARCHAR;
 import static java.util.Objects.requireNonNull;
@@ -48,14 +47,15 @@ final class ArithmeticFunctions {
         "*",
         ArithmeticFunctions::typeDecimalProduct,
         Math::multiplyExact,
-        (left, right) -> left * right,
+        (left, right) -> checkUnderflow(left * right, left, right),
         BigDecimal::multiply);
     addOperator(
         registry,
         "/",
         (_, _) -> createUniformTyping(NUMERIC),
         (left, right) -> Math.divideExact(left, checkDivisor(right)),
-        (left, right) -> left / checkDivisor(right),
+        (left, right) ->
+            Double.isNaN(left) ? left : checkUnderflow(left / checkDivisor(right), left, right),
         Numbers::divide);
     addOperator(
         registry,
@@ -134,9 +134,7 @@ final class ArithmeticFunctions {
         types -> {
           DataType type =
               types.size() == 1 ? Objects.requireNonNullElse(types.getFirst(), DOUBLE) : VARCHAR;
-          return TypeRules.isNumber(type) || type.equals(INTERVAL)
-              ? new Typing(List.of(type), type)
-              : null;
+          return TypeRules.isNumber(type) ? new Typing(List.of(type), type) : null;
         },
         call ->
             switch (call.type().kind()) {
@@ -169,6 +167,14 @@ final class ArithmeticFunctions {
     return type.equals(NUMERIC)
         ? createUniformTyping(type)
         : new Typing(List.of(left, right), type);
+  }
+
+  /** Returns {@code result}, unless it is zero although both operands are finite and non-zero. */
+  static double checkUnderflow(double result, double left, double right) {
+    if (result == 0 && left != 0 && right != 0 && Double.isFinite(left) && Double.isFinite(right)) {
+      throw Numbers.createOverflowError(DOUBLE);
+    }
+    return result;
   }
 
   private static BigInteger computeGcd(long left, long right) {

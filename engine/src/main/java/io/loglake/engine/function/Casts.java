@@ -1,10 +1,8 @@
 package io.loglake.engine.function;
 
 import static io.loglake.core.type.DataType.BOOLEAN;
-import static io.loglake.core.type.DataType.DATE;
 import static io.loglake.core.type.DataType.DOUBLE;
 import static io.loglake.core.type.DataType.NUMERIC;
-import static io.loglake.core.type.DataType.TIMESTAMP;
 import static io.loglake.core.type.DataType.VARCHAR;
 import static java.util.Objects.requireNonNull;
 
@@ -15,8 +13,9 @@ import io.loglake.core.vector.ObjectVector;
 import io.loglake.engine.ValueText;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.value.Numbers;
-import io.loglake.engine.value.Timestamps;
 import java.math.BigDecimal;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +50,10 @@ public final class Casts {
     if (isIdentity(source, target)) {
       return (arguments, _) -> arguments.getFirst();
     }
+    ZoneId zone = TemporalCasts.getZone(call);
+    if (TemporalCasts.isTemporalCast(call)) {
+      return Kernels.mapLongs(TemporalCasts.createConversion(source, target, zone));
+    }
     if (source.isLongBacked() && target.isLongBacked()) {
       return Kernels.mapLongs(value -> convertLong(value, source, target));
     }
@@ -79,21 +82,27 @@ public final class Casts {
       };
     }
     return Kernels.mapRows(
-        call, false, arguments -> convertValue(arguments.getValue(0), source, target));
+        call, false, arguments -> convertValue(arguments.getValue(0), source, target, zone));
   }
 
   /** Converts a boxed value between types for which {@link #isSupported} holds. */
   public static Object convertValue(Object value, DataType source, DataType target) {
+    return convertValue(value, source, target, ZoneOffset.UTC);
+  }
+
+  private static Object convertValue(Object value, DataType source, DataType target, ZoneId zone) {
     if (source.equals(target)) {
       return value;
     }
     if (target.equals(VARCHAR)) {
       return source.equals(BOOLEAN)
           ? Boolean.toString((Long) value != 0)
-          : ValueText.format(value, source);
+          : ValueText.format(value, source, zone);
     }
     return switch (value) {
-      case String text -> ValueText.parse(text, target);
+      case String text -> ValueText.parse(text, target, zone);
+      case Long time when TypeRules.isDateOrTimestamp(target) ->
+          TemporalCasts.createConversion(source, target, zone).applyAsLong(time);
       case Long number when target.isLongBacked() -> convertLong(number, source, target);
       case Long number -> convertNumeric(BigDecimal.valueOf(number, source.scale()), target);
       case Double number when TypeRules.isInteger(target) -> Numbers.roundToLong(number, target);
@@ -109,7 +118,8 @@ public final class Casts {
                               : convertValue(
                                   element,
                                   requireNonNull(source.elementType()),
-                                  requireNonNull(target.elementType())))
+                                  requireNonNull(target.elementType()),
+                                  zone))
                   .toList();
     };
   }
@@ -122,7 +132,7 @@ public final class Casts {
       return number;
     }
     double converted = number.doubleValue();
-    if (Double.isInfinite(converted)) {
+    if (Double.isInfinite(converted) || (converted == 0 && number.signum() != 0)) {
       throw Numbers.createOverflowError(target);
     }
     return converted;
@@ -131,8 +141,7 @@ public final class Casts {
   private static long convertLong(long value, DataType source, DataType target) {
     return switch (target.kind()) {
       case BOOLEAN -> value == 0 ? 0 : 1;
-      case DATE -> Timestamps.toEpochDay(value);
-      case TIMESTAMP -> value * Timestamps.DAY_MILLIS;
+
       default ->
           Numbers.checkRange(rescale(value, target.scale() - source.scale(), target), target);
     };

@@ -8,12 +8,14 @@ import static java.util.Objects.requireNonNull;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
+import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.MapVector;
 import io.loglake.engine.ValueText;
 import io.loglake.engine.function.ScalarRegistry.TypeRule;
 import io.loglake.engine.function.ScalarRegistry.Typing;
 import io.loglake.engine.memory.Batches;
+import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.value.ValueOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -75,8 +77,10 @@ final class CollectionFunctions {
   private static void registerArrayFunctions(ScalarRegistry registry) {
     registry.addGeneric(
         "array",
-        ScalarRegistry.requireCommonType(
-            0, Integer.MAX_VALUE, CollectionFunctions::createArrayType),
+        types ->
+            ScalarRegistry.requireCommonType(
+                    0, Integer.MAX_VALUE, CollectionFunctions::createArrayType)
+                .resolve(replaceDecimals(types)),
         call -> Kernels.mapRows(call, true, Arguments::toList));
     registry.addGenericRows(
         "element_at",
@@ -109,25 +113,25 @@ final class CollectionFunctions {
       registry.addGeneric(
           "array_to_string",
           rule,
-          call ->
-              Kernels.mapRows(
-                  call,
-                  false,
-                  row ->
-                      TextFunctions.joinParts(
-                          row.getList(0).stream()
-                              .filter(element -> element != null || row.size() > 2)
-                              .map(
-                                  element ->
-                                      element == null
-                                          ? row.getText(2)
-                                          : ValueText.format(
-                                              element,
-                                              requireNonNull(
-                                                  Kernels.getArgumentType(call, 0).elementType())))
-                              .toList(),
-                          row.getText(1))));
+          call -> Kernels.mapRows(call, true, row -> joinElements(call, row)));
     }
+  }
+
+  private static @Nullable String joinElements(Call call, Arguments row) {
+    if (row.getNullable(0) == null || row.getNullable(1) == null) {
+      return null;
+    }
+    List<String> parts = new ArrayList<>();
+    for (Object element : row.getList(0)) {
+      if (element != null) {
+        parts.add(
+            ValueText.format(
+                element, requireNonNull(Kernels.getArgumentType(call, 0).elementType())));
+      } else if (row.size() > 2 && row.getNullable(2) instanceof String nullText) {
+        parts.add(nullText);
+      }
+    }
+    return TextFunctions.joinParts(parts, row.getText(1));
   }
 
   private static void registerElementFunctions(ScalarRegistry registry) {
@@ -160,6 +164,13 @@ final class CollectionFunctions {
             elements.stream()
                 .filter(element -> ValueOrder.compareBoxed(element, value) != 0)
                 .toList());
+    // This overload is first, so that an untyped operand of || is an array.
+    registry.addGeneric(
+        "array_cat ||",
+        requireTwoArrays(type -> type),
+        call ->
+            Kernels.mapRows(
+                call, true, row -> concatenateLists(row.getNullable(0), row.getNullable(1))));
     registry.addGeneric(
         "array_append ||",
         requireArrayAndElement(DataType::createArray),
@@ -185,12 +196,6 @@ final class CollectionFunctions {
                 row ->
                     concatenateLists(
                         Collections.singletonList(row.getNullable(0)), row.getNullable(1))));
-    registry.addGeneric(
-        "array_cat ||",
-        requireTwoArrays(type -> type),
-        call ->
-            Kernels.mapRows(
-                call, true, row -> concatenateLists(row.getNullable(0), row.getNullable(1))));
     registry.addGenericRows(
         "@>", requireTwoArrays(_ -> BOOLEAN), row -> containsAll(row.getList(0), row.getList(1)));
     registry.addGenericRows(
@@ -209,6 +214,20 @@ final class CollectionFunctions {
           ErrorCode.FEATURE_NOT_SUPPORTED, "Multidimensional arrays are not supported");
     }
     return DataType.createArray(elementType);
+  }
+
+  /** Replaces DECIMAL with NUMERIC, so that each element keeps its own scale. */
+  private static List<@Nullable DataType> replaceDecimals(
+      List<? extends @Nullable DataType> types) {
+    return types.stream()
+        .<@Nullable DataType>map(type -> type == null ? null : replaceDecimal(type))
+        .toList();
+  }
+
+  private static DataType replaceDecimal(DataType type) {
+    return type.elementType() != null
+        ? DataType.createArray(replaceDecimal(type.elementType()))
+        : type.kind() == TypeKind.DECIMAL ? DataType.NUMERIC : type;
   }
 
   private static @Nullable DataType findElementType(@Nullable DataType type) {
@@ -238,7 +257,8 @@ final class CollectionFunctions {
     return types -> {
       DataType common =
           types.size() == 2 && findElementType(types.get(0)) != null
-              ? TypeRules.findCommonType(Arrays.asList(findElementType(types.get(0)), types.get(1)))
+              ? TypeRules.findCommonType(
+                  replaceDecimals(Arrays.asList(findElementType(types.get(0)), types.get(1))))
               : null;
       return common == null
           ? null
@@ -249,7 +269,7 @@ final class CollectionFunctions {
   private static TypeRule requireTwoArrays(UnaryOperator<DataType> resultRule) {
     return types ->
         types.stream().anyMatch(type -> findElementType(type) != null)
-            ? ScalarRegistry.requireCommonType(2, 2, resultRule).resolve(types)
+            ? ScalarRegistry.requireCommonType(2, 2, resultRule).resolve(replaceDecimals(types))
             : null;
   }
 

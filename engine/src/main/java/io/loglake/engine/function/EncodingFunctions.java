@@ -1,17 +1,25 @@
 package io.loglake.engine.function;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Preconditions;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.engine.ValueText;
 import io.loglake.engine.plan.Expression.Call;
-import io.loglake.engine.value.Numbers;
+import io.loglake.engine.value.BinaryText;
 import java.math.BigDecimal;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -22,6 +30,26 @@ final class EncodingFunctions {
       Pattern.compile("%(?:(\\d{1,4})\\$)?(-?)(\\d{1,4})?(.?)", Pattern.DOTALL);
   private static final Pattern IDENTIFIER_PATTERN = Pattern.compile("[a-z_][a-z0-9_]*");
   private static final int BASE64_LINE_LENGTH = 76;
+
+  /** The words that PostgreSQL does not accept as an identifier everywhere. */
+  private static final Set<String> KEYWORDS =
+      Set.of(
+          """
+          all analyse analyze and any array as asc asymmetric authorization between bigint binary
+          bit boolean both case cast char character check coalesce collate collation column
+          concurrently constraint create cross current_catalog current_date current_role
+          current_schema current_time current_timestamp current_user dec decimal default
+          deferrable desc distinct do else end except exists extract false fetch float for foreign
+          freeze from full grant greatest group grouping having ilike in initially inner inout int
+          integer intersect interval into is isnull join lateral leading least left like limit
+          localtime localtimestamp national natural nchar none normalize not notnull null nullif
+          numeric offset on only or order out outer overlaps overlay placing position precision
+          primary real references returning right row select session_user setof similar smallint
+          some substring symmetric table tablesample then time timestamp to trailing treat trim
+          true union unique user using values varchar variadic verbose when where window with
+          xmlattributes xmlconcat xmlelement xmlexists xmlforest xmlnamespaces xmlparse xmlpi
+          xmlroot xmlserialize xmltable"""
+              .split("\\s"));
 
   private EncodingFunctions() {}
 
@@ -35,6 +63,12 @@ final class EncodingFunctions {
         "sha256(bytea) bytea", row -> Hashing.sha256().hashBytes(row.getBytes(0)).asBytes());
     registry.addRows(
         "sha512(bytea) bytea", row -> Hashing.sha512().hashBytes(row.getBytes(0)).asBytes());
+    registry.addRows(
+        "||(bytea, bytea) bytea",
+        row -> {
+          Kernels.checkValueLength((long) row.getBytes(0).length + row.getBytes(1).length);
+          return Bytes.concat(row.getBytes(0), row.getBytes(1));
+        });
     registry.addRows("gen_random_uuid() text", _ -> UUID.randomUUID().toString());
     registry.addRows("to_hex(integer) text", row -> Integer.toHexString(row.getInt(0)));
     registry.addRows("to_hex(bigint) text", row -> Long.toHexString(row.getLong(0)));
@@ -43,10 +77,10 @@ final class EncodingFunctions {
     registry.addRows("decode(text, text) bytea", row -> decodeText(row.getText(0), row.getText(1)));
     registry.addRows(
         "convert_to(text, text) bytea",
-        row -> row.getText(0).getBytes(parseCharset(row.getText(1))));
+        row -> encodeCharacters(row.getText(0), parseCharset(row.getText(1))));
     registry.addRows(
         "convert_from(bytea, text) text",
-        row -> new String(row.getBytes(0), parseCharset(row.getText(1))));
+        row -> decodeCharacters(row.getBytes(0), parseCharset(row.getText(1))));
     registry.addRows("quote_ident(text) text", row -> quoteIdentifier(row.getText(0)));
     registry.addRows("quote_literal(text) text", row -> quoteLiteral(row.getText(0)));
     registry.addGeneric(
@@ -63,10 +97,10 @@ final class EncodingFunctions {
         row -> NumberFormats.format(BigDecimal.valueOf(row.getLong(0)), row.getText(1)));
     registry.addRows(
         "to_char(double, text) text",
-        row -> NumberFormats.format(Numbers.toNumeric(row.getDouble(0)), row.getText(1)));
+        row -> NumberFormats.format(row.getDouble(0), row.getText(1)));
   }
 
-  private static java.nio.charset.Charset parseCharset(String name) {
+  private static Charset parseCharset(String name) {
     return switch (name.toUpperCase(Locale.ROOT)) {
       case "UTF8", "UTF-8" -> StandardCharsets.UTF_8;
       case "LATIN1" -> StandardCharsets.ISO_8859_1;
@@ -78,7 +112,8 @@ final class EncodingFunctions {
     return switch (encoding.toLowerCase(Locale.ROOT)) {
       case "hex" -> HexFormat.of().formatHex(bytes);
       case "base64" ->
-          Base64.getMimeEncoder(BASE64_LINE_LENGTH, new byte[] {'\n'}).encodeToString(bytes);
+          Base64.getMimeEncoder(BASE64_LINE_LENGTH, new byte[] {'\n'}).encodeToString(bytes)
+              + (bytes.length > 0 && bytes.length % (BASE64_LINE_LENGTH / 4 * 3) == 0 ? "\n" : "");
       case "escape" -> {
         StringBuilder text = new StringBuilder();
         for (byte value : bytes) {
@@ -89,28 +124,56 @@ final class EncodingFunctions {
         }
         yield text.toString();
       }
-      default ->
-          throw Kernels.createArgumentError(
-              "Encoding must be hex, base64 or escape: \"%s\"", encoding);
+      default -> throw createEncodingError(encoding);
     };
   }
 
   private static byte[] decodeText(String text, String encoding) {
+    return switch (encoding.toLowerCase(Locale.ROOT)) {
+      case "hex" -> BinaryText.parseHex(text);
+      case "base64" -> decodeBase64(text);
+      case "escape" -> BinaryText.parseEscaped(text);
+      default -> throw createEncodingError(encoding);
+    };
+  }
+
+  private static LogLakeException createEncodingError(String encoding) {
+    return Kernels.createArgumentError("Encoding must be hex, base64 or escape: \"%s\"", encoding);
+  }
+
+  private static byte[] decodeBase64(String text) {
+    String digits = CharMatcher.anyOf(" \t\r\n").removeFrom(text);
     try {
-      return switch (encoding.toLowerCase(Locale.ROOT)) {
-        case "hex" -> HexFormat.of().parseHex(text);
-        case "base64" -> Base64.getDecoder().decode(text.replaceAll("\\s", ""));
-        default ->
-            throw Kernels.createArgumentError("Encoding must be hex or base64: \"%s\"", encoding);
-      };
+      Preconditions.checkArgument(
+          digits.length() % 4 == 0, "length=%s is not a multiple of 4", digits.length());
+      return Base64.getDecoder().decode(digits);
     } catch (IllegalArgumentException exception) {
       throw Kernels.createArgumentError(
-          "Invalid %s data: %s", encoding, String.valueOf(exception.getMessage()));
+          "Invalid base64 data: %s", String.valueOf(exception.getMessage()));
     }
   }
 
+  private static byte[] encodeCharacters(String text, Charset charset) {
+    if (!charset.newEncoder().canEncode(text)) {
+      throw Kernels.createError(
+          ErrorCode.CHARACTER_NOT_IN_REPERTOIRE,
+          "The text has a character that encoding %s lacks",
+          charset);
+    }
+    return text.getBytes(charset);
+  }
+
+  private static String decodeCharacters(byte[] bytes, Charset charset) {
+    String text = new String(bytes, charset);
+    if (text.indexOf(0) >= 0 || !Arrays.equals(text.getBytes(charset), bytes)) {
+      throw Kernels.createError(
+          ErrorCode.CHARACTER_NOT_IN_REPERTOIRE, "Invalid byte sequence for encoding %s", charset);
+    }
+    return text;
+  }
+
   private static String quoteIdentifier(String name) {
-    return IDENTIFIER_PATTERN.matcher(name).matches()
+    return IDENTIFIER_PATTERN.matcher(name).matches() && !KEYWORDS.contains(name)
         ? name
         : '"' + name.replace("\"", "\"\"") + '"';
   }

@@ -54,6 +54,7 @@ final class Kernels {
           "Function result is too long: length=%d, maxLength=%d"
               .formatted(length, MAX_VALUE_LENGTH));
     }
+    BatchTooLargeException.checkSize(length);
   }
 
   /** Removes any dictionary encoding, unless the repeated entries would be too large. */

@@ -22,7 +22,8 @@ final class LikePattern {
   /** The longest run of literal bytes, which every match contains. */
   private byte[] requiredBytes = new byte[0];
 
-  LikePattern(String pattern, String escape) {
+  /** With {@code ignoresCase}, the pattern matches text that the caller has made lower case. */
+  LikePattern(String pattern, String escape, boolean ignoresCase) {
     int escapeCodePoint = parseEscape(escape);
     List<byte[]> parts = new ArrayList<>();
     ByteArrayOutputStream segment = new ByteArrayOutputStream();
@@ -35,7 +36,9 @@ final class LikePattern {
         continue;
       }
       if (isEscaped || (codePoint != '%' && codePoint != '_')) {
-        byte[] bytes = Character.toString(codePoint).getBytes(StandardCharsets.UTF_8);
+        byte[] bytes =
+            Character.toString(ignoresCase ? Character.toLowerCase(codePoint) : codePoint)
+                .getBytes(StandardCharsets.UTF_8);
         segment.writeBytes(bytes);
         literalRun.writeBytes(bytes);
       } else if (codePoint == '_') {

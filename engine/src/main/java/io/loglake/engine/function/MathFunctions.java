@@ -2,8 +2,10 @@ package io.loglake.engine.function;
 
 import com.google.common.math.BigIntegerMath;
 import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.engine.value.Numbers;
+import io.loglake.engine.value.NumericMath;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
@@ -29,34 +31,88 @@ final class MathFunctions {
     addDouble(registry, "sign", value -> Double.isNaN(value) ? 0 : Math.signum(value) + 0.0);
     registry.addRows(
         "sign(numeric) numeric", row -> BigDecimal.valueOf(row.getNumeric(0).signum()));
+    // The checks of casts to SMALLINT and to NUMERIC(p, s), which have no type of their own.
+    registry.addUnary(
+        "cast_to_smallint(integer) integer",
+        value -> {
+          if (value != (short) value) {
+            throw Kernels.createError(
+                ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE,
+                "Value is out of range for type SMALLINT: %d",
+                value);
+          }
+          return value;
+        });
+    registry.addRows(
+        "cast_to_numeric(numeric, integer, integer?) numeric",
+        row -> {
+          BigDecimal rounded =
+              row.getNumeric(0)
+                  .setScale(
+                      Math.clamp(row.getInt(2, 0), 0, MAX_ROUNDING_DIGITS), RoundingMode.HALF_UP);
+          if (rounded.precision() > row.getInt(1)) {
+            throw Kernels.createError(
+                ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE,
+                "Value is out of range for type NUMERIC(%d,%d)",
+                row.getInt(1),
+                rounded.scale());
+          }
+          return rounded;
+        });
     registry.addRows("scale(numeric) integer", row -> row.getNumeric(0).scale());
     registry.addRows("trim_scale(numeric) numeric", row -> row.getNumeric(0).stripTrailingZeros());
     addDouble(registry, "sqrt", Math::sqrt);
     addDouble(registry, "cbrt", StrictMath::cbrt);
-    addDouble(registry, "exp", StrictMath::exp);
-    addDouble(registry, "ln", value -> StrictMath.log(checkPositive(value)));
-    addDouble(registry, "log log10", value -> StrictMath.log10(checkPositive(value)));
-    registry.add(
-        "log(double, double) double",
+    addDouble(
+        registry,
+        "exp",
+        value -> ArithmeticFunctions.checkUnderflow(Math.exp(value), value, value));
+    addDouble(registry, "ln", value -> Math.log(checkPositive(value)));
+    addDouble(registry, "log log10", value -> Math.log10(checkPositive(value)));
+    registry.addRows(
+        "sqrt(numeric) numeric", row -> NumericMath.computeSquareRoot(row.getNumeric(0)));
+    registry.addRows(
+        "exp(numeric) numeric", row -> NumericMath.computeExponential(row.getNumeric(0)));
+    registry.addRows("ln(numeric) numeric", row -> NumericMath.computeLogarithm(row.getNumeric(0)));
+    registry.addRows(
+        "log log10(numeric) numeric",
+        row -> NumericMath.computeLogarithm(BigDecimal.TEN, row.getNumeric(0)));
+    registry.addRows(
+        "log(numeric, numeric) numeric",
+        row -> NumericMath.computeLogarithm(row.getNumeric(0), row.getNumeric(1)));
+    registry.addRows(
+        "power pow ^(numeric, numeric) numeric",
+        row -> NumericMath.computePower(row.getNumeric(0), row.getNumeric(1)));
+    // PostgreSQL lacks this overload, so integers must not select it.
+    registry.addGeneric(
+        "log",
+        types ->
+            types.stream().anyMatch(DataType.DOUBLE::equals)
+                ? ScalarRegistry.requireCommonType(2, 2, type -> type).resolve(types)
+                : null,
         _ ->
             Kernels.combineDoubles(
                 (base, value) ->
-                    StrictMath.log10(checkPositive(value))
-                        / ArithmeticFunctions.checkDivisor(StrictMath.log10(checkPositive(base)))));
+                    Math.log10(checkPositive(value))
+                        / ArithmeticFunctions.checkDivisor(Math.log10(checkPositive(base)))));
     registry.add(
         "power pow ^(double, double) double",
         _ -> Kernels.combineDoubles(MathFunctions::computePower));
-    addDouble(registry, "sin", StrictMath::sin);
-    addDouble(registry, "cos", StrictMath::cos);
-    addDouble(registry, "tan", StrictMath::tan);
-    addDouble(registry, "cot", value -> 1 / StrictMath.tan(value));
+    addDouble(registry, "sin", Math::sin);
+    addDouble(registry, "cos", Math::cos);
+    addDouble(registry, "tan", Math::tan);
+
     addDouble(registry, "asin", StrictMath::asin);
     addDouble(registry, "acos", StrictMath::acos);
     addDouble(registry, "atan", StrictMath::atan);
-    addDouble(registry, "sinh", StrictMath::sinh);
-    addDouble(registry, "cosh", StrictMath::cosh);
+    // These three may return an infinity for a finite argument.
+    registry.addRows(
+        "cot(double) double",
+        row -> checkDomain("cot", row.getDouble(0), 1 / Math.tan(row.getDouble(0))));
+    registry.addRows("sinh(double) double", row -> StrictMath.sinh(row.getDouble(0)));
+    registry.addRows("cosh(double) double", row -> StrictMath.cosh(row.getDouble(0)));
     addDouble(registry, "tanh", StrictMath::tanh);
-    addDouble(registry, "degrees", Math::toDegrees);
+    addDouble(registry, "degrees", value -> value / Math.toRadians(1));
     addDouble(registry, "radians", Math::toRadians);
     registry.add("atan2(double, double) double", _ -> Kernels.combineDoubles(StrictMath::atan2));
     registry.addRows("pi() double", _ -> Math.PI);
@@ -72,31 +128,33 @@ final class MathFunctions {
     registry.addRows(
         "width_bucket(double, double, double, integer) integer",
         row -> computeBucket(row.getDouble(0), row.getDouble(1), row.getDouble(2), row.getInt(3)));
+    registry.addRows(
+        "width_bucket(numeric, numeric, numeric, integer) integer",
+        row ->
+            computeBucket(row.getNumeric(0), row.getNumeric(1), row.getNumeric(2), row.getInt(3)));
   }
 
-  /**
-   * Adds a function of one double; a NaN result of another argument means that it is outside the
-   * domain.
-   */
   private static void addDouble(
       ScalarRegistry registry, String names, DoubleUnaryOperator function) {
     registry.add(
         names + "(double) double",
         call ->
             Kernels.combineDoubles(
-                (value, _) -> {
-                  double result = function.applyAsDouble(value);
-                  if (Double.isNaN(result) && !Double.isNaN(value)) {
-                    throw Kernels.createError(
-                        call.function().equals("sqrt")
-                            ? ErrorCode.INVALID_ARGUMENT_FOR_POWER
-                            : ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE,
-                        "Argument of %s is outside its domain: %s",
-                        call.function(),
-                        value);
-                  }
-                  return result;
-                }));
+                (value, _) -> checkDomain(call.function(), value, function.applyAsDouble(value))));
+  }
+
+  /** Returns {@code result}, unless it is NaN and {@code argument} is not. */
+  private static double checkDomain(String function, double argument, double result) {
+    if (Double.isNaN(result) && !Double.isNaN(argument)) {
+      throw Kernels.createError(
+          function.equals("sqrt")
+              ? ErrorCode.INVALID_ARGUMENT_FOR_POWER
+              : ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE,
+          "Argument of %s is outside its domain: %s",
+          function,
+          argument);
+    }
+    return result;
   }
 
   private static void addRounding(
@@ -120,31 +178,49 @@ final class MathFunctions {
 
   private static double checkPositive(double value) {
     if (value <= 0) {
-      throw Kernels.createError(
-          ErrorCode.INVALID_ARGUMENT_FOR_LOGARITHM,
-          "Logarithm needs a positive argument: %s",
-          value);
+      throw NumericMath.createLogarithmError(value);
     }
     return value;
   }
 
   private static double computePower(double base, double exponent) {
     if ((base == 0 && exponent < 0) || (base < 0 && Math.floor(exponent) < exponent)) {
-      throw Kernels.createError(
-          ErrorCode.INVALID_ARGUMENT_FOR_POWER,
-          "Power is undefined: base=%s, exponent=%s",
-          base,
-          exponent);
+      throw NumericMath.createPowerError(base, exponent);
     }
-    return base == 1 ? 1 : StrictMath.pow(base, exponent);
+    // Unlike C, Java defines these powers as NaN.
+    return base == 1 || (base == -1 && Double.isInfinite(exponent))
+        ? 1
+        : ArithmeticFunctions.checkUnderflow(Math.pow(base, exponent), base, exponent);
   }
 
   private static long computeBucket(double value, double low, double high, int count) {
     if (count <= 0 || low == high || Double.isNaN(value) || !Double.isFinite(high - low)) {
-      throw Kernels.createArgumentError(
-          "width_bucket needs a positive count and distinct finite bounds: value=%s, low=%s, high=%s, count=%d",
-          value, low, high, count);
+      throw createBucketError(value, low, high, count);
     }
-    return (long) Math.clamp(Math.floor(count * (value - low) / (high - low)), -1, count) + 1;
+    if (low < high ? value < low : value > low) {
+      return 0;
+    }
+    return (low < high ? value >= high : value <= high)
+        ? count + 1L
+        : (long) (count * (value - low) / (high - low) + 1);
+  }
+
+  private static long computeBucket(BigDecimal value, BigDecimal low, BigDecimal high, int count) {
+    if (count <= 0 || low.compareTo(high) == 0) {
+      throw createBucketError(value, low, high, count);
+    }
+    BigDecimal index =
+        value
+            .subtract(low)
+            .multiply(BigDecimal.valueOf(count))
+            .divide(high.subtract(low), 0, RoundingMode.FLOOR);
+    return (long) Math.clamp(index.doubleValue(), -1, count) + 1;
+  }
+
+  private static LogLakeException createBucketError(
+      Number value, Number low, Number high, int count) {
+    return Kernels.createArgumentError(
+        "width_bucket needs a positive count and distinct finite bounds: value=%s, low=%s, high=%s, count=%d",
+        value, low, high, count);
   }
 }

@@ -13,12 +13,44 @@ import java.util.regex.Pattern;
 final class NumberFormats {
   private static final Pattern TEMPLATE_PATTERN =
       Pattern.compile(
-          "(?<fill>FM)?(?<prefix>[$ ]*)(?<integer>[90,G]*)(?:(?<point>[.D])(?<fraction>[90]*))?(?<suffix>[% ]*)",
+          "(?<fill>FM)?(?<prefix>[$ ]*)(?<integer>[90]++(?:[,G][90]++){0,100})"
+              + "(?:(?<point>[.D])(?<fraction>[90]+))?(?<suffix>[% ]*)",
           Pattern.CASE_INSENSITIVE);
+
+  private static final int DOUBLE_DIGITS = 15;
 
   private NumberFormats() {}
 
   static String format(BigDecimal value, String template) {
+    Matcher parts = parseTemplate(template);
+    BigDecimal rounded = value.setScale(getFractionTemplate(parts).length(), RoundingMode.HALF_UP);
+    return formatDigits(rounded, rounded.signum() < 0, parts);
+  }
+
+  /** Rounds the exact binary value, and keeps the sign of a value that rounds to zero. */
+  static String format(double value, String template) {
+    Matcher parts = parseTemplate(template);
+    int scale = getFractionTemplate(parts).length();
+    if (!Double.isFinite(value)
+        || (scale > 0 && new BigDecimal(Math.rint(value)).precision() + scale > DOUBLE_DIGITS)) {
+      throw Kernels.createError(
+          ErrorCode.FEATURE_NOT_SUPPORTED,
+          "to_char of DOUBLE PRECISION needs a finite value and at most %d digits; cast it to NUMERIC: value=%s, template=\"%s\"",
+          DOUBLE_DIGITS,
+          value,
+          template);
+    }
+    return formatDigits(
+        new BigDecimal(value).setScale(scale, RoundingMode.HALF_EVEN),
+        Math.copySign(1, value) < 0,
+        parts);
+  }
+
+  private static String getFractionTemplate(Matcher parts) {
+    return Objects.requireNonNullElse(parts.group("fraction"), "");
+  }
+
+  private static Matcher parseTemplate(String template) {
     Matcher parts = TEMPLATE_PATTERN.matcher(template);
     if (!parts.matches()) {
       throw new LogLakeException(
@@ -26,10 +58,13 @@ final class NumberFormats {
           "A number template may use only FM, $, 9, 0, G, D, %% and separators: \"%s\""
               .formatted(template));
     }
+    return parts;
+  }
+
+  private static String formatDigits(BigDecimal rounded, boolean isNegative, Matcher parts) {
     boolean isFillMode = parts.group("fill") != null;
     String integerTemplate = parts.group("integer").toUpperCase(Locale.ROOT).replace('G', ',');
-    String fractionTemplate = Objects.requireNonNullElse(parts.group("fraction"), "");
-    BigDecimal rounded = value.setScale(fractionTemplate.length(), RoundingMode.HALF_UP);
+    String fractionTemplate = getFractionTemplate(parts);
     String digits = rounded.abs().toPlainString();
     String integerDigits =
         digits.substring(0, rounded.scale() == 0 ? digits.length() : digits.indexOf('.'));
@@ -59,7 +94,7 @@ final class NumberFormats {
         }
       }
     }
-    number.insert(0, rounded.signum() < 0 ? "-" : "");
+    number.insert(0, isNegative ? "-" : "");
     String padding = isFillMode ? "" : " ".repeat(integerTemplate.length() + 1 - number.length());
     return parts.group("prefix")
         + padding

@@ -1,13 +1,11 @@
 package io.loglake.engine.function;
 
-import com.google.re2j.Matcher;
-import com.google.re2j.Pattern;
 import io.loglake.engine.plan.Expression.Call;
+import io.loglake.engine.regex.RegexMatcher;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -21,7 +19,7 @@ final class PatternFunctions {
 
   @FunctionalInterface
   private interface MatchFunction {
-    @Nullable Object apply(Matcher matcher, Arguments row);
+    @Nullable Object apply(RegexMatcher matcher, Arguments row);
   }
 
   static void register(ScalarRegistry registry) {
@@ -30,45 +28,48 @@ final class PatternFunctions {
     registry.add(
         "similar_to(text, text, text?) boolean",
         call -> {
-          BiFunction<String, String, Pattern> compiler = RegularExpressions.createCompiler();
+          RegularExpressions expressions = new RegularExpressions();
           return Kernels.mapRows(
               call,
               false,
               row ->
-                  compiler
-                      .apply(
+                  expressions
+                      .getMatcher(
+                          row.getText(0),
                           RegularExpressions.translateSimilar(
                               row.getText(1), row.getText(2, DEFAULT_ESCAPE)),
                           "")
-                      .matches(row.getText(0)));
+                      .hasMatch());
         });
     addRegex(
         registry,
         "~ regexp_like(text, text, text?) boolean",
         row -> row.getText(2, ""),
-        (matcher, _) -> matcher.find());
-    addRegex(registry, "~*(text, text) boolean", _ -> "i", (matcher, _) -> matcher.find());
-    addRegex(registry, "!~(text, text) boolean", _ -> "", (matcher, _) -> !matcher.find());
-    addRegex(registry, "!~*(text, text) boolean", _ -> "i", (matcher, _) -> !matcher.find());
+        (matcher, _) -> matcher.hasMatch());
+    addRegex(registry, "~*(text, text) boolean", _ -> "i", (matcher, _) -> matcher.hasMatch());
+    addRegex(registry, "!~(text, text) boolean", _ -> "", (matcher, _) -> !matcher.hasMatch());
+    addRegex(registry, "!~*(text, text) boolean", _ -> "i", (matcher, _) -> !matcher.hasMatch());
     addRegex(
         registry,
         "substring(text, text) text",
         _ -> "",
-        (matcher, _) -> matcher.find() ? matcher.group(Math.min(1, matcher.groupCount())) : null);
+        (matcher, _) ->
+            matcher.findMatch(0) ? matcher.getGroup(Math.min(1, matcher.getGroupCount())) : null);
     addRegex(
         registry,
         "regexp_match(text, text, text?) text[]",
         row -> row.getText(2, ""),
         (matcher, _) ->
-            matcher.find()
-                ? IntStream.rangeClosed(Math.min(1, matcher.groupCount()), matcher.groupCount())
-                    .mapToObj(matcher::group)
+            matcher.findMatch(0)
+                ? IntStream.rangeClosed(
+                        Math.min(1, matcher.getGroupCount()), matcher.getGroupCount())
+                    .mapToObj(matcher::getGroup)
                     .toList()
                 : null);
     addRegex(
         registry,
         "regexp_replace(text, text, text, text?) text",
-        row -> row.getText(3, ""),
+        row -> row.getText(3, "").replace("g", ""),
         PatternFunctions::replaceMatches);
     addRegex(
         registry,
@@ -83,7 +84,7 @@ final class PatternFunctions {
           int count = 0;
           for (boolean isFound = findOccurrence(matcher, row, 1);
               isFound;
-              isFound = findNext(matcher, row.getText(0))) {
+              isFound = matcher.findNextMatch()) {
             count++;
           }
           return count;
@@ -92,20 +93,17 @@ final class PatternFunctions {
         registry,
         "regexp_substr(text, text, integer?, integer?, text?, integer?) text",
         row -> row.getText(4, ""),
-        (matcher, row) ->
-            findOccurrence(matcher, row, row.getInt(3, 1))
-                    && row.getInt(5, 0) >= 0
-                    && row.getInt(5, 0) <= matcher.groupCount()
-                ? matcher.group(row.getInt(5, 0))
-                : null);
+        (matcher, row) -> {
+          int group = selectGroup(matcher, row, 5);
+          return findOccurrence(matcher, row, row.getInt(3, 1)) && group >= 0
+              ? matcher.getGroup(group)
+              : null;
+        });
     addRegex(
         registry,
-        "regexp_instr(text, text, integer?, integer?) integer",
-        _ -> "",
-        (matcher, row) ->
-            findOccurrence(matcher, row, row.getInt(3, 1))
-                ? row.getText(0).codePointCount(0, matcher.start()) + 1
-                : 0);
+        "regexp_instr(text, text, integer?, integer?, integer?, text?, integer?) integer",
+        row -> row.getText(5, ""),
+        PatternFunctions::findPosition);
   }
 
   private static Kernel createLikeKernel(Call call, boolean ignoresCase) {
@@ -114,7 +112,7 @@ final class PatternFunctions {
     if (Kernels.findConstant(call, 1) instanceof String text
         && (call.arguments().size() == 2 ? DEFAULT_ESCAPE : Kernels.findConstant(call, 2))
             instanceof String escape) {
-      LikePattern pattern = new LikePattern(fold.apply(text), fold.apply(escape));
+      LikePattern pattern = new LikePattern(text, escape, ignoresCase);
       return (arguments, count) ->
           pattern.matchRows(
               ignoresCase
@@ -127,8 +125,7 @@ final class PatternFunctions {
         false,
         row -> {
           byte[] bytes = fold.apply(row.getText(0)).getBytes(StandardCharsets.UTF_8);
-          return new LikePattern(
-                  fold.apply(row.getText(1)), fold.apply(row.getText(2, DEFAULT_ESCAPE)))
+          return new LikePattern(row.getText(1), row.getText(2, DEFAULT_ESCAPE), ignoresCase)
               .matches(bytes, 0, bytes.length);
         });
   }
@@ -141,48 +138,72 @@ final class PatternFunctions {
     registry.add(
         declaration,
         call -> {
-          BiFunction<String, String, Pattern> compiler = RegularExpressions.createCompiler();
+          RegularExpressions expressions = new RegularExpressions();
           return Kernels.mapRows(
               call,
               false,
               row ->
                   function.apply(
-                      compiler.apply(row.getText(1), flags.apply(row)).matcher(row.getText(0)),
+                      expressions.getMatcher(row.getText(0), row.getText(1), flags.apply(row)),
                       row));
         });
   }
 
-  /** Continues after the current match; after an empty match it advances by a whole code point. */
-  private static boolean findNext(Matcher matcher, String text) {
-    int end = matcher.end();
-    return end > matcher.start()
-        ? matcher.find(end)
-        : end < text.length() && matcher.find(text.offsetByCodePoints(end, 1));
+  /**
+   * Returns the group that the argument at {@code index} selects, or -1 if the pattern lacks it.
+   */
+  private static int selectGroup(RegexMatcher matcher, Arguments row, int index) {
+    int group = row.getInt(index, 0);
+    if (group < 0) {
+      throw Kernels.createArgumentError("The group number must not be negative: group=%d", group);
+    }
+    return group > Math.max(1, matcher.getGroupCount())
+        ? -1
+        : Math.min(group, matcher.getGroupCount());
+  }
+
+  private static int findPosition(RegexMatcher matcher, Arguments row) {
+    int endOption = row.getInt(4, 0);
+    if (endOption != 0 && endOption != 1) {
+      throw Kernels.createArgumentError("The end option must be 0 or 1: endOption=%d", endOption);
+    }
+    int group = selectGroup(matcher, row, 6);
+    return findOccurrence(matcher, row, row.getInt(3, 1))
+            && group >= 0
+            && matcher.getStart(group) >= 0
+        ? row.getText(0)
+                .codePointCount(0, endOption == 0 ? matcher.getStart(group) : matcher.getEnd(group))
+            + 1
+        : 0;
   }
 
   /** Finds a match by its number, searching from the position in the third argument. */
-  private static boolean findOccurrence(Matcher matcher, Arguments row, int occurrence) {
+  private static boolean findOccurrence(RegexMatcher matcher, Arguments row, int occurrence) {
     int start = row.getInt(2, 1);
     if (start < 1 || occurrence < 1) {
       throw Kernels.createArgumentError(
           "Start and occurrence must be positive: start=%d, occurrence=%d", start, occurrence);
     }
-    boolean isFound = matcher.find(TextFunctions.findOffset(row.getText(0), start - 1));
+    boolean isFound =
+        start - 1 <= TextFunctions.countCodePoints(row.getText(0))
+            && matcher.findMatch(TextFunctions.findOffset(row.getText(0), start - 1));
     for (int number = 1; isFound && number < occurrence; number++) {
-      isFound = findNext(matcher, row.getText(0));
+      isFound = matcher.findNextMatch();
     }
     return isFound;
   }
 
-  private static String replaceMatches(Matcher matcher, Arguments row) {
+  private static String replaceMatches(RegexMatcher matcher, Arguments row) {
     String text = row.getText(0);
     String replacement = row.getText(2);
     boolean isGlobal = row.getText(3, "").contains("g");
     StringBuilder result = new StringBuilder();
     int copiedEnd = 0;
-    for (boolean isFound = matcher.find(); isFound; isFound = isGlobal && findNext(matcher, text)) {
-      result.append(text, copiedEnd, matcher.start());
-      copiedEnd = matcher.end();
+    for (boolean isFound = matcher.findMatch(0);
+        isFound;
+        isFound = isGlobal && matcher.findNextMatch()) {
+      result.append(text, copiedEnd, matcher.getStart(0));
+      copiedEnd = matcher.getEnd(0);
       for (int index = 0; index < replacement.length(); index++) {
         int group =
             replacement.charAt(index) == '\\' && index + 1 < replacement.length()
@@ -190,8 +211,8 @@ final class PatternFunctions {
                 : -1;
         if (group < 0) {
           result.append(replacement.charAt(index));
-        } else if (group <= matcher.groupCount()) {
-          result.append(Objects.requireNonNullElse(matcher.group(group), ""));
+        } else if (group <= matcher.getGroupCount()) {
+          result.append(Objects.requireNonNullElse(matcher.getGroup(group), ""));
         }
         index += group >= 0 || replacement.startsWith("\\\\", index) ? 1 : 0;
         Kernels.checkValueLength(result.length());
@@ -200,14 +221,15 @@ final class PatternFunctions {
     return result.append(text, copiedEnd, text.length()).toString();
   }
 
-  private static List<String> splitAtMatches(Matcher matcher, Arguments row) {
+  private static List<String> splitAtMatches(RegexMatcher matcher, Arguments row) {
     String text = row.getText(0);
     List<String> parts = new ArrayList<>();
     int start = 0;
-    for (boolean isFound = matcher.find(); isFound; isFound = findNext(matcher, text)) {
-      if (matcher.end() > start && matcher.start() < text.length()) {
-        parts.add(text.substring(start, matcher.start()));
-        start = matcher.end();
+    for (boolean isFound = matcher.findMatch(0); isFound; isFound = matcher.findNextMatch()) {
+      if (matcher.getEnd(0) > start && matcher.getStart(0) < text.length()) {
+        BatchTooLargeException.checkElementCount(parts.size());
+        parts.add(text.substring(start, matcher.getStart(0)));
+        start = matcher.getEnd(0);
       }
     }
     parts.add(text.substring(start));

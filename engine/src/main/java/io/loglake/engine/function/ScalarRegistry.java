@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The overloads of all scalar functions and operators. A declaration such as {@code "lpad
  * other_name(text, integer, text?) text"} gives names, argument types ({@code ?} marks optional
- * ones) and the result type.
+ * ones) and the result type. A last parameter {@code zone} is text that defaults to the session's
+ * time zone. Among overloads of equal cost, the first declared is chosen.
  */
 public final class ScalarRegistry {
   private static final Map<String, DataType> TYPES_BY_NAME =
@@ -47,10 +48,14 @@ public final class ScalarRegistry {
           Map.entry("text", VARCHAR),
           Map.entry("bytea", BINARY),
           Map.entry("date", DATE),
-          Map.entry("timestamp", TIMESTAMP),
+          Map.entry("timestamp", DataType.TIMESTAMP_MICROS),
+          Map.entry("timestamptz", DataType.TIMESTAMPTZ_MICROS),
+          Map.entry("timestamp3", TIMESTAMP),
+          Map.entry("timestamptz3", DataType.TIMESTAMPTZ),
+          Map.entry("zone", VARCHAR),
+          Map.entry("decimal6", DataType.createDecimal(18, 6)),
           Map.entry("interval", INTERVAL),
           Map.entry("map", MAP),
-          Map.entry("text[]", DataType.createArray(VARCHAR)),
           Map.entry("decimal3", DataType.createDecimal(18, 3)));
   private static final ScalarRegistry INSTANCE = new ScalarRegistry();
   private final Map<String, List<Overload>> overloadsByName = new HashMap<>();
@@ -77,8 +82,11 @@ public final class ScalarRegistry {
     EncodingFunctions.register(this);
     PatternFunctions.register(this);
     TemporalFunctions.register(this);
+    IntervalFunctions.register(this);
     CollectionFunctions.register(this);
+
     PlannerChecks.register(this);
+    BackendSignals.register(this);
   }
 
   public static Set<String> listNames() {
@@ -101,7 +109,9 @@ public final class ScalarRegistry {
 
   /** Returns whether two calls with equal arguments may differ. */
   public static boolean isVolatile(String name) {
-    return name.equals("random") || name.equals("gen_random_uuid");
+    return name.equals("random")
+        || name.equals("gen_random_uuid")
+        || BackendSignals.FUNCTION_NAMES.contains(name);
   }
 
   private static Match findMatch(String name, List<? extends @Nullable DataType> types) {
@@ -160,7 +170,11 @@ public final class ScalarRegistry {
         Splitter.on(", ").omitEmptyStrings().splitToList(declaration.substring(start + 1, end));
     List<DataType> targets =
         parameters.stream().map(parameter -> parseType(parameter.replace("?", ""))).toList();
-    long requiredCount = parameters.stream().filter(parameter -> !parameter.endsWith("?")).count();
+    boolean hasZone = parameters.contains("zone");
+    long requiredCount =
+        parameters.stream()
+            .filter(parameter -> !parameter.endsWith("?") && !parameter.equals("zone"))
+            .count();
     DataType resultType = parseType(declaration.substring(end + 2));
     addOverload(
         declaration.substring(0, start),
@@ -168,7 +182,7 @@ public final class ScalarRegistry {
             types ->
                 types.size() < requiredCount || types.size() > targets.size()
                     ? null
-                    : new Typing(targets.subList(0, types.size()), resultType),
+                    : new Typing(hasZone ? targets : targets.subList(0, types.size()), resultType),
             targets,
             factory));
   }
@@ -202,7 +216,9 @@ public final class ScalarRegistry {
   }
 
   private static DataType parseType(String name) {
-    return requireNonNull(TYPES_BY_NAME.get(name), name);
+    return name.endsWith("[]")
+        ? DataType.createArray(parseType(name.substring(0, name.length() - 2)))
+        : requireNonNull(TYPES_BY_NAME.get(name), name);
   }
 
   /**

@@ -1,28 +1,29 @@
 package io.loglake.engine.function;
 
-import static io.loglake.engine.value.Timestamps.DAY_MILLIS;
-import static io.loglake.engine.value.Timestamps.HOUR_MILLIS;
-import static io.loglake.engine.value.Timestamps.MINUTE_MILLIS;
-import static io.loglake.engine.value.Timestamps.SECOND_MILLIS;
+import static io.loglake.engine.value.Timestamps.DAY_MICROS;
+import static io.loglake.engine.value.Timestamps.HOUR_MICROS;
+import static io.loglake.engine.value.Timestamps.MILLISECOND_MICROS;
+import static io.loglake.engine.value.Timestamps.MINUTE_MICROS;
+import static io.loglake.engine.value.Timestamps.SECOND_MICROS;
 import static io.loglake.engine.value.Timestamps.toDate;
 
+import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
-import io.loglake.core.type.TypeKind;
+import io.loglake.engine.value.Interval;
 import io.loglake.engine.value.IntervalText;
 import io.loglake.engine.value.Timestamps;
+import io.loglake.engine.value.ZoneConverter;
 import java.time.LocalDate;
 import java.time.temporal.IsoFields;
 import java.util.List;
-import java.util.Locale;
-import java.util.Set;
 import java.util.function.LongUnaryOperator;
+import java.util.function.ToLongFunction;
 
-/** Extraction and truncation of the fields of timestamps and intervals. */
+/**
+ * Extraction and truncation of the fields of timestamps and intervals. Field names are normalized.
+ */
 final class TemporalFields {
-  /** The fields whose extracted value is in thousandths. */
-  static final Set<String> FRACTIONAL_FIELDS = Set.of("epoch", "second", "millisecond");
-
   static final List<String> FIELDS =
       List.of(
           "epoch",
@@ -42,88 +43,142 @@ final class TemporalFields {
           "isoyear",
           "decade",
           "century",
-          "millennium");
+          "millennium",
+          "timezone",
+          "timezone_hour",
+          "timezone_minute");
 
   /** 1970-01-05, the first Monday after the epoch. */
-  private static final long FIRST_MONDAY_MILLIS = 4 * DAY_MILLIS;
+  static final long FIRST_MONDAY_MICROS = 4 * DAY_MICROS;
+
+  /** 365.25 days. */
+  private static final long YEAR_MICROS = 8766 * HOUR_MICROS;
 
   private TemporalFields() {}
 
-  static String normalizeField(String field) {
-    return IntervalText.normalizeUnit(field.toLowerCase(Locale.ROOT));
-  }
-
-  static LongUnaryOperator createExtraction(String field, DataType type) {
-    if (type.kind() == TypeKind.INTERVAL) {
-      return createIntervalExtraction(field);
-    }
+  /** Returns the number of fractional digits in the extracted value of {@code field}. */
+  static int getScale(String field) {
     return switch (field) {
-      case "epoch" -> millis -> millis;
-      case "microsecond", "millisecond" -> millis -> Math.floorMod(millis, MINUTE_MILLIS) * 1000;
-      case "second" -> millis -> Math.floorMod(millis, MINUTE_MILLIS);
-      case "minute" -> millis -> Math.floorMod(millis, HOUR_MILLIS) / MINUTE_MILLIS;
-      case "hour" -> millis -> Math.floorMod(millis, DAY_MILLIS) / HOUR_MILLIS;
-      case "day" -> millis -> toDate(millis).getDayOfMonth();
-      case "dow" -> millis -> Math.floorMod(Timestamps.toEpochDay(millis) + 4, 7);
-      case "isodow" -> millis -> Math.floorMod(Timestamps.toEpochDay(millis) + 3, 7) + 1L;
-      case "doy" -> millis -> toDate(millis).getDayOfYear();
-      case "week" -> millis -> toDate(millis).get(IsoFields.WEEK_OF_WEEK_BASED_YEAR);
-      case "month" -> millis -> toDate(millis).getMonthValue();
-      case "quarter" -> millis -> (toDate(millis).getMonthValue() + 2) / 3;
-      case "year" -> millis -> skipYearZero(toDate(millis).getYear());
-      case "isoyear" -> millis -> skipYearZero(toDate(millis).get(IsoFields.WEEK_BASED_YEAR));
-      case "decade" -> millis -> Math.floorDiv(toDate(millis).getYear(), 10);
-      case "century" -> millis -> skipYearZero(Math.ceilDiv(toDate(millis).getYear(), 100));
-      case "millennium" -> millis -> skipYearZero(Math.ceilDiv(toDate(millis).getYear(), 1000));
-      default -> throw createUnitError(field, type);
+      case "epoch", "second" -> 6;
+      case "millisecond" -> 3;
+      default -> 0;
     };
   }
 
-  private static LongUnaryOperator createIntervalExtraction(String field) {
+  static LongUnaryOperator createExtraction(String field, ZoneConverter zone) {
     return switch (field) {
-      case "epoch" -> millis -> millis;
-      case "microsecond", "millisecond" -> millis -> millis % MINUTE_MILLIS * 1000;
-      case "second" -> millis -> millis % MINUTE_MILLIS;
-      case "minute" -> millis -> millis % HOUR_MILLIS / MINUTE_MILLIS;
-      case "hour" -> millis -> millis % DAY_MILLIS / HOUR_MILLIS;
-      case "day" -> millis -> millis / DAY_MILLIS;
-      case "month", "year", "decade", "century", "millennium" -> _ -> 0;
+      case "epoch" -> micros -> micros;
+      case "timezone" -> micros -> zone.getOffsetMicros(micros) / SECOND_MICROS;
+      case "timezone_hour" -> micros -> zone.getOffsetMicros(micros) / HOUR_MICROS;
+      case "timezone_minute" -> micros -> zone.getOffsetMicros(micros) / MINUTE_MICROS % 60;
+      default -> {
+        LongUnaryOperator extraction = createExtraction(field);
+        yield micros -> extraction.applyAsLong(zone.toLocal(micros));
+      }
+    };
+  }
+
+  static LongUnaryOperator createExtraction(String field) {
+    return switch (field) {
+      case "epoch" -> micros -> micros;
+      case "microsecond", "millisecond", "second" -> micros -> Math.floorMod(micros, MINUTE_MICROS);
+      case "minute" -> micros -> Math.floorMod(micros, HOUR_MICROS) / MINUTE_MICROS;
+      case "hour" -> micros -> Math.floorMod(micros, DAY_MICROS) / HOUR_MICROS;
+      case "day" -> micros -> toDate(micros).getDayOfMonth();
+      case "dow" -> micros -> Math.floorMod(Timestamps.toEpochDay(micros) + 4, 7);
+      case "isodow" -> micros -> Math.floorMod(Timestamps.toEpochDay(micros) + 3, 7) + 1L;
+      case "doy" -> micros -> toDate(micros).getDayOfYear();
+      case "week" -> micros -> toDate(micros).get(IsoFields.WEEK_OF_WEEK_BASED_YEAR);
+      case "month" -> micros -> toDate(micros).getMonthValue();
+      case "quarter" -> micros -> (toDate(micros).getMonthValue() + 2) / 3;
+      case "year" -> micros -> skipYearZero(toDate(micros).getYear());
+      case "isoyear" -> micros -> skipYearZero(toDate(micros).get(IsoFields.WEEK_BASED_YEAR));
+      case "decade" -> micros -> Math.floorDiv(toDate(micros).getYear(), 10);
+      case "century" -> micros -> skipYearZero(Math.ceilDiv(toDate(micros).getYear(), 100));
+      case "millennium" -> micros -> skipYearZero(Math.ceilDiv(toDate(micros).getYear(), 1000));
+      default -> throw createUnitError(field, DataType.TIMESTAMP_MICROS);
+    };
+  }
+
+  static LongUnaryOperator createDateExtraction(String field) {
+    LongUnaryOperator extraction = createExtraction(field);
+    return field.equals("epoch")
+        ? day -> day * (DAY_MICROS / SECOND_MICROS)
+        : day -> extraction.applyAsLong(day * DAY_MICROS);
+  }
+
+  static ToLongFunction<Interval> createIntervalExtraction(String field) {
+    int unitMonths = IntervalText.getUnitMonths(field);
+    return switch (field) {
+      case "epoch" ->
+          interval ->
+              Math.addExact(
+                  Math.multiplyExact(YEAR_MICROS, interval.months() / 12),
+                  new Interval(interval.months() % 12, interval.days(), interval.micros())
+                      .computeLengthMicros());
+      case "microsecond", "millisecond", "second" -> interval -> interval.micros() % MINUTE_MICROS;
+      case "minute" -> interval -> interval.micros() % HOUR_MICROS / MINUTE_MICROS;
+      case "hour" -> interval -> interval.micros() / HOUR_MICROS;
+      case "day" -> Interval::days;
+      case "month" -> interval -> interval.months() % 12;
+      case "quarter" -> interval -> interval.months() % 12 / 3 + 1L;
+      case "year", "decade", "century", "millennium" -> interval -> interval.months() / unitMonths;
       default -> throw createUnitError(field, DataType.INTERVAL);
     };
   }
 
-  static LongUnaryOperator createTruncation(String field, DataType type) {
-    if (type.kind() == TypeKind.INTERVAL) {
-      long unitMillis =
-          switch (field) {
-            case "microsecond", "millisecond" -> 1;
-            case "second", "minute", "hour", "day" -> IntervalText.parse("1 " + field).millis();
-            default -> throw createUnitError(field, type);
-          };
-      return millis -> millis - millis % unitMillis;
+  static Interval truncateInterval(String field, Interval interval) {
+    int unitMonths = IntervalText.getUnitMonths(field);
+    long unitMicros = IntervalText.getUnitMicros(field);
+    if (unitMonths > 0) {
+      return new Interval(interval.months() - interval.months() % unitMonths, 0, 0);
     }
-    // Each lambda has a constant divisor, which the JIT compiler turns into a multiplication.
-    return switch (field) {
-      case "microsecond", "millisecond" -> millis -> millis;
-      case "second" -> millis -> millis - Math.floorMod(millis, SECOND_MILLIS);
-      case "minute" -> millis -> millis - Math.floorMod(millis, MINUTE_MILLIS);
-      case "hour" -> millis -> millis - Math.floorMod(millis, HOUR_MILLIS);
-      case "day" -> millis -> millis - Math.floorMod(millis, DAY_MILLIS);
-      case "week" -> millis -> millis - Math.floorMod(millis - FIRST_MONDAY_MILLIS, 7 * DAY_MILLIS);
-      case "month" -> millis -> Timestamps.toMillis(toDate(millis).withDayOfMonth(1));
-      case "quarter" ->
-          millis -> Timestamps.toMillis(toDate(millis).with(IsoFields.DAY_OF_QUARTER, 1));
-      case "year" -> millis -> truncateYears(millis, 1, 0);
-      case "decade" -> millis -> truncateYears(millis, 10, 0);
-      case "century" -> millis -> truncateYears(millis, 100, 1);
-      case "millennium" -> millis -> truncateYears(millis, 1000, 1);
-      default -> throw createUnitError(field, type);
+    if (unitMicros == 0 || unitMicros > DAY_MICROS) {
+      throw createUnitError(field, DataType.INTERVAL);
+    }
+    return new Interval(
+        interval.months(),
+        interval.days(),
+        unitMicros == DAY_MICROS ? 0 : interval.micros() - interval.micros() % unitMicros);
+  }
+
+  /** A unit shorter than a day keeps the instant's offset, so a repeated hour is two groups. */
+  static LongUnaryOperator createTruncation(String field, ZoneConverter zone) {
+    LongUnaryOperator truncation = createTruncation(field);
+    long unitMicros = IntervalText.getUnitMicros(field);
+    if (unitMicros == 0 || unitMicros >= DAY_MICROS) {
+      return micros -> zone.toInstant(truncation.applyAsLong(zone.toLocal(micros)));
+    }
+    return micros -> {
+      long offsetMicros = zone.getOffsetMicros(micros);
+      return truncation.applyAsLong(micros + offsetMicros) - offsetMicros;
     };
   }
 
-  private static long truncateYears(long millis, int yearCount, int firstYear) {
-    int year = toDate(millis).getYear();
-    return Timestamps.toMillis(
+  static LongUnaryOperator createTruncation(String field) {
+    // Each lambda has a constant divisor, which the JIT compiler turns into a multiplication.
+    return switch (field) {
+      case "microsecond" -> micros -> micros;
+      case "millisecond" -> micros -> micros - Math.floorMod(micros, MILLISECOND_MICROS);
+      case "second" -> micros -> micros - Math.floorMod(micros, SECOND_MICROS);
+      case "minute" -> micros -> micros - Math.floorMod(micros, MINUTE_MICROS);
+      case "hour" -> micros -> micros - Math.floorMod(micros, HOUR_MICROS);
+      case "day" -> micros -> micros - Math.floorMod(micros, DAY_MICROS);
+      case "week" -> micros -> micros - Math.floorMod(micros - FIRST_MONDAY_MICROS, 7 * DAY_MICROS);
+      case "month" -> micros -> Timestamps.toMicros(toDate(micros).withDayOfMonth(1));
+      case "quarter" ->
+          micros -> Timestamps.toMicros(toDate(micros).with(IsoFields.DAY_OF_QUARTER, 1));
+      case "year" -> micros -> truncateYears(micros, 1, 0);
+      case "decade" -> micros -> truncateYears(micros, 10, 0);
+      case "century" -> micros -> truncateYears(micros, 100, 1);
+      case "millennium" -> micros -> truncateYears(micros, 1000, 1);
+      default -> throw createUnitError(field, DataType.TIMESTAMP_MICROS);
+    };
+  }
+
+  private static long truncateYears(long micros, int yearCount, int firstYear) {
+    int year = toDate(micros).getYear();
+    return Timestamps.toMicros(
         LocalDate.of(year - Math.floorMod(year - firstYear, yearCount), 1, 1));
   }
 
@@ -132,6 +187,12 @@ final class TemporalFields {
   }
 
   private static LogLakeException createUnitError(String field, DataType type) {
-    return Kernels.createArgumentError("Unit \"%s\" is not valid for type %s", field, type);
+    return Kernels.createError(
+        FIELDS.contains(field)
+            ? ErrorCode.FEATURE_NOT_SUPPORTED
+            : ErrorCode.INVALID_PARAMETER_VALUE,
+        "Unit \"%s\" is not valid for type %s",
+        field,
+        type);
   }
 }

@@ -1,239 +1,291 @@
 package io.loglake.engine.function;
 
-import static io.loglake.engine.value.Timestamps.DAY_MILLIS;
+import static io.loglake.engine.function.TemporalKernels.adaptUnit;
+import static io.loglake.engine.function.TemporalKernels.mapBoxedArgument;
+import static io.loglake.engine.function.TemporalKernels.mapLongArgument;
+import static io.loglake.engine.function.TemporalKernels.readZone;
+import static io.loglake.engine.value.IntervalText.normalizeUnit;
+import static io.loglake.engine.value.Timestamps.DAY_MICROS;
+import static io.loglake.engine.value.Timestamps.HOUR_MICROS;
+import static io.loglake.engine.value.Timestamps.MINUTE_MICROS;
 
 import io.loglake.core.ErrorCode;
-import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
-import io.loglake.engine.plan.Expression.Call;
+import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.LongVector;
+import io.loglake.core.vector.ObjectVector;
+import io.loglake.engine.memory.Batches;
+import io.loglake.engine.value.Interval;
+import io.loglake.engine.value.IntervalText;
 import io.loglake.engine.value.Numbers;
-import io.loglake.engine.value.TemporalText;
+import io.loglake.engine.value.TimeZones;
 import io.loglake.engine.value.Timestamps;
-import java.math.BigDecimal;
+import io.loglake.engine.value.ZoneConverter;
 import java.time.DateTimeException;
-import java.time.Instant;
 import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.List;
-import java.util.function.BiFunction;
 import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
-/** Date, timestamp and interval operators and functions. */
+/** Date and timestamp operators and functions. */
 final class TemporalFunctions {
-  private static final int MILLIS_SCALE = 3;
-
   private TemporalFunctions() {}
 
   static void register(ScalarRegistry registry) {
-    registry.addBinary("+(timestamp, interval) timestamp", Math::addExact);
-    registry.addBinary("+(interval, timestamp) timestamp", Math::addExact);
-    registry.addBinary("+(interval, interval) interval", Math::addExact);
     registry.addBinary("+(date, integer) date", Math::addExact);
     registry.addBinary("+(integer, date) date", Math::addExact);
-    registry.addBinary("-(timestamp, interval) timestamp", Math::subtractExact);
-    registry.addBinary("-(timestamp, timestamp) interval", Math::subtractExact);
-    registry.addBinary("-(interval, interval) interval", Math::subtractExact);
     registry.addBinary("-(date, date) integer", Math::subtractExact);
     registry.addBinary("-(date, integer) date", Math::subtractExact);
-    registry.addBinary("*(interval, bigint) interval", Math::multiplyExact);
-    registry.addBinary("*(bigint, interval) interval", Math::multiplyExact);
-    registry.addRows(
-        "*(interval, double) interval", row -> roundMillis(row.getLong(0) * row.getDouble(1)));
-    registry.addRows(
-        "*(double, interval) interval", row -> roundMillis(row.getDouble(0) * row.getLong(1)));
-    registry.addRows(
-        "/(interval, double) interval",
-        row -> roundMillis(row.getLong(0) / ArithmeticFunctions.checkDivisor(row.getDouble(1))));
-    registry.addBinary(
-        "add_months(timestamp, integer) timestamp",
-        (millis, months) -> Timestamps.toMillis(Timestamps.toDateTime(millis).plusMonths(months)));
-    registry.addBinary("age(timestamp, timestamp) interval", TemporalFunctions::computeAge);
-    registry.addRows("isfinite(timestamp) boolean", _ -> true);
-    registry.addRows(
-        "make_interval(integer?, integer?, integer?, integer?, integer?, integer?, double?) interval",
-        TemporalFunctions::createInterval);
-    addTemplated(
-        registry,
-        "to_char(interval, text) text",
-        (template, row) -> template.formatInterval(row.getLong(0)));
-    registry.addUnary("justify_hours(interval) interval", millis -> millis);
-    registry.addUnary("date(timestamp) date", Timestamps::toEpochDay);
-    for (String type : List.of("timestamp", "interval")) {
-      registerFieldFunctions(registry, type);
+    for (String type : List.of("timestamp3", "timestamp", "timestamptz3", "timestamptz")) {
+      registerBinning(registry, type);
     }
-    registry.addRows(
-        "date_trunc(text, timestamp, text) timestamp",
-        row -> {
-          ZoneId zone = TemporalText.parseZone(row.getText(2));
-          long localMillis =
-              TemporalFields.createTruncation(
-                      TemporalFields.normalizeField(row.getText(0)), DataType.TIMESTAMP)
-                  .applyAsLong(toLocalMillis(row.getLong(1), zone));
-          return java.time.ZonedDateTime.ofLocal(
-                  Timestamps.toDateTime(localMillis),
-                  zone,
-                  zone.getRules().getOffset(Instant.ofEpochMilli(row.getLong(1))))
-              .toInstant()
-              .toEpochMilli();
-        });
-    registry.add(
-        "date_bin(interval, timestamp, timestamp) timestamp",
-        call ->
-            Kernels.findConstant(call, 0) instanceof Long stride
-                    && Kernels.findConstant(call, 2) instanceof Long origin
-                ? mapSecondArgument(millis -> computeBin(stride, millis, origin))
-                : Kernels.mapRows(
-                    call,
-                    false,
-                    row -> computeBin(row.getLong(0), row.getLong(1), row.getLong(2))));
-    addParameterized(
-        registry,
-        "timezone(text, timestamp) timestamp",
-        (name, _) -> {
-          ZoneId zone = parseRegion(name);
-          return millis ->
-              Timestamps.toDateTime(millis)
-                  .atZone(zone)
-                  .withLaterOffsetAtOverlap()
-                  .toInstant()
-                  .toEpochMilli();
-        });
-    addParameterized(
-        registry,
-        "to_local_time(text, timestamp) timestamp",
-        (name, _) -> {
-          ZoneId zone = parseRegion(name);
-          return millis -> toLocalMillis(millis, zone);
-        });
-    registry.addRows(
-        "to_timestamp(double) timestamp",
-        row -> roundMillis(row.getDouble(0) * Timestamps.SECOND_MILLIS));
-    registry.addRows(
-        "make_date(integer, integer, integer) date", row -> createDate(row).toEpochDay());
-    registry.addRows(
-        "make_timestamp(integer, integer, integer, integer, integer, double) timestamp",
-        row -> {
-          if (!(row.getDouble(5) >= 0 && row.getDouble(5) <= 60)) {
-            throw new DateTimeException("Invalid value for seconds: " + row.getDouble(5));
-          }
-          return Timestamps.toMillis(createDate(row).atTime(row.getInt(3), row.getInt(4)))
-              + roundMillis(row.getDouble(5) * Timestamps.SECOND_MILLIS);
-        });
-    addTemplated(
-        registry,
-        "to_char(timestamp, text) text",
-        (template, row) -> template.format(row.getLong(0)));
-    addTemplated(
-        registry,
-        "to_timestamp(text, text) timestamp",
-        (template, row) -> template.parse(row.getText(0)));
-    addTemplated(
-        registry,
-        "to_date(text, text) date",
-        (template, row) -> Math.floorDiv(template.parse(row.getText(0)), DAY_MILLIS));
-  }
-
-  private static void registerFieldFunctions(ScalarRegistry registry, String type) {
-    addParameterized(
-        registry,
-        "date_trunc(text, %s) %s".formatted(type, type),
-        (field, valueType) ->
-            TemporalFields.createTruncation(TemporalFields.normalizeField(field), valueType));
-    for (String field : TemporalFields.FIELDS) {
-      String names =
-          "extract_"
-              + field
-              + (field.endsWith("isecond") || field.endsWith("osecond")
-                  ? " extract_" + field + "s"
-                  : "");
+    for (String type : List.of("timestamp", "timestamptz")) {
+      registerTimestampFunctions(registry, type);
+    }
+    for (String type : List.of("date", "timestamp", "timestamptz")) {
+      registerIntervalAddition(registry, type);
+      registerExtraction(registry, type);
+    }
+    for (String zoneType : List.of("text", "interval")) {
       registry.add(
-          "%s(%s) %s"
-              .formatted(
-                  names,
-                  type,
-                  TemporalFields.FRACTIONAL_FIELDS.contains(field) ? "decimal3" : "bigint"),
-          call ->
-              Kernels.mapLongs(
-                  TemporalFields.createExtraction(field, Kernels.getArgumentType(call, 0))));
+          "timezone(%s, timestamp) timestamptz".formatted(zoneType),
+          call -> mapLongArgument(call, 1, row -> readZoneOrOffset(row)::toInstant));
+      registry.add(
+          "timezone(%s, timestamptz) timestamp".formatted(zoneType),
+          call -> mapLongArgument(call, 1, row -> readZoneOrOffset(row)::toLocal));
     }
-    registry.add(
-        "extract(text, %s) numeric".formatted(type),
-        call -> Kernels.mapRows(call, false, row -> extractField(call, row)));
-    registry.add(
-        "date_part(text, %s) double".formatted(type),
-        call -> Kernels.mapRows(call, false, row -> extractField(call, row).doubleValue()));
-  }
-
-  private static BigDecimal extractField(Call call, Arguments row) {
-    String field = TemporalFields.normalizeField(row.getText(0));
-    return BigDecimal.valueOf(
-        TemporalFields.createExtraction(field, Kernels.getArgumentType(call, 1))
-            .applyAsLong(row.getLong(1)),
-        TemporalFields.FRACTIONAL_FIELDS.contains(field) ? MILLIS_SCALE : 0);
+    registerConstructors(registry);
   }
 
   /**
-   * Adds a function of a text parameter and a long; a literal parameter is interpreted only once.
+   * Replaces {@code T} with {@code type}, and drops the zone parameter for a type without a zone.
    */
-  private static void addParameterized(
-      ScalarRegistry registry,
-      String declaration,
-      BiFunction<String, DataType, LongUnaryOperator> factory) {
+  private static String expandDeclaration(String declaration, String type) {
+    return (type.contains("tz") ? declaration : declaration.replace(", zone", ""))
+        .replace("T", type);
+  }
+
+  private static void registerBinning(ScalarRegistry registry, String type) {
     registry.add(
-        declaration,
+        expandDeclaration("date_trunc(text, T, zone) T", type),
         call ->
-            Kernels.findConstant(call, 0) instanceof String parameter
-                ? mapSecondArgument(factory.apply(parameter, Kernels.getArgumentType(call, 1)))
-                : Kernels.mapRows(
-                    call,
-                    false,
-                    row ->
-                        factory
-                            .apply(row.getText(0), Kernels.getArgumentType(call, 1))
-                            .applyAsLong(row.getLong(1))));
-  }
-
-  private static void addTemplated(
-      ScalarRegistry registry,
-      String declaration,
-      BiFunction<TimestampTemplate, Arguments, Object> function) {
+            mapLongArgument(
+                call,
+                1,
+                row -> {
+                  String field = normalizeUnit(row.getText(0));
+                  return adaptUnit(
+                      call.type(),
+                      call.type().withTimeZone()
+                          ? TemporalFields.createTruncation(field, readZone(row, 2))
+                          : TemporalFields.createTruncation(field));
+                }));
+    // A stride may have a fraction of a millisecond, so only TemporalRewrites chooses that unit.
     registry.add(
-        declaration,
-        call -> {
-          TimestampTemplate constant =
-              Kernels.findConstant(call, 1) instanceof String text
-                  ? new TimestampTemplate(text)
-                  : null;
-          return Kernels.mapRows(
-              call,
-              false,
-              row ->
-                  function.apply(
-                      constant == null ? new TimestampTemplate(row.getText(1)) : constant, row));
+        expandDeclaration(
+            (type.endsWith("3") ? FixedTimeBins.MILLISECOND_FUNCTION : "date_bin")
+                + "(interval, T, T) T",
+            type),
+        call ->
+            mapLongArgument(
+                call,
+                1,
+                row -> {
+                  long stride =
+                      getStrideMicros(row.getInterval(0), call.type())
+                          / Timestamps.getUnitMicros(call.type());
+                  long origin = row.getLong(2);
+                  return value ->
+                      Math.subtractExact(
+                          value, Math.floorMod(Math.subtractExact(value, origin), stride));
+                }));
+  }
+
+  private static long getStrideMicros(Interval stride, DataType type) {
+    if (stride.months() != 0) {
+      throw Kernels.createError(
+          ErrorCode.FEATURE_NOT_SUPPORTED,
+          "The stride of date_bin cannot have months or years: stride=%s",
+          IntervalText.format(stride));
+    }
+    if (stride.computeLengthMicros() < Timestamps.getUnitMicros(type)) {
+      throw Kernels.createError(
+          ErrorCode.DATETIME_OVERFLOW,
+          "The stride of date_bin must be positive: stride=%s",
+          IntervalText.format(stride));
+    }
+    return stride.computeLengthMicros();
+  }
+
+  private static void registerTimestampFunctions(ScalarRegistry registry, String type) {
+    registry.add(
+        expandDeclaration("-(T, T) interval", type), _ -> TemporalFunctions::subtractTimestamps);
+    registry.addRows(
+        expandDeclaration(TimestampSeries.ARRAY_FUNCTION + "(T, T, interval, zone) T[]", type),
+        TimestampSeries::createArray);
+    registry.addBinary(
+        expandDeclaration("round_seconds(T, integer) T", type), Timestamps::roundTimestamp);
+    registry.add(
+        expandDeclaration("add_months(T, integer, zone) T", type),
+        call ->
+            mapLongArgument(
+                call,
+                0,
+                row -> createAddition(new Interval(row.getInt(1), 0, 0), readZone(row, 2), 1)));
+    registry.add(
+        expandDeclaration("to_local_time(text, T) timestamp", type),
+        call -> mapLongArgument(call, 1, row -> readZone(row, 0)::toLocal));
+    registry.addRows(
+        expandDeclaration("age(T, T, zone) interval", type),
+        row -> {
+          ZoneConverter zone = readZone(row, 2);
+          long first = zone.toLocal(row.getLong(0));
+          long second = zone.toLocal(row.getLong(1));
+          return row.getLong(0) < row.getLong(1)
+              ? Timestamps.computeAge(second, first).negate()
+              : Timestamps.computeAge(first, second);
         });
+    registry.add(
+        expandDeclaration("to_char(T, text, zone) text", type),
+        call ->
+            mapBoxedArgument(
+                call,
+                0,
+                parameters -> {
+                  TemplateFormatter formatter = new TemplateFormatter(parameters.getText(1));
+                  ZoneConverter zone = parameters.size() > 2 ? readZone(parameters, 2) : null;
+                  return row -> formatter.formatTimestamp(row.getLong(0), zone);
+                }));
   }
 
-  private static Kernel mapSecondArgument(LongUnaryOperator function) {
-    Kernel kernel = Kernels.mapLongs(function);
-    return (arguments, count) -> kernel.apply(arguments.subList(1, 2), count);
+  private static ColumnVector subtractTimestamps(List<ColumnVector> arguments, int count) {
+    long[] ends = ((LongVector) arguments.get(0)).values();
+    long[] starts = ((LongVector) arguments.get(1)).values();
+    boolean[] nulls = Batches.combineNulls(arguments, count);
+    @Nullable Object[] results = new Object[count];
+    for (int row = 0; row < count; row++) {
+      if (nulls == null || !nulls[row]) {
+        results[row] = Interval.computeDifference(ends[row], starts[row]);
+      }
+    }
+    return new ObjectVector(results, count);
   }
 
-  /** A zone name with digits and a sign is a POSIX offset, which counts westward. */
-  private static ZoneId parseRegion(String name) {
-    ZoneId zone = TemporalText.parseZone(name);
-    return !name.contains("/") && zone.normalized() instanceof ZoneOffset offset
-        ? ZoneOffset.ofTotalSeconds(-offset.getTotalSeconds())
-        : zone;
+  private static void registerIntervalAddition(ScalarRegistry registry, String type) {
+    for (String declaration :
+        List.of("+(T, interval, zone) ", "+(interval, T, zone) ", "-(T, interval, zone) ")) {
+      int valueIndex = declaration.contains("(T") ? 0 : 1;
+      registry.add(
+          expandDeclaration(declaration, type) + (type.equals("date") ? "timestamp" : type),
+          call ->
+              mapLongArgument(
+                  call,
+                  valueIndex,
+                  row -> {
+                    Interval interval = row.getInterval(1 - valueIndex);
+                    return createAddition(
+                        call.function().equals("-") ? interval.negate() : interval,
+                        readZone(row, 2),
+                        Timestamps.getUnitMicros(Kernels.getArgumentType(call, valueIndex)));
+                  }));
+    }
   }
 
-  private static long toLocalMillis(long millis, ZoneId zone) {
-    return Timestamps.toMillis(LocalDateTime.ofInstant(Instant.ofEpochMilli(millis), zone));
+  private static LongUnaryOperator createAddition(
+      Interval interval, ZoneConverter zone, long unitMicros) {
+    return value -> zone.addInterval(value * unitMicros, interval);
   }
 
-  private static long roundMillis(double millis) {
-    return Numbers.roundToLong(millis, DataType.INTERVAL);
+  private static void registerExtraction(ScalarRegistry registry, String type) {
+    registry.addRows(expandDeclaration("isfinite(T) boolean", type), _ -> true);
+    for (String field : TemporalFields.FIELDS) {
+      int scale = getScale(type, field);
+      registry.add(
+          "extract_"
+              + field
+              + expandDeclaration("(T, zone) ", type)
+              + (scale == 0 ? "bigint" : "decimal" + scale),
+          call -> mapLongArgument(call, 0, row -> createExtraction(type, field, readZone(row, 1))));
+    }
+    registry.add(
+        expandDeclaration("date_part(text, T, zone) double", type),
+        call ->
+            mapBoxedArgument(
+                call,
+                1,
+                parameters -> {
+                  String field = normalizeUnit(parameters.getText(0));
+                  int scale = getScale(type, field);
+                  LongUnaryOperator extraction =
+                      createExtraction(type, field, readZone(parameters, 2));
+                  return row -> Numbers.toDouble(extraction.applyAsLong(row.getLong(1)), scale);
+                }));
+  }
+
+  private static int getScale(String type, String field) {
+    return type.equals("date") ? 0 : TemporalFields.getScale(field);
+  }
+
+  private static LongUnaryOperator createExtraction(String type, String field, ZoneConverter zone) {
+    return switch (type) {
+      case "timestamptz" -> TemporalFields.createExtraction(field, zone);
+      case "timestamp" -> TemporalFields.createExtraction(field);
+      default -> TemporalFields.createDateExtraction(field);
+    };
+  }
+
+  private static void registerConstructors(ScalarRegistry registry) {
+    registry.addRows(
+        "to_timestamp(double) timestamptz", row -> convertEpochSeconds(row.getDouble(0)));
+    registry.addRows(
+        "make_date(integer, integer, integer) date", row -> createDate(row).toEpochDay());
+    String fields = "integer, integer, integer, integer, integer, double";
+    registry.addRows(
+        "make_timestamp(%s) timestamp".formatted(fields), TemporalFunctions::createTimestamp);
+    registry.addRows(
+        "make_timestamptz(%s, zone) timestamptz".formatted(fields),
+        row ->
+            new ZoneConverter(TimeZones.parseSuffix(row.getText(6)))
+                .toInstant(createTimestamp(row)));
+    registry.add(
+        "to_timestamp(text, text, zone) timestamptz",
+        call ->
+            mapBoxedArgument(
+                call,
+                0,
+                parameters -> {
+                  List<TemplateToken> tokens = TemplateToken.parseTemplate(parameters.getText(1));
+                  ZoneConverter zone = readZone(parameters, 2);
+                  return row -> new TemplateParser(tokens, row.getText(0)).parseInstant(zone);
+                }));
+    registry.add(
+        "to_date(text, text) date",
+        call ->
+            mapBoxedArgument(
+                call,
+                0,
+                parameters -> {
+                  List<TemplateToken> tokens = TemplateToken.parseTemplate(parameters.getText(1));
+                  return row ->
+                      Timestamps.toEpochDay(
+                          new TemplateParser(tokens, row.getText(0)).parseLocalTime());
+                }));
+  }
+
+  private static ZoneConverter readZoneOrOffset(Arguments row) {
+    return row.getValue(0) instanceof Interval offset
+        ? new ZoneConverter(TimeZones.toOffset(offset))
+        : readZone(row, 0);
+  }
+
+  /** Rounds relative to 2000-01-01, which decides the last digit as in PostgreSQL. */
+  private static long convertEpochSeconds(double seconds) {
+    if (!Double.isFinite(seconds)) {
+      throw new DateTimeException("Invalid value for seconds: " + seconds);
+    }
+    return Timestamps.addMicros(
+        Timestamps.POSTGRES_EPOCH_MICROS,
+        (long) Math.rint((seconds - (double) Timestamps.POSTGRES_EPOCH_MICROS / 1e6) * 1e6));
   }
 
   private static LocalDate createDate(Arguments row) {
@@ -244,38 +296,20 @@ final class TemporalFunctions {
         row.getInt(0) < 0 ? row.getInt(0) + 1 : row.getInt(0), row.getInt(1), row.getInt(2));
   }
 
-  private static long computeBin(long strideMillis, long millis, long originMillis) {
-    if (strideMillis <= 0) {
-      throw Kernels.createArgumentError(
-          "The stride of date_bin must be positive: strideMillis=%d", strideMillis);
+  private static long createTimestamp(Arguments row) {
+    int hour = row.getInt(3);
+    int minute = row.getInt(4);
+    double seconds = row.getDouble(5);
+    long microsOfDay =
+        hour * HOUR_MICROS + minute * MINUTE_MICROS + (long) Math.rint(seconds * 1e6);
+    if (hour < 0
+        || minute < 0
+        || minute > 59
+        || !(seconds >= 0 && seconds <= 60)
+        || microsOfDay > DAY_MICROS) {
+      throw new DateTimeException(
+          "hour=%d, minute=%d, seconds=%s".formatted(hour, minute, seconds));
     }
-    return Numbers.checkRange(
-        millis - Math.floorMod(millis - originMillis, strideMillis), DataType.TIMESTAMP);
-  }
-
-  private static long computeAge(long endMillis, long startMillis) {
-    if (Timestamps.toDateTime(startMillis)
-            .until(Timestamps.toDateTime(endMillis), java.time.temporal.ChronoUnit.MONTHS)
-        != 0) {
-      throw createMonthsError("age");
-    }
-    return endMillis - startMillis;
-  }
-
-  private static long createInterval(Arguments row) {
-    if (row.getInt(0, 0) != 0 || row.getInt(1, 0) != 0) {
-      throw createMonthsError("make_interval");
-    }
-    return (7L * row.getInt(2, 0) + row.getInt(3, 0)) * DAY_MILLIS
-        + row.getInt(4, 0) * Timestamps.HOUR_MILLIS
-        + row.getInt(5, 0) * Timestamps.MINUTE_MILLIS
-        + (row.size() > 6 ? roundMillis(row.getDouble(6) * Timestamps.SECOND_MILLIS) : 0);
-  }
-
-  private static LogLakeException createMonthsError(String function) {
-    return Kernels.createError(
-        ErrorCode.FEATURE_NOT_SUPPORTED,
-        "The result of %s has months, but an INTERVAL value has a fixed length; subtract timestamps or use add_months",
-        function);
+    return Timestamps.toMicros(createDate(row)) + microsOfDay;
   }
 }

@@ -4,6 +4,7 @@ import static io.loglake.core.type.DataType.VARCHAR;
 
 import com.google.common.base.Splitter;
 import io.loglake.core.ErrorCode;
+import io.loglake.core.type.DataType;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.LongVector;
@@ -13,10 +14,13 @@ import io.loglake.engine.function.ScalarRegistry.Typing;
 import io.loglake.engine.memory.Batches;
 import io.loglake.engine.plan.Expression.Call;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** String functions. Positions and lengths count code points, from 1. */
 final class TextFunctions {
@@ -97,6 +101,21 @@ final class TextFunctions {
         "rpad(text, integer, text?) text",
         row ->
             extractSubstring(row.getText(0), 1, Math.max(0, row.getInt(1))) + createPadding(row));
+    // A cast to CHAR(n). No type here has its padding, which comparisons and most functions ignore.
+    registry.addRows(
+        "cast_to_char(text, integer?) text",
+        row -> {
+          int length = row.getInt(1, countCodePoints(row.getText(0)));
+          String text = extractSubstring(row.getText(0), 1, length);
+          if (countCodePoints(text) < length || text.endsWith(" ")) {
+            throw Kernels.createError(
+                ErrorCode.FEATURE_NOT_SUPPORTED,
+                "A CHAR(%d) value that ends in spaces is not supported; use VARCHAR or rpad: \"%s\"",
+                length,
+                text);
+          }
+          return text;
+        });
     registry.addRows(
         "repeat(text, integer) text", row -> repeatText(row.getText(0), row.getInt(1)));
     registry.addRows(
@@ -110,9 +129,9 @@ final class TextFunctions {
     registry.addRows(
         "split_part(text, text, integer) text",
         row -> extractPart(row.getText(0), row.getText(1), row.getInt(2)));
-    registry.addRows(
-        "string_to_array(text, text) text[]",
-        row -> row.getText(0).isEmpty() ? List.of() : splitText(row.getText(0), row.getText(1)));
+    registry.add(
+        "string_to_array(text, text, text?) text[]",
+        call -> Kernels.mapRows(call, true, TextFunctions::splitToArray));
     registry.addRows(
         "ascii(text) integer", row -> row.getText(0).isEmpty() ? 0 : row.getText(0).codePointAt(0));
     registry.addRows(
@@ -131,6 +150,7 @@ final class TextFunctions {
             types.size() == 2
                     && types.stream().anyMatch(type -> type == null || type.equals(VARCHAR))
                     && types.stream().allMatch(type -> type == null || type.elementType() == null)
+                    && !DataType.BINARY.equals(TypeRules.findCommonType(types))
                 ? new Typing(List.of(VARCHAR, VARCHAR), VARCHAR)
                 : null,
         _ -> TextFunctions::concatenatePair);
@@ -250,7 +270,33 @@ final class TextFunctions {
   }
 
   private static List<String> splitText(String text, String delimiter) {
-    return delimiter.isEmpty() ? List.of(text) : Splitter.on(delimiter).splitToList(text);
+    List<String> parts = new ArrayList<>();
+    for (String part : delimiter.isEmpty() ? List.of(text) : Splitter.on(delimiter).split(text)) {
+      BatchTooLargeException.checkElementCount(parts.size());
+      parts.add(part);
+    }
+    return parts;
+  }
+
+  /** A NULL delimiter separates all characters. Parts that equal the third argument become NULL. */
+  private static @Nullable List<@Nullable String> splitToArray(Arguments row) {
+    if (!(row.getNullable(0) instanceof String text)) {
+      return null;
+    }
+    List<String> parts =
+        !text.isEmpty() && row.getNullable(1) instanceof String delimiter
+            ? splitText(text, delimiter)
+            : splitCodePoints(text);
+    List<@Nullable String> elements = new ArrayList<>(parts);
+    if (row.size() > 2) {
+      elements.replaceAll(part -> Objects.equals(part, row.getNullable(2)) ? null : part);
+    }
+    return elements;
+  }
+
+  private static List<String> splitCodePoints(String text) {
+    BatchTooLargeException.checkElementCount(text.length());
+    return text.codePoints().mapToObj(Character::toString).toList();
   }
 
   private static String extractPart(String text, String delimiter, int fieldNumber) {
@@ -274,7 +320,7 @@ final class TextFunctions {
     return text.substring(start, end < 0 ? text.length() : end);
   }
 
-  private static int countCodePoints(String text) {
+  static int countCodePoints(String text) {
     return text.codePointCount(0, text.length());
   }
 

@@ -5,7 +5,6 @@ import static io.loglake.core.type.DataType.DATE;
 import static io.loglake.core.type.DataType.DOUBLE;
 import static io.loglake.core.type.DataType.INTEGER;
 import static io.loglake.core.type.DataType.NUMERIC;
-import static io.loglake.core.type.DataType.TIMESTAMP;
 import static io.loglake.core.type.DataType.VARCHAR;
 
 import io.loglake.core.ErrorCode;
@@ -38,6 +37,10 @@ public final class TypeRules {
     return isExact(type) || type.kind() == TypeKind.DOUBLE;
   }
 
+  public static boolean isDateOrTimestamp(DataType type) {
+    return type.kind() == TypeKind.DATE || type.kind() == TypeKind.TIMESTAMP;
+  }
+
   /** Returns the number of digits before the decimal point of an integer or DECIMAL type. */
   static int countIntegerDigits(DataType type) {
     return type.equals(INTEGER)
@@ -67,9 +70,10 @@ public final class TypeRules {
       return VARCHAR;
     }
     // An untyped value may have any scale.
-    return common.kind() == TypeKind.DECIMAL && types.stream().anyMatch(Objects::isNull)
-        ? NUMERIC
-        : common;
+    if (types.stream().noneMatch(Objects::isNull)) {
+      return common;
+    }
+    return common.kind() == TypeKind.DECIMAL ? NUMERIC : common.widenToMicros();
   }
 
   private static @Nullable DataType widenTypes(DataType left, DataType right) {
@@ -94,18 +98,23 @@ public final class TypeRules {
       DataType elementType = widenTypes(left.elementType(), right.elementType());
       return elementType == null ? null : DataType.createArray(elementType);
     }
-    return pair.equals(Set.of(DATE, TIMESTAMP)) ? TIMESTAMP : null;
+    return isDateOrTimestamp(left) && isDateOrTimestamp(right)
+        ? DataType.getTimestamp(left.withTimeZone() || right.withTimeZone(), true)
+        : null;
   }
 
   /** Ranks the implicit conversion of an argument; the overload with the lowest sum is chosen. */
   static int computeCost(@Nullable DataType source, DataType target) {
+    if (target.kind() == TypeKind.TIMESTAMP) {
+      return computeTimestampCost(source, target);
+    }
     if (source == null) {
-      return target.equals(VARCHAR) ? 1 : target.equals(DOUBLE) || target.equals(TIMESTAMP) ? 2 : 3;
+      return target.equals(VARCHAR) ? 1 : target.equals(DOUBLE) ? 2 : 3;
     }
     if (source.equals(target)) {
       return 0;
     }
-    if (target.equals(BIGINT) || target.equals(TIMESTAMP) || target.elementType() != null) {
+    if (target.equals(BIGINT) || target.elementType() != null) {
       return target.equals(widenTypes(source, target)) ? 4 : INCOMPATIBLE;
     }
     if (target.equals(DOUBLE) && isNumber(source)) {
@@ -115,6 +124,22 @@ public final class TypeRules {
       return 6;
     }
     return target.equals(INTEGER) && source.equals(BIGINT) ? 20 : INCOMPATIBLE;
+  }
+
+  /**
+   * A date or an untyped value prefers a time zone. No implicit conversion drops one, or any
+   * digits.
+   */
+  private static int computeTimestampCost(@Nullable DataType source, DataType target) {
+    if (target.scale() == 0) {
+      return target.equals(source) ? 0 : INCOMPATIBLE;
+    }
+    if (source == null || source.equals(DATE)) {
+      return (source == null ? 2 : 4) + (target.withTimeZone() ? 0 : 1);
+    }
+    return target.equals(source.widenToMicros())
+        ? 0
+        : target.equals(widenTypes(source, target)) ? 4 : INCOMPATIBLE;
   }
 
   /**

@@ -12,7 +12,7 @@ interface KeyCodec {
   static KeyCodec create(DataType type, MemoryAccount memory) {
     return switch (type.kind()) {
       case VARCHAR, BINARY -> new TextKeyCodec(memory);
-      case NUMERIC, MAP, ARRAY -> new ObjectKeyCodec(type, memory);
+      case NUMERIC, INTERVAL, MAP, ARRAY -> new ObjectKeyCodec(type, memory);
       default -> new NumberKeyCodec(type);
     };
   }

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Interns NUMERIC, MAP and ARRAY values. */
+/** Interns NUMERIC, INTERVAL, MAP and ARRAY values. */
 final class ObjectKeyCodec implements KeyCodec {
   private static final int ENTRY_OVERHEAD_BYTES = 64;
   private final DataType type;

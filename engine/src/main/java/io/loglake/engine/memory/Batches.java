@@ -180,4 +180,16 @@ public final class Batches {
     }
     return new Batch(Arrays.asList(gathered), count);
   }
+
+  /** Replaces the placeholders of {@link #gatherColumns} with zeros, which can be copied. */
+  public static Batch fillPlaceholders(Batch batch) {
+    int count = batch.rowCount();
+    return new Batch(
+        batch.columns().stream()
+            .map(
+                column ->
+                    column.size() < count ? new LongVector(new long[count], null, count) : column)
+            .toList(),
+        count);
+  }
 }

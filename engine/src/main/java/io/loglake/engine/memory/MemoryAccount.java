@@ -12,11 +12,25 @@ public final class MemoryAccount implements AutoCloseable {
   private static final long RESERVATION_STEP_BYTES = 16 * 1024;
   private static final int MAX_ARRAY_LENGTH = Integer.MAX_VALUE - 16;
   private final QueryContext context;
+  private final long shareBytes;
   private long usedBytes;
   private long reservedBytes;
 
   public MemoryAccount(QueryContext context) {
+    this(context, Long.MAX_VALUE);
+  }
+
+  private MemoryAccount(QueryContext context, long shareBytes) {
     this.context = context;
+    this.shareBytes = shareBytes;
+  }
+
+  /**
+   * Returns an account for a kernel that can leave its work to the engine. While memory is scarce
+   * it fails at the operator share, before it makes the query's other threads fail.
+   */
+  public static MemoryAccount createForKernel(QueryContext context) {
+    return new MemoryAccount(context, context.getOperatorMemoryShare());
   }
 
   public QueryContext getContext() {
@@ -27,6 +41,12 @@ public final class MemoryAccount implements AutoCloseable {
   public void reserve(long bytes) {
     if (usedBytes + bytes > reservedBytes) {
       long additionalBytes = usedBytes + bytes - reservedBytes + RESERVATION_STEP_BYTES;
+      if (usedBytes + bytes > shareBytes
+          && context.getSpiller() instanceof Spiller spiller
+          && spiller.shouldSpill(usedBytes + bytes)) {
+        throw new LogLakeException(
+            ErrorCode.OUT_OF_MEMORY, "Kernel exceeds its memory share: shareBytes=" + shareBytes);
+      }
       context.reserveMemory(additionalBytes);
       reservedBytes += additionalBytes;
     }

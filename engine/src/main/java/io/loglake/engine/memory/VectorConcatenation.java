@@ -40,7 +40,7 @@ public final class VectorConcatenation {
                   vector -> ((DoubleVector) vector).values()),
               concatenateNulls(vectors, size, memory),
               size);
-      case NUMERIC, ARRAY -> {
+      case NUMERIC, INTERVAL, ARRAY -> {
         @Nullable Object[] values =
             copyArrays(
                 vectors,

@@ -5,6 +5,8 @@ import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.PlanSource;
 import io.loglake.engine.QueryContext;
 import io.loglake.engine.memory.MemoryAccount;
+import io.loglake.engine.memory.Spiller;
+import io.loglake.engine.operator.MultiPassStream.KeyedInput;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expressions;
 import io.loglake.engine.plan.PlanNode;
@@ -100,27 +102,26 @@ public final class OperatorFactory {
       case PlanNode.Join join ->
           openInPasses(
               join,
-              join.leftKeys(),
+              List.of(
+                  new KeyedInput(() -> open(join.left()), join.leftKeys()),
+                  new KeyedInput(() -> open(join.right()), join.rightKeys())),
               pass ->
                   new JoinOperator(
-                      pass.selectRows(open(join.left()), join.leftKeys()),
+                      pass.openInput(0),
                       memory ->
-                          joinTables.getTable(
-                              join,
-                              () -> pass.selectRows(open(join.right()), join.rightKeys()),
-                              memory),
+                          pass.hasAllKeys()
+                              ? joinTables.getTable(join, () -> pass.openInput(1), memory)
+                              : new JoinTable(pass.openInput(1), join, memory),
                       join,
                       usedColumns == null ? selectAllColumns(join) : usedColumns,
                       pass));
       case PlanNode.Window window ->
           openInPasses(
               window,
-              window.partitionColumns(),
-              pass ->
-                  new WindowOperator(
-                      pass.selectRows(open(window.input()), window.partitionColumns()),
-                      window,
-                      pass));
+              List.of(new KeyedInput(() -> open(window.input()), window.partitionColumns())),
+              pass -> new WindowOperator(pass.openInput(0), window, pass));
+      case PlanNode.Replicate replicate ->
+          new ReplicateOperator(open(replicate.input()), replicate.countColumn(), context);
       case PlanNode.UnionAll union ->
           new LazyStream(
               union.inputs().stream()
@@ -131,12 +132,19 @@ public final class OperatorFactory {
 
   private BatchStream openInPasses(
       PlanNode node,
-      List<Integer> keyColumns,
+      List<KeyedInput> inputs,
       Function<MultiPassStream.Pass, BatchStream> operatorFactory) {
-    return !keyColumns.isEmpty()
-            && node.getChildren().stream().allMatch(MultiPassStream::isRepeatable)
-        ? new MultiPassStream(operatorFactory, context)
-        : operatorFactory.apply(MultiPassStream.Pass.createSingle(context));
+    boolean isRepeatable = node.getChildren().stream().allMatch(PlanNode::isRepeatableScan);
+    Spiller spiller = isRepeatable || !canReopen(node) ? null : context.getSpiller();
+    return !inputs.getFirst().keyColumns().isEmpty() && (isRepeatable || spiller != null)
+        ? new MultiPassStream(inputs, operatorFactory, spiller, context)
+        : operatorFactory.apply(MultiPassStream.Pass.createSingle(inputs, context));
+  }
+
+  private boolean canReopen(PlanNode node) {
+    return node instanceof PlanNode.Input
+        ? source.canReopenInputs()
+        : node.getChildren().stream().allMatch(this::canReopen);
   }
 
   private BatchStream createProject(

@@ -90,6 +90,9 @@ final class ProjectOperator extends Operator {
       columns[index] = evaluators.get(index).evaluate(batch);
       bytes += expressions.get(index) instanceof Call ? columns[index].getSizeBytes() : 0;
       if (bytes > outputBytes) {
+        if (batch.rowCount() > 1) {
+          BatchTooLargeException.checkSize(bytes);
+        }
         memory.reserve(bytes - outputBytes);
         outputBytes = bytes;
       }

@@ -10,6 +10,7 @@ import io.loglake.engine.QueryContext;
 import io.loglake.engine.memory.Batches;
 import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.engine.memory.RowBuffer;
+import io.loglake.engine.memory.Spiller;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.engine.plan.SortKey;
 import io.loglake.engine.sort.PositionSorter;
@@ -19,12 +20,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sorts its input. With a limit it keeps only the best rows and discards rows beyond the last of
- * them early.
+ * them early. Rows that exceed the memory are merged from {@link SortedRuns}.
  */
 final class SortOperator extends Operator {
   private static final Batch NO_ROWS = new Batch(List.of(), 0);
+  private static final long SORT_BYTES_PER_ROW = 24;
+
   private final PlanNode.Sort node;
-  private final long keptRowCount;
+
+  /** The end of the output, counted like {@code nextIndex} from the first of {@code rows}. */
+  private long keptRowCount;
+
+  private @Nullable SortedRuns runs;
   private Batch rows = NO_ROWS;
   private int @Nullable [] positions;
   private long nextIndex;
@@ -43,14 +50,23 @@ final class SortOperator extends Operator {
     if (node.limit() == 0) {
       return null;
     }
-    if (positions == null) {
-      rows = collectRows();
+    if (positions == null || (nextIndex >= positions.length && runs != null)) {
+      if (positions == null) {
+        rows = collectRows();
+      } else {
+        nextIndex -= positions.length;
+        keptRowCount -= positions.length;
+      }
+      if (runs != null) {
+        memory.releaseUsed();
+        rows = runs.takeLeastRows(memory);
+      }
       positions = PositionSorter.sortPositions(rows, node.keys(), memory);
       outputRowLimit = Batches.computeRowLimit(rows);
     }
     long count = Math.min(outputRowLimit, Math.min(keptRowCount, positions.length) - nextIndex);
     if (count <= 0) {
-      return null;
+      return runs != null && rows.rowCount() > 0 && nextIndex < keptRowCount ? NO_ROWS : null;
     }
     int[] batchPositions =
         Arrays.copyOfRange(positions, (int) nextIndex, (int) (nextIndex + count));
@@ -60,6 +76,7 @@ final class SortOperator extends Operator {
 
   private Batch collectRows() {
     try (RowBuffer buffer = new RowBuffer(node.getOutputTypes(), memory)) {
+      Spiller spiller = memory.getContext().getSpiller();
       Batch boundary = null;
       for (Batch batch = readInput(); batch != null; batch = readInput()) {
         buffer.addBatch(boundary == null ? batch : selectRowsBefore(batch, boundary));
@@ -67,9 +84,27 @@ final class SortOperator extends Operator {
             && buffer.getRowCount() >= Batches.MAX_ROW_COUNT / 4) {
           boundary = discardExcessRows(buffer);
         }
+        if (spiller != null
+            && spiller.shouldSpill(
+                2 * memory.getUsedBytes() + SORT_BYTES_PER_ROW * buffer.getRowCount())) {
+          spillRun(buffer, spiller);
+        }
       }
       input.close();
+      if (spiller != null && runs != null) {
+        spillRun(buffer, spiller);
+      }
       return buffer.drain(memory);
+    }
+  }
+
+  private void spillRun(RowBuffer buffer, Spiller spiller) {
+    if (runs == null) {
+      runs =
+          new SortedRuns(node, spiller.createSpillFile(), new MemoryAccount(memory.getContext()));
+    }
+    try (MemoryAccount sortMemory = new MemoryAccount(memory.getContext())) {
+      runs.addRun(buffer.drain(sortMemory), sortMemory);
     }
   }
 
@@ -157,6 +192,10 @@ final class SortOperator extends Operator {
 
   @Override
   void clearState() {
+    if (runs != null) {
+      runs.close();
+    }
+    runs = null;
     rows = NO_ROWS;
     positions = null;
   }

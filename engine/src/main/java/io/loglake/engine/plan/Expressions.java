@@ -48,6 +48,12 @@ public final class Expressions {
             && call.arguments().stream().allMatch(Expressions::isDeterministic));
   }
 
+  /** Returns {@code CASE WHEN condition THEN value END}. */
+  public static Expression createGuardedValue(Expression condition, Expression value) {
+    return new Call(
+        "case", List.of(condition, value, new Literal(null, value.type())), value.type());
+  }
+
   /** Returns the operands of a top-level AND, or the predicate itself. */
   public static List<Expression> splitConjuncts(Expression predicate) {
     return predicate instanceof Call call && call.function().equals("and")

@@ -3,6 +3,8 @@ package io.loglake.engine.plan;
 import static java.util.Objects.requireNonNull;
 
 import io.loglake.core.type.DataType;
+import io.loglake.engine.value.Interval;
+import io.loglake.engine.value.IntervalText;
 import java.math.BigDecimal;
 import java.util.HexFormat;
 import java.util.List;
@@ -18,6 +20,7 @@ final class LiteralJson {
       case null -> null;
       case byte[] bytes -> HexFormat.of().formatHex(bytes);
       case List<?> elements -> elements.stream().map(LiteralJson::encode).toList();
+      case Interval interval -> IntervalText.format(interval);
       case Map<?, ?> entries -> entries;
       default -> value.toString();
     };
@@ -31,6 +34,7 @@ final class LiteralJson {
       case VARCHAR, MAP -> json;
       case DOUBLE -> Double.valueOf((String) json);
       case NUMERIC -> new BigDecimal((String) json);
+      case INTERVAL -> IntervalText.parse((String) json);
       case BINARY -> HexFormat.of().parseHex((String) json);
       case ARRAY ->
           ((List<?>) json)

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
+import io.loglake.engine.value.Interval;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(PlanNode.Sort.class),
   @JsonSubTypes.Type(PlanNode.Join.class),
   @JsonSubTypes.Type(PlanNode.Window.class),
+  @JsonSubTypes.Type(PlanNode.Replicate.class),
   @JsonSubTypes.Type(PlanNode.UnionAll.class)
 })
 public sealed interface PlanNode {
@@ -70,6 +72,12 @@ public sealed interface PlanNode {
       List<AggregateCall> calls)
       implements PlanNode {}
 
+  /**
+   * Outputs each row as often as its BIGINT {@code countColumn} says (never if that is NULL or
+   * negative), followed by the number of the copy, from 1.
+   */
+  record Replicate(PlanNode input, int countColumn) implements PlanNode {}
+
   /** Concatenates inputs of equal types. */
   record UnionAll(List<PlanNode> inputs) implements PlanNode {}
 
@@ -85,9 +93,39 @@ public sealed interface PlanNode {
 
   /**
    * A window frame relative to the current row: negative precedes, 0 is the current row (or its
-   * peers), null is unbounded. RANGE offsets are in the ordering column's stored unit.
+   * peers), null is unbounded. RANGE offsets are in the ordering column's stored unit, unless there
+   * are {@code intervals}.
    */
-  record Frame(boolean isRows, @Nullable Long startOffset, @Nullable Long endOffset) {}
+  record Frame(
+      boolean isRows,
+      @Nullable Long startOffset,
+      @Nullable Long endOffset,
+      @Nullable FrameIntervals intervals) {
+    public Frame(boolean isRows, @Nullable Long startOffset, @Nullable Long endOffset) {
+      this(isRows, startOffset, endOffset, null);
+    }
+  }
+
+  /**
+   * The distances of a RANGE frame whose offsets, -1 or 1, give only their directions. Months and
+   * days are added in {@code zone}.
+   */
+  record FrameIntervals(Interval start, Interval end, String zone) {}
+
+  /**
+   * Returns whether {@code node} is a filtered and projected scan that always yields the same rows.
+   */
+  static boolean isRepeatableScan(PlanNode node) {
+    return switch (node) {
+      case TableScan _ -> true;
+      case Filter filter ->
+          Expressions.isDeterministic(filter.predicate()) && isRepeatableScan(filter.input());
+      case Project project ->
+          project.expressions().stream().allMatch(Expressions::isDeterministic)
+              && isRepeatableScan(project.input());
+      default -> false;
+    };
+  }
 
   default List<PlanNode> getChildren() {
     return switch (this) {
@@ -97,6 +135,7 @@ public sealed interface PlanNode {
       case Aggregate node -> List.of(node.input);
       case Sort node -> List.of(node.input);
       case Window node -> List.of(node.input);
+      case Replicate node -> List.of(node.input);
       case Join node -> List.of(node.left, node.right);
       case UnionAll node -> node.inputs;
     };
@@ -121,6 +160,7 @@ public sealed interface PlanNode {
               node.leftKeys,
               node.rightKeys,
               node.condition);
+      case Replicate node -> new Replicate(children.getFirst(), node.countColumn);
       case UnionAll _ -> new UnionAll(children);
     };
   }
@@ -129,6 +169,8 @@ public sealed interface PlanNode {
     return switch (this) {
       case TableScan node -> node.columns.stream().map(Column::type).toList();
       case Input node -> node.types;
+      case Replicate node ->
+          Stream.concat(node.input.getOutputTypes().stream(), Stream.of(DataType.BIGINT)).toList();
       case Filter _, Sort _, UnionAll _ -> getChildren().getFirst().getOutputTypes();
       case Project node -> node.expressions.stream().map(Expression::type).toList();
       case Aggregate node ->

@@ -13,6 +13,7 @@ import io.loglake.engine.hash.GroupIndex;
 import io.loglake.engine.memory.Batches;
 import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.engine.plan.SortKey;
+import io.loglake.engine.value.Interval;
 import io.loglake.engine.value.Numbers;
 import io.loglake.engine.value.ValueOrder;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -192,6 +193,10 @@ public final class PositionSorter {
       case ObjectVector(Object[] values, _) -> {
         int scale = values[positions[start]] instanceof BigDecimal first ? first.scale() : 0;
         for (int index = start; index < end; index++) {
+          if (values[positions[index]] instanceof Interval interval && interval.isCompact()) {
+            codes[index] = interval.computeLengthMicros() ^ inversion;
+            continue;
+          }
           if (!(values[positions[index]] instanceof BigDecimal number
               && number.scale() == scale
               && Numbers.isCompact(number))) {

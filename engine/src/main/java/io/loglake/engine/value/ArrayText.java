@@ -4,6 +4,8 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.engine.ValueText;
+import io.loglake.engine.function.BatchTooLargeException;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
@@ -13,10 +15,11 @@ import org.jspecify.annotations.Nullable;
 public final class ArrayText {
   private ArrayText() {}
 
-  public static String format(List<?> elements, DataType elementType) {
+  public static String format(List<?> elements, DataType elementType, ZoneId zone) {
     StringJoiner text = new StringJoiner(",", "{", "}");
     for (Object element : elements) {
-      text.add(element == null ? "NULL" : quoteElement(ValueText.format(element, elementType)));
+      text.add(
+          element == null ? "NULL" : quoteElement(ValueText.format(element, elementType, zone)));
     }
     return text.toString();
   }
@@ -29,26 +32,34 @@ public final class ArrayText {
     return needsQuotes ? '"' + text.replace("\\", "\\\\").replace("\"", "\\\"") + '"' : text;
   }
 
-  public static List<@Nullable Object> parse(String text, DataType elementType) {
+  public static List<@Nullable Object> parse(String text, DataType elementType, ZoneId zone) {
     String trimmed = text.strip();
     if (!trimmed.startsWith("{") || !trimmed.endsWith("}")) {
       throw createSyntaxError(text);
     }
     List<@Nullable Object> elements = new ArrayList<>();
-    String body = trimmed.substring(1, trimmed.length() - 1).strip();
-    if (body.isEmpty()) {
+    String body = trimmed.substring(1, trimmed.length() - 1);
+    if (body.isBlank()) {
       return elements;
     }
     StringBuilder element = new StringBuilder();
     boolean isInQuotes = false;
+    boolean hasQuotes = false;
     // The length of the element up to its last quoted or escaped character; -1 if it has none.
     int quotedLength = -1;
     for (int index = 0; index <= body.length(); index++) {
       char character = index < body.length() ? body.charAt(index) : ',';
-      if (character == '\\' && index + 1 < body.length()) {
+      // Quotes must enclose a whole element, and a backslash needs a following character.
+      boolean isAfterQuotes = hasQuotes && !isInQuotes;
+      if ((isAfterQuotes && character != ',' && !Character.isWhitespace(character))
+          || (character == '"' && !isInQuotes && !element.isEmpty())
+          || (character == '\\' && index + 1 == body.length())) {
+        throw createSyntaxError(text);
+      } else if (character == '\\') {
         quotedLength = element.append(body.charAt(++index)).length();
       } else if (character == '"') {
         isInQuotes = !isInQuotes;
+        hasQuotes = true;
         quotedLength = element.length();
       } else if (isInQuotes) {
         element.append(character);
@@ -60,11 +71,13 @@ public final class ArrayText {
         String value =
             element.substring(
                 0, Math.max(quotedLength, element.toString().stripTrailing().length()));
+        BatchTooLargeException.checkElementCount(elements.size());
         elements.add(
             quotedLength < 0 && value.equalsIgnoreCase("NULL")
                 ? null
-                : ValueText.parse(value, elementType));
+                : ValueText.parse(value, elementType, zone));
         element.setLength(0);
+        hasQuotes = false;
         quotedLength = -1;
       } else if (!element.isEmpty() || !Character.isWhitespace(character)) {
         element.append(character);

@@ -1,9 +1,11 @@
 package io.loglake.engine.value;
 
+import static io.loglake.engine.value.Timestamps.DAY_MICROS;
+import static io.loglake.engine.value.Timestamps.MILLISECOND_MICROS;
+
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
-import io.loglake.core.type.TypeKind;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
@@ -28,7 +30,11 @@ public final class Numbers {
 
   public static LogLakeException createOverflowError(DataType type) {
     return new LogLakeException(
-        ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE, "Value is out of range for type " + type);
+        switch (type.kind()) {
+          case DATE, TIMESTAMP, INTERVAL -> ErrorCode.DATETIME_OVERFLOW;
+          default -> ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE;
+        },
+        "Value is out of range for type " + type);
   }
 
   public static LogLakeException createDivisionError() {
@@ -43,18 +49,17 @@ public final class Numbers {
           case DECIMAL ->
               value < POWERS_OF_TEN[type.precision()] && value > -POWERS_OF_TEN[type.precision()];
           case DATE -> value >= Timestamps.MIN_DAY && value <= Timestamps.MAX_DAY;
-          case TIMESTAMP ->
-              value >= Timestamps.MIN_DAY * Timestamps.DAY_MILLIS
-                  && value < (Timestamps.MAX_DAY + 1) * Timestamps.DAY_MILLIS;
+          case TIMESTAMP -> {
+            long dayLength = type.scale() == 0 ? DAY_MICROS / MILLISECOND_MICROS : DAY_MICROS;
+            yield value >= Timestamps.MIN_DAY * dayLength
+                && value < (Timestamps.MAX_DAY + 1) * dayLength;
+          }
           default -> true;
         };
     if (isValid) {
       return value;
     }
-    throw type.kind() == TypeKind.DATE || type.kind() == TypeKind.TIMESTAMP
-        ? new LogLakeException(
-            ErrorCode.DATETIME_OVERFLOW, "Value is out of range for type " + type)
-        : createOverflowError(type);
+    throw createOverflowError(type);
   }
 
   /** Returns {@code value} with a non-negative scale, if it is within the NUMERIC limits. */
@@ -125,7 +130,8 @@ public final class Numbers {
         dividend.divide(divisor, Math.clamp(scale, 0, MAX_QUOTIENT_SCALE), RoundingMode.HALF_UP));
   }
 
-  private static int computeWeight(BigDecimal value) {
+  /** Returns the power of 10,000 of the leading base-10000 digit. */
+  static int computeWeight(BigDecimal value) {
     return value.signum() == 0 ? 0 : Math.floorDiv(value.precision() - value.scale() - 1, 4);
   }
 

@@ -1,20 +1,20 @@
 package io.loglake.engine.value;
 
-import static io.loglake.engine.value.Timestamps.DAY_MILLIS;
-import static io.loglake.engine.value.Timestamps.HOUR_MILLIS;
-import static io.loglake.engine.value.Timestamps.MINUTE_MILLIS;
-import static io.loglake.engine.value.Timestamps.SECOND_MILLIS;
+import static io.loglake.engine.value.Timestamps.DAY_MICROS;
+import static io.loglake.engine.value.Timestamps.HOUR_MICROS;
+import static io.loglake.engine.value.Timestamps.MINUTE_MICROS;
+import static io.loglake.engine.value.Timestamps.SECOND_MICROS;
 
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
 import java.time.DateTimeException;
-import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.Locale;
+import java.time.temporal.ChronoUnit;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -25,39 +25,53 @@ public final class TemporalText {
       Pattern.compile(
           "(?<year>\\d{4,6})(?<separator>[-/]?)(?<month>\\d{1,2})\\k<separator>(?<day>\\d{1,2})"
               + "(?:(?:T| +)(?<hour>\\d{1,2}):(?<minute>\\d{1,2})(?::(?<second>\\d{1,2})(?<fraction>\\.\\d{0,20})?)?)?"
-              + " *(?<zone>Z|[+-]\\d{1,2}(?::?\\d\\d(?::\\d\\d)?)?|UTC|GMT|[A-Z]+/[A-Z_/-]+)?(?<era> *BC| *AD)?",
+              + "(?: *(?<meridiem>[AP]M)\\b)?"
+              + " *(?<zone>[+-] *\\d[\\d:]*+|(?!BC$|AD$)[A-Z][\\w/:+-]*+)?(?<era> *BC| *AD)?",
           Pattern.CASE_INSENSITIVE);
   private static final int MAX_TEXT_LENGTH = 128;
 
   private TemporalText() {}
 
   public static String formatDate(long epochDay) {
-    return format(epochDay, -1);
+    return format(epochDay, -1, "");
   }
 
-  public static String formatTimestamp(long epochMillis) {
-    return format(Timestamps.toEpochDay(epochMillis), Math.floorMod(epochMillis, DAY_MILLIS));
+  public static String formatTimestamp(long micros) {
+    return format(Timestamps.toEpochDay(micros), Math.floorMod(micros, DAY_MICROS), "");
   }
 
-  private static String format(long epochDay, long millisOfDay) {
+  /** Formats an instant as the local time and offset of {@code zone}. */
+  public static String formatInstant(long micros, ZoneId zone) {
+    int offsetSeconds =
+        zone.getRules().getOffset(Instant.EPOCH.plus(micros, ChronoUnit.MICROS)).getTotalSeconds();
+    long localMicros = micros + offsetSeconds * SECOND_MICROS;
+    return format(
+        Timestamps.toEpochDay(localMicros),
+        Math.floorMod(localMicros, DAY_MICROS),
+        TimeZones.formatOffset(offsetSeconds));
+  }
+
+  private static String format(long epochDay, long microsOfDay, String offset) {
     LocalDate date = LocalDate.ofEpochDay(epochDay);
     int year = date.getYear();
-    StringBuilder text = new StringBuilder(24);
+    StringBuilder text = new StringBuilder(32);
     appendPadded(text, year > 0 ? year : 1 - year, 4).append('-');
     appendPadded(text, date.getMonthValue(), 2).append('-');
     appendPadded(text, date.getDayOfMonth(), 2);
-    if (millisOfDay >= 0) {
-      appendTime(text.append(' '), millisOfDay);
+    if (microsOfDay >= 0) {
+      appendTime(text.append(' '), microsOfDay);
     }
-    return text.append(year > 0 ? "" : " BC").toString();
+    return text.append(offset).append(year > 0 ? "" : " BC").toString();
   }
 
-  static void appendTime(StringBuilder text, long millis) {
-    appendPadded(text, millis / HOUR_MILLIS, 2).append(':');
-    appendPadded(text, millis / MINUTE_MILLIS % 60, 2).append(':');
-    appendPadded(text, millis / SECOND_MILLIS % 60, 2);
-    if (millis % SECOND_MILLIS != 0) {
-      appendPadded(text.append('.'), millis % SECOND_MILLIS, 3);
+  /** Appends the magnitude of {@code micros}. */
+  static void appendTime(StringBuilder text, long micros) {
+    appendPadded(text, Math.abs(micros / HOUR_MICROS), 2).append(':');
+    appendPadded(text, Math.abs(micros / MINUTE_MICROS % 60), 2).append(':');
+    appendPadded(text, Math.abs(micros / SECOND_MICROS % 60), 2);
+    if (micros % SECOND_MICROS != 0) {
+      appendPadded(
+          text.append('.'), Math.abs(micros % SECOND_MICROS), Timestamps.MAX_FRACTION_DIGITS);
       while (text.charAt(text.length() - 1) == '0') {
         text.setLength(text.length() - 1);
       }
@@ -78,15 +92,20 @@ public final class TemporalText {
 
   /** Returns the date part of {@code text}, ignoring any time and offset. */
   public static long parseDate(String text) {
-    return parse(text, DataType.DATE);
+    return parse(text, DataType.DATE, ZoneOffset.UTC);
   }
 
-  /** Applies the UTC offset, if any, and truncates to milliseconds as ingest does. */
+  /** Returns the local time of {@code text} in microseconds, ignoring any offset. */
   public static long parseTimestamp(String text) {
-    return parse(text, DataType.TIMESTAMP);
+    return parse(text, DataType.TIMESTAMP_MICROS, ZoneOffset.UTC);
   }
 
-  private static long parse(String text, DataType type) {
+  /** Returns epoch microseconds; {@code defaultZone} applies if {@code text} names no zone. */
+  public static long parseInstant(String text, ZoneId defaultZone) {
+    return parse(text, DataType.TIMESTAMPTZ_MICROS, defaultZone);
+  }
+
+  private static long parse(String text, DataType type, ZoneId defaultZone) {
     String trimmed = text.strip();
     if (trimmed.equalsIgnoreCase("epoch")) {
       return 0;
@@ -110,47 +129,37 @@ public final class TemporalText {
               isBeforeEra ? 1 - year : year, getField(matcher, "month"), getField(matcher, "day"));
       int minute = getField(matcher, "minute");
       int second = getField(matcher, "second");
-      String fraction = Objects.requireNonNullElse(matcher.group("fraction"), ".") + "000";
-      long millisOfDay =
-          getField(matcher, "hour") * HOUR_MILLIS
-              + minute * MINUTE_MILLIS
-              + second * SECOND_MILLIS
-              + Integer.parseInt(fraction, 1, 4, 10);
-      if (year == 0 || minute > 59 || second > 60 || millisOfDay > DAY_MILLIS) {
+      int hour = getField(matcher, "hour");
+      if (matcher.group("meridiem") != null) {
+        if (hour > 12) {
+          throw new DateTimeException("Invalid hour for the 12-hour clock: " + hour);
+        }
+        hour = hour % 12 + (matcher.group("meridiem").equalsIgnoreCase("PM") ? 12 : 0);
+      }
+      double fraction =
+          Double.parseDouble("0" + Objects.requireNonNullElse(matcher.group("fraction"), ""));
+      long microsOfDay =
+          hour * HOUR_MICROS
+              + minute * MINUTE_MICROS
+              + second * SECOND_MICROS
+              + (long) Math.rint(fraction * 1e6);
+      if (year == 0 || minute > 59 || second > 60 || microsOfDay > DAY_MICROS) {
         throw new DateTimeException("Invalid year or time of day");
       }
+      ZoneId zone =
+          matcher.group("zone") == null
+              ? defaultZone
+              : TimeZones.parseSuffix(matcher.group("zone"));
       if (type.kind() == TypeKind.DATE) {
         return Numbers.checkRange(date.toEpochDay(), type);
       }
-      ZoneId zone =
-          matcher.group("zone") == null ? ZoneOffset.UTC : parseZone(matcher.group("zone"));
+      long localMicros = Timestamps.toMicros(date) + microsOfDay;
       return Numbers.checkRange(
-          date.atStartOfDay()
-              .plus(Duration.ofMillis(millisOfDay))
-              .atZone(zone)
-              .withLaterOffsetAtOverlap()
-              .toInstant()
-              .toEpochMilli(),
-          type);
+          type.withTimeZone() ? new ZoneConverter(zone).toInstant(localMicros) : localMicros, type);
     } catch (DateTimeException exception) {
       throw new LogLakeException(
           ErrorCode.DATETIME_OVERFLOW,
           "Date or time field is out of range: \"%s\"".formatted(text),
-          exception);
-    }
-  }
-
-  /** Parses a region name, such as {@code Europe/Paris}, or an ISO 8601 offset. */
-  public static ZoneId parseZone(String name) {
-    try {
-      return ZoneId.of(
-          name.length() <= 3
-              ? name.toUpperCase(Locale.ROOT)
-              : name.replaceFirst("^([+-])(\\d:)", "$10$2"));
-    } catch (DateTimeException exception) {
-      throw new LogLakeException(
-          ErrorCode.INVALID_PARAMETER_VALUE,
-          "Unknown time zone: \"%s\"".formatted(name),
           exception);
     }
   }

@@ -77,6 +77,7 @@ public final class ValueOrder {
       case Long number -> number.compareTo((Long) right);
       case Double number -> Long.compare(toSortableLong(number), toSortableLong((Double) right));
       case BigDecimal number -> number.compareTo((BigDecimal) right);
+      case Interval interval -> interval.compareLength((Interval) right);
       case String text ->
           Arrays.compareUnsigned(
               text.getBytes(StandardCharsets.UTF_8),
@@ -97,6 +98,7 @@ public final class ValueOrder {
     return switch (value) {
       case Double number -> number + 0.0;
       case BigDecimal number -> number.stripTrailingZeros();
+      case Interval interval -> List.of(interval.countWholeDays(), interval.getMicrosOfDay());
       case byte[] bytes -> ByteBuffer.wrap(bytes);
       case List<?> elements -> elements.stream().map(ValueOrder::normalize).toList();
       case null, default -> value;

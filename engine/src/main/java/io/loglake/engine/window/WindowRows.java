@@ -19,8 +19,13 @@ import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.engine.plan.SortKey;
 import io.loglake.engine.sort.PositionSorter;
+import io.loglake.engine.value.Interval;
+import io.loglake.engine.value.TimeZones;
+import io.loglake.engine.value.Timestamps;
 import io.loglake.engine.value.ValueOrder;
+import io.loglake.engine.value.ZoneConverter;
 import java.math.BigDecimal;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +44,7 @@ public final class WindowRows {
 
   private final int[] positions;
   private final PlanNode.Window node;
+  private final ZoneConverter zone;
   private int @Nullable [] peerStarts;
   private int @Nullable [] frameStarts;
   private int @Nullable [] frameEnds;
@@ -53,6 +59,10 @@ public final class WindowRows {
     this.types = types;
     this.node = node;
     this.memory = memory;
+    PlanNode.FrameIntervals intervals = node.frame().intervals();
+    zone =
+        new ZoneConverter(
+            intervals == null ? ZoneOffset.UTC : TimeZones.parseArgument(intervals.zone()));
     GroupIndex index;
     try (MemoryAccount tableMemory = new MemoryAccount(memory.getContext())) {
       GroupTable table =
@@ -169,6 +179,8 @@ public final class WindowRows {
       return isEnd ? computePeerEnds() : getPeerStarts();
     }
     int[] bounds = allocateInts();
+    PlanNode.FrameIntervals intervals = node.frame().intervals();
+    Interval distance = intervals == null ? null : isEnd ? intervals.end() : intervals.start();
     visitPartitions(
         (start, end) -> {
           if (offset == null) {
@@ -181,7 +193,7 @@ public final class WindowRows {
           } else {
             for (int index = start, bound = start; index < end; index++) {
               while (bound < end
-                  && compareToShifted(positions[bound], positions[index], offset)
+                  && compareToShifted(positions[bound], positions[index], offset, distance)
                       < (isEnd ? 1 : 0)) {
                 bound++;
               }
@@ -196,7 +208,8 @@ public final class WindowRows {
    * Compares, in sort order, the key at {@code position} with the current row's key moved by {@code
    * offset}.
    */
-  private int compareToShifted(int position, int currentPosition, long offset) {
+  private int compareToShifted(
+      int position, int currentPosition, long offset, @Nullable Interval distance) {
     SortKey key = node.ordering().getFirst();
     ColumnVector column = batch.getColumn(key.column());
     if (column.isNull(position) || column.isNull(currentPosition)) {
@@ -205,6 +218,18 @@ public final class WindowRows {
     long shift = key.descending() ? -offset : offset;
     int comparison =
         switch (column) {
+          case LongVector(long[] values, _, _) when distance != null -> {
+            long unitMicros = Timestamps.getUnitMicros(types.get(key.column()));
+            yield Long.compare(
+                values[position] * unitMicros,
+                zone.addInterval(
+                    values[currentPosition] * unitMicros,
+                    shift < 0 ? distance.negate() : distance));
+          }
+          case ObjectVector(Object[] values, _)
+              when distance != null && values[currentPosition] instanceof Interval current ->
+              ValueOrder.compareBoxed(
+                  values[position], shift < 0 ? current.subtract(distance) : current.add(distance));
           case LongVector(long[] values, _, _) ->
               Long.compare(
                   LongMath.saturatedSubtract(values[position], values[currentPosition]), shift);
@@ -213,6 +238,7 @@ public final class WindowRows {
           case ObjectVector(Object[] values, _)
               when values[currentPosition] instanceof BigDecimal current ->
               ValueOrder.compareBoxed(values[position], current.add(BigDecimal.valueOf(shift)));
+
           default ->
               throw new LogLakeException(
                   ErrorCode.FEATURE_NOT_SUPPORTED,

@@ -37,6 +37,17 @@ final class BrokerProperties {
           "The kafka role needs kafka.password on a non-loopback address: node.bind_host="
               + bindHost);
     }
+    if (KafkaSecurity.hasProducerUser(settings)
+        && (!KafkaSecurity.usesSasl(settings)
+            || settings
+                .get(IngestSettings.PASSWORD)
+                .equals(settings.get(IngestSettings.PRODUCER_PASSWORD))
+            || settings.get(IngestSettings.USERNAME).equals(KafkaSecurity.PRODUCER_USER))) {
+      throw new LogLakeException(
+          ErrorCode.INVALID_CONFIGURATION,
+          "kafka.producer_password needs a different kafka.password, and a kafka.username other than "
+              + KafkaSecurity.PRODUCER_USER);
+    }
     int controllerCount = settings.get(IngestSettings.CONTROLLER_COUNT);
     if (controllerCount != 1 && controllerCount != 3) {
       throw new LogLakeException(
@@ -64,6 +75,10 @@ final class BrokerProperties {
     properties.put("transaction.state.log.min.isr", minInSyncCount);
     properties.put("share.coordinator.state.topic.replication.factor", replicaCount);
     properties.put("share.coordinator.state.topic.min.isr", minInSyncCount);
+    // CREATE TABLE makes a topic, with the partitions, timestamps and trimming that it needs.
+    properties.put("auto.create.topics.enable", false);
+    // An interrupted import resumes from a group offset, however much later.
+    properties.put("offsets.retention.minutes", Integer.MAX_VALUE);
     properties.put("offsets.topic.num.partitions", 4);
     properties.put("transaction.state.log.num.partitions", 4);
     properties.put("group.initial.rebalance.delay.ms", 0);
@@ -141,7 +156,7 @@ final class BrokerProperties {
       properties.put("listener.name.broker.sasl.enabled.mechanisms", mechanism + ",PLAIN");
       properties.put(
           "listener.name.broker.plain.sasl.jaas.config",
-          KafkaSecurity.createPlainServerConfiguration(settings));
+          KafkaSecurity.createServerConfiguration(settings, "PLAIN"));
       properties.put("sasl.mechanism.inter.broker.protocol", mechanism);
       properties.put("sasl.mechanism.controller.protocol", mechanism);
       for (String listenerName : LISTENER_NAMES) {
@@ -149,10 +164,13 @@ final class BrokerProperties {
             "listener.name.%s.%s.".formatted(listenerName, mechanism.toLowerCase(Locale.ROOT));
         properties.put(
             prefix + "sasl.jaas.config",
-            KafkaSecurity.createJaasConfiguration(settings, mechanism));
+            KafkaSecurity.createServerConfiguration(settings, mechanism));
         properties.put(
-            prefix + "sasl.server.callback.handler.class", SingleUserScramHandler.class.getName());
+            prefix + "sasl.server.callback.handler.class", StaticScramHandler.class.getName());
       }
+    }
+    if (KafkaSecurity.hasProducerUser(settings)) {
+      properties.put("authorizer.class.name", ProducerAuthorizer.class.getName());
     }
     if (usesTls) {
       properties.put("ssl.keystore.type", "PEM");

@@ -1,9 +1,8 @@
 package io.loglake.ingest.fetch;
 
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -11,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
@@ -23,6 +21,7 @@ import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RetriableException;
@@ -32,7 +31,6 @@ import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
@@ -40,6 +38,8 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Fetches the committed, still compressed batches of one topic over Kafka's own network client. It
@@ -47,6 +47,8 @@ import org.jspecify.annotations.Nullable;
  * journal/ingest-hot-path.md). Not thread-safe.
  */
 public final class BatchFetcher implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(BatchFetcher.class);
+
   /**
    * The first version with which the broker checks for truncation, and the last with topic names.
    */
@@ -58,11 +60,14 @@ public final class BatchFetcher implements AutoCloseable {
   private static final int MAX_WAIT_MILLIS = 300;
   private static final int REQUEST_TIMEOUT_MILLIS = 10_000;
   private static final long RETRY_DELAY_MILLIS = 200;
+  private static final long FAILURE_DELAY_MILLIS = 500;
   private static final long METADATA_MAX_AGE_MILLIS = 60_000;
 
+  private static final int MAX_EMPTY_RESPONSE_COUNT = 5;
   private static final Duration MAX_EPOCH_MISMATCH = Duration.ofSeconds(60);
 
   private final String topicName;
+  private final boolean allowsGaps;
   private final Metrics metrics = new Metrics();
   private final ApiVersions apiVersions = new ApiVersions();
   private final Metadata metadata;
@@ -85,6 +90,14 @@ public final class BatchFetcher implements AutoCloseable {
     boolean isInFlight;
     long retryNanos = System.nanoTime();
     @Nullable Long epochMismatchNanos;
+    boolean isAtBatchStart;
+    boolean hasReportedSuccess;
+
+    /** Consecutive responses that had room for the next batch and did not hold it. */
+    int emptyResponseCount;
+
+    /** The failures at {@link #offset}. Each moves the next fetch to another replica. */
+    int failureCount;
 
     Cursor(TopicPartition partition, long offset, int lastEpoch) {
       this.partition = partition;
@@ -99,9 +112,16 @@ public final class BatchFetcher implements AutoCloseable {
     }
   }
 
-  /** {@code byteCounter} receives the size of every fetched record set. */
+  /**
+   * {@code byteCounter} receives the size of every fetched record set. Without {@code allowsGaps},
+   * a missing offset is a failure.
+   */
   public BatchFetcher(
-      Map<String, Object> clientProperties, String topicName, LongConsumer byteCounter) {
+      Map<String, Object> clientProperties,
+      String topicName,
+      boolean allowsGaps,
+      LongConsumer byteCounter) {
+    this.allowsGaps = allowsGaps;
     this.topicName = topicName;
     this.byteCounter = byteCounter;
     Map<String, Object> properties =
@@ -160,17 +180,16 @@ public final class BatchFetcher implements AutoCloseable {
   }
 
   public void stopPartition(int partition) {
+    results.removeIf(result -> result.partition() == partition);
     cursors.remove(partition);
   }
 
-  /**
-   * Returns what arrives within {@code timeout}, at most one result a partition, and requests more.
-   */
+  /** Returns what arrives within {@code timeout}, and requests more. */
   public List<FetchResult> pollResults(Duration timeout) {
     sendRequests();
     client.poll(timeout.toMillis(), Time.SYSTEM.milliseconds());
     metadata.maybeThrowAnyException();
-    if (responseHandlers.isEmpty()) {
+    if (responseHandlers.isEmpty() && results.isEmpty()) {
       return List.of();
     }
     responseHandlers.forEach(Runnable::run);
@@ -198,10 +217,17 @@ public final class BatchFetcher implements AutoCloseable {
         continue;
       }
       Metadata.LeaderAndEpoch leader = metadata.currentLeader(cursor.partition);
-      Node node = leader.leader.orElse(null);
+      Node node = leader.leader.map(leaderNode -> selectReplica(cursor, leaderNode)).orElse(null);
       if (node == null || isOutdatedLeader(cursor, leader.epoch.orElse(Integer.MAX_VALUE))) {
         metadata.requestUpdate(false);
-      } else if (!busyNodes.contains(node) && isReady(node, nowMillis)) {
+      } else if (!busyNodes.contains(node)) {
+        boolean hasConnectionFailed = client.connectionFailed(node);
+        if (!isReady(node, nowMillis)) {
+          if (hasConnectionFailed) {
+            retryLater(cursor, node, "The connection failed");
+          }
+          continue;
+        }
         boolean checksEpoch =
             cursor.lastEpoch >= 0
                 && apiVersions.get(node.idString()).latestUsableVersion(ApiKeys.FETCH)
@@ -247,6 +273,20 @@ public final class BatchFetcher implements AutoCloseable {
         });
   }
 
+  /** Returns the leader, and after each failure the next replica. */
+  private Node selectReplica(Cursor cursor, Node leader) {
+    if (cursor.failureCount == 0) {
+      return leader;
+    }
+    List<Node> replicas = new ArrayList<>(List.of(leader));
+    if (metadata.fetch().partition(cursor.partition) instanceof PartitionInfo partition) {
+      Arrays.stream(partition.inSyncReplicas())
+          .filter(node -> !node.isEmpty() && node.id() != leader.id())
+          .forEach(replicas::add);
+    }
+    return replicas.get(cursor.failureCount % replicas.size());
+  }
+
   /**
    * A leader older than the last record is normally a deposed one, whose short log proves nothing.
    * If it stays, the cluster was rolled back, and the broker is asked where its current epoch
@@ -272,25 +312,30 @@ public final class BatchFetcher implements AutoCloseable {
   private void handleResponse(Node node, Map<Integer, Cursor> requested, ClientResponse response) {
     busyNodes.remove(node);
     requested.values().forEach(cursor -> cursor.isInFlight = false);
+    // The response is stale for a partition that was stopped or restarted after the request.
+    requested.values().removeIf(cursor -> cursor != cursors.get(cursor.partition.partition()));
     if (response.versionMismatch() != null) {
       throw response.versionMismatch();
     }
     if (!(response.responseBody() instanceof FetchResponse fetch) || fetch.error() != Errors.NONE) {
-      requested.values().forEach(this::retryLater);
+      requested.values().forEach(cursor -> retryLater(cursor, node, "The fetch request failed"));
       return;
     }
+    boolean hasRoom = fetch.throttleTimeMs() == 0;
     for (FetchResponseData.FetchableTopicResponse topic : fetch.data().responses()) {
       for (FetchResponseData.PartitionData data : topic.partitions()) {
         Cursor cursor = requested.get(data.partitionIndex());
-        // The response is stale if the partition was stopped or restarted after the request.
-        if (cursor != null && cursor == cursors.get(data.partitionIndex())) {
-          handlePartition(cursor, data);
+        if (cursor != null) {
+          handlePartition(cursor, node, data, hasRoom);
         }
+        hasRoom &= FetchResponse.recordsSize(data) == 0;
       }
     }
   }
 
-  private void handlePartition(Cursor cursor, FetchResponseData.PartitionData data) {
+  /** {@code hasRoom} is false if a quota or earlier partitions may have displaced the records. */
+  private void handlePartition(
+      Cursor cursor, Node node, FetchResponseData.PartitionData data, boolean hasRoom) {
     int partition = data.partitionIndex();
     Errors error = Errors.forCode(data.errorCode());
     if (error == Errors.NONE) {
@@ -301,67 +346,90 @@ public final class BatchFetcher implements AutoCloseable {
     }
     if (error == Errors.OFFSET_OUT_OF_RANGE
         || (error == Errors.NONE && FetchResponse.isDivergingEpoch(data))) {
+      if (cursor.failureCount > 0
+          && !metadata.currentLeader(cursor.partition).leader.equals(Optional.of(node))) {
+        // A follower's short log proves nothing.
+        switchReplica(cursor, node, "The replica lacks offset " + cursor.offset);
+        return;
+      }
       cursors.remove(partition);
       results.add(
           error == Errors.NONE
               ? new FetchResult.Diverged(partition, data.divergingEpoch().endOffset())
               : new FetchResult.OutOfRange(partition));
-    } else if (error.exception() instanceof RetriableException) {
-      retryLater(cursor);
-    } else if (error != Errors.NONE) {
-      throw error.exception("Cannot fetch " + cursor.partition + ": " + error.message());
-    } else if (FetchResponse.recordsOrFail(data) instanceof MemoryRecords records
-        && records.sizeInBytes() > 0) {
-      byteCounter.accept(records.sizeInBytes());
-      List<FetchResult.SourceBatch> batches =
-          splitBatches(records, Objects.requireNonNullElse(data.abortedTransactions(), List.of()));
-      if (!batches.isEmpty()) {
-        cursor.offset = batches.getLast().header().nextOffset();
-        cursor.lastEpoch = batches.getLast().header().partitionLeaderEpoch();
-        cursors.put(partition, cursors.remove(partition));
-        results.add(
-            new FetchResult.Batches(
-                partition, batches, Math.max(0, data.lastStableOffset() - cursor.offset)));
-      }
+    } else if (error == Errors.NONE) {
+      handleRecords(cursor, node, data, hasRoom);
+    } else if (error.exception() instanceof RetriableException && error != Errors.CORRUPT_MESSAGE) {
+      retryLater(cursor, node, error.message());
+    } else {
+      switchReplica(cursor, node, error.message());
     }
   }
 
-  private void retryLater(Cursor cursor) {
-    cursor.retryNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(RETRY_DELAY_MILLIS);
+  private void handleRecords(
+      Cursor cursor, Node node, FetchResponseData.PartitionData data, boolean hasRoom) {
+    int partition = data.partitionIndex();
+    MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(data);
+    byteCounter.accept(records.sizeInBytes());
+    ValidatedBatches validated =
+        ValidatedBatches.splitRecords(
+            records,
+            Objects.requireNonNullElse(data.abortedTransactions(), List.of()),
+            cursor.offset,
+            cursor.isAtBatchStart,
+            allowsGaps);
+    List<FetchResult.SourceBatch> batches = validated.batches();
+    if (!batches.isEmpty()) {
+      cursor.offset = batches.getLast().header().nextOffset();
+      cursor.lastEpoch = batches.getLast().header().partitionLeaderEpoch();
+      cursor.isAtBatchStart = true;
+      cursor.hasReportedSuccess = true;
+      cursor.failureCount = 0;
+      cursor.emptyResponseCount = 0;
+      cursors.put(partition, cursors.remove(partition));
+      results.add(
+          new FetchResult.Batches(
+              partition, batches, Math.max(0, data.lastStableOffset() - cursor.offset)));
+    } else if (validated.error() instanceof String cause) {
+      switchReplica(cursor, node, cause);
+    } else if (data.lastStableOffset() > cursor.offset) {
+      // A broker sends the first batch of a response whole, unless its length field is corrupt.
+      if (hasRoom && ++cursor.emptyResponseCount > MAX_EMPTY_RESPONSE_COUNT) {
+        switchReplica(
+            cursor,
+            node,
+            "The batch at offset %d is corrupt: it is incomplete".formatted(cursor.offset));
+      }
+    } else if (!cursor.hasReportedSuccess) {
+      cursor.hasReportedSuccess = true;
+      cursor.failureCount = 0;
+      results.add(new FetchResult.Idle(partition));
+    }
+  }
+
+  /** Handles an error that new metadata or time resolves. */
+  private void retryLater(Cursor cursor, Node node, String cause) {
+    if (cursor.failureCount > 0) {
+      cursor.failureCount++;
+    }
+    reportFailure(cursor, node, cause, RETRY_DELAY_MILLIS);
     metadata.requestUpdate(false);
   }
 
-  /**
-   * Checks each whole batch. An aborted transaction runs from its first offset to its producer's
-   * next marker.
-   */
-  private static List<FetchResult.SourceBatch> splitBatches(
-      MemoryRecords records, List<FetchResponseData.AbortedTransaction> abortedTransactions) {
-    PriorityQueue<FetchResponseData.AbortedTransaction> notStarted =
-        new PriorityQueue<>(
-            Comparator.comparingLong(FetchResponseData.AbortedTransaction::firstOffset));
-    notStarted.addAll(abortedTransactions);
-    Set<Long> abortingProducerIds = new HashSet<>();
-    List<FetchResult.SourceBatch> batches = new ArrayList<>();
-    ByteBuffer bytes = records.buffer();
-    int position = bytes.position();
-    for (RecordBatch batch : records.batches()) {
-      batch.ensureValid();
-      while (!notStarted.isEmpty() && notStarted.element().firstOffset() <= batch.lastOffset()) {
-        abortingProducerIds.add(notStarted.remove().producerId());
-      }
-      if (batch.isControlBatch()) {
-        abortingProducerIds.remove(batch.producerId());
-      }
-      boolean isAborted =
-          batch.isTransactional() && abortingProducerIds.contains(batch.producerId());
-      batches.add(
-          new FetchResult.SourceBatch(
-              batch,
-              bytes.slice(position, batch.sizeInBytes()),
-              !batch.isControlBatch() && !isAborted));
-      position += batch.sizeInBytes();
+  /** Handles an error that {@code node} would repeat. */
+  private void switchReplica(Cursor cursor, Node node, String cause) {
+    if (cursor.failureCount++ == 0) {
+      LOG.warn("Cannot fetch {} from broker {}: {}", cursor.partition, node.id(), cause);
     }
-    return batches;
+    reportFailure(cursor, node, cause, FAILURE_DELAY_MILLIS);
+  }
+
+  private void reportFailure(Cursor cursor, Node node, String cause, long delayMillis) {
+    cursor.retryNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(delayMillis);
+    cursor.hasReportedSuccess = false;
+    results.add(
+        new FetchResult.Failed(
+            cursor.partition.partition(),
+            "Cannot fetch from Kafka broker %d: %s".formatted(node.id(), cause)));
   }
 }

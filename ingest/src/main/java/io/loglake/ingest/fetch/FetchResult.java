@@ -16,6 +16,12 @@ public sealed interface FetchResult {
   record Batches(int partition, List<SourceBatch> batches, long lagRecords)
       implements FetchResult {}
 
+  /** The last fetch failed. The fetcher retries, on another replica if there is one. */
+  record Failed(int partition, String cause) implements FetchResult {}
+
+  /** A fetch succeeded without records, and is the partition's first or follows a failure. */
+  record Idle(int partition) implements FetchResult {}
+
   /** The requested offset is below the start or beyond the end of the log. Fetching has stopped. */
   record OutOfRange(int partition) implements FetchResult {}
 

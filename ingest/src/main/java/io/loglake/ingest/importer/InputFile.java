@@ -1,10 +1,12 @@
 package io.loglake.ingest.importer;
 
+import com.fasterxml.jackson.core.JsonParseException;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
-import io.loglake.core.table.TableSchema;
+import io.loglake.core.table.TableDefinition;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -14,24 +16,56 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Locale;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.SortedSet;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
+import org.apache.commons.csv.CSVException;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 
-/** A JSON Lines or CSV file, plain or gzip, as a sequence of JSON records. */
+/** A JSON or CSV file, plain or gzip, as a sequence of JSON records. */
 final class InputFile {
   private static final int BUFFER_BYTES = 1 << 16;
+
+  /** The start of an array of objects, or of an indented object. */
+  private static final Pattern JSON_DOCUMENT_START =
+      Pattern.compile("\\[\\s*+(\\{|]\\s*+\\z)|\\{\\h*+\\R\\s*+\"");
+
+  /** Patterns of the first bytes, read as Latin-1. */
+  private static final Map<String, String> SIGNATURES_BY_UNSUPPORTED_FORMAT =
+      Map.of(
+          "a zip archive or an Excel workbook", "PK(\\x03\\x04|\\x05\\x06)",
+          "bzip2 data", "BZh[1-9](1AY&SY|\\x17)",
+          "a Parquet file", "PAR1\\x15",
+          "xz data", "\\xfd7zXZ",
+          "zstd data", "\\x28\\xb5\\x2f\\xfd",
+          "LZ4 data", "\\x04\\x22\\x4d\\x18",
+          "a 7z archive", "7z\\xbc\\xaf",
+          "a tar archive", "(?s).{257}ustar(\\x00|  \\x00)",
+          "an Excel workbook", "\\xd0\\xcf\\x11\\xe0",
+          "an Avro file", "Obj\\x01");
 
   private final String name;
   private final Path path;
   private final ImportOptions options;
+  private final BasicFileAttributes initialAttributes;
+
+  /** The first {@code byteCount} bytes after decompression, and their SHA-256 digest. */
+  record Prefix(long byteCount, String digest, boolean endsLine) {}
 
   /** {@code name} is what the user typed; {@code path} can be read repeatedly. */
-  InputFile(String name, Path path, ImportOptions options) {
+  InputFile(String name, Path path, ImportOptions options) throws IOException {
+    initialAttributes = Files.readAttributes(path, BasicFileAttributes.class);
     this.name = name;
     this.path = path;
     this.options = options;
@@ -43,18 +77,77 @@ final class InputFile {
 
   /** Passes each record and its line number to {@code consumer}. */
   void readRecords(
-      TableSchema schema, ObjLongConsumer<byte[]> consumer, Consumer<String> warningConsumer) {
+      TableDefinition table, ObjLongConsumer<byte[]> consumer, Consumer<String> warningConsumer) {
     try {
-      if (getFormat() == ImportOptions.Format.JSON) {
-        readJsonLines(consumer);
+      String start = readStart();
+      if (getFormat(start) == ImportOptions.Format.CSV) {
+        new CsvReader(this, table, options, warningConsumer).readRecords(consumer);
+      } else if (JSON_DOCUMENT_START.matcher(start).lookingAt()) {
+        JsonDocumentReader.readRecords(openText(), consumer);
       } else {
-        new CsvReader(this, schema, options).readRecords(consumer, warningConsumer);
+        readJsonLines(consumer);
       }
     } catch (UncheckedIOException exception) {
       throw createReadError(Objects.requireNonNull(exception.getCause()));
     } catch (IOException exception) {
       throw createReadError(exception);
     }
+  }
+
+  /**
+   * Returns the proper prefixes that have one of {@code byteCounts}, and then the whole content.
+   */
+  List<Prefix> digestPrefixes(SortedSet<Long> byteCounts) {
+    try (InputStream input = openBytes()) {
+      MessageDigest digest = MessageDigest.getInstance("SHA-256");
+      List<Prefix> prefixes = new ArrayList<>();
+      byte[] buffer = new byte[BUFFER_BYTES];
+      long position = 0;
+      byte lastByte = 0;
+      for (int length = input.read(buffer); length > 0; length = input.read(buffer)) {
+        for (long byteCount : byteCounts.subSet(position, position + length)) {
+          int end = (int) (byteCount - position);
+          MessageDigest prefixDigest = (MessageDigest) digest.clone();
+          prefixDigest.update(buffer, 0, end);
+          prefixes.add(
+              new Prefix(
+                  byteCount,
+                  HexFormat.of().formatHex(prefixDigest.digest()),
+                  isLineBreak(end == 0 ? lastByte : buffer[end - 1]) || isLineBreak(buffer[end])));
+        }
+        digest.update(buffer, 0, length);
+        position += length;
+        lastByte = buffer[length - 1];
+      }
+      prefixes.add(new Prefix(position, HexFormat.of().formatHex(digest.digest()), true));
+      return prefixes;
+    } catch (IOException exception) {
+      throw createReadError(exception);
+    } catch (NoSuchAlgorithmException | CloneNotSupportedException exception) {
+      throw new IllegalStateException(exception);
+    }
+  }
+
+  private static boolean isLineBreak(byte value) {
+    return value == '\n' || value == '\r';
+  }
+
+  void requireUnchanged() {
+    try {
+      BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
+      if (attributes.size() != initialAttributes.size()
+          || !attributes.lastModifiedTime().equals(initialAttributes.lastModifiedTime())
+          || !Objects.equals(attributes.fileKey(), initialAttributes.fileKey())) {
+        throw createError("it changed during the import");
+      }
+    } catch (IOException exception) {
+      throw createReadError(exception);
+    }
+  }
+
+  /** Returns whether the name's extension, before any {@code .gz}, matches {@code pattern}. */
+  boolean hasExtension(String pattern) {
+    return name.matches("(?is).*\\.(" + pattern + ")(\\.gz)?");
   }
 
   /** Opens the text; reading fails at bytes that are invalid in its encoding. */
@@ -69,32 +162,45 @@ final class InputFile {
 
   private LogLakeException createReadError(IOException cause) {
     return createError(
-        cause instanceof CharacterCodingException
-            ? "not valid "
-                + options.charset()
-                + " text; pass its encoding, such as --encoding windows-1252"
-            : cause instanceof java.io.EOFException
-                ? "the gzip data is truncated"
-                : String.valueOf(cause.getMessage()));
+        switch (cause) {
+          case CharacterCodingException _ ->
+              "not valid %s text; pass its encoding, such as --encoding windows-1252"
+                  .formatted(options.charset());
+          case EOFException _ -> "the gzip data is truncated";
+          case CSVException _ -> cause.getMessage() + "; if quotes are text, pass --quoting none";
+          case JsonParseException invalid ->
+              "invalid JSON on line %d: %s"
+                  .formatted(invalid.getLocation().getLineNr(), invalid.getOriginalMessage());
+          default -> String.valueOf(cause.getMessage());
+        });
   }
 
-  private ImportOptions.Format getFormat() throws IOException {
-    String lowerCaseName = name.toLowerCase(Locale.ROOT).replaceFirst("\\.gz$", "");
+  /** Returns the first text after any whitespace. Fails for a known binary format. */
+  private String readStart() throws IOException {
+    try (BOMInputStream input = openBytes()) {
+      byte[] bytes = input.readNBytes(BUFFER_BYTES);
+      String latin1Text = new String(bytes, StandardCharsets.ISO_8859_1);
+      SIGNATURES_BY_UNSUPPORTED_FORMAT.forEach(
+          (format, signature) -> {
+            if (Pattern.compile(signature).matcher(latin1Text).lookingAt()) {
+              throw createError(
+                  "it is %s; extract or convert it to JSON or CSV, plain or gzip"
+                      .formatted(format));
+            }
+          });
+      return new String(bytes, getCharset(input)).stripLeading();
+    }
+  }
+
+  private ImportOptions.Format getFormat(String start) {
     if (options.format() != null) {
       return options.format();
     }
-    if (lowerCaseName.matches(".*\\.(jsonl?|ndjson)")) {
-      return ImportOptions.Format.JSON;
-    }
-    if (lowerCaseName.matches(".*\\.[ct]sv")) {
-      return ImportOptions.Format.CSV;
-    }
-    try (BOMInputStream input = openBytes()) {
-      String start = new String(input.readNBytes(BUFFER_BYTES), getCharset(input)).stripLeading();
-      return start.startsWith("{") || start.startsWith("[")
-          ? ImportOptions.Format.JSON
-          : ImportOptions.Format.CSV;
-    }
+    boolean isCsv = hasExtension("[ct]sv") || !options.columnNames().isEmpty();
+    return hasExtension("jsonl?|ndjson")
+            || (!isCsv && (start.startsWith("{") || start.startsWith("[")))
+        ? ImportOptions.Format.JSON
+        : ImportOptions.Format.CSV;
   }
 
   private void readJsonLines(ObjLongConsumer<byte[]> consumer) throws IOException {
@@ -104,18 +210,11 @@ final class InputFile {
       BufferedReader reader =
           createReader(input, isUtf8 ? StandardCharsets.ISO_8859_1 : getCharset(input));
       long lineNumber = 0;
-      boolean isFirstRecord = true;
       for (String line = reader.readLine(); line != null; line = reader.readLine()) {
         lineNumber++;
         if (line.isBlank()) {
           continue;
         }
-        if (isFirstRecord && line.matches("(?s)\\s*+(\\{\\s*+|\\[\\s*+(\\{.*)?)")) {
-          throw createError(
-              "line %d starts a JSON array or an indented object, but JSON Lines has one object a line; convert it, for example with jq -c"
-                  .formatted(lineNumber));
-        }
-        isFirstRecord = false;
         consumer.accept(
             line.getBytes(isUtf8 ? StandardCharsets.ISO_8859_1 : StandardCharsets.UTF_8),
             lineNumber);

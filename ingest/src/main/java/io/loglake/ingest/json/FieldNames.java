@@ -1,7 +1,6 @@
 package io.loglake.ingest.json;
 
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -17,8 +16,7 @@ final class FieldNames {
   private static final int INLINE_BYTES = 2 * Long.BYTES;
   private static final int CACHE_SLOT_COUNT = 2 * MAX_CACHED_NAMES;
 
-  private final Map<String, ColumnBuffer> columnsByName = new HashMap<>();
-  private final Map<String, ColumnBuffer> columnsByFoldedName = new HashMap<>();
+  private final ColumnMatcher<ColumnBuffer> columnMatcher;
   private final @Nullable Field[] cache = new Field[CACHE_SLOT_COUNT];
   private int cachedCount;
 
@@ -80,10 +78,6 @@ final class FieldNames {
   }
 
   FieldNames(List<ColumnBuffer> columns) {
-    for (ColumnBuffer column : columns) {
-      columnsByName.put(column.column.name(), column);
-      columnsByFoldedName.putIfAbsent(foldCase(column.column.name()), column);
-    }
   }
 
   /**
@@ -128,14 +122,9 @@ final class FieldNames {
 
   private Field createField(JsonScanner scanner, int start, int end) {
     String name = scanner.getString();
-    ColumnBuffer exactColumn = columnsByName.get(name);
+    ColumnBuffer column = columnMatcher.findColumn(name);
     return new Field(
         Arrays.copyOfRange(scanner.bytes, start, end),
-        exactColumn != null ? exactColumn : columnsByFoldedName.get(foldCase(name)),
-        exactColumn != null);
-  }
-
-  private static String foldCase(String name) {
-    return name.toUpperCase(Locale.ROOT).toLowerCase(Locale.ROOT);
+        column,
   }
 }

@@ -1,12 +1,14 @@
 package io.loglake.ingest.json;
 
 import io.loglake.core.table.Column;
+import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.Vectors;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,13 +21,16 @@ public final class RecordConverter {
   private static final int MAX_BATCH_INPUT_BYTES = 4 << 20;
   private static final int MAX_BATCH_VALUES = 1 << 18;
   private static final int BACKOFF_RECORD_COUNT = 256;
+  private static final int MAX_LISTED_COLUMNS = 3;
   private static final int BYTE_ORDER_MARK = 0xbfbbef;
 
   private final JsonScanner scanner = new JsonScanner();
   private final ValueReader valueReader;
   private final FieldNames fieldNames;
+  private final String unmatchedRecordReason;
   private final int rowCapacity;
   private final List<ColumnBuffer> columns;
+  private final List<ColumnBuffer> userColumns;
   private final ColumnBuffer[] requiredColumns;
   private final ColumnBuffer partitionColumn;
   private final ColumnBuffer offsetColumn;
@@ -47,6 +52,7 @@ public final class RecordConverter {
   private int rowCount;
   private long inputBytes;
   private long recordNumber;
+  private boolean hasMatchedField;
 
   /** The result of the records added since the previous call of {@link #takeBatches}. */
   public record Batches(Batch rows, Batch rejectedRows) {
@@ -56,14 +62,14 @@ public final class RecordConverter {
   }
 
   public RecordConverter(TableSchema schema, EpochUnit epochUnit) {
+
     rowCapacity =
         Math.clamp(MAX_BATCH_VALUES / schema.columns().size(), 1, ColumnBuffer.MAX_ROW_CAPACITY);
     columns =
         schema.columns().stream()
             .map(column -> new ColumnBuffer(column, rowCapacity, epochUnit))
             .toList();
-    List<ColumnBuffer> userColumns =
-        columns.stream().filter(buffer -> !buffer.column.isHidden()).toList();
+    userColumns = columns.stream().filter(buffer -> !buffer.column.isHidden()).toList();
     requiredColumns =
         userColumns.stream()
             .filter(buffer -> !buffer.column.nullable())
@@ -72,6 +78,11 @@ public final class RecordConverter {
     offsetColumn = columns.get(schema.getColumnIndex(Column.SOURCE_OFFSET.fieldId()));
     arrivalColumn = columns.get(schema.getColumnIndex(Column.ARRIVAL_TIME.fieldId()));
     fieldNames = new FieldNames(userColumns);
+    unmatchedRecordReason =
+        userColumns.stream()
+            .limit(MAX_LISTED_COLUMNS)
+            .map(buffer -> buffer.column.name())
+            .collect(Collectors.joining(", ", "No field matches a column, such as ", ""));
     group = new RecordGroup(epochUnit);
     valueReader = new ValueReader(scanner, epochUnit);
   }
@@ -149,6 +160,9 @@ public final class RecordConverter {
     for (ColumnBuffer column : requiredColumns) {
       endRow = column.findNull(rowCount, endRow);
     }
+    if (requiredColumns.length == 0) {
+      endRow = findAllNullRow(endRow);
+    }
     int validEnd = start + endRow - rowCount;
     if (validEnd < end) {
       for (ColumnBuffer column : columns) {
@@ -160,6 +174,19 @@ public final class RecordConverter {
     arrivalColumn.setNumbers(rowCount, groupArrivals, start, validEnd);
     rowCount = endRow;
     return validEnd;
+  }
+
+  /** Returns the first new row that is NULL in every column, or {@code endRow}. */
+  private int findAllNullRow(int endRow) {
+    int row = rowCount;
+    for (int index = 0; index < userColumns.size() && row < endRow; ) {
+      ColumnBuffer column = userColumns.get(index++);
+      if (!column.isNull[row]) {
+        row = column.findNull(row, endRow);
+        index = 0;
+      }
+    }
+    return row;
   }
 
   /** Returns whether the record became a row, and not a rejected record. */
@@ -220,6 +247,7 @@ public final class RecordConverter {
     int position = bytes[0] == '{' ? 0 : findObjectStart();
     FieldNames.Field previous = fieldNames.recordStart;
     recordFields.clear();
+    hasMatchedField = false;
     while (true) {
       // The text of a first field starts with the brace, and that of any other with the comma.
       FieldNames.Field field = previous.next;
@@ -279,6 +307,7 @@ public final class RecordConverter {
       column.clearRows(rowCount, rowCount + 1);
     }
     column.lastRecord = record;
+    hasMatchedField = true;
     return valueReader.readValue(column, rowCount, bytes, position);
   }
 
@@ -290,6 +319,10 @@ public final class RecordConverter {
           throw new InvalidRecordException(column.error);
         }
       }
+    }
+    // An empty object is the row of NULLs of a producer that omits null fields.
+    if (!hasMatchedField && !recordFields.isEmpty()) {
+      throw new InvalidRecordException(unmatchedRecordReason);
     }
     for (ColumnBuffer column : requiredColumns) {
       if (column.isNull[rowCount]) {

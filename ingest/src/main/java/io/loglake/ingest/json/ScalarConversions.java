@@ -70,7 +70,7 @@ final class ScalarConversions {
   }
 
   private static long convertDate(String text) {
-    long millis = parseIsoMillis(text);
+    long millis = parseTimestampMillis(text);
     if (millis == IsoTimestamps.INVALID || millis % IsoTimestamps.MILLIS_PER_DAY != 0) {
       throw new InvalidRecordException("is not a date of the form YYYY-MM-DD");
     }
@@ -79,9 +79,10 @@ final class ScalarConversions {
 
   private static long convertTimestamp(String text, EpochUnit epochUnit) {
     if (!NUMBER.matcher(text).matches()) {
-      long millis = parseIsoMillis(text);
+      long millis = parseTimestampMillis(text);
       if (millis == IsoTimestamps.INVALID) {
-        throw new InvalidRecordException("is neither an epoch number nor an ISO 8601 timestamp");
+        throw new InvalidRecordException(
+            "is neither an epoch number nor an unambiguous timestamp, such as ISO 8601");
       }
       return millis;
     }
@@ -93,6 +94,14 @@ final class ScalarConversions {
               .formatted(Ascii.toLowerCase(epochUnit.name())));
     }
     return millis.setScale(0, RoundingMode.FLOOR).longValueExact();
+  }
+
+  private static long parseTimestampMillis(String text) {
+    long millis = parseIsoMillis(text);
+    return millis == IsoTimestamps.INVALID
+            && TimestampFormats.convertToIso(text) instanceof String isoText
+        ? parseIsoMillis(isoText)
+        : millis;
   }
 
   private static long parseIsoMillis(String text) {

@@ -1,14 +1,17 @@
 package io.loglake.ingest.writer;
 
+import com.google.common.base.Throwables;
 import io.loglake.core.table.TableDefinition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +48,7 @@ final class CheckpointPipeline implements AutoCloseable {
 
   private long nextSealNanos = System.nanoTime();
   private volatile boolean isClosed;
+  private volatile @Nullable String lastFailure;
 
   /** {@code linger} is the least time that a first segment waits for more. */
   CheckpointPipeline(WriterContext context, TableDefinition table, Duration linger) {
@@ -60,6 +64,14 @@ final class CheckpointPipeline implements AutoCloseable {
   boolean isFull() {
     return context.memory().isExhausted()
         || pendingCount.get() >= context.node().coreCount() + EXTRA_PENDING_COUNT;
+  }
+
+  /** Returns why checkpoints do not commit, if they do not. */
+  Optional<String> findFailure() {
+    return context
+        .checkpointWriter()
+        .findUploadFailure()
+        .or(() -> Optional.ofNullable(lastFailure));
   }
 
   boolean hasPendingCheckpoints() {
@@ -140,9 +152,12 @@ final class CheckpointPipeline implements AutoCloseable {
     try {
       if (!isClosed) {
         checkpoint.commitFiles(files.get());
+        lastFailure = null;
       }
     } catch (ExecutionException | InterruptedException | RuntimeException exception) {
       checkpoint.invalidateSessions();
+      lastFailure =
+          "The last checkpoint failed: " + Throwables.getRootCause(exception).getMessage();
       if (!isClosed) {
         context.getCounter("failures", table).increment();
         LOG.error(

@@ -22,6 +22,9 @@ final class PartitionTask {
   /** The records behind the end of the log at the last fetch. */
   volatile long lagRecords;
 
+  /** Why the last attempt to read failed, or null if it succeeded. */
+  volatile @Nullable String failure;
+
   final AtomicLong recentRecordCount = new AtomicLong();
 
   /** Where the session started. */

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -46,6 +47,17 @@ final class ReaderGroup implements AutoCloseable {
 
   Collection<PartitionTask> getTasks() {
     return tasks.values();
+  }
+
+  /** Returns the cause of each partition's current failure. */
+  Map<Integer, String> listFailures() {
+    Map<Integer, String> causes = new HashMap<>();
+    for (PartitionTask task : tasks.values()) {
+      Optional.ofNullable(task.failure)
+          .or(pipeline::findFailure)
+          .ifPresent(cause -> causes.put(task.share.partition(), cause));
+    }
+    return causes;
   }
 
   /** Starts and ends tasks. The tasks that stay are not interrupted. */

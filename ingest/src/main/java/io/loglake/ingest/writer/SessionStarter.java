@@ -7,6 +7,7 @@ import io.loglake.ingest.CheckpointWriter;
 import io.loglake.ingest.IngestAdmin;
 import io.loglake.ingest.SourceTopics;
 import io.loglake.ingest.StoppedPartition;
+import io.loglake.ingest.TopicLifecycle;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -62,13 +63,20 @@ final class SessionStarter {
                     .toList(),
                 OffsetSpec.earliest(),
                 OFFSET_TIMEOUT);
+    Optional<Map<Integer, Long>> requiredOffsets =
+        new TopicLifecycle(context.catalog(), context.topics())
+            .findRequiredStartOffsets(snapshot.get().getDefinition(), topic.get());
     for (PartitionTask task : tasks) {
       int partition = task.share.partition();
       SourcePosition committed = positions.get(partition);
       if (committed != null && !stoppedPartitions.contains(partition)) {
         task.startSession(committed);
       } else if (earliestOffsets.get(partition) instanceof Long earliestOffset) {
-        task.startSession(new SourcePosition(topicId, earliestOffset, -1));
+        long startOffset =
+            requiredOffsets
+                .map(offsets -> offsets.getOrDefault(partition, 0L))
+                .orElse(earliestOffset);
+        task.startSession(new SourcePosition(topicId, startOffset, -1));
         // Committing the first position pins the topic id and makes later expiry visible.
         task.isRangeRequired = true;
       }

@@ -1,17 +1,22 @@
 package io.loglake.ingest.writer;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.loglake.catalog.TableOptions;
+import io.loglake.core.table.Column;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
+import io.loglake.core.table.TableSchema;
+import io.loglake.core.vector.LongVector;
 import io.loglake.ingest.SourceTopics;
 import io.loglake.ingest.fetch.BatchDecoder;
 import io.loglake.ingest.fetch.BatchFetcher;
 import io.loglake.ingest.fetch.FetchResult;
-import io.loglake.ingest.json.EpochUnit;
 import io.loglake.ingest.json.RecordConverter;
 import io.micrometer.core.instrument.Counter;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,6 +24,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +60,7 @@ final class SourceReader {
   private volatile Set<PartitionTask> assignedTasks = Set.of();
   private volatile double slowdownFactor = 1;
   private volatile boolean isStopping;
+  private boolean hasProducerTimestamps;
   private long inputBytes;
   private long conversionNanos;
   private long conversionEndNanos = System.nanoTime();
@@ -64,7 +72,7 @@ final class SourceReader {
     this.topicId = topicId;
     this.pipeline = pipeline;
     sessionStarter = new SessionStarter(context, table, topicId);
-    converter = new RecordConverter(table.schema(), EpochUnit.getTableUnit(table));
+    converter = new RecordConverter(table);
     inputBytesCounter = context.getCounter("input.bytes", table);
     throttledSecondsCounter = context.getCounter("throttled.seconds", table);
     thread =
@@ -114,6 +122,7 @@ final class SourceReader {
               new BatchFetcher(
                   context.topics().createClientProperties(),
                   SourceTopics.getTopicName(table),
+                  TableOptions.parse(table).allowsCompactedTopic(),
                   fetchedBytes::increment)) {
         while (!isStopping) {
           readForOneInterval(fetcher, decoder);
@@ -123,6 +132,8 @@ final class SourceReader {
         advancedTasks.clear();
         converter.takeBatches();
         if (!isStopping) {
+          assignedTasks.forEach(
+              task -> task.failure = "Cannot read the topic: " + exception.getMessage());
           context.getCounter("failures", table).increment();
           LOG.warn(
               "Reader of table {} restarts from the committed offsets", table.name(), exception);
@@ -152,8 +163,10 @@ final class SourceReader {
       long startNanos = System.nanoTime();
       for (FetchResult result : results) {
         PartitionTask task = Objects.requireNonNull(tasksByPartition.get(result.partition()));
+        task.failure = result instanceof FetchResult.Failed failed ? failed.cause() : null;
         switch (result) {
           case FetchResult.Batches batches -> convertBatches(task, batches, decoder);
+          case FetchResult.Failed _, FetchResult.Idle _ -> {}
           case FetchResult.OutOfRange _ -> handleMissingOffset(task, OptionalLong.empty());
           case FetchResult.Diverged diverged ->
               handleMissingOffset(task, OptionalLong.of(diverged.divergentOffset()));
@@ -180,7 +193,12 @@ final class SourceReader {
     long startOffset = task.position.nextOffset();
     long stripeEnd = task.share.getStripeEnd(startOffset);
     for (FetchResult.SourceBatch batch : result.batches()) {
-      convertBatch(task, batch, stripeEnd, decoder);
+      try {
+        convertBatch(task, batch, stripeEnd, decoder);
+      } catch (UncheckedIOException | KafkaException exception) {
+        restartTask(task, "Cannot decode a Kafka batch: " + exception.getMessage());
+        return;
+      }
       if (task.position.nextOffset() == stripeEnd) {
         break;
       }
@@ -194,6 +212,17 @@ final class SourceReader {
           task.position = new SourcePosition(topicId, task.share.findNextOffset(stripeEnd), -1);
       task.isFetching = false;
     }
+  }
+
+  /** Discards the uncommitted rows of {@code task}, and keeps those of the other tasks. */
+  private void restartTask(PartitionTask task, String cause) {
+    task.failure = cause;
+    context.getCounter("failures", table).increment();
+    task.invalidateSession();
+    // A checkpoint finds the rows to discard by their range.
+    advancedTasks.add(task);
+    appendSegment();
+    task.endSession();
   }
 
   /**
@@ -215,13 +244,25 @@ final class SourceReader {
       return;
     }
     if (batch.isVisible()) {
+      // Retention must not depend on a producer's clock.
+      hasProducerTimestamps = header.timestampType() != TimestampType.LOG_APPEND_TIME;
+      long minArrivalMillis =
+          hasProducerTimestamps && table.schema().timeFieldId() == Column.ARRIVAL_TIME.fieldId()
+              ? context.node().clock().millis()
+              : Long.MIN_VALUE;
       decoder.decodeBatch(
           header,
           batch.bytes(),
           (offset, timestampMillis, bytes, start, length) -> {
             if (offset >= startOffset && offset < stripeEnd) {
               inputBytes += length;
-              converter.addRecord(bytes, start, length, partition, offset, timestampMillis);
+              converter.addRecord(
+                  bytes,
+                  start,
+                  length,
+                  partition,
+                  offset,
+                  Math.max(timestampMillis, minArrivalMillis));
               if (converter.isFull()) {
                 advanceTask(task, offset + 1, epoch);
                 appendSegment();
@@ -270,7 +311,17 @@ final class SourceReader {
       task.rangeStart = task.position;
     }
     advancedTasks.clear();
-    pipeline.appendSegment(new Segment(converter.takeBatches(), ranges));
+    RecordConverter.Batches batches = converter.takeBatches();
+    if (hasProducerTimestamps) {
+      // Rejected records always expire by their arrival time.
+      LongVector times =
+          (LongVector)
+              batches
+                  .rejectedRows()
+                  .getColumn(
+                      TableSchema.REJECTED_RECORDS.getColumnIndex(Column.ARRIVAL_TIME.fieldId()));
+      Arrays.fill(times.values(), 0, times.size(), context.node().clock().millis());
+    }
     inputBytesCounter.increment(inputBytes);
     inputBytes = 0;
   }

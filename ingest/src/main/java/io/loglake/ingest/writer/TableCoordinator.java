@@ -8,6 +8,7 @@ import io.loglake.ingest.Assignment;
 import io.loglake.ingest.IngestAdmin;
 import io.loglake.ingest.IngestSettings;
 import io.loglake.ingest.SourceTopics;
+import io.loglake.ingest.StallReport;
 import io.loglake.ingest.StoppedPartition;
 import io.loglake.ingest.VersionedProperty;
 import java.time.Duration;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -63,6 +65,9 @@ final class TableCoordinator {
     long committedOffset = -1;
     long lagRecords;
     long progressNanos = System.nanoTime();
+
+    /** Like {@link #progressNanos}, but a new assignment does not reset it. */
+    long commitNanos = System.nanoTime();
   }
 
   TableCoordinator(WriterContext context, long tableId) {
@@ -102,6 +107,7 @@ final class TableCoordinator {
     SourceTopics.Topic topic = foundTopic.get();
     boolean areRatesKnown = !histories.isEmpty();
     double[] rates = measureRates(table, topic);
+    publishStalls(definition.tableId());
     VersionedProperty.Entry<Assignment> entry = property.read();
     Assignment previous = entry.value();
     if (!areRatesKnown && previous != null && previous.topicId().equals(topic.topicId())) {
@@ -195,6 +201,7 @@ final class TableCoordinator {
           || endOffset == null
           || stoppedPartitions.contains(partition)) {
         history.progressNanos = nowNanos;
+        history.commitNanos = nowNanos;
       }
       history.committedOffset = committedOffset;
       if (position != null && !stoppedPartitions.contains(partition)) {
@@ -209,14 +216,31 @@ final class TableCoordinator {
     return rates;
   }
 
+  private long getStallNanos() {
+    return Math.max(
+        MIN_STALL_TIME.toNanos(), STALL_INTERVAL_COUNT * context.checkpointInterval().toNanos());
+  }
+
+  /** Covers the stalls for which a writer reports no error, such as a call that never returns. */
+  private void publishStalls(long tableId) {
+    Map<Integer, String> causes = new HashMap<>();
+    histories.forEach(
+        (partition, history) -> {
+          if (System.nanoTime() - history.commitNanos > getStallNanos()) {
+            causes.put(
+                partition,
+                "No commit for over %d s, and no error: the writer is overloaded or blocked"
+                    .formatted(TimeUnit.NANOSECONDS.toSeconds(getStallNanos())));
+          }
+        });
+    StallReport.publishCauses(context.catalog(), tableId, StallReport.COORDINATOR_ID, causes);
+  }
+
   /** Leaves out writers that send heartbeats but commit nothing, such as one cut off from Kafka. */
   private Map<String, Integer> excludeStalledWriters(
       @Nullable Assignment assignment, Map<String, Integer> writers) {
     long nowNanos = System.nanoTime();
-    long stallNanos =
-        Math.max(
-            MIN_STALL_TIME.toNanos(),
-            STALL_INTERVAL_COUNT * context.checkpointInterval().toNanos());
+    long stallNanos = getStallNanos();
     excludedUntilNanos.values().removeIf(untilNanos -> nowNanos - untilNanos >= 0);
     if (assignment != null) {
       Predicate<Integer> isStalled =

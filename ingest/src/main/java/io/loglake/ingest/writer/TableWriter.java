@@ -3,6 +3,7 @@ package io.loglake.ingest.writer;
 import com.google.common.primitives.Doubles;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.Checkpoint;
+import io.loglake.catalog.TableOptions;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
@@ -59,6 +60,7 @@ final class TableWriter implements AutoCloseable {
   boolean isCurrent(TableDefinition definition, String currentTopicId) {
     return topicId.equals(currentTopicId)
         && SourceTopics.getTopicName(table).equals(SourceTopics.getTopicName(definition))
+        && allowsCompactedTopic(table) == allowsCompactedTopic(definition)
         && Checkpoint.computeParsingFingerprint(table)
             == Checkpoint.computeParsingFingerprint(definition);
   }
@@ -81,6 +83,13 @@ final class TableWriter implements AutoCloseable {
   /** See {@link ReaderGroup#tryFinish}. */
   boolean tryFinish() {
     return getGroups().stream().filter(group -> !group.tryFinish()).toList().isEmpty();
+  }
+
+  /** Returns the cause of each partition's current failure. */
+  Map<Integer, String> listFailures() {
+    Map<Integer, String> causes = new HashMap<>();
+    getGroups().forEach(group -> causes.putAll(group.listFailures()));
+    return causes;
   }
 
   int getTaskCount() {
@@ -166,5 +175,9 @@ final class TableWriter implements AutoCloseable {
     Catalog.Property property = context.catalog().getProperties(key).get(key);
     Double debt = property == null ? null : Doubles.tryParse(property.value());
     return debt == null ? 1 : Math.clamp(Math.pow(debt, 4), 1, MAX_SLOWDOWN_FACTOR);
+  }
+
+  private static boolean allowsCompactedTopic(TableDefinition definition) {
+    return TableOptions.parse(definition).allowsCompactedTopic();
   }
 }

@@ -1,6 +1,7 @@
 package io.loglake.ingest.writer;
 
 import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.ingest.IngestSettings;
@@ -11,22 +12,29 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Deletes records from the topics that LogLake created, once every table that reads them has
  * committed them in a catalog backup that is at least {@code kafka.trim_delay} old.
  */
 final class TopicTrimmer {
+  private static final Logger LOG = LoggerFactory.getLogger(TopicTrimmer.class);
+
   private final WriterContext context;
   private final long delayNanos;
   private final Deque<Backup> backups = new ArrayDeque<>();
 
   private record Backup(
-      long snapshotId, long seenNanos, Map<Long, Map<Integer, SourcePosition>> positionsByTable) {}
+      long snapshotId, long seenNanos, Map<Long, Map<Integer, SourcePosition>> positionsByTable) {
+    Map<Integer, SourcePosition> getPositions(TableSnapshot table) {
+      return positionsByTable.getOrDefault(table.getDefinition().tableId(), Map.of());
+    }
+  }
 
   TopicTrimmer(WriterContext context) {
     this.context = context;
@@ -35,7 +43,12 @@ final class TopicTrimmer {
 
   void trimTopics() {
     long snapshotId = context.catalog().getBackupSnapshotId();
-    if (snapshotId > 0 && (backups.isEmpty() || backups.getLast().snapshotId() != snapshotId)) {
+    if (snapshotId == 0) {
+      // The catalog is suspended or was restored, so the earlier backups may not be its own.
+      backups.clear();
+      return;
+    }
+    if (backups.isEmpty() || backups.getLast().snapshotId() != snapshotId) {
       try (CatalogSnapshot snapshot = context.catalog().openSnapshot(snapshotId)) {
         backups.add(
             new Backup(
@@ -48,41 +61,51 @@ final class TopicTrimmer {
                             TableSnapshot::getSourcePositions))));
       }
     }
+    Backup newestBackup = backups.getLast();
     Backup backup = null;
     while (!backups.isEmpty() && System.nanoTime() - backups.getFirst().seenNanos() >= delayNanos) {
       backup = backups.removeFirst();
     }
-    if (backup == null) {
-      return;
+    if (backup != null) {
+      trimBelowBackups(backup, newestBackup);
     }
+  }
+
+  /** After a restore, {@code newestBackup} can have lower positions than {@code backup}. */
+  private void trimBelowBackups(Backup backup, Backup newestBackup) {
     try (CatalogSnapshot latest = context.catalog().openLatestSnapshot()) {
       for (var tablesOfTopic :
           latest.getTables().stream()
               .collect(
                   Collectors.groupingBy(table -> SourceTopics.getTopicName(table.getDefinition())))
               .entrySet()) {
-        Optional<SourceTopics.Topic> topic =
-            context
-                .topics()
-                .findTopic(tablesOfTopic.getKey())
-                .filter(context.topics()::isOwnedTopic);
-        if (topic.isPresent()) {
-          trimTopic(topic.get(), tablesOfTopic.getValue(), backup);
+        try {
+          context
+              .topics()
+              .findTopic(tablesOfTopic.getKey())
+              .filter(topic -> context.topics().isOwnedTopic(topic.topicId()))
+              .ifPresent(topic -> trimTopic(topic, tablesOfTopic.getValue(), backup, newestBackup));
+        } catch (LogLakeException exception) {
+          LOG.warn("Cannot trim topic {}: {}", tablesOfTopic.getKey(), exception.getMessage());
+          // The next call retries, even if no newer backup is written.
+          if (!backup.equals(backups.peekFirst())) {
+            backups.addFirst(backup);
+          }
         }
       }
     }
   }
 
-  private void trimTopic(SourceTopics.Topic topic, List<TableSnapshot> tables, Backup backup) {
+  private void trimTopic(
+      SourceTopics.Topic topic, List<TableSnapshot> tables, Backup backup, Backup newestBackup) {
     List<Map<Integer, SourcePosition>> bounds =
         tables.stream()
             .flatMap(
                 table ->
                     Stream.of(
                         table.getSourcePositions(),
-                        backup
-                            .positionsByTable()
-                            .getOrDefault(table.getDefinition().tableId(), Map.of())))
+                        backup.getPositions(table),
+                        newestBackup.getPositions(table)))
             .toList();
     Set<Integer> stoppedPartitions =
         tables.stream()

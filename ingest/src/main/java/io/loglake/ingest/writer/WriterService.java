@@ -1,5 +1,6 @@
 package io.loglake.ingest.writer;
 
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
@@ -43,6 +44,7 @@ public final class WriterService implements AutoCloseable {
 
   private final WriterContext context;
   private final IngestCoordinator coordinator;
+  private final StallPublisher stallPublisher;
   private final ScheduledExecutorService supervisor =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("ingest-supervisor").factory());
@@ -53,6 +55,7 @@ public final class WriterService implements AutoCloseable {
   private WriterService(WriterContext context) {
     this.context = context;
     coordinator = new IngestCoordinator(context);
+    stallPublisher = new StallPublisher(context);
   }
 
   /** Starts the service without blocking. */
@@ -89,6 +92,7 @@ public final class WriterService implements AutoCloseable {
         service.supervisor.scheduleWithFixedDelay(
             service::runMaintenance, 0, MAINTENANCE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
     service.coordinator.start();
+    service.stallPublisher.start();
     return service;
   }
 
@@ -96,6 +100,7 @@ public final class WriterService implements AutoCloseable {
   @Override
   public void close() {
     coordinator.close();
+    stallPublisher.close();
     supervisor.close();
     long deadlineNanos = System.nanoTime() + SHUTDOWN_TIMEOUT.toNanos();
     while (!tableWriters.values().stream().filter(writer -> !writer.tryFinish()).toList().isEmpty()
@@ -117,6 +122,8 @@ public final class WriterService implements AutoCloseable {
       }
       snapshot.getTables().forEach(this::maintainTable);
       taskCount = tableWriters.values().stream().mapToInt(TableWriter::getTaskCount).sum();
+      stallPublisher.setFailures(
+          Map.copyOf(Maps.transformValues(tableWriters, TableWriter::listFailures)));
     } catch (RuntimeException exception) {
       LOG.warn("Writer maintenance failed", exception);
     }

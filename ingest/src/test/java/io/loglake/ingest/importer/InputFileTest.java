@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.LocalCatalog;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Vectors;
@@ -17,7 +18,9 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -29,7 +32,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class InputFileTest {
-  private static final TableSchema SCHEMA =
+  private static final TableDefinition TABLE =
       new LocalCatalog()
           .createTable(
               "orders",
@@ -38,14 +41,17 @@ class InputFileTest {
                   new Catalog.ColumnDefinition("note", DataType.VARCHAR, true),
                   new Catalog.ColumnDefinition("amount", DataType.createDecimal(8, 2), true),
                   new Catalog.ColumnDefinition("tags", DataType.MAP, true)),
-              Map.of())
-          .schema();
+              Map.of());
+  private static final TableSchema SCHEMA = TABLE.schema();
+  private static final ImportOptions DECIMAL_COMMA_OPTIONS =
+      new ImportOptions(null, StandardCharsets.UTF_8, "NA", true, List.of(), null, "");
   private static final String CLEAN_CSV =
       "order_id,note,amount,tags\n1,\"é, \"\"x\"\"\",1.50,\"{\"\"a\"\":1}\"\n2,,,\n";
   private static final String JSON_LINES =
       "{\"order_id\":1,\"note\":\"é, \\\"x\\\"\",\"amount\":1.5,\"tags\":{\"a\":1}}\n{\"order_id\":2}\n";
   private static final String EXPECTED_ROWS = "[[1, é, \"x\", 150, {a=1}], [2, null, null, null]]";
 
+  private final List<String> warnings = new ArrayList<>();
   @TempDir private Path directory;
 
   static Stream<String> listEquivalentTexts() {
@@ -61,6 +67,9 @@ class InputFileTest {
         "tags\torder_id\tnote\tamount\n{\"a\":1}\t1\té, \"x\"\t1.50\n\t2\t\t\n",
         "\"order_id\",\"note\",\"amount\",\"tags\"\n\"1\",\"é, \"\"x\"\"\",\"1.50\",\"{\"\"a\"\":1}\"\n\"2\",\"\",\"\",\"\"\n",
         JSON_LINES,
+        JSON_LINES.replace("order_id", "orderId"),
+        JSON_LINES.replace("{", "{\n  "),
+        "[" + JSON_LINES.strip().replace("\n", ",") + "]\n",
         "\uFEFF\r\n" + JSON_LINES.replace("\n", "\r\n \r\n"));
   }
 
@@ -83,7 +92,11 @@ class InputFileTest {
     byte[] bytes =
         "order_id;note;amount\n1.000;é;1.234,5\n2;\"\";NA\n".getBytes(StandardCharsets.ISO_8859_1);
 
-    assertThat(readRows(bytes, new ImportOptions(null, StandardCharsets.ISO_8859_1, "NA", true)))
+    assertThat(
+            readRows(
+                bytes,
+                new ImportOptions(
+                    null, StandardCharsets.ISO_8859_1, "NA", true, List.of(), null, "")))
         .isEqualTo("[[1000, é, 123450, null], [2, , null, null]]");
     assertThatThrownBy(() -> readRows(bytes, ImportOptions.DEFAULTS))
         .hasMessageContaining("--encoding");
@@ -102,7 +115,18 @@ class InputFileTest {
       order_id,note\\n1,"a          | EOF reached
       order_id\\n1.23457E+18        | rounded by a spreadsheet
       order_id;note\\n1.000;a       | --decimal-comma
-      [{"order_id":1}]              | JSON array
+      order_id,note\\n25.000,a      | line 2: 25.000 in column order_id
+      order_id\\n5.41E+08           | rounded by a spreadsheet
+      order_id\\n1.2345678e17       | rounded by a spreadsheet
+      order_id;amount\\n1;1.250\\n2;3,5 | line 2: 1.250 in column amount
+      1,a\\n2,b\\n3,note\\n4,c       | line 3 may be a header or a row
+      1,order_id\\n2,b              | --columns
+      alice,note\\nbob,b            | --columns
+      1,a\\norder_id,note\\n2,b      | line 1 may be a row
+      order_id,note\\n1,"a\\n2,b\\n3,c" | quotes join lines 2 to 4
+      order_id,note\\n1,"a" b       | --quoting none
+      [{"order_id":1},\\n{"order_id" | invalid JSON on line 2
+      [{"order_id":1}               | invalid JSON on line 1
       """)
   void namesTheCauseOfAnUnreadableFile(String text, String expectedMessage) {
     assertThatThrownBy(
@@ -111,6 +135,92 @@ class InputFileTest {
                     text.replace("\\n", "\n").getBytes(StandardCharsets.UTF_8),
                     ImportOptions.DEFAULTS))
         .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void keepsLiteralQuotesOfTsv() throws IOException {
+    assertThat(readRows("order_id\tnote\n1\t\"red shoes\n2\t\"hat\"\n3\tmonitor 27\"\n4\tb\n"))
+        .isEqualTo(
+            "[[1, \"red shoes, null, null], [2, \"hat\", null, null], [3, monitor 27\", null, null], [4, b, null, null]]");
+  }
+
+  @Test
+  void readsQuotedCellsThatSpanLines() throws IOException {
+    String text = "order_id|note\n1|\"27\"\"\nSpringfield, IL\"\n";
+
+    assertThat(List.of(readRows(text.replace('|', '\t')), readRows(text.replace('|', ','))))
+        .containsOnly("[[1, 27\"\nSpringfield, IL, null, null]]");
+  }
+
+  @Test
+  void quotingOptionSelectsAReadingOfAmbiguousQuotes() throws IOException {
+    String text = "1,\"a\n2,b\"\n";
+
+    assertThat(readRows(text, createHeaderlessOptions(ImportOptions.Quoting.CSV)))
+        .isEqualTo("[[1, a\n2,b, null, null]]");
+    assertThat(readRows(text, createHeaderlessOptions(ImportOptions.Quoting.NONE)))
+        .isEqualTo("[[1, \"a, null, null], [2, b\", null, null]]");
+  }
+
+  @Test
+  void readsEveryRowOfAFileWithoutAHeader() throws IOException {
+    assertThat(readRows("1;a,b\n2;note\n", createHeaderlessOptions(null)))
+        .isEqualTo("[[1, a,b, null, null], [2, note, null, null]]");
+  }
+
+  @Test
+  void readsEachConcatenatedExportByItsOwnHeader() throws IOException {
+    assertThat(
+            readRows(
+                "Orders\norder_id,note\n1,a\n,\n\uFEFF\"order_id\",note,amount\n2,b,3\nNote,Order ID\nc,3\n"))
+        .isEqualTo("[[1, a, null, null], [2, b, 300, null], [3, c, null, null]]");
+    assertThat(warnings)
+        .containsExactly(
+            "skipping the lines above the header on line 2",
+            "line 5 is a header, not a row",
+            "line 7 is a header, not a row",
+            "skipping rows without any value: 1");
+  }
+
+  @Test
+  void keepsQuotedNullTextInATextColumn() throws IOException {
+    assertThat(
+            readRows(
+                "\"order_id\";\"note\";\"amount\"\n1;\"NA\";\"NA\"\n2;NA;NA\n3;\"\";\n4;;\n",
+                DECIMAL_COMMA_OPTIONS))
+        .isEqualTo(
+            "[[1, NA, null, null], [2, null, null, null], [3, , null, null], [4, null, null, null]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"0.125|1,5", "12.5|1,5", "1,234.50|1,5", "1.250E-1|1,5", "12.500|7"})
+  void refusesADecimalPointUnderDecimalComma(String value, String otherValue) {
+    assertThatThrownBy(
+            () ->
+                readRows(
+                    "order_id;amount\n1;%s\n2;%s\n".formatted(value, otherValue),
+                    DECIMAL_COMMA_OPTIONS))
+        .hasMessageContainingAll("line 2: " + value, "decimal point");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "504b0304ff,zip",
+    "425a6839314159265359ff,bzip2",
+    "504152311504ff,Parquet",
+    "28b52ffd,zstd"
+  })
+  void namesAnUnsupportedFormat(String hexContent, String expectedName) {
+    assertThatThrownBy(() -> readRows(HexFormat.of().parseHex(hexContent), ImportOptions.DEFAULTS))
+        .hasMessageContaining(expectedName);
+  }
+
+  @Test
+  void keepsTheTextOfNumbersInAJsonArray() throws IOException {
+    assertThat(readRows("[{\"order_id\":9007199254740993,\"note\":1.50e+3}]\n[]"))
+        .isEqualTo("[[9007199254740993, 1.50e+3, null, null]]");
   }
 
   @Test
@@ -123,11 +233,26 @@ class InputFileTest {
         .hasMessageContaining("truncated");
   }
 
+  private static ImportOptions createHeaderlessOptions(ImportOptions.Quoting quoting) {
+    return new ImportOptions(
+        null, StandardCharsets.UTF_8, "", false, List.of("order_id", "note"), quoting, "");
+  }
+
+  private String readRows(String text) throws IOException {
+    return readRows(text, ImportOptions.DEFAULTS);
+  }
+
+  private String readRows(String text, ImportOptions options) throws IOException {
+    return readRows(text.getBytes(StandardCharsets.UTF_8), options);
+  }
+
   private String readRows(byte[] content, ImportOptions options) throws IOException {
     RecordConverter converter = new RecordConverter(SCHEMA, EpochUnit.MS);
     new InputFile("input", Files.write(directory.resolve("input"), content), options)
         .readRecords(
-            SCHEMA, (record, _) -> converter.addRecord(record, 0, record.length, 0, 0, 0), _ -> {});
+            TABLE,
+            (record, _) -> converter.addRecord(record, 0, record.length, 0, 0, 0),
+            warnings::add);
     return Vectors.toRows(
             SCHEMA.columns().subList(0, 4).stream().map(Column::type).toList(),
             converter.takeBatches().rows())

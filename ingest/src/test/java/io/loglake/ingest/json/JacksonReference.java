@@ -3,6 +3,7 @@ package io.loglake.ingest.json;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.google.common.base.CharMatcher;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.type.DataType;
@@ -30,10 +31,11 @@ import java.util.stream.Stream;
 /** The record rules implemented with Jackson, BigDecimal and java.time, as an oracle. */
 final class JacksonReference {
   private static final JsonFactory FACTORY = new JsonFactory();
+  private static final CharMatcher WORD_SEPARATORS = CharMatcher.anyOf("_-# \t\r\n\f");
   private static final Pattern NUMBER = Pattern.compile("[+-]?[0-9.]+([eE][+-]?[0-9]{1,9})?");
   private static final Pattern TIMESTAMP =
       Pattern.compile(
-          "((?!0000)\\d{4}-\\d\\d-\\d\\d)(?:[Tt ]([01]\\d:\\d\\d|2[0-3]:\\d\\d)(?:(:\\d\\d)(?:[.,](\\d+))?)?(?: ?([Zz]|UTC|[+-]\\d\\d(?::?\\d\\d)?))?)?");
+          "((?!0000)\\d{4}-\\d\\d-\\d\\d)(?:(?:[Tt:]|,? )([01]?\\d:\\d\\d|2[0-3]:\\d\\d)(?:(:\\d\\d)(?:[.,](\\d+))?)?(?: ?([Zz]|UTC|[+-]\\d\\d(?::?\\d\\d)?))?)?");
 
   private JacksonReference() {}
 
@@ -51,6 +53,7 @@ final class JacksonReference {
               .replaceFirst("^\uFEFF", "");
       List<Map.Entry<String, Value>> fields = parseObject(text);
       List<Object> row = new ArrayList<>();
+      boolean hasMatchedField = false;
       for (Column column :
           schema.columns().stream().filter(candidate -> !candidate.isHidden()).toList()) {
         Value value =
@@ -60,19 +63,23 @@ final class JacksonReference {
                     fields.reversed().stream()
                         .filter(
                             field ->
-                                field
-                                    .getKey()
-                                    .toUpperCase(Locale.ROOT)
-                                    .equals(column.name().toUpperCase(Locale.ROOT))))
+                                normalizeName(field.getKey()).equals(normalizeName(column.name()))))
                 .findFirst()
                 .map(Map.Entry::getValue)
                 .orElse(null);
+        hasMatchedField |= value != null;
         row.add(value == null || value.text() == null ? null : convertValue(column.type(), value));
       }
+      require(hasMatchedField || fields.isEmpty());
       return row;
     } catch (IOException | ArithmeticException | IllegalArgumentException | DateTimeException _) {
       return null;
     }
+  }
+
+  private static String normalizeName(String name) {
+    return (name.startsWith("_") ? "_" : "")
+        + WORD_SEPARATORS.removeFrom(name.toUpperCase(Locale.ROOT));
   }
 
   private static List<Map.Entry<String, Value>> parseObject(String text) throws IOException {
@@ -169,7 +176,9 @@ final class JacksonReference {
     LocalTime time =
         matcher.group(2) == null
             ? LocalTime.MIDNIGHT
-            : LocalTime.parse(matcher.group(2) + Objects.toString(matcher.group(3), ""));
+            : LocalTime.parse(
+                matcher.group(2).replaceFirst("^\\d:", "0$0")
+                    + Objects.toString(matcher.group(3), ""));
     String offset = Objects.toString(matcher.group(5), "Z");
     long fractionMillis =
         Long.parseLong((Objects.toString(matcher.group(4), "") + "000").substring(0, 3));

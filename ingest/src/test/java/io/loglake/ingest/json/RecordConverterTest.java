@@ -76,7 +76,23 @@ class RecordConverterTest {
       i | {"I":2}                               | 2
       i | {"\\u0069" : 5 }                      | 5
       i | \uFEFF {"i":6}                        | 6
-      i | {"x":{"i":1},"_source_offset":"x"}    | null
+      i | {"x":{"i":1},"_source_offset":"x","s":null} | null
+      i | {}                                    | null
+      i | {"I":1,"_i":2}                        | 1
+      a_name_of_more_than_twenty_four_bytes | {"aNameOfMoreThanTwentyFourBytes":1} | 1
+      a_name_of_more_than_twenty_four_bytes | {"A name of more than twenty-four bytes":1} | 1
+      t | {"t":"17/May/2015:08:05:32 +0000"}    | 1431849932000
+      t | {"t":"17/May/2015:01:05:32 -0700"}    | 1431849932000
+      t | {"t":"Sun, 17 May 2015 08:05:32 GMT"} | 1431849932000
+      t | {"t":"May 17, 2015 8:05:32 AM"}       | 1431849932000
+      t | {"t":"2015/05/17 08:05:32"}           | 1431849932000
+      t | {"t":"2015-05-17 08:05:32 GMT"}       | 1431849932000
+      t | {"t":"2015-05-17 08:05:32.5 +0000 UTC"} | 1431849932500
+      t | {"t":"20150517T080532Z"}              | 1431849932000
+      t | {"t":"20150517T100532.25+0200"}       | 1431849932250
+      t | {"t":"1970/1/1 12:01 AM"}             | 60000
+      t | {"t":"1970/1/1 12:00 PM"}             | 43200000
+      d | {"d":"02-Jan-1970"}                   | 1
       l | {"l":-9223372036854775808}            | -9223372036854775808
       l | {"l":"9223372036854775807"}           | 9223372036854775807
       n | {"n":9999.990}                        | 999999
@@ -133,6 +149,13 @@ class RecordConverterTest {
       {"t":1700000000}                  | epoch_unit
       {"t":1700000000000000}            | epoch_unit
       {"t":"2024-01-01T24:00:00"}       | ISO 8601
+      {"t":"03/04/2026 10:00:00"}       | unambiguous
+      {"t":"2026-03-04 10:00:00 CST"}   | unambiguous
+      {"t":"2026-03-04 10:00:00 GMT+2"} | unambiguous
+      {"t":"31/Feb/2015:08:05:32"}      | unambiguous
+      {"t":"01/Foo/2015:08:05:32"}      | unambiguous
+      {"t":"2026/03/04 13:00 PM"}       | unambiguous
+      {"payload":{"i":1}}               | No field matches a column, such as b, i, l
       {"x":01}                          | Invalid JSON
       {"x":"\\ud800"}                   | unpaired surrogate
       {"i":1}{"i":2}                    | text after the object
@@ -162,8 +185,28 @@ class RecordConverterTest {
   }
 
   @Test
+  void rejectsUnmatchedRecordsAmongRecordsWithOneFieldOrder() {
+    RecordConverter converter = new RecordConverter(SCHEMA, EpochUnit.MS);
+    for (int offset = 0; offset < 2000; offset++) {
+      String record =
+          switch (offset) {
+            case 900, 1700 -> "{\"x\":1}";
+            case 1200 -> "{\"x\":1,\"i\":null}";
+            default -> "{\"x\":1,\"i\":2}";
+          };
+      converter.addRecord(
+          record.getBytes(StandardCharsets.UTF_8), 0, record.length(), 0, offset, 0);
+    }
+
+    RecordConverter.Batches batches = converter.takeBatches();
+
+    assertThat(batches.rows().rowCount()).isEqualTo(1998);
+    assertThat(((LongVector) batches.rejectedRows().getColumn(3)).values()).startsWith(900, 1700);
+  }
+
+  @Test
   void acceptsDeepNestingAndWideMapsUpToOneMebibyte() {
-    String nested = "{\"x\":" + "[".repeat(500_000) + "]".repeat(500_000) + "}";
+    String nested = "{\"i\":1,\"x\":" + "[".repeat(500_000) + "]".repeat(500_000) + "}";
     String largest = nested + " ".repeat(RecordConverter.MAX_RECORD_BYTES - nested.length());
     String wide =
         IntStream.range(0, 80_000)

@@ -43,7 +43,7 @@ public final class Combiner {
     long arrivalNanos = System.nanoTime();
     ByteBuffer frames = ByteBuffer.wrap(message);
     Protocol.GroupTaskRequest request = Protocol.readJson(frames, Protocol.GroupTaskRequest.class);
-    QueryAccount account = new QueryAccount(services.memory());
+    QueryAccount account = new QueryAccount(services.memory(), request.task());
     CompletableFuture<byte[]> response =
         CompletableFuture.supplyAsync(
             () -> createResponse(request, frames, arrivalNanos, account),
@@ -91,7 +91,8 @@ public final class Combiner {
       List<TaskResult> results,
       QueryAccount account) {
     List<Batch> rows = TaskResult.listRows(results);
-    PlanNode combinePlan = results.size() == 1 ? null : Protocol.readFragment(frames).combinePlan();
+    PlanNode combinePlan =
+        results.size() == 1 ? null : Protocol.readFragment(frames, account).combinePlan();
     TaskOutput local =
         worker
             .getOutputs()

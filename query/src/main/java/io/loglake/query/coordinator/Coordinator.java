@@ -6,6 +6,7 @@ import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.engine.PlanExecutor;
+import io.loglake.engine.memory.MemoryPool;
 import io.loglake.query.layout.LayoutService;
 import io.loglake.query.plan.Fragmenter;
 import io.loglake.query.plan.StageEvaluator;

@@ -7,6 +7,7 @@ import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.PlanExecutor;
 import io.loglake.engine.QueryContext;
+import io.loglake.engine.memory.MemoryPool;
 import io.loglake.query.layout.ShardLayout;
 import io.loglake.query.plan.Fragmenter;
 import io.loglake.query.plan.Stage;
@@ -43,6 +44,7 @@ final class QueryExecution implements PlanExecutor.Execution {
   private final PlanExecutor.Request request;
   private final Coordinator.Services services;
   private final Executor stageThreads;
+  private final boolean isLookup;
   private final Runnable onClose;
   private final Duration timeout;
   private final long startNanos = System.nanoTime();
@@ -112,7 +114,7 @@ final class QueryExecution implements PlanExecutor.Execution {
     }
     BatchStream stream = attempt.openLocally(root);
     List<Batch> withheldBatches = new ArrayList<>();
-    for (long sizeBytes = 0; sizeBytes < WITHHELD_BYTES; ) {
+    for (long sizeBytes = 0; sizeBytes < maxWithheldBytes; ) {
       Batch batch = stream.readBatch();
       if (batch == null) {
         stream.close();
@@ -135,6 +137,16 @@ final class QueryExecution implements PlanExecutor.Execution {
 
   long getSnapshotId() {
     return request.snapshotId();
+  }
+
+  long getMaxMemoryBytes() {
+    return request.maxMemoryBytes();
+  }
+
+  MemoryPool.Owner createMemoryOwner(String attemptId) {
+    return services
+        .memory()
+        .createQueryOwner(
   }
 
   long getAgeMillis() {

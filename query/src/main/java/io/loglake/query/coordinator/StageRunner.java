@@ -1,5 +1,6 @@
 package io.loglake.query.coordinator;
 
+import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
@@ -50,6 +51,9 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
 
   private static final int MAX_PARALLEL_FETCH_COUNT = 4;
 
+  /** The pages, hash tables and output of a task, relative to its input. */
+  private static final long TASK_BYTES_PER_INPUT_BYTE = 8;
+
   private final QueryExecution query;
   private final Coordinator.Services services;
   private final QueryAccount account;
@@ -61,8 +65,8 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
   StageRunner(QueryExecution query, Coordinator.Services services) {
     this.query = query;
     this.services = services;
-    account = new QueryAccount(services.memory());
     attemptId = Long.toHexString(ThreadLocalRandom.current().nextLong());
+    account = new QueryAccount(query.createMemoryOwner(attemptId));
     sender = new TaskSender(services, account);
   }
 
@@ -248,9 +252,24 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
             Math.ceilDiv(
                 sizeBytes,
                 Math.max(MIN_PARTITION_BYTES, PARTITION_BYTES_PER_PRODUCER * heldOutputCount)));
-    int partitionCount = (int) Math.max(parallelCount, sizeBytes / MAX_PARTITION_BYTES + 1);
-    return sender.runOnPartitions(
-        createTemplates(stage, 0, partitionCount, false, isStreamed, ranking), workers);
+    long waveBytes = workers.size() * (getMemoryLimitBytes() / TASK_BYTES_PER_INPUT_BYTE);
+    long partitionBytes =
+        Math.clamp(waveBytes / coreCount, MIN_PARTITION_BYTES, MAX_PARTITION_BYTES);
+    int partitionCount = (int) Math.max(parallelCount, sizeBytes / partitionBytes + 1);
+    int waveSize = Math.clamp(waveBytes / partitionBytes, workers.size(), coreCount);
+    // A streamed task keeps its operators until it is read, which starts after the last wave.
+    List<TaskSender.Template> templates =
+        createTemplates(
+    List<TaskResult> results = new ArrayList<>();
+    for (List<TaskSender.Template> wave : Lists.partition(templates, waveSize)) {
+      results.addAll(sender.runOnPartitions(wave, workers, partitionCount));
+    }
+    return results;
+  }
+
+  /** Returns the query's limit on this node, which stands for that on the workers. */
+  private long getMemoryLimitBytes() {
+    return account.getMemoryOwner().getLimitBytes();
   }
 
   /** Encodes the fragment and the inputs of {@code stage} for each of its hash partitions. */
@@ -287,6 +306,7 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
               taskInputs,
               query.getAgeMillis(),
               query.getRemainingTimeout().toMillis(),
+              query.getMaxMemoryBytes(),
               0,
               isLookup,
               isStreamed,

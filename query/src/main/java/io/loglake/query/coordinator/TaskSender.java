@@ -150,7 +150,8 @@ final class TaskSender {
   }
 
   /** Runs one task for each of {@code partitions}, on {@code workers} in turn. Blocks. */
-  List<TaskResult> runOnPartitions(List<Template> partitions, List<NodeInfo> workers) {
+  List<TaskResult> runOnPartitions(
+      List<Template> partitions, List<NodeInfo> workers, int stageTaskCount) {
     int firstWorkerIndex = ThreadLocalRandom.current().nextInt(workers.size());
     return runUnits(
         IntStream.range(0, partitions.size()).boxed().toList(),
@@ -178,7 +179,7 @@ final class TaskSender {
                 node,
                 partitions.get(units.getFirst()),
                 List.of(),
-                INLINE_BYTES_PER_STAGE / taskCount);
+                INLINE_BYTES_PER_STAGE / stageTaskCount);
           }
         });
   }
@@ -186,10 +187,14 @@ final class TaskSender {
   /** Tells all nodes that may hold outputs of {@code queryId}, now or later, to drop them. */
   void releaseOutputs(String queryId) {
     releasedQueryId = queryId;
-    holdersByAddress.forEach(
-        (address, holders) ->
-            HeldOutputs.sendRelease(
-                services.rpc(), address, new Protocol.ReleaseRequest(queryId, holders)));
+    holdersByAddress.forEach((address, holders) -> sendRelease(address, queryId, holders));
+  }
+
+  private void sendRelease(String address, String queryId, Collection<String> holders) {
+    var _ =
+        HeldOutputs.sendRelease(
+                services.rpc(), address, new Protocol.ReleaseRequest(queryId, Set.copyOf(holders)))
+            .thenAccept(cpuNanos -> account.addCount(QueryContext.Counter.CPU_NANOS, cpuNanos));
   }
 
   private <U> List<TaskResult> runUnits(List<U> units, TaskGroup.Transport<U> transport) {
@@ -307,8 +312,7 @@ final class TaskSender {
     holdersByAddress.computeIfAbsent(address, _ -> ConcurrentHashMap.newKeySet()).addAll(holders);
     String queryId = releasedQueryId;
     if (queryId != null) {
-      HeldOutputs.sendRelease(
-          services.rpc(), address, new Protocol.ReleaseRequest(queryId, Set.copyOf(holders)));
+      sendRelease(address, queryId, holders);
     }
   }
 }

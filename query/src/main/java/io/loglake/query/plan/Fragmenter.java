@@ -100,6 +100,7 @@ public final class Fragmenter {
           distributeScan(scan, predicate).append(node);
       case PlanNode.Filter filter -> distribute(filter.input()).append(node);
       case PlanNode.Project project -> distribute(project.input()).append(node);
+      case PlanNode.Replicate replicate -> distribute(replicate.input()).append(node);
       case PlanNode.Aggregate aggregate ->
           distributeAggregate(aggregate, distribute(aggregate.input()));
       case PlanNode.Sort sort -> pruneGroups(sort, distributeSort(sort, distribute(sort.input())));

@@ -84,6 +84,7 @@ public final class StagePrinter {
                   "Join " + join.type() + " " + join.leftKeys() + " = " + join.rightKeys();
               case PlanNode.Window window ->
                   "Window by " + window.partitionColumns() + " " + formatCalls(window.calls());
+              case PlanNode.Replicate replicate -> "Replicate by #" + replicate.countColumn();
               case PlanNode.UnionAll _ -> "UnionAll";
             });
     node.getChildren().forEach(child -> appendNode(stage, child, depth + 1));

@@ -1,6 +1,7 @@
 package io.loglake.query.worker;
 
 import io.loglake.engine.QueryContext;
+import io.loglake.engine.memory.Spiller;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.OptionalLong;
@@ -69,6 +70,11 @@ final class DriverContext implements QueryContext {
   @Override
   public long getOperatorMemoryShare() {
     return operatorShareBytes;
+  }
+
+  @Override
+  public Spiller getSpiller() {
+    return account;
   }
 
   @Override

@@ -9,7 +9,10 @@ import io.loglake.core.cluster.Membership;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.BatchCodec;
+import io.loglake.engine.QueryContext;
+import io.loglake.engine.memory.MemoryPool;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.query.plan.Ranking;
 import io.loglake.query.worker.Protocol.OutputLocation;
@@ -63,6 +66,8 @@ public final class HeldOutputs {
   /** Encoding a page takes several times its size in heap that no query has reserved. */
   private final Semaphore encodingPermits;
 
+  private final Map<QueryAccount, String> queryIdByUnreportedTask = new ConcurrentHashMap<>();
+
   private record HeldOutput(
       TaskRequest request, QueryAccount account, OutputBuffer buffer, AtomicLong lastAccessNanos) {}
 
@@ -91,42 +96,58 @@ public final class HeldOutputs {
             CompletableFuture.supplyAsync(() -> selectGroups(ByteBuffer.wrap(request)), threads));
     server.registerHandler(
         Protocol.RELEASE_QUERY,
-        request -> {
-          releaseQuery(Json.decode(request, Protocol.ReleaseRequest.class));
-          return CompletableFuture.completedFuture(new byte[0]);
-        });
+        request ->
+            releaseQuery(Json.decode(request, Protocol.ReleaseRequest.class))
+                .thenApply(Json::encode));
   }
 
   /**
-   * Sends {@code request} without waiting. A node that misses it drops the outputs after a timeout.
+   * Sends {@code request}, and returns the CPU time of the query's tasks that sent no reply. A node
    */
-  public static void sendRelease(RpcClient rpc, String address, Protocol.ReleaseRequest request) {
-    var _ =
-        rpc.call(address, Protocol.RELEASE_QUERY, Json.encode(request), RELEASE_TIMEOUT)
-            .whenComplete(
-                (_, failure) -> {
-                  if (failure != null) {
-                    forwardRelease(rpc, address, request);
-                  }
-                });
+  public static CompletableFuture<Long> sendRelease(
+      RpcClient rpc, String address, Protocol.ReleaseRequest request) {
+        .thenApply(reply -> Json.decode(reply, Long.class))
+        .exceptionallyCompose(_ -> forwardRelease(rpc, address, request));
   }
 
   /** Does what the node at {@code address} has to do for the other nodes of {@code request}. */
-  private static void forwardRelease(
+  private static CompletableFuture<Long> forwardRelease(
       RpcClient rpc, String address, Protocol.ReleaseRequest request) {
-    request.otherAddresses().stream()
+    return request.otherAddresses().stream()
         .filter(otherAddress -> !otherAddress.equals(address))
-        .forEach(
+        .map(
             otherAddress ->
                 sendRelease(
-                    rpc, otherAddress, new Protocol.ReleaseRequest(request.queryId(), Set.of())));
+                    rpc, otherAddress, new Protocol.ReleaseRequest(request.queryId(), Set.of())))
+        .reduce(
+            CompletableFuture.completedFuture(0L),
+            (first, second) -> first.thenCombine(second, Long::sum));
+  }
+
+  /**
+   * Has a release of the query report the CPU time of {@code task}, unless {@code response} does.
+   */
+  void trackTask(Task task, CompletableFuture<byte[]> response) {
+    QueryAccount account = task.getAccount();
+    queryIdByUnreportedTask.put(account, task.getRequest().queryId());
+    Runnable removal = () -> queryIdByUnreportedTask.remove(account);
+    var _ =
+        response.whenComplete(
+            (_, failure) -> {
+              if (failure == null) {
+                removal.run();
+              } else {
+                CompletableFuture.delayedExecutor(RELEASE_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+                    .execute(removal);
+              }
+            });
   }
 
   /** Returns {@code rows} as the output of {@code request}, and holds them if they are large. */
   public TaskOutput publishRows(TaskRequest request, List<Batch> rows) {
-    QueryAccount account = new QueryAccount(memory);
+    QueryAccount account = new QueryAccount(memory, request);
     try {
-      OutputBuffer buffer = new OutputBuffer(account, false);
+      OutputBuffer buffer = new OutputBuffer(account, false, request.ranking() != null);
       for (Batch batch : rows) {
         var _ = buffer.addBatch(batch);
       }
@@ -158,7 +179,9 @@ public final class HeldOutputs {
       }
     }
     GroupBounds bounds =
-        ranking == null ? null : GroupBounds.summarizeRows(buffer.getAllRows(), ranking, account);
+        ranking == null
+            ? null
+            : buffer.canRank()
     String outputId = Long.toHexString(ThreadLocalRandom.current().nextLong());
     outputs.put(
         outputId, new HeldOutput(request, account, buffer, new AtomicLong(System.nanoTime())));
@@ -199,9 +222,9 @@ public final class HeldOutputs {
   }
 
   /** Returns one partition of an output without encoding it, or null if another node holds it. */
-  @Nullable List<Batch> tryReadLocally(OutputLocation location, Protocol.Partition partition) {
+  @Nullable BatchStream tryOpenLocally(OutputLocation location, Protocol.Partition partition) {
     return location.address().equals(address)
-        ? getBuffer(location.outputId()).readPartition(partition).rows()
+        ? getBuffer(location.outputId()).openPartition(partition)
         : null;
   }
 
@@ -219,7 +242,9 @@ public final class HeldOutputs {
     OutputBuffer buffer = getBuffer(request.outputId());
     Protocol.Partition partition = request.partition();
     OutputBuffer.Page page =
-        partition == null ? buffer.readPage(request.pageIndex()) : buffer.readPartition(partition);
+        partition == null
+            ? buffer.readPage(request.pageIndex())
+            : buffer.readPartition(partition, request.pageIndex());
     encodingPermits.acquireUninterruptibly();
     try {
       return Protocol.encodeMessage(page.isLast(), List.of(BatchCodec.encode(page.rows())));
@@ -269,10 +294,15 @@ public final class HeldOutputs {
     }
   }
 
-  private void releaseQuery(Protocol.ReleaseRequest request) {
-    forwardRelease(rpc, address, request);
+  private CompletableFuture<Long> releaseQuery(Protocol.ReleaseRequest request) {
     releasedQueryIds.add(request.queryId());
     releaseOutputs(held -> held.request.queryId().equals(request.queryId()));
+    long cpuNanos =
+        queryIdByUnreportedTask.keySet().stream()
+            .filter(account -> queryIdByUnreportedTask.remove(account, request.queryId()))
+            .mapToLong(account -> account.getCount(QueryContext.Counter.CPU_NANOS))
+            .sum();
+    return forwardRelease(rpc, address, request).thenApply(otherNanos -> cpuNanos + otherNanos);
   }
 
   private void releaseOutputs(Predicate<HeldOutput> predicate) {

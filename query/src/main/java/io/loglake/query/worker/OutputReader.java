@@ -70,9 +70,9 @@ public final class OutputReader implements BatchStream {
 
   private CompletableFuture<byte[]> requestPage() {
     memory.reserve(
-        partition == null
-            ? Math.min(location.sizeBytes(), OutputBuffer.PAGE_BYTES)
-            : location.sizeBytes() / partition.count());
+        Math.min(
+            location.sizeBytes() / (partition == null ? 1 : partition.count()),
+            OutputBuffer.PAGE_BYTES));
     return rpc.call(
         location.address(),
         Protocol.FETCH_OUTPUT,

@@ -21,6 +21,7 @@ public final class PartialResults {
   private final PlanNode combinePlan;
   private List<Batch> batches = new ArrayList<>();
   private long rowCount;
+  private long sizeBytes;
   private long combinedRowCount;
 
   PartialResults(PlanNode combinePlan) {
@@ -37,9 +38,15 @@ public final class PartialResults {
   }
 
   void addBatch(Batch batch, QueryContext context) {
-    context.reserveMemory(batch.getSizeBytes());
+    long batchBytes = batch.getSizeBytes();
+    context.reserveMemory(batchBytes);
+    sizeBytes += batchBytes;
     batches.add(batch);
     rowCount += batch.rowCount();
+  }
+
+  long getSizeBytes() {
+    return sizeBytes;
   }
 
   void combineIfLarge(QueryContext context) {
@@ -52,6 +59,7 @@ public final class PartialResults {
   void addAll(PartialResults other) {
     batches.addAll(other.batches);
     rowCount += other.rowCount;
+    sizeBytes += other.sizeBytes;
     other.batches.clear();
   }
 
@@ -69,6 +77,7 @@ public final class PartialResults {
     List<Batch> inputs = batches;
     batches = new ArrayList<>();
     rowCount = 0;
+    sizeBytes = 0;
     try (BatchStream rows =
         Engine.execute(
             combinePlan,
@@ -90,5 +99,6 @@ public final class PartialResults {
       consumer.accept(batches.removeLast());
     }
     rowCount = 0;
+    sizeBytes = 0;
   }
 }

@@ -29,7 +29,7 @@ public final class Protocol {
   public static final RpcMethod RUN_TASK = new RpcMethod("query.run_task.v2", false);
 
   /** A {@link GroupTaskRequest} for a combiner. Frames and reply are those of {@link #RUN_TASK}. */
-  public static final RpcMethod RUN_GROUP_TASK = new RpcMethod("query.run_group_task", false);
+  public static final RpcMethod RUN_GROUP_TASK = new RpcMethod("query.run_group_task.v3", false);
 
   /** A {@link SelectRequest} and a frame of group keys. The reply is a frame of rows. */
   public static final RpcMethod SELECT_GROUPS = new RpcMethod("query.select_groups", false);
@@ -48,6 +48,8 @@ public final class Protocol {
    */
   public static final RpcMethod PING = new RpcMethod("query.ping", false);
 
+  private static final long PLAN_BYTES_PER_JSON_BYTE = 8;
+
   private Protocol() {}
 
   /**
@@ -55,6 +57,7 @@ public final class Protocol {
    *
    * @param tableId the table whose layout {@code shards} belong to
    * @param ageMillis how long ago the query started, which orders tasks without comparing clocks
+   * @param maxMemoryBytes the user's limit for the query on one node
    * @param maxInlineBytes the largest encoded output that the reply may carry
    * @param isStreamed whether the consumer reads the output once, while the task produces it
    * @param ranking if present, an output with many groups is held and its bounds are returned
@@ -68,6 +71,7 @@ public final class Protocol {
       List<TaskInput> inputs,
       long ageMillis,
       long timeoutMillis,
+      long maxMemoryBytes,
       int maxInlineBytes,
       boolean isLookup,
       boolean isStreamed,
@@ -84,6 +88,7 @@ public final class Protocol {
           inputs,
           ageMillis + elapsedMillis,
           Math.max(1, timeoutMillis - elapsedMillis),
+          maxMemoryBytes,
           inlineBytes,
           isLookup,
           isStreamed,
@@ -191,8 +196,10 @@ public final class Protocol {
     return Json.decode(readFrame(message), type);
   }
 
-  public static Fragment readFragment(ByteBuffer message) {
-    return Fragment.decode(readFrame(message));
+  public static Fragment readFragment(ByteBuffer message, QueryAccount account) {
+    byte[] json = readFrame(message);
+    account.reserveMemory(PLAN_BYTES_PER_JSON_BYTE * json.length);
+    return Fragment.decode(json);
   }
 
   public static List<Batch> readRows(ByteBuffer message) {

@@ -4,22 +4,71 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
 import io.loglake.engine.QueryContext;
+import io.loglake.engine.QueryContext.Counter;
+import io.loglake.engine.memory.MemoryPool;
+import io.loglake.engine.memory.SpillFile;
+import io.loglake.engine.memory.Spiller;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.Stream;
 
 /** The memory, counters and cancellation state of one task, or of a query on its coordinator. */
-public final class QueryAccount implements QueryContext, AutoCloseable {
-  private final MemoryPool pool;
+public final class QueryAccount implements QueryContext, Spiller, AutoCloseable {
+  private static final long MIN_SPILL_BYTES = 8 << 20;
+  private static final double SPILL_LIMIT_SHARE = 0.6;
+
+  private final MemoryPool.Owner owner;
+  private final List<SpillFile> spillFiles = new ArrayList<>();
   private final AtomicLongArray counts = new AtomicLongArray(Counter.values().length);
   private final CompletableFuture<LogLakeException> cancellation = new CompletableFuture<>();
   private long reservedBytes;
   private boolean isClosed;
 
+  public QueryAccount(MemoryPool.Owner owner) {
+    this.owner = owner;
+  }
+
+  /** Creates an account for a part of the query that {@code request} belongs to. */
+  public QueryAccount(MemoryPool pool, Protocol.TaskRequest request) {
+    this(
+        pool.createQueryOwner(
+            request.queryId(),
+            request.maxMemoryBytes()));
+  }
+
+  /** Creates an account that shares its limit with no other. */
   public QueryAccount(MemoryPool pool) {
-    this.pool = pool;
+    this(
+        pool.createQueryOwner(
+            UUID.randomUUID().toString(), MemoryPool.Priority.SCAN, Long.MAX_VALUE));
+  }
+
+  public MemoryPool.Owner getMemoryOwner() {
+    return owner;
+  }
+
+  @Override
+  public Spiller getSpiller() {
+    return this;
+  }
+
+  @Override
+  public boolean shouldSpill(long heldBytes) {
+    long limitBytes = owner.getLimitBytes();
+    return heldBytes > limitBytes / 3
+        || (heldBytes > Math.min(MIN_SPILL_BYTES, limitBytes / 32)
+            && owner.isMemoryScarce(SPILL_LIMIT_SHARE));
+  }
+
+  @Override
+  public synchronized SpillFile createSpillFile() {
+    checkCanceled();
+    spillFiles.add(owner.createSpillFile());
+    return spillFiles.getLast();
   }
 
   /** Makes {@link #checkCanceled} and {@link #await} throw {@code cause}. The first cause wins. */
@@ -55,7 +104,7 @@ public final class QueryAccount implements QueryContext, AutoCloseable {
   @Override
   public synchronized void reserveMemory(long bytes) {
     if (!isClosed) {
-      pool.reserve(bytes, reservedBytes);
+      owner.reserve(bytes);
       reservedBytes += bytes;
     }
   }
@@ -64,7 +113,7 @@ public final class QueryAccount implements QueryContext, AutoCloseable {
   public synchronized void releaseMemory(long bytes) {
     long releasedBytes = Math.min(bytes, reservedBytes);
     reservedBytes -= releasedBytes;
-    pool.release(releasedBytes);
+    owner.release(releasedBytes);
   }
 
   @Override
@@ -96,6 +145,7 @@ public final class QueryAccount implements QueryContext, AutoCloseable {
     synchronized (this) {
       releaseMemory(reservedBytes);
       isClosed = true;
+      spillFiles.forEach(SpillFile::close);
     }
   }
 

@@ -10,6 +10,7 @@ import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.Engine;
 import io.loglake.engine.PlanSource;
 import io.loglake.engine.SharedJoinTables;
+import io.loglake.engine.memory.MemoryPool;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.query.plan.Fragment;
 import io.loglake.query.worker.Protocol.TaskInput;
@@ -80,8 +81,8 @@ final class Task implements AutoCloseable {
   Task(TaskRequest request, Resources resources) {
     this.request = request;
     this.resources = resources;
-    account = new QueryAccount(resources.memory());
-    output = new OutputBuffer(account, request.isStreamed());
+    account = new QueryAccount(resources.memory(), request);
+    output = new OutputBuffer(account, request.isStreamed(), request.ranking() != null);
     arrivalNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(request.ageMillis());
   }
 
@@ -116,7 +117,7 @@ final class Task implements AutoCloseable {
             resources.catalog().openSnapshot(request.snapshotId()),
             new SharedJoinTables(broadcastInputIds, account),
             resources.policy().openSchedule(arrivalNanos, request.isLookup()),
-            resources.memory().getQueryLimitBytes() / (driverCount + 1));
+            account.getMemoryOwner().getLimitBytes() / (driverCount + 1));
     new ShardQueue(
             resources.sharedScans(),
             work.schedule(),
@@ -180,6 +181,11 @@ final class Task implements AutoCloseable {
           context.awaitConsumer(output.addBatch(batch));
         } else {
           results.addBatch(batch, context);
+          if (account.shouldSpill(2 * results.getSizeBytes())) {
+            // The next stage combines partial rows anyway, and the output can spill.
+            results.drainBatches(
+                context, partial -> context.awaitConsumer(output.addBatch(partial)));
+          }
         }
       }
     }
@@ -196,34 +202,42 @@ final class Task implements AutoCloseable {
       while (!idleDrivers.isEmpty()) {
         results.addAll(Objects.requireNonNull(idleDrivers.remove().results()));
       }
-      if (stepCount.get() > 1) {
+      if (stepCount.get() > 1 && !account.shouldSpill(2 * results.getSizeBytes())) {
         results.combine(context);
       }
       results.drainBatches(context, batch -> context.awaitConsumer(output.addBatch(batch)));
     }
+    output.spillIfScarce();
   }
 
   private PlanSource createSource(Work work, List<Shard> shards, DriverContext context) {
     Map<Long, PlanSource> sourceByTable = new HashMap<>();
-    return node -> {
-      if (node instanceof PlanNode.Input input) {
-        return openInput(input.inputId(), context);
+    return new PlanSource() {
+      @Override
+      public boolean canReopenInputs() {
+        return true;
       }
-      PlanNode leaf = node;
-      while (leaf.getChildren().size() == 1) {
-        leaf = leaf.getChildren().getFirst();
+
+      @Override
+      public @Nullable BatchStream tryOpen(PlanNode node) {
+        if (node instanceof PlanNode.Input input) {
+          return openInput(input.inputId(), context);
+        }
+        PlanNode leaf = node;
+          leaf = leaf.getChildren().getFirst();
+        }
+        return leaf instanceof PlanNode.TableScan scan
+            ? sourceByTable
+                .computeIfAbsent(
+                    scan.tableId(),
+                    tableId ->
+                        resources
+                            .scans()
+                            .createSource(
+                                work.snapshot().findTable(tableId).orElseThrow(), shards, context))
+                .tryOpen(node)
+            : null;
       }
-      return leaf instanceof PlanNode.TableScan scan
-          ? sourceByTable
-              .computeIfAbsent(
-                  scan.tableId(),
-                  tableId ->
-                      resources
-                          .scans()
-                          .createSource(
-                              work.snapshot().findTable(tableId).orElseThrow(), shards, context))
-              .tryOpen(node)
-          : null;
     };
   }
 
@@ -246,10 +260,10 @@ final class Task implements AutoCloseable {
       Protocol.OutputLocation location,
       Protocol.@Nullable Partition partition,
       DriverContext context) {
-    List<Batch> localRows =
-        partition == null ? null : resources.outputs().tryReadLocally(location, partition);
+    BatchStream localRows =
+        partition == null ? null : resources.outputs().tryOpenLocally(location, partition);
     return localRows != null
-        ? BatchStream.of(localRows)
+        ? localRows
         : new OutputReader(
             resources.rpc(),
             location,

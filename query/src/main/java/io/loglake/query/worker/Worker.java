@@ -6,6 +6,7 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeContext;
+import io.loglake.engine.memory.MemoryPool;
 import io.loglake.query.worker.Protocol.TaskRequest;
 import io.loglake.query.worker.Protocol.TaskResponse;
 import io.loglake.rpc.RpcClient;

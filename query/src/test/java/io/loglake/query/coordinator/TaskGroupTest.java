@@ -8,7 +8,7 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
 import io.loglake.core.vector.Batch;
-import io.loglake.query.worker.MemoryPool;
+import io.loglake.engine.memory.MemoryPool;
 import io.loglake.query.worker.QueryAccount;
 import java.util.List;
 import java.util.Map;

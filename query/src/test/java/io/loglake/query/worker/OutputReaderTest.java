@@ -9,6 +9,7 @@ import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.ObjectVector;
 import io.loglake.engine.BatchCodec;
+import io.loglake.engine.memory.MemoryPool;
 import io.loglake.rpc.RpcClient;
 import java.time.Duration;
 import java.util.Collections;
@@ -20,7 +21,7 @@ class OutputReaderTest {
   private static final long PAGE_BYTES = OutputBuffer.PAGE_BYTES;
   private static final int PAGE_ROW_COUNT = (int) (PAGE_BYTES / Long.BYTES);
 
-  private final MemoryPool pool = new MemoryPool(5 * PAGE_BYTES / 2, 5 * PAGE_BYTES / 2);
+  private final MemoryPool pool = new MemoryPool(3 * PAGE_BYTES, 5 * PAGE_BYTES / 2);
 
   @Test
   void reservesTheCurrentAndTheRequestedPageUntilItIsClosed() {
@@ -56,7 +57,7 @@ class OutputReaderTest {
   @Test
   void countsTheElementsOfAnArrayInATaskOutput() {
     Object[] arrays = {Collections.nCopies(1_000_000, "an element")};
-    OutputBuffer output = new OutputBuffer(new QueryAccount(pool), false);
+    OutputBuffer output = new OutputBuffer(new QueryAccount(pool), false, false);
 
     assertThatThrownBy(() -> output.addBatch(new Batch(List.of(new ObjectVector(arrays, 1)), 1)))
         .isInstanceOfSatisfying(

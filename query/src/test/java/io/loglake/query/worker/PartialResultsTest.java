@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.LongVector;
+import io.loglake.engine.memory.MemoryPool;
 import io.loglake.engine.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.List;

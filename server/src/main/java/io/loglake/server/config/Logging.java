@@ -6,7 +6,14 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.ThrowableProxyUtil;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.LayoutBase;
+import ch.qos.logback.core.OutputStreamAppender;
+import ch.qos.logback.core.rolling.RollingFileAppender;
+import ch.qos.logback.core.rolling.RollingPolicyBase;
+import ch.qos.logback.core.rolling.SizeBasedTriggeringPolicy;
+import ch.qos.logback.core.util.FileSize;
+import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Settings;
 import java.time.Instant;
 import java.util.List;
@@ -14,8 +21,11 @@ import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Sends all logs to standard error. */
+/** Sends all logs to standard error, or to a file that is rotated. */
 public final class Logging {
+  private static final long MAX_FILE_BYTES = 10L << 20;
+  private static final int ROTATED_FILE_COUNT = 4;
+
   private Logging() {}
 
   /** Configures the logs of a node. */
@@ -25,23 +35,27 @@ public final class Logging {
         Level.WARN,
         settings.get(ServerSettings.LOG_FORMAT).equals("json")
             ? event -> formatJson(event, nodeId)
-            : Logging::formatText);
+            : Logging::formatText,
+        settings.get(ServerSettings.LOG_FILE));
   }
 
   /**
    * Configures a command-line tool, which reports its own failure and so hides those of libraries.
    */
   public static void configureTool() {
-    configure(Level.WARN, Level.OFF, Logging::formatText);
+    configure(Level.WARN, Level.OFF, Logging::formatText, "");
   }
 
   private static void configure(
-      Level ownLevel, Level libraryLevel, Function<ILoggingEvent, String> formatter) {
+      Level ownLevel,
+      Level libraryLevel,
+      Function<ILoggingEvent, String> formatter,
+      String fileName) {
     LoggerContext context = (LoggerContext) LoggerFactory.getILoggerFactory();
     context.reset();
-    ConsoleAppender<ILoggingEvent> appender = new ConsoleAppender<>();
+    OutputStreamAppender<ILoggingEvent> appender =
+        fileName.isEmpty() ? createConsoleAppender() : createFileAppender(context, fileName);
     appender.setContext(context);
-    appender.setTarget("System.err");
     appender.setLayout(
         new LayoutBase<>() {
           @Override

@@ -61,10 +61,12 @@ public final class ServerSettings {
           "30s",
           "Time that running statements get to finish after SIGTERM.");
   public static final Setting<String> LOG_FORMAT =
-      ofChoice(
-          "log.format",
-          List.of("json", "text"),
-          "`json` (one object a line) or `text`. Logs go to standard error.");
+      ofChoice("log.format", List.of("json", "text"), "`json` (one object a line) or `text`.");
+  public static final Setting<String> LOG_FILE =
+      Setting.ofString(
+          "log.file",
+          "",
+          "A file for the log, which is rotated at 10 MiB; four older files are kept. Empty: standard error.");
   public static final Setting<String> LOG_LEVEL =
       ofChoice(
           "log.level",
@@ -84,6 +86,7 @@ public final class ServerSettings {
           MAX_REQUEST_SIZE,
           SHUTDOWN_TIMEOUT,
           LOG_FORMAT,
+          LOG_FILE,
           LOG_LEVEL);
 
   private ServerSettings() {}

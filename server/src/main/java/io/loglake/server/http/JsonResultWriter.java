@@ -29,7 +29,7 @@ final class JsonResultWriter {
     this.writesText = writesText;
   }
 
-  /** Calls {@code sizeCheck} after each row. */
+  /** Calls {@code sizeCheck} after each value. */
   void writeFields(BatchStream rows, long maxRowCount, Runnable sizeCheck) throws IOException {
     json.writeArrayFieldStart("columns");
     for (SqlSession.ResultColumn column : columns) {
@@ -51,10 +51,10 @@ final class JsonResultWriter {
         for (int index = 0; index < columns.size(); index++) {
           DataType type = columns.get(index).type();
           writeValue(Vectors.getValue(batch.getColumn(index), type, position), type);
+          sizeCheck.run();
         }
         json.writeEndArray();
         rowCount++;
-        sizeCheck.run();
       }
     }
     json.writeEndArray();

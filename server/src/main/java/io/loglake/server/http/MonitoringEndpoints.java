@@ -11,6 +11,15 @@ public final class MonitoringEndpoints {
   /** Lets a launcher tell its own node from another program on the same port. */
   public static final String PROCESS_ID_HEADER = "LogLake-Process-Id";
 
+  /** A header of {@code /ready}, present while the catalog needs a restore. */
+  public static final String NEEDS_RESTORE_HEADER = "LogLake-Needs-Restore";
+
+  /** A header of {@code /ready} with {@link #COMPATIBILITY_VERSION}. Commit 48cf409 has none. */
+  public static final String COMPATIBILITY_HEADER = "LogLake-Compatibility-Version";
+
+  /** Increases with each release that a rolling restart cannot upgrade to. */
+  public static final int COMPATIBILITY_VERSION = 1;
+
   private MonitoringEndpoints() {}
 
   /**
@@ -20,6 +29,7 @@ public final class MonitoringEndpoints {
       HttpListener listener,
       HttpAuthenticator authenticator,
       BooleanSupplier isReady,
+      BooleanSupplier needsRestore,
       PrometheusMeterRegistry registry) {
     listener.addHandler("/health", exchange -> HttpResponses.sendText(exchange, 200, "ok"));
     listener.addHandler(
@@ -29,6 +39,12 @@ public final class MonitoringEndpoints {
           exchange
               .getResponseHeaders()
               .set(PROCESS_ID_HEADER, Long.toString(ProcessHandle.current().pid()));
+          exchange
+              .getResponseHeaders()
+              .set(COMPATIBILITY_HEADER, Integer.toString(COMPATIBILITY_VERSION));
+          if (needsRestore.getAsBoolean()) {
+            exchange.getResponseHeaders().set(NEEDS_RESTORE_HEADER, "true");
+          }
           HttpResponses.sendText(exchange, ready ? 200 : 503, ready ? "ready" : "not ready");
         });
     HttpHandler metrics =

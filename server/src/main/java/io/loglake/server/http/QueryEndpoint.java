@@ -8,6 +8,8 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.google.common.io.ByteStreams;
+import com.google.common.primitives.Bytes;
 import com.sun.net.httpserver.HttpExchange;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
@@ -17,11 +19,14 @@ import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.ValueText;
+import io.loglake.engine.memory.MemoryPool;
 import io.loglake.server.auth.SessionFactory;
 import io.loglake.server.config.ServerSettings;
+import io.loglake.sql.RequestMemory;
 import io.loglake.sql.SqlSession;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -48,8 +53,11 @@ public final class QueryEndpoint {
               DeserializationFeature.FAIL_ON_TRAILING_TOKENS,
               DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
 
+  private static final int UNRESERVED_BODY_BYTES = 16 << 10;
+
   private final HttpAuthenticator authenticator;
   private final SessionFactory sessionFactory;
+  private final MemoryPool memory;
   private final int maxRequestBytes;
   private final long maxResultBytes;
   private final long maxBufferedBytes;
@@ -72,7 +80,11 @@ public final class QueryEndpoint {
       @JsonProperty("request_id") @Nullable String requestId) {}
 
   public QueryEndpoint(
-      NodeContext context, HttpAuthenticator authenticator, SessionFactory sessionFactory) {
+      NodeContext context,
+      HttpAuthenticator authenticator,
+      SessionFactory sessionFactory,
+      MemoryPool memory) {
+    this.memory = memory;
     this.authenticator = authenticator;
     this.sessionFactory = sessionFactory;
     this.maxRequestBytes = Math.toIntExact(context.settings().get(ServerSettings.MAX_REQUEST_SIZE));
@@ -87,9 +99,12 @@ public final class QueryEndpoint {
 
   private void handleCancel(HttpExchange exchange) throws IOException {
     String userName = authenticator.authenticateUser(exchange);
-    SqlSession session =
-        sessionsByUserAndRequestId.get(
-            List.of(userName, String.valueOf(readRequest(exchange).requestId())));
+    SqlSession session;
+    try (RequestMemory requestMemory = new RequestMemory(memory.createRequestOwner())) {
+      session =
+          sessionsByUserAndRequestId.get(
+              List.of(userName, String.valueOf(readRequest(exchange, requestMemory).requestId())));
+    }
     if (session != null) {
       session.cancelStatement();
     }
@@ -99,8 +114,9 @@ public final class QueryEndpoint {
 
   private void handleQuery(HttpExchange exchange) throws IOException {
     String userName = authenticator.authenticateUser(exchange);
-    Request request = readRequest(exchange);
-    try (ResponseBuffer response = new ResponseBuffer()) {
+    try (RequestMemory requestMemory = new RequestMemory(memory.createRequestOwner());
+        ResponseBuffer response = new ResponseBuffer()) {
+      Request request = readRequest(exchange, requestMemory);
       HttpResponses.sendBytes(
           exchange,
           200,
@@ -109,16 +125,18 @@ public final class QueryEndpoint {
     }
   }
 
-  private Request readRequest(HttpExchange exchange) throws IOException {
+  private Request readRequest(HttpExchange exchange, RequestMemory requestMemory)
+      throws IOException {
     if (!exchange.getRequestMethod().equals("POST")) {
       throw new LogLakeException(ErrorCode.PROTOCOL_VIOLATION, "Expected the method POST");
     }
-    byte[] body = exchange.getRequestBody().readNBytes(maxRequestBytes + 1);
+    byte[] body = readBody(exchange.getRequestBody(), requestMemory);
     if (body.length > maxRequestBytes) {
       throw new LogLakeException(
           ErrorCode.PROGRAM_LIMIT_EXCEEDED,
           "The request body exceeds server.max_request_size=" + maxRequestBytes);
     }
+    requestMemory.resizeReservation(RequestMemory.estimatePlanningBytes(body));
     String problem = "the body is null";
     try {
       Request request = REQUEST_READER.readValue(body);
@@ -131,6 +149,23 @@ public final class QueryEndpoint {
     throw new LogLakeException(
         ErrorCode.PROTOCOL_VIOLATION,
         "Expected a JSON object such as {\"sql\": \"SELECT 1\"}: " + problem);
+  }
+
+  /** Reads up to one byte more than the limit. */
+  private byte[] readBody(InputStream stream, RequestMemory requestMemory) throws IOException {
+    InputStream input = ByteStreams.limit(stream, maxRequestBytes + 1L);
+    byte[] prefix = input.readNBytes(UNRESERVED_BODY_BYTES);
+    if (prefix.length < UNRESERVED_BODY_BYTES) {
+      return prefix;
+    }
+    try {
+      requestMemory.resizeReservation(2L * maxRequestBytes);
+    } catch (LogLakeException refusal) {
+      // A client reads the error only after it has sent its request.
+      ByteStreams.exhaust(input);
+      throw refusal;
+    }
+    return Bytes.concat(prefix, input.readAllBytes());
   }
 
   private byte[] runQuery(String userName, Request request, ResponseBuffer response)
@@ -179,6 +214,10 @@ public final class QueryEndpoint {
                 rows,
                 Objects.requireNonNullElse(request.maxRows(), Long.MAX_VALUE),
                 response::checkSize);
+      }
+      List<String> notices = session.takeNotices();
+      if (!notices.isEmpty()) {
+        json.writeObjectField("notices", notices);
       }
       json.writeNumberField("elapsed_ms", (System.nanoTime() - startNanos) / 1_000_000);
       json.writeEndObject();

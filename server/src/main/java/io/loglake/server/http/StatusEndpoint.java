@@ -71,14 +71,8 @@ public final class StatusEndpoint {
         "/v1/status",
         authenticator.requireUser(
             exchange ->
-                HttpResponses.sendBytes(
-                    exchange, 200, HttpResponses.JSON_TYPE, Json.encode(status.get()))));
-    listener.addHandler(
         "/v1/tables",
         authenticator.requireUser(
-            exchange ->
-                HttpResponses.sendBytes(
-                    exchange, 200, HttpResponses.JSON_TYPE, Json.encode(describeTables()))));
   }
 
   private Object describeTables() {
@@ -202,7 +196,7 @@ public final class StatusEndpoint {
     }
     long nowMillis = context.clock().millis();
     return topics
-        .findTopic(SourceTopics.getTopicName(table))
+        .findTopic(SourceTopics.getTopicName(table), KAFKA_TIMEOUT)
         .flatMap(
             topic ->
                 FRESHNESS_BOUNDS.stream()
@@ -210,7 +204,7 @@ public final class StatusEndpoint {
                     .filter(
                         boundMillis -> {
                           Map<Integer, Long> firstOffsets =
-                              topics.listOffsets(
+                              topics.listUncommittedOffsets(
                                   topic,
                                   OffsetSpec.forTimestamp(nowMillis - boundMillis),
                                   KAFKA_TIMEOUT);

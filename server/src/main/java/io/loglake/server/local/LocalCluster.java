@@ -116,6 +116,31 @@ public final class LocalCluster {
     launchNodes(ClusterOptions.DEFAULTS, nodeIds::contains);
   }
 
+  /**
+   * Throws if a running node reports another version than {@code compatibilityVersion}, or none.
+   */
+  public void checkRollingRestart(int compatibilityVersion) {
+    Settings settings = getSettings();
+    Predicate<HttpResponse<Void>> isIncompatible =
+        response ->
+            !response
+                .headers()
+                .allValues(MonitoringEndpoints.COMPATIBILITY_HEADER)
+                .contains(Integer.toString(compatibilityVersion));
+    try (HttpClient client = createHttpClient(settings)) {
+      for (LocalNode node : readLayout().nodes()) {
+        if (findProcess(node.id()).isPresent()
+            && Futures.await(
+                matchResponse(client, getHttpUrl(settings, node) + "/ready", isIncompatible))) {
+          throw new LogLakeException(
+              ErrorCode.FEATURE_NOT_SUPPORTED,
+              "Node %s runs a version that cannot be mixed with this one, so no node was restarted. Upgrade with loglake cluster stop --dir %s, then loglake cluster start --dir %s"
+                  .formatted(node.id(), directory, directory));
+        }
+      }
+    }
+  }
+
   /** Returns the process of a node, which may be paused. */
   public Optional<ProcessHandle> findProcess(String nodeId) {
     return new NodeLauncher(directory, getNode(nodeId)).findProcess();
@@ -323,6 +348,13 @@ public final class LocalCluster {
                             getHttpUrl(settings, node),
                             Objects.requireNonNull(processes.get(node))))
                 .collect(Collectors.toSet()));
+        if (!pendingNodes.isEmpty()
+            && needsRestore(client, getHttpUrl(settings, pendingNodes.iterator().next()))) {
+          throw new LogLakeException(
+              ErrorCode.UNAVAILABLE,
+              "The catalog is suspended (logs: %s). The nodes keep running; continue with loglake catalog restore --dir %s"
+                  .formatted(directory.resolve("logs"), directory));
+        }
       }
       client.shutdownNow();
     } catch (IOException exception) {
@@ -379,17 +411,33 @@ public final class LocalCluster {
                     .contains(Long.toString(process.pid()))));
   }
 
+  private static boolean needsRestore(HttpClient client, String httpUrl) {
+    return Futures.await(
+        matchResponse(
+            client,
+            httpUrl + "/ready",
+            response ->
+                response
+                    .headers()
+                    .firstValue(MonitoringEndpoints.NEEDS_RESTORE_HEADER)
+                    .isPresent()));
+  }
+
   private static CompletableFuture<Boolean> sendProbe(
       HttpClient client, String url, Predicate<HttpHeaders> areHeadersExpected) {
+    return matchResponse(
+        client,
+        url,
+        response -> response.statusCode() == 200 && areHeadersExpected.test(response.headers()));
+  }
+
+  private static CompletableFuture<Boolean> matchResponse(
+      HttpClient client, String url, Predicate<HttpResponse<Void>> isExpected) {
     return client
         .sendAsync(
             HttpRequest.newBuilder(URI.create(url)).timeout(PROBE_TIMEOUT).build(),
             HttpResponse.BodyHandlers.discarding())
-        .handle(
-            (response, failure) ->
-                failure == null
-                    && response.statusCode() == 200
-                    && areHeadersExpected.test(response.headers()));
+        .handle((response, failure) -> failure == null && isExpected.test(response));
   }
 
   private static String getHttpUrl(Settings settings, LocalNode node) {

@@ -9,6 +9,7 @@ import java.net.URLDecoder;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.regex.Matcher;
@@ -24,7 +25,8 @@ public final class SqlConnections {
 
   /**
    * {@code url} is {@code postgresql://user:password@host:port[,host:port]/loglake[?options]}. A
-   * missing password is read from {@code PGPASSWORD}.
+   * missing password is read from {@code PGPASSWORD}. The session's time zone is UTC, as with psql,
+   * whereas the driver sets the JVM's.
    */
   public static Connection connect(String url) throws SQLException {
     Matcher matcher = URL.matcher(url);
@@ -42,12 +44,17 @@ public final class SqlConnections {
     if (password != null) {
       properties.setProperty("password", password);
     }
-    return DriverManager.getConnection(
-        "jdbc:postgresql://"
-            + matcher.group(3)
-            + "/loglake"
-            + Objects.requireNonNullElse(matcher.group(4), ""),
-        properties);
+    Connection connection =
+        DriverManager.getConnection(
+            "jdbc:postgresql://"
+                + matcher.group(3)
+                + "/loglake"
+                + Objects.requireNonNullElse(matcher.group(4), ""),
+            properties);
+    try (Statement statement = connection.createStatement()) {
+      statement.execute("SET TIME ZONE 'UTC'");
+    }
+    return connection;
   }
 
   private static String decodeUrlPart(String text) {

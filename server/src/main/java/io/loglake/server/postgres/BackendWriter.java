@@ -2,13 +2,18 @@ package io.loglake.server.postgres;
 
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.engine.memory.MemoryPool;
+import io.loglake.sql.RequestMemory;
 import io.loglake.sql.SqlException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.buffer.UnpooledHeapByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -17,6 +22,7 @@ import org.slf4j.LoggerFactory;
 /** Encodes and buffers the messages to one client. One thread at a time may use it. */
 final class BackendWriter {
   private static final int FLUSH_BYTES = 64 * 1024;
+  private static final int MAX_WRITE_BYTES = 4 * FLUSH_BYTES;
   private static final int INITIAL_BUFFER_BYTES = 1024;
   private static final Duration WRITE_TIMEOUT = Duration.ofMinutes(5);
   private static final Logger LOG = LoggerFactory.getLogger(BackendWriter.class);
@@ -25,7 +31,11 @@ final class BackendWriter {
   private @Nullable ByteBuf buffer;
   private int nextBufferBytes = INITIAL_BUFFER_BYTES;
 
-  BackendWriter(Channel channel) {
+  private final RequestMemory memory;
+
+  BackendWriter(Channel channel, MemoryPool.Owner memoryOwner) {
+    memory = new RequestMemory(memoryOwner);
+    channel.closeFuture().addListener(_ -> memory.close());
     this.channel = channel;
   }
 
@@ -36,7 +46,7 @@ final class BackendWriter {
   /** Appends a message. If {@code bodyWriter} throws, nothing is appended. */
   void writeMessage(char type, Consumer<ByteBuf> bodyWriter) {
     if (buffer == null) {
-      buffer = channel.alloc().ioBuffer(nextBufferBytes);
+      buffer = new ReservedBuffer(nextBufferBytes);
       nextBufferBytes = INITIAL_BUFFER_BYTES;
     }
     ByteBuf output = buffer;
@@ -83,6 +93,16 @@ final class BackendWriter {
         });
   }
 
+  void writeNotice(String message) {
+    writeMessage(
+        'N',
+        output -> {
+          List.of("SNOTICE", "VNOTICE", "C00000", "M" + message)
+              .forEach(field -> writeString(output, field));
+          output.writeByte(0);
+        });
+  }
+
   /** Sends {@code error} as FATAL and closes the connection. */
   void closeWithError(LogLakeException error) {
     writeError("FATAL", error, 0);
@@ -92,6 +112,7 @@ final class BackendWriter {
   ChannelFuture flush() {
     ByteBuf pending = buffer;
     buffer = null;
+    memory.resizeReservation(0);
     return pending == null ? channel.newSucceededFuture() : channel.writeAndFlush(pending);
   }
 
@@ -105,12 +126,33 @@ final class BackendWriter {
 
   /** Flushes, and blocks while the client is not reading. Not for the event loop. */
   void flushWithBackpressure() {
-    ChannelFuture write = flush();
+    // The channel copies what it is given to direct memory, so a large row goes in parts.
+    while (buffer != null && buffer.readableBytes() > MAX_WRITE_BYTES) {
+      awaitWritability(channel.writeAndFlush(buffer.readRetainedSlice(MAX_WRITE_BYTES)));
+    }
+    awaitWritability(flush());
+  }
+
+  private void awaitWritability(ChannelFuture write) {
     if (!channel.isWritable()
         && !(write.awaitUninterruptibly(WRITE_TIMEOUT.toMillis()) && write.isSuccess())) {
       channel.close();
       throw new LogLakeException(
           ErrorCode.QUERY_CANCELED, "The client disconnected or stopped reading");
+    }
+  }
+
+  /** Reserves memory before it grows for a large row. */
+  private final class ReservedBuffer extends UnpooledHeapByteBuf {
+    ReservedBuffer(int initialBytes) {
+      super(UnpooledByteBufAllocator.DEFAULT, initialBytes, Integer.MAX_VALUE);
+    }
+
+    @Override
+    public ByteBuf capacity(int newBytes) {
+      // The old and the new array are both live during the copy.
+      memory.resizeReservation(newBytes > MAX_WRITE_BYTES ? (long) capacity() + newBytes : 0);
+      return super.capacity(newBytes);
     }
   }
 }

@@ -2,6 +2,7 @@ package io.loglake.server.postgres;
 
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.sql.RequestMemory;
 import io.loglake.sql.SqlSession;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -9,6 +10,8 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClientConnection extends ChannelInboundHandlerAdapter {
   private static final int MAX_QUEUED_BYTES = 256 * 1024;
+  private static final int TERMINATION_TIMEOUT_SECONDS = 2;
 
   private final Channel channel;
   private final BackendWriter writer;
@@ -37,12 +41,18 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     this.secretKey = secretKey;
   }
 
-  void startSession(int processId, Supplier<SqlSession> sessionSupplier) {
+  /** {@code processIdListener} learns the id of the session before the client does. */
+  void startSession(
+      Supplier<SqlSession> sessionSupplier, RequestMemory memory, IntConsumer processIdListener) {
     submitTask(
         0,
         () -> {
-          QueryProtocol started = new QueryProtocol(sessionSupplier.get(), writer);
+          SqlSession session = sessionSupplier.get();
+          QueryProtocol started = new QueryProtocol(session, writer, memory);
           protocol = started;
+          session.setTerminationHandler(() -> terminateConnection(started));
+          int processId = session.getProcessId();
+          processIdListener.accept(processId);
           writer.writeMessage('K', output -> output.writeInt(processId).writeInt(secretKey));
           started.sendReadyForQuery();
         });
@@ -53,6 +63,21 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     if (current != null && presentedKey == secretKey) {
       current.cancelStatement();
     }
+  }
+
+  private void terminateConnection(QueryProtocol current) {
+    submitTask(
+        0,
+        () ->
+            writer.closeWithError(
+                new LogLakeException(
+                    ErrorCode.ADMIN_SHUTDOWN,
+                    "terminating connection due to administrator command")));
+    current.abandonRequests();
+    // A client that does not read would otherwise block the task above.
+    channel
+        .eventLoop()
+        .schedule(() -> channel.close(), TERMINATION_TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
   /** Ends the connection for a shutdown, unless the client is in the middle of a request. */
@@ -71,21 +96,33 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object event) {
-    submitTask(
-        event instanceof FrontendMessage message ? message.getSizeBytes() : 0,
-        () -> {
-          QueryProtocol current = protocol;
-          if (current == null || !channel.isActive()) {
-            return;
-          }
-          if (event instanceof FrameDecoder.RejectedMessage rejected) {
-            current.rejectMessage(rejected.type(), rejected.cause());
-          } else if (((FrontendMessage) event).getType() == 'X') {
-            channel.close();
-          } else {
-            current.handleMessage((FrontendMessage) event);
-          }
-        });
+    if (event instanceof FrontendMessage message) {
+      submitTask(
+          message.getSizeBytes(),
+          () -> {
+            try {
+              handleEvent(message);
+            } finally {
+              message.releaseMemory();
+            }
+          });
+    } else {
+      submitTask(0, () -> handleEvent(event));
+    }
+  }
+
+  private void handleEvent(Object event) {
+    QueryProtocol current = protocol;
+    if (current == null || !channel.isActive()) {
+      return;
+    }
+    if (event instanceof FrameDecoder.RejectedMessage rejected) {
+      current.rejectMessage(rejected.type(), rejected.cause());
+    } else if (((FrontendMessage) event).getType() == 'X') {
+      channel.close();
+    } else {
+      current.handleMessage((FrontendMessage) event);
+    }
   }
 
   @Override

@@ -2,14 +2,18 @@ package io.loglake.server.postgres;
 
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.engine.memory.MemoryPool;
+import io.loglake.sql.RequestMemory;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Splits the client's bytes into {@link FrontendMessage}s. An oversized message of an authenticated
- * client is skipped and passed on as a {@link RejectedMessage}, so the connection stays usable.
+ * Splits the client's bytes into {@link FrontendMessage}s. A message of an authenticated client
+ * that is oversized, or for which the node has no memory, is skipped and passed on as a {@link
+ * RejectedMessage}, so the connection stays usable.
  */
 final class FrameDecoder extends ByteToMessageDecoder {
   private static final int MAX_HANDSHAKE_BYTES = 10_000;
@@ -19,8 +23,21 @@ final class FrameDecoder extends ByteToMessageDecoder {
   private long maxBodyBytes = MAX_HANDSHAKE_BYTES;
   private long bytesToSkip;
 
-  /** A message whose body exceeded the limit. */
+  private final MemoryPool.Owner memoryOwner;
+
+  /**
+   * The message that is arriving. Its bytes go to the heap at once, which keeps direct memory free.
+   */
+  private @Nullable FrontendMessage message;
+
+  private int receivedBytes;
+
+  /** A message whose body was skipped. */
   record RejectedMessage(char type, LogLakeException cause) {}
+
+  FrameDecoder(MemoryPool.Owner memoryOwner) {
+    this.memoryOwner = memoryOwner;
+  }
 
   void finishStartup() {
     expectsStartupPacket = false;
@@ -43,6 +60,10 @@ final class FrameDecoder extends ByteToMessageDecoder {
       bytesToSkip -= skippedBytes;
       return;
     }
+    if (message != null) {
+      receiveBody(message, input, output);
+      return;
+    }
     int headerBytes = expectsStartupPacket ? 4 : 5;
     if (input.readableBytes() < headerBytes) {
       return;
@@ -57,20 +78,38 @@ final class FrameDecoder extends ByteToMessageDecoder {
       throw new LogLakeException(
           ErrorCode.PROTOCOL_VIOLATION, "Invalid message length: bodyBytes=" + bodyBytes);
     }
-    if (bodyBytes > maxBodyBytes) {
-      input.skipBytes(headerBytes);
+    input.skipBytes(headerBytes);
+    try {
+      if (bodyBytes > maxBodyBytes) {
+        throw new LogLakeException(
+            ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+            "Message of %d bytes exceeds server.max_request_size=%d"
+                .formatted(bodyBytes, maxBodyBytes));
+      }
+      message = new FrontendMessage(type, (int) bodyBytes, new RequestMemory(memoryOwner));
+      receivedBytes = 0;
+      receiveBody(message, input, output);
+    } catch (LogLakeException refusal) {
       bytesToSkip = bodyBytes;
-      output.add(
-          new RejectedMessage(
-              type,
-              new LogLakeException(
-                  ErrorCode.PROGRAM_LIMIT_EXCEEDED,
-                  "Message of %d bytes exceeds server.max_request_size=%d"
-                      .formatted(bodyBytes, maxBodyBytes))));
-    } else if (input.readableBytes() >= headerBytes + bodyBytes) {
-      byte[] body = new byte[(int) bodyBytes];
-      input.skipBytes(headerBytes).readBytes(body);
-      output.add(new FrontendMessage(type, body));
+      output.add(new RejectedMessage(type, refusal));
+    }
+  }
+
+  private void receiveBody(FrontendMessage target, ByteBuf input, List<Object> output) {
+    byte[] body = target.getBody();
+    int length = Math.min(input.readableBytes(), body.length - receivedBytes);
+    input.readBytes(body, receivedBytes, length);
+    receivedBytes += length;
+    if (receivedBytes == body.length) {
+      message = null;
+      output.add(target);
+    }
+  }
+
+  @Override
+  protected void handlerRemoved0(ChannelHandlerContext context) {
+    if (message != null) {
+      message.releaseMemory();
     }
   }
 }

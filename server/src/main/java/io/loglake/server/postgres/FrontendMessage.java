@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.sql.RequestMemory;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 
@@ -16,9 +17,21 @@ final class FrontendMessage {
   private final char type;
   private final ByteBuffer body;
 
-  FrontendMessage(char type, byte[] body) {
+  private final RequestMemory memory;
+
+  FrontendMessage(char type, int bodyBytes, RequestMemory memory) {
+    memory.resizeReservation(bodyBytes);
     this.type = type;
-    this.body = ByteBuffer.wrap(body);
+    this.body = ByteBuffer.allocate(bodyBytes);
+    this.memory = memory;
+  }
+
+  byte[] getBody() {
+    return body.array();
+  }
+
+  void releaseMemory() {
+    memory.close();
   }
 
   char getType() {

@@ -4,12 +4,12 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.engine.ValueText;
-import java.math.BigDecimal;
+import io.loglake.engine.value.Numbers;
+import io.loglake.engine.value.TemporalText;
+import io.loglake.engine.value.Timestamps;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
-import java.time.LocalDate;
-import java.time.format.DateTimeFormatter;
-import java.time.temporal.ChronoUnit;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -20,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts the parameters of a Bind message to boxed values. */
 final class ParameterDecoder {
-  /** Binary dates and timestamps count from 2000-01-01, this many days after 1970-01-01. */
-  static final long EPOCH_DAY = 10_957;
 
   private static final int UNKNOWN_OID = 705;
 
@@ -44,8 +42,8 @@ final class ParameterDecoder {
     BPCHAR(1042, 1014, DataType.VARCHAR),
     VARCHAR(1043, 1015, DataType.VARCHAR),
     DATE(1082, 1182, DataType.DATE),
-    TIMESTAMP(1114, 1115, DataType.TIMESTAMP),
-    TIMESTAMPTZ(1184, 1185, DataType.TIMESTAMP),
+    TIMESTAMP(1114, 1115, DataType.TIMESTAMP_MICROS),
+    TIMESTAMPTZ(1184, 1185, DataType.TIMESTAMPTZ_MICROS),
     INTERVAL(1186, 1187, DataType.INTERVAL),
     NUMERIC(1700, 1231, DataType.NUMERIC),
     UUID(2950, 2951, DataType.VARCHAR);
@@ -84,9 +82,9 @@ final class ParameterDecoder {
    * Decodes a value that the client sent as type {@code oid} and that the statement takes as {@code
    * type}.
    */
-  static Object decodeValue(byte[] bytes, boolean isBinary, int oid, DataType type) {
+  static Object decodeValue(byte[] bytes, boolean isBinary, int oid, DataType type, ZoneId zone) {
     if (!isBinary) {
-      return ValueText.parse(FrontendMessage.decodeText(bytes), type);
+      return ValueText.parse(FrontendMessage.decodeText(bytes), type, zone);
     }
     DeclaredType declared = DeclaredType.getByOid(oid);
     ByteBuffer input = ByteBuffer.wrap(bytes);
@@ -152,15 +150,15 @@ final class ParameterDecoder {
       case CHAR, NAME, TEXT, JSON, BPCHAR, VARCHAR ->
           FrontendMessage.decodeText(readRemainingBytes(input));
       case UUID -> new UUID(input.getLong(), input.getLong()).toString();
-      case DATE -> LocalDate.ofEpochDay(EPOCH_DAY + input.getInt()).toString();
+      case DATE ->
+          TemporalText.formatDate(
+              Numbers.checkRange(Timestamps.POSTGRES_EPOCH_DAY + input.getInt(), DataType.DATE));
       case TIMESTAMP, TIMESTAMPTZ ->
-          DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(
-              LocalDate.ofEpochDay(EPOCH_DAY)
-                  .atStartOfDay()
-                  .plus(input.getLong(), ChronoUnit.MICROS));
+          TemporalText.formatTimestamp(
+              Timestamps.addMicros(Timestamps.POSTGRES_EPOCH_MICROS, input.getLong()));
       case INTERVAL ->
-          BigDecimal.valueOf(input.getLong(), 6).toPlainString()
-              + " seconds "
+          input.getLong()
+              + " microseconds "
               + input.getInt()
               + " days "
               + input.getInt()

@@ -2,6 +2,7 @@ package io.loglake.server.postgres;
 
 import io.loglake.core.vector.Batch;
 import io.loglake.sql.SqlSession;
+import java.time.ZoneId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,15 +11,26 @@ final class Portal implements AutoCloseable {
   private final PreparedQuery query;
   private final List<@Nullable Object> parameters;
   private final RowEncoder encoder;
+  private final long planningBytes;
   private SqlSession.@Nullable Result result;
   private @Nullable Batch batch;
   private int position;
   private boolean isClosed;
 
-  Portal(PreparedQuery query, List<@Nullable Object> parameters, boolean[] isBinary) {
+  Portal(
+      PreparedQuery query,
+      List<@Nullable Object> parameters,
+      boolean[] isBinary,
+      long planningBytes,
+      ZoneId zone) {
+    this.planningBytes = planningBytes;
     this.query = query;
     this.parameters = parameters;
-    this.encoder = new RowEncoder(query.getColumns(), isBinary);
+    this.encoder = new RowEncoder(query.getColumns(), isBinary, zone);
+  }
+
+  long getPlanningBytes() {
+    return planningBytes;
   }
 
   boolean isClosed() {

@@ -6,10 +6,12 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.config.NodeSettings;
 import io.loglake.core.config.Settings;
+import io.loglake.engine.memory.MemoryPool;
 import io.loglake.rpc.Tls;
 import io.loglake.server.auth.Authenticator;
 import io.loglake.server.auth.SessionFactory;
 import io.loglake.server.config.ServerSettings;
+import io.loglake.sql.RequestMemory;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
@@ -26,6 +28,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -43,13 +46,14 @@ public final class PostgresServer implements AutoCloseable {
 
   private final SessionFactory sessionFactory;
   private final Authenticator authenticator;
+  private final MemoryPool memory;
   private final @Nullable SslContext sslContext;
   private final int maxConnectionCount;
   private final long maxMessageBytes;
   private final Duration shutdownTimeout;
   private final AtomicInteger socketCount = new AtomicInteger();
-  private final AtomicInteger lastProcessId = new AtomicInteger();
-  private final Map<Integer, ClientConnection> connections = new ConcurrentHashMap<>();
+  private final Set<ClientConnection> connections = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, ClientConnection> connectionByProcessId = new ConcurrentHashMap<>();
   private final SecureRandom random = new SecureRandom();
 
   /** Platform threads, so that the operating system preempts a long plan or merge for a lookup. */
@@ -61,7 +65,11 @@ public final class PostgresServer implements AutoCloseable {
 
   /** Binds {@code sql.port} and serves. */
   public PostgresServer(
-      NodeContext context, Authenticator authenticator, SessionFactory sessionFactory) {
+      NodeContext context,
+      Authenticator authenticator,
+      SessionFactory sessionFactory,
+      MemoryPool memory) {
+    this.memory = memory;
     Settings settings = context.settings();
     this.sessionFactory = sessionFactory;
     this.authenticator = authenticator;
@@ -74,7 +82,7 @@ public final class PostgresServer implements AutoCloseable {
             Math.ceilDiv(context.coreCount(), 8),
             new DefaultThreadFactory("sql-io", true),
             NioIoHandler.newFactory());
-    context.meterRegistry().gaugeMapSize("loglake.sql.connections", List.of(), connections);
+    context.meterRegistry().gaugeCollectionSize("loglake.sql.connections", List.of(), connections);
     InetSocketAddress address =
         new InetSocketAddress(
             settings.get(NodeSettings.BIND_HOST), settings.get(ServerSettings.SQL_PORT));
@@ -123,7 +131,7 @@ public final class PostgresServer implements AutoCloseable {
       channel.close();
       return;
     }
-    FrameDecoder decoder = new FrameDecoder();
+    FrameDecoder decoder = new FrameDecoder(memory.createRequestOwner());
     channel
         .pipeline()
         .addLast(
@@ -133,7 +141,7 @@ public final class PostgresServer implements AutoCloseable {
                 authenticator,
                 sslContext,
                 decoder,
-                new BackendWriter(channel),
+                new BackendWriter(channel, memory.createRequestOwner()),
                 loginTimeout));
   }
 
@@ -152,16 +160,22 @@ public final class PostgresServer implements AutoCloseable {
   synchronized ClientConnection openConnection(
       Channel channel, BackendWriter writer, String userName, Map<String, String> parameters) {
     checkCapacity();
-    int processId = lastProcessId.incrementAndGet() & Integer.MAX_VALUE;
+
     ClientConnection connection = new ClientConnection(channel, writer, executor, random.nextInt());
-    connections.put(processId, connection);
-    channel.closeFuture().addListener(_ -> connections.remove(processId));
-    connection.startSession(processId, () -> sessionFactory.openSession(userName, parameters));
+    connections.add(connection);
+    channel.closeFuture().addListener(_ -> connections.remove(connection));
+    connection.startSession(
+        () -> sessionFactory.openSession(userName, parameters),
+        new RequestMemory(memory.createRequestOwner()),
+        processId -> {
+          connectionByProcessId.put(processId, connection);
+          channel.closeFuture().addListener(_ -> connectionByProcessId.remove(processId));
+        });
     return connection;
   }
 
   void cancelStatement(int processId, int secretKey) {
-    ClientConnection connection = connections.get(processId);
+    ClientConnection connection = connectionByProcessId.get(processId);
     if (connection != null) {
       connection.cancelStatement(secretKey);
     }
@@ -180,7 +194,7 @@ public final class PostgresServer implements AutoCloseable {
         if (connections.isEmpty()) {
           break;
         }
-        connections.values().forEach(ClientConnection::closeIfIdle);
+        connections.forEach(ClientConnection::closeIfIdle);
       }
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
     }

@@ -5,6 +5,7 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.PostgresType;
 import io.loglake.core.vector.BatchStream;
+import io.loglake.sql.RequestMemory;
 import io.loglake.sql.SqlSession;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,26 +18,31 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The simple and extended query protocols of one session. Only {@link #cancelStatement} is
- * thread-safe.
+ * The simple and extended query protocols of one session. Only {@link #cancelStatement} and {@link
+ * #abandonRequests} are thread-safe.
  */
 final class QueryProtocol implements AutoCloseable {
   private static final int MAX_PREPARED_STATEMENTS = 1_000;
   private static final int MAX_PORTALS = 100;
+  private static final long MAX_PREPARED_BYTES = 32 << 20;
+
   private static final Pattern DEALLOCATE =
       Pattern.compile("(?i)\\s*DEALLOCATE\\s+(?:PREPARE\\s+)?(?:(\\w+)|\"([^\"]+)\")\\s*");
   private static final Pattern DISCARD_ALL = Pattern.compile("(?i)\\s*DISCARD\\s+ALL\\s*");
 
   private final SqlSession session;
   private final BackendWriter writer;
+  private final RequestMemory memory;
   private final Map<String, PreparedQuery> preparedQueries = new HashMap<>();
   private final Map<String, Portal> portals = new HashMap<>();
   private final Map<String, String> sentParameters = new HashMap<>();
   private boolean isSkippingUntilSync;
   private boolean isIdle;
+  private volatile boolean isAbandoned;
   private int positionOffset;
 
-  QueryProtocol(SqlSession session, BackendWriter writer) {
+  QueryProtocol(SqlSession session, BackendWriter writer, RequestMemory memory) {
+    this.memory = memory;
     this.session = session;
     this.writer = writer;
   }
@@ -50,22 +56,32 @@ final class QueryProtocol implements AutoCloseable {
     session.cancelStatement();
   }
 
+  /** Cancels the statement and sends no further reply, so that the client sees the fatal error. */
+  void abandonRequests() {
+    isAbandoned = true;
+    cancelStatement();
+  }
+
   void handleMessage(FrontendMessage message) {
     runRequest(
         message.getType(),
         () -> {
+          long planningBytes = RequestMemory.estimatePlanningBytes(message.getBody());
+          resizeMemory(planningBytes);
           switch (message.getType()) {
-            case 'Q' -> executeSimpleQuery(message.readString());
-            case 'P' -> parseStatement(message);
-            case 'B' -> bindPortal(message);
+            case 'Q' -> executeSimpleQuery(message.readString(), planningBytes);
+            case 'P' -> parseStatement(message, planningBytes);
+            case 'B' -> bindPortal(message, planningBytes);
             case 'D' -> describeObject(message);
-            case 'E' -> getPortal(message.readString()).sendRows(writer, message.readInt());
+            case 'E' -> {
+              session.beginBatch();
+            }
             case 'C' -> closeObject(message);
             case 'H' -> {
               session.finishRequest();
               writer.flushWithBackpressure();
             }
-            case 'S' -> {}
+            case 'S' -> session.commitBatch();
             default ->
                 throw new LogLakeException(
                     ErrorCode.FEATURE_NOT_SUPPORTED,
@@ -83,7 +99,7 @@ final class QueryProtocol implements AutoCloseable {
   }
 
   private void runRequest(char type, Runnable request) {
-    if (isSkippingUntilSync && type != 'S') {
+    if (isAbandoned || (isSkippingUntilSync && type != 'S')) {
       return;
     }
     boolean endsRequest = type == 'Q' || type == 'S' || type == 'F';
@@ -95,6 +111,10 @@ final class QueryProtocol implements AutoCloseable {
     } catch (RuntimeException failure) {
       // A portal that failed must not later report a complete result.
       closePortals();
+      session.recordFailure();
+      if (isAbandoned) {
+        return;
+      }
       writer.writeError("ERROR", LogLakeException.from(failure), positionOffset);
       writer.flush();
       isSkippingUntilSync = !endsRequest;
@@ -102,8 +122,18 @@ final class QueryProtocol implements AutoCloseable {
     if (endsRequest) {
       sendReadyForQuery();
     } else {
+      resizeMemory(0);
       writer.flushIfFull();
     }
+  }
+
+  /** Reserves the open statements and portals, and {@code messageBytes} for the current message. */
+  private void resizeMemory(long messageBytes) {
+    memory.resizeReservation(
+  }
+
+  private long measurePreparedBytes() {
+    return preparedQueries.values().stream().mapToLong(PreparedQuery::getSizeBytes).sum();
   }
 
   void sendReadyForQuery() {
@@ -113,6 +143,7 @@ final class QueryProtocol implements AutoCloseable {
       closePortals();
     }
     portals.values().removeIf(Portal::isClosed);
+    resizeMemory(0);
     session
         .getReportedParameters()
         .forEach(
@@ -124,28 +155,44 @@ final class QueryProtocol implements AutoCloseable {
                         BackendWriter.writeString(BackendWriter.writeString(output, name), value));
               }
             });
+    session.takeNotices().forEach(writer::writeNotice);
     writer.writeMessage('Z', output -> output.writeByte(isInTransaction ? 'T' : 'I'));
     isIdle = true;
     writer.flushWithBackpressure();
   }
 
-  private void executeSimpleQuery(String sql) {
+  private void executeSimpleQuery(String sql, long planningBytes) {
     closePortal("");
     List<String> statements = session.splitStatements(sql);
     if (statements.isEmpty()) {
       writer.writeMessage('I');
     }
     int searchStart = 0;
+    if (statements.size() > 1) {
+      for (String statement : statements) {
+        searchStart = locateStatement(sql, statement, searchStart);
+        session.checkSyntax(statement);
+      }
+      searchStart = 0;
+      session.beginBatch();
+    }
     for (String statement : statements) {
       searchStart = locateStatement(sql, statement, searchStart);
-      PreparedQuery query = new PreparedQuery(prepareStatement(statement, List.of()), List.of());
-      try (Portal portal = new Portal(query, List.of(), new boolean[query.getColumns().size()])) {
+      PreparedQuery query =
+      try (Portal portal =
+          new Portal(
+              query,
+              List.of(),
+              new boolean[query.getColumns().size()],
+              planningBytes,
+              session.getTimeZone())) {
         if (!query.getColumns().isEmpty()) {
           portal.getEncoder().writeDescription(writer);
         }
         portal.sendRows(writer, 0);
       }
     }
+    session.commitBatch();
   }
 
   /**
@@ -181,7 +228,7 @@ final class QueryProtocol implements AutoCloseable {
         });
   }
 
-  private void parseStatement(FrontendMessage message) {
+  private void parseStatement(FrontendMessage message, long planningBytes) {
     String name = message.readString();
     String sql = message.readString();
     List<Integer> oids = new ArrayList<>();
@@ -212,13 +259,25 @@ final class QueryProtocol implements AutoCloseable {
         }
       }
     }
-    preparedQueries.put(name, new PreparedQuery(statement, oids));
+    PreparedQuery query = new PreparedQuery(statement, oids, message.getSizeBytes(), planningBytes);
+    if (measurePreparedBytes() + query.getSizeBytes() > MAX_PREPARED_BYTES) {
+      throw new LogLakeException(
+          ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+          "The prepared statements of a connection may take at most %d bytes"
+              .formatted(MAX_PREPARED_BYTES));
+    }
+    resizeMemory(query.getSizeBytes());
+    preparedQueries.put(name, query);
     writer.writeMessage('1');
   }
 
-  private void bindPortal(FrontendMessage message) {
+  private void bindPortal(FrontendMessage message, long parameterBytes) {
     String portalName = message.readString();
     PreparedQuery query = getPreparedQuery(message.readString());
+    long planningBytes = query.planningBytes() + parameterBytes;
+    if (portalName.isEmpty()) {
+    }
+    resizeMemory(planningBytes);
     boolean[] isParameterBinary = readFormats(message, query.parameterOids().size());
     int parameterCount = message.readUnsignedShort();
     if (parameterCount != isParameterBinary.length) {
@@ -241,15 +300,20 @@ final class QueryProtocol implements AutoCloseable {
                     bytes,
                     isParameterBinary[index],
                     query.parameterOids().get(index),
-                    types.get(index)));
+                    types.get(index),
+                    session.getTimeZone()));
       }
     }
-    if (portalName.isEmpty()) {
-      closePortal(portalName);
-    }
+
     checkNewName(portals, portalName, MAX_PORTALS, "portal");
     portals.put(
-        portalName, new Portal(query, parameters, readFormats(message, query.getColumns().size())));
+        portalName,
+        new Portal(
+            query,
+            parameters,
+            readFormats(message, query.getColumns().size()),
+            planningBytes,
+            session.getTimeZone()));
     writer.writeMessage('2');
   }
 
@@ -287,7 +351,8 @@ final class QueryProtocol implements AutoCloseable {
           output.writeShort(query.parameterOids().size());
           query.parameterOids().forEach(output::writeInt);
         });
-    new RowEncoder(query.getColumns(), new boolean[query.getColumns().size()])
+    new RowEncoder(
+            query.getColumns(), new boolean[query.getColumns().size()], session.getTimeZone())
         .writeDescription(writer);
   }
 
@@ -345,7 +410,8 @@ final class QueryProtocol implements AutoCloseable {
 
   @Override
   public void close() {
-    try (session) {
+    try (session;
+        memory) {
       closePortals();
     }
   }

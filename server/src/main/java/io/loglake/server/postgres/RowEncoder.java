@@ -11,25 +11,30 @@ import io.loglake.core.vector.DictionaryVector;
 import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.Vectors;
 import io.loglake.engine.ValueText;
+import io.loglake.engine.value.Interval;
+import io.loglake.engine.value.Timestamps;
 import io.loglake.sql.SqlSession;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a result's RowDescription and DataRow messages, each column in text or binary format. */
 final class RowEncoder {
-  private static final long MILLIS_PER_DAY = 86_400_000;
+
   private static final int MAX_INTEGER_LENGTH = Long.toString(Long.MIN_VALUE).length();
 
   private final List<SqlSession.ResultColumn> columns;
   private final boolean[] isBinary;
+  private final ZoneId zone;
   private final byte[] digits = new byte[MAX_INTEGER_LENGTH];
 
-  RowEncoder(List<SqlSession.ResultColumn> columns, boolean[] isBinary) {
+  RowEncoder(List<SqlSession.ResultColumn> columns, boolean[] isBinary, ZoneId zone) {
+    this.zone = zone;
     this.columns = columns;
     this.isBinary = isBinary;
   }
@@ -69,8 +74,6 @@ final class RowEncoder {
               output.writeInt(-1);
             } else if (vector instanceof DictionaryVector encoded) {
               copyValue(output, encoded.dictionary(), encoded.codes()[position]);
-            } else if (vector instanceof BytesVector bytes
-                && (isBinary[index] || type.kind() == TypeKind.VARCHAR)) {
               copyValue(output, bytes, position);
             } else if (vector instanceof LongVector longs
                 && !isBinary[index]
@@ -89,21 +92,20 @@ final class RowEncoder {
     output.writeInt(length).writeBytes(vector.bytes(), vector.offsets()[position], length);
   }
 
-  private static void writeValue(
-      ByteBuf output, @Nullable Object value, DataType type, boolean isBinary) {
+  private void writeValue(ByteBuf output, @Nullable Object value, DataType type, boolean isBinary) {
     int start = output.writerIndex();
     output.writeInt(-1);
     if (value != null) {
       if (isBinary) {
         writeBinaryValue(output, value, type);
       } else {
-        output.writeBytes(ValueText.format(value, type).getBytes(StandardCharsets.UTF_8));
+        output.writeBytes(ValueText.format(value, type, zone).getBytes(StandardCharsets.UTF_8));
       }
       output.setInt(start, output.writerIndex() - start - 4);
     }
   }
 
-  private static void writeBinaryValue(ByteBuf output, Object value, DataType type) {
+  private void writeBinaryValue(ByteBuf output, Object value, DataType type) {
     switch (type.kind()) {
       case BOOLEAN -> output.writeBoolean((Long) value != 0);
       case INTEGER -> output.writeInt(((Long) value).intValue());
@@ -114,15 +116,14 @@ final class RowEncoder {
       case NUMERIC -> BinaryNumeric.writeValue(output, (BigDecimal) value);
       case VARCHAR, MAP -> ByteBufUtil.writeUtf8(output, ValueText.format(value, type));
       case BINARY -> output.writeBytes((byte[]) value);
-      case DATE -> output.writeInt(Math.toIntExact((Long) value - ParameterDecoder.EPOCH_DAY));
+      case DATE -> output.writeInt(Math.toIntExact((Long) value - Timestamps.POSTGRES_EPOCH_DAY));
       case TIMESTAMP ->
           output.writeLong(
-              Math.multiplyExact((Long) value - ParameterDecoder.EPOCH_DAY * MILLIS_PER_DAY, 1000));
-      case INTERVAL ->
-          output
-              .writeLong((Long) value % MILLIS_PER_DAY * 1000)
-              .writeInt(Math.toIntExact((Long) value / MILLIS_PER_DAY))
-              .writeInt(0);
+              (Long) value * Timestamps.getUnitMicros(type) - Timestamps.POSTGRES_EPOCH_MICROS);
+      case INTERVAL -> {
+        Interval interval = (Interval) value;
+        output.writeLong(interval.micros()).writeInt(interval.days()).writeInt(interval.months());
+      }
       case ARRAY -> {
         List<?> elements = (List<?>) value;
         DataType elementType = Objects.requireNonNull(type.elementType());

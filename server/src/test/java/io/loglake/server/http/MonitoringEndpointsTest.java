@@ -32,6 +32,7 @@ class MonitoringEndpointsTest {
           listener,
           new HttpAuthenticator(new Authenticator("password", _ -> Optional.empty())),
           isReady::get,
+          () -> false,
           new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
 
       assertThat(fetchStatus(listener, "/metrics", "")).isEqualTo(expectedAnonymousStatus);

@@ -8,6 +8,7 @@ import io.loglake.core.Json;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.config.Settings;
 import io.loglake.core.security.ScramVerifier;
+import io.loglake.engine.memory.MemoryPool;
 import io.loglake.server.FakeSession;
 import io.loglake.server.auth.Authenticator;
 import io.loglake.server.config.ServerSettings;
@@ -69,7 +70,8 @@ class QueryEndpointTest {
                 Clock.systemUTC(),
                 new SimpleMeterRegistry()),
             authenticator,
-            (_, _) -> new FakeSession(probe))
+            (_, _) -> new FakeSession(probe),
+            new MemoryPool(512 << 20, 512 << 20))
         .register(listener);
   }
 

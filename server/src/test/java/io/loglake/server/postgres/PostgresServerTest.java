@@ -8,6 +8,7 @@ import io.loglake.core.Futures;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.config.Settings;
 import io.loglake.core.security.ScramVerifier;
+import io.loglake.engine.memory.MemoryPool;
 import io.loglake.server.FakeSession;
 import io.loglake.server.auth.Authenticator;
 import io.loglake.server.local.SqlConnections;
@@ -67,7 +68,8 @@ class PostgresServerTest {
             new SimpleMeterRegistry()),
         new Authenticator(
             "admin-password", name -> Optional.of(analyst).filter(_ -> name.equals("analyst"))),
-        (_, _) -> new FakeSession(probe));
+        (_, _) -> new FakeSession(probe),
+        new MemoryPool(512 << 20, 512 << 20));
   }
 
   @AfterEach

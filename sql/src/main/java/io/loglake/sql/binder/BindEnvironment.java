@@ -4,6 +4,8 @@ import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.sql.plan.ColumnAllocator;
 import io.loglake.sql.plan.QueryPlan;
+import java.time.ZoneId;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -19,6 +21,13 @@ public interface BindEnvironment {
   String getParameter(String name);
 
   long getStartTimeMillis();
+
+  int getProcessId();
+
+  /** Returns the time of BEGIN, or the start time of a statement outside a transaction. */
+  long getTransactionTimeMillis();
+
+  ZoneId getTimeZone();
 
   /**
    * Runs a plan that outputs one row of one column. Returns empty if the statement is only being

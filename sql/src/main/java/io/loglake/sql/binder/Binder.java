@@ -3,12 +3,9 @@ package io.loglake.sql.binder;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
-import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.sql.plan.ColumnAllocator;
 import io.loglake.sql.plan.Relation;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
@@ -24,10 +21,8 @@ public final class Binder {
   private final BindEnvironment environment;
   private final ColumnAllocator allocator = new ColumnAllocator();
   private final TypeCoercion coercion;
-  private final Set<Integer> storedTimestampIds = new HashSet<>();
+
   private int depth;
-  private boolean hasInstant;
-  private boolean hasInstantColumn;
 
   /**
    * {@code parameterValues} is null when the statement is only being described. A null parameter
@@ -38,7 +33,7 @@ public final class Binder {
       List<@Nullable DataType> parameterTypes,
       @Nullable List<@Nullable Object> parameterValues) {
     this.environment = environment;
-    coercion = new TypeCoercion(parameterTypes, parameterValues, environment.getStartTimeMillis());
+    coercion = new TypeCoercion(parameterTypes, parameterValues, environment);
   }
 
   public BoundQuery bindStatement(SqlNode query) {
@@ -65,37 +60,6 @@ public final class Binder {
 
   TypeCoercion getCoercion() {
     return coercion;
-  }
-
-  /** Creates the column of a table scan. */
-  ColumnReference createStoredColumn(DataType type) {
-    ColumnReference column = allocator.createColumn(type);
-    if (type.equals(DataType.TIMESTAMP)) {
-      storedTimestampIds.add(column.index());
-    }
-    return column;
-  }
-
-  /**
-   * Records that a result column may hold an instant, which is a timestamp with time zone in
-   * PostgreSQL.
-   */
-  void noteInstant() {
-    hasInstant = true;
-  }
-
-  /**
-   * Makes the instants noted so far visible as columns, after a query or a function in FROM is
-   * bound.
-   */
-  void finishQuery() {
-    hasInstantColumn = hasInstant;
-  }
-
-  /** Returns whether {@code column} is known to be a timestamp without time zone. */
-  boolean isLocalTimestamp(ColumnReference column) {
-    return storedTimestampIds.contains(column.index())
-        || column.type().equals(DataType.TIMESTAMP) && !hasInstantColumn;
   }
 
   /**

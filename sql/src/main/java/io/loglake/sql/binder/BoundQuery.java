@@ -14,16 +14,4 @@ public record BoundQuery(
     List<ColumnReference> outputs = allocator.createColumns(columns);
     return new BoundQuery(Relation.createProjection(relation, outputs, columns), names, outputs);
   }
-
-  /** Marks the result as one that may differ between evaluations. */
-  BoundQuery shareResult(ColumnAllocator allocator) {
-    List<ColumnReference> outputs = allocator.createColumns(columns);
-    return new BoundQuery(
-        new Relation.Shared(
-            outputs.getFirst().index(),
-            Relation.createProjection(relation, outputs, columns),
-            outputs),
-        names,
-        outputs);
-  }
 }

@@ -10,6 +10,7 @@ import io.loglake.engine.plan.PlanNode.JoinType;
 import io.loglake.sql.plan.AggregateFunction;
 import io.loglake.sql.plan.ColumnAllocator;
 import io.loglake.sql.plan.Decorrelator;
+import io.loglake.sql.plan.EvaluationErrors;
 import io.loglake.sql.plan.Predicates;
 import io.loglake.sql.plan.Relation;
 import io.loglake.sql.plan.ScalarExpressions;
@@ -22,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -58,6 +60,7 @@ final class DeferredColumns {
   private final Map<ColumnReference, Definition> definitions = new LinkedHashMap<>();
   private final Map<Definition, ColumnReference> columnByCall = new HashMap<>();
 
+  private final GroupKeyMarkers keyMarkers = new GroupKeyMarkers();
   private boolean isInputEmpty;
 
   DeferredColumns(ColumnAllocator allocator) {
@@ -131,6 +134,13 @@ final class DeferredColumns {
     BitSet ids = ScalarExpressions.findColumns(expressions);
     for (ColumnReference column : listPlaceholders(expressions)) {
       ids.or(findColumnsTransitively(listOperands(column)));
+      if (definitions.get(column) instanceof Exists exists) {
+        ids.or(exists.subquery().relation().findFreeIds());
+      } else if (definitions.get(column) instanceof SubqueryAggregates aggregates) {
+        ids.or(
+            new Relation.Aggregate(aggregates.subquery().relation(), List.of(), aggregates.calls())
+                .findFreeIds());
+      }
     }
     return ids;
   }
@@ -156,10 +166,26 @@ final class DeferredColumns {
       if (!relation.listOutputs().contains(column)) {
         relation =
             Binder.checkSize(
-                attachOperator(attachOperators(relation, listOperands(column)), column));
+                attachOperator(
+                    attachOperators(relation, listOperands(column)), column, expressions));
       }
     }
     return relation;
+  }
+
+  /** Like {@link #attachOperators}, with the windows below any set-returning function. */
+  Relation attachSelectList(Relation input, Collection<? extends Expression> expressions) {
+    BitSet ids = findColumnsTransitively(expressions);
+    List<ColumnReference> windows =
+        listDefinitions(WindowCall.class).keySet().stream()
+            .filter(column -> ids.get(column.index()))
+            .toList();
+    return attachOperators(attachOperators(input, windows), expressions);
+  }
+
+  boolean containsSetFunction(Collection<? extends Expression> expressions) {
+    return findColumnsTransitively(expressions)
+        .intersects(ScalarExpressions.findColumns(listDefinitions(SetFunction.class).keySet()));
   }
 
   /** Filters {@code input}, with the conjuncts that need no subquery first. */
@@ -189,7 +215,34 @@ final class DeferredColumns {
     return relation;
   }
 
-  private Relation attachOperator(Relation input, ColumnReference column) {
+  /**
+   * Joins a subquery, for the rows of {@code input} where {@code readers} read one of its {@code
+   * placeholders}.
+   */
+  private Relation joinSubquery(
+      Relation input,
+      SubqueryAggregates aggregates,
+      Set<ColumnReference> placeholders,
+      Collection<? extends Expression> readers) {
+    List<Expression> guards = List.of();
+    if (new Relation.Aggregate(aggregates.subquery().relation(), List.of(), aggregates.calls())
+        .containsOperator(
+            operator -> operator.getExpressions().stream().anyMatch(EvaluationErrors::canFail))) {
+      List<ColumnReference> outputs = input.listOutputs();
+      guards =
+          EvaluationErrors.findGuards(readers, placeholders).stream()
+              .takeWhile(
+                  guard ->
+                      !ScalarExpressions.isVolatile(guard)
+                          && outputs.containsAll(listPlaceholders(List.of(guard))))
+              .toList();
+    }
+    return new Decorrelator(allocator, input, aggregates.subquery(), guards)
+        .joinAggregates(aggregates.calls());
+  }
+
+  private Relation attachOperator(
+      Relation input, ColumnReference column, Collection<? extends Expression> readers) {
     return switch (definitions.get(column)) {
       case WindowCall window
           when input instanceof Relation.Window lower
@@ -201,12 +254,15 @@ final class DeferredColumns {
       case WindowCall window ->
           new Relation.Window(input, window.window(), Map.of(column, window.call()));
       case SubqueryAggregates aggregates ->
-          new Decorrelator(allocator, input, aggregates.subquery())
-              .joinAggregates(aggregates.calls());
+          joinSubquery(input, aggregates, aggregates.calls().keySet(), readers);
       case Exists exists -> {
         ColumnReference rowCount = allocator.createColumn(DataType.BIGINT);
-        yield new Decorrelator(allocator, input, exists.subquery())
-            .joinAggregates(Map.of(rowCount, AggregateFunction.create("count")))
+        yield joinSubquery(
+                input,
+                new SubqueryAggregates(
+                    exists.subquery(), Map.of(rowCount, AggregateFunction.create("count"))),
+                Set.of(column),
+                readers)
             .applyDefinitions(
                 Map.of(
                     column,
@@ -250,6 +306,10 @@ final class DeferredColumns {
       case SubqueryAggregates aggregates -> aggregates.subquery().arguments().values();
       case null, default -> List.of();
     };
+  }
+
+  GroupKeyMarkers getKeyMarkers() {
+    return keyMarkers;
   }
 
   void setInput(Relation input) {

@@ -51,10 +51,6 @@ record ExpressionBinder(
     return binder.getCoercion();
   }
 
-  Expression bindExpression(SqlNode node) {
-    return CalendarIntervals.rejectMonths(bindOperand(node), node);
-  }
-
   List<Expression> bindExpressions(List<SqlNode> nodes) {
     return nodes.stream().map(this::bindExpression).toList();
   }
@@ -64,19 +60,7 @@ record ExpressionBinder(
     return binder.bindNested(node, () -> getCoercion().requireBoolean(condition, construct));
   }
 
-  /** Binds an expression that may be an interval of months. */
-  Expression bindOperand(SqlNode node) {
-    Expression value = bindNode(node);
-    if (clause != Clause.WHERE
-        && clause != Clause.JOIN
-        && value.type().equals(DataType.TIMESTAMP)
-        && CastBinder.mayCreateInstant(node, value)) {
-      binder.noteInstant();
-    }
-    return value;
-  }
-
-  private Expression bindNode(SqlNode node) {
+  Expression bindExpression(SqlNode node) {
     return binder.bindNested(
         node,
         () ->
@@ -87,7 +71,7 @@ record ExpressionBinder(
               case SqlCase caseNode -> bindCase(caseNode);
               case SqlCall call when call.isA(SqlKind.QUERY) ->
                   new SubqueryBinder(this).bindScalar(call);
-              case SqlCall call -> bindCall(call);
+              case SqlCall call -> deferred.getKeyMarkers().markKey(bindCall(call), clause);
               default -> throw BindErrors.createUnsupportedError(node, "this expression");
             });
   }
@@ -203,16 +187,8 @@ record ExpressionBinder(
       case SOME, ALL -> predicates.bindQuantifiedComparison(call);
       case LIKE, SIMILAR -> predicates.bindPatternMatch(call);
       case EXISTS -> new SubqueryBinder(this).bindExists(call.operand(0));
-      case PLUS, MINUS, TIMES ->
-          CalendarIntervals.bindArithmetic(
-              getCoercion(),
-              operator.getName(),
-              bindOperand(call.operand(0)),
-              bindOperand(call.operand(1)),
-              call);
-      case DIVIDE, MOD -> bindOperator(operator.getName(), call);
-      case MINUS_PREFIX ->
-          CalendarIntervals.bindNegation(getCoercion(), bindOperand(call.operand(0)));
+      case PLUS, MINUS, TIMES, DIVIDE, MOD -> bindOperator(operator.getName(), call);
+      case MINUS_PREFIX -> bindOperator("negate", call);
       case PLUS_PREFIX -> bindExpression(call.operand(0));
       case ITEM ->
           call.operand(1) instanceof SqlCall range && range.getOperator().getName().equals(":")
@@ -250,7 +226,8 @@ record ExpressionBinder(
               "JSON values are not supported",
               "Read a map entry with map['key'] or map ->> 'key'.");
       case PostgresOperators.AT_TIME_ZONE ->
-          new CastBinder(this).bindTimeZone(call.operand(0), call.operand(1));
+          new TemporalBinder(this)
+              .bindTimeZone(bindExpression(call.operand(0)), bindExpression(call.operand(1)));
       default -> bindOperator(call.getOperator().getName(), call);
     };
   }

@@ -6,17 +6,16 @@ import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
 import io.loglake.engine.FunctionCatalog;
+import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.sql.SqlException;
 import io.loglake.sql.parser.TypeNames;
 import io.loglake.sql.plan.AggregateFunction;
 import io.loglake.sql.plan.Ordering;
-import io.loglake.sql.plan.ScalarExpressions;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -95,16 +94,14 @@ final class FunctionBinder {
     if (TableFunctions.NAMES.contains(name)) {
       return new TableFunctions(expressions.binder()).bindSetFunction(call, expressions);
     }
-    if (name.equals("timezone") && call.operandCount() == 2) {
-      return new CastBinder(expressions).bindTimeZone(call.operand(1), call.operand(0));
-    }
+
     // SQLAlchemy builds JSON from catalog tables that are empty here, so the call is never
     // evaluated.
     if (name.equals("json_build_object") && expressions.deferred().isInputEmpty()) {
       return new Literal(null, DataType.MAP);
     }
     if (name.equals("make_interval")) {
-      return CalendarIntervals.bindConstructor(expressions, call);
+      return new TemporalBinder(expressions).bindIntervalConstructor(call);
     }
     if (name.equals("grouping")) {
       checkClause(expressions.clause().allowsAggregates, "grouping operations", call);
@@ -121,11 +118,21 @@ final class FunctionBinder {
   Expression bindScalarFunction(String name, List<Expression> arguments, SqlNode node) {
     BindEnvironment environment = expressions.binder().getEnvironment();
     return switch (name + "/" + arguments.size()) {
-      case "now/0" -> new Literal(environment.getStartTimeMillis(), DataType.TIMESTAMP);
+      case "now/0" -> coercion.getCurrentTime();
+      case "statement_timestamp/0" ->
+          new Literal(environment.getStartTimeMillis(), DataType.TIMESTAMPTZ);
+      case "timezone/2" ->
+          new TemporalBinder(expressions).bindTimeZone(arguments.getLast(), arguments.getFirst());
+      case "age/1" ->
+          coercion.createCall(
+              name,
+              coercion.castExpression(coercion.getCurrentTime(), DataType.DATE),
+              arguments.getFirst());
       case "current_setting/1" ->
           new Literal(
               requireText(arguments.getFirst(), name).map(environment::getParameter).orElse(null),
               DataType.VARCHAR);
+      case "pg_backend_pid/0" -> new Literal((long) environment.getProcessId(), DataType.INTEGER);
       case "current_snapshot_id/0" ->
           new Literal(environment.getSnapshot().getSnapshotId(), DataType.BIGINT);
       case "current_snapshot_id/1" ->
@@ -151,7 +158,8 @@ final class FunctionBinder {
                   : TypeNames.formatPostgresName(arguments.getFirst().type()),
               DataType.VARCHAR);
       case "extract/2" ->
-          bindExtract(requireText(arguments.getFirst(), name).orElse(""), arguments.getLast());
+          new TemporalBinder(expressions)
+              .bindExtract(requireText(arguments.getFirst(), name).orElse(""), arguments.getLast());
       case "position/2" -> coercion.createCall("strpos", arguments);
       case "date/1" -> coercion.castExpression(arguments.getFirst(), DataType.DATE);
       default ->
@@ -162,23 +170,6 @@ final class FunctionBinder {
     };
   }
 
-  /** The result is NUMERIC as in PostgreSQL, so that dividing it keeps the fraction. */
-  private Expression bindExtract(String field, Expression value) {
-    String lowerCaseField = field.toLowerCase(Locale.ROOT);
-    String function =
-        Stream.of(lowerCaseField, lowerCaseField + "s", lowerCaseField.replaceFirst("s$", ""))
-            .map(name -> "extract_" + name)
-            .filter(FunctionCatalog.listScalarNames()::contains)
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    new LogLakeException(
-                        ErrorCode.INVALID_PARAMETER_VALUE,
-                        "unit \"" + field + "\" not recognized"));
-    Expression result = coercion.createCall(function, value);
-    return result.type().kind() == TypeKind.BIGINT
-        ? coercion.castExpression(result, DataType.createDecimal(12, 0))
-        : result;
   }
 
   private Optional<String> requireText(Expression argument, String function) {
@@ -193,8 +184,8 @@ final class FunctionBinder {
     checkClause(expressions.clause().allowsAggregates, "aggregate functions", call);
     AggregateFunction function =
         bindAggregateFunction(call, clauses, expressions.withClause(Clause.AGGREGATE));
-    BitSet ids = ScalarExpressions.findColumns(function.getExpressions());
-    if (!ids.isEmpty() && ids.stream().allMatch(expressions.scope()::isParameter)) {
+    BitSet ids = expressions.deferred().findColumnsTransitively(function.getExpressions());
+    if (expressions.scope().hasOnlyOuterColumns(ids)) {
       throw BindErrors.createUnsupportedError(
           call, "an aggregate over the columns of an outer query");
     }

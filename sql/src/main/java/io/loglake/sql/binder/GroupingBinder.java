@@ -94,9 +94,7 @@ final class GroupingBinder {
     if (aggregates.size() == 1 && masks.isEmpty()) {
       return aggregates.getFirst();
     }
-    if (aggregates.size() > 1 && rows.isVolatile()) {
-      throw BindErrors.createUnsupportedError(select, "a volatile function below grouping sets");
-    }
+
     List<List<Expression>> projections = new ArrayList<>();
     for (Set<Expression> keys : groupingSets) {
       List<Expression> projection = new ArrayList<>();
@@ -116,6 +114,10 @@ final class GroupingBinder {
             projections));
   }
 
+  boolean hasSeveralSets() {
+    return groupingSets.size() > 1;
+  }
+
   /** Returns {@code expression} in terms of the group keys and aggregates. */
   Expression rewriteExpression(Expression expression) {
     // A constant equals a constant key by coincidence; only a whole select item can name that key.
@@ -125,7 +127,7 @@ final class GroupingBinder {
           : expression;
     }
     return ScalarExpressions.replaceSubexpressions(
-        expression,
+        GroupKeyMarkers.removeMarkers(expression),
         node -> {
           ColumnReference keyColumn = node instanceof Literal ? null : columnByKey.get(node);
           return keyColumn == null && node instanceof ColumnReference column

@@ -44,7 +44,7 @@ final class QueryBinder {
         node instanceof SqlOrderBy orderBy
             ? bindQuery(orderBy.query, orderBy, scope)
             : bindQuery(node, null, scope);
-    binder.finishQuery();
+
     return query;
   }
 
@@ -209,8 +209,7 @@ final class QueryBinder {
                     .map(row -> deferred.attachOperators(Relation.SINGLE_ROW, row))
                     .toList(),
                 rows));
-    BoundQuery query = new BoundQuery(union, names, outputs);
-    return union.isVolatile() ? query.shareResult(allocator) : query;
+    return new BoundQuery(union, names, outputs);
   }
 
   /** Casts the values of each column to their common type. */

@@ -9,10 +9,12 @@ import io.loglake.sql.plan.ColumnAllocator;
 import io.loglake.sql.plan.Relation;
 import io.loglake.sql.plan.ScalarExpressions;
 import io.loglake.sql.plan.Subquery;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.jspecify.annotations.Nullable;
@@ -72,23 +74,35 @@ record Scope(
         : parent.findCommonTable(name);
   }
 
-  /** Returns whether a visible common table must be evaluated only once for all its readers. */
-  boolean hasSharedTable() {
+  /** Returns whether {@code relation} reads a visible common table whose evaluations may differ. */
+  @SuppressWarnings("ReferenceEquality") // The readers of a common table share its instance.
+  boolean readsUnrepeatableTable(Relation relation) {
     return commonTables.values().stream()
-            .anyMatch(query -> query.relation().containsOperator(Relation.Shared.class::isInstance))
-        || parent != null && parent.hasSharedTable();
+            .map(BoundQuery::relation)
+            .anyMatch(
+                table ->
+                    relation.containsOperator(operator -> operator == table)
+                        && !table.isRepeatable())
+        || (parent != null && parent.readsUnrepeatableTable(relation));
+  }
+
+  /** Returns whether {@code ids} has columns of enclosing queries and none of this query. */
+  boolean hasOnlyOuterColumns(BitSet ids) {
+    return ids.stream().anyMatch(id -> findParameter(id).isPresent())
+        && fields.stream().noneMatch(field -> ScalarExpressions.readsAny(field.value(), ids));
   }
 
   boolean hasLocalColumn(String name) {
     return fields.stream().anyMatch(field -> field.matchesName(null, name));
   }
 
-  /** Returns whether {@code column} stands for a value of an enclosing query. */
-  boolean isParameter(int columnId) {
-    return correlation != null
-            && correlation.parameterByArgument.values().stream()
-                .anyMatch(parameter -> parameter.index() == columnId)
-        || parent != null && parent.isParameter(columnId);
+  /** Returns the column with {@code columnId} if it stands for a value of an enclosing query. */
+  Optional<ColumnReference> findParameter(int columnId) {
+    return Stream.ofNullable(correlation)
+        .flatMap(level -> level.parameterByArgument.values().stream())
+        .filter(parameter -> parameter.index() == columnId)
+        .findFirst()
+        .or(() -> parent == null ? Optional.empty() : parent.findParameter(columnId));
   }
 
   Expression resolveColumn(SqlIdentifier identifier) {

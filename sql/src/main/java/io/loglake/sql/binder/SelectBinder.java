@@ -7,6 +7,7 @@ import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.sql.plan.ColumnAllocator;
+import io.loglake.sql.plan.LateralDomains;
 import io.loglake.sql.plan.Ordering;
 import io.loglake.sql.plan.Predicates;
 import io.loglake.sql.plan.Relation;
@@ -14,6 +15,7 @@ import io.loglake.sql.plan.ScalarExpressions;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -45,6 +47,9 @@ final class SelectBinder {
   private final List<String> names = new ArrayList<>();
   private final List<Expression> items = new ArrayList<>();
 
+  /** The indexes of the select items that GROUP BY refers to. */
+  private final BitSet groupedItemIndexes = new BitSet();
+
   /** {@code orderBy} holds the ORDER BY, OFFSET and LIMIT clauses. */
   SelectBinder(Binder binder, @Nullable SqlOrderBy orderBy) {
     this.binder = binder;
@@ -67,10 +72,19 @@ final class SelectBinder {
     Relation relation = from.relation();
     deferred.setInput(relation);
     if (select.getWhere() != null) {
+      Expression condition =
+          expressions.withClause(Clause.WHERE).bindCondition(select.getWhere(), "WHERE");
       relation =
-          deferred.attachFilter(
-              relation,
-              expressions.withClause(Clause.WHERE).bindCondition(select.getWhere(), "WHERE"));
+          deferred.attachFilter(LateralDomains.restrictDomains(relation, condition), condition);
+    }
+    if (select.getGroup() != null) {
+      deferred
+          .getKeyMarkers()
+          .addKeys(
+              select.getGroup(),
+              select.getSelectList(),
+              new ExpressionBinder(
+                  binder, scope, new DeferredColumns(allocator), Clause.SELECT_LIST, windows));
     }
     select.getSelectList().forEach(item -> bindItem(item, expressions, scope));
     Expression having =
@@ -92,6 +106,7 @@ final class SelectBinder {
       GroupingBinder grouping =
           new GroupingBinder(
               binder, deferred, scope, select, key -> bindGroupKey(key, expressions, scope));
+      checkRepeatedKeys(select, grouping.hasSeveralSets());
       relation = grouping.createAggregate(relation);
       items.replaceAll(grouping::rewriteExpression);
       distinctKeys.replaceAll(grouping::rewriteExpression);
@@ -141,8 +156,17 @@ final class SelectBinder {
     }
     List<Ordering> terms = Ordering.transformAll(ordering, define);
     List<Expression> keys = distinctKeys.stream().map(define).toList();
+    if (!keys.isEmpty()
+        && !ordering.isEmpty()
+        && deferred.containsSetFunction(items)
+        && !deferred.containsSetFunction(distinctKeys)
+        && !deferred.containsSetFunction(ordering.stream().map(Ordering::expression).toList())) {
+      throw new LogLakeException(
+          ErrorCode.FEATURE_NOT_SUPPORTED,
+          "a set-returning function that is in neither DISTINCT ON nor its ORDER BY is not supported");
+    }
     Relation relation =
-        deferred.attachOperators(input, definitions.values()).applyDefinitions(definitions);
+        deferred.attachSelectList(input, definitions.values()).applyDefinitions(definitions);
     if (!keys.isEmpty()) {
       relation =
           allocator.limitPartitions(
@@ -164,10 +188,8 @@ final class SelectBinder {
             terms.stream().filter(term -> !(term.expression() instanceof Literal)).toList(),
             orderBy == null ? 0 : bindRowCount(orderBy.offset, "OFFSET", 0, outerScope),
             orderBy == null ? -1 : bindRowCount(orderBy.fetch, "LIMIT", -1, outerScope));
-    BoundQuery query =
-        new BoundQuery(
-            sort.dropsRows() || !sort.ordering().isEmpty() ? sort : relation, names, columns);
-    return sort.dropsRows() || relation.isVolatile() ? query.shareResult(allocator) : query;
+    return new BoundQuery(
+        sort.dropsRows() || !sort.ordering().isEmpty() ? sort : relation, names, columns);
   }
 
   private void bindItem(SqlNode item, ExpressionBinder expressions, Scope scope) {
@@ -179,8 +201,9 @@ final class SelectBinder {
     } else {
       names.add(ColumnNames.deriveName(item));
       items.add(
-          expressions.bindExpression(
-              item.getKind() == SqlKind.AS ? ((SqlCall) item).operand(0) : item));
+          GroupKeyMarkers.removeMarkers(
+              expressions.bindExpression(
+                  item.getKind() == SqlKind.AS ? ((SqlCall) item).operand(0) : item)));
     }
     if (items.size() > MAX_COLUMN_COUNT) {
       throw BindErrors.createError(
@@ -211,7 +234,30 @@ final class SelectBinder {
           key,
           "aggregate and window functions are not allowed in GROUP BY");
     }
+    int itemIndex =
+        key instanceof SqlNumericLiteral number
+            ? number.intValue(true) - 1
+            : key instanceof SqlIdentifier name
+                    && name.isSimple()
+                    && !scope.hasLocalColumn(name.getSimple())
+                ? names.indexOf(name.getSimple())
+                : items.indexOf(expression);
+    if (itemIndex >= 0) {
+      groupedItemIndexes.set(itemIndex);
+    }
     return expression;
+  }
+
+  /** Keys are matched by expression, whereas PostgreSQL tells equal select items apart. */
+  private void checkRepeatedKeys(SqlSelect select, boolean hasSeveralSets) {
+    List<Expression> keys = groupedItemIndexes.stream().mapToObj(items::get).toList();
+    for (Expression key : keys) {
+      if ((hasSeveralSets || ScalarExpressions.isVolatile(key))
+          && Collections.frequency(key instanceof Literal ? items : keys, key) > 1) {
+        throw BindErrors.createUnsupportedError(
+            select, "grouping separately by two select items with the same expression");
+      }
+    }
   }
 
   /** Binds an output column's number or name, or else an expression over the input. */
@@ -255,7 +301,7 @@ final class SelectBinder {
         return matches.getFirst();
       }
     }
-    return expressions.bindExpression(node);
+    return GroupKeyMarkers.removeMarkers(expressions.bindExpression(node));
   }
 
   private void checkDistinctOrdering(

@@ -1,7 +1,9 @@
 package io.loglake.sql.binder;
 
 import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
+import io.loglake.engine.function.PlannerChecks;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.engine.plan.Expression.Literal;
@@ -42,7 +44,7 @@ final class SubqueryBinder {
     // A constant can prune partitions and buckets, which a joined value cannot.
     if (relation.findFreeIds().isEmpty()
         && !relation.isAlwaysEmpty()
-        && !expressions.scope().hasSharedTable()
+        && !expressions.scope().readsUnrepeatableTable(relation)
         && ScalarExpressions.readsOnly(value, relation.findOutputIds())
         && !expressions.getCoercion().trySkipUnknownValue()) {
       ColumnReference result = expressions.binder().getAllocator().createColumn(value.type());
@@ -51,11 +53,7 @@ final class SubqueryBinder {
               new Relation.Sort(relation, List.of(), 0, 2),
               List.of(),
               Map.of(result, AggregateFunction.create("single_value", value)));
-      Optional<Literal> literal =
-          expressions
-              .binder()
-              .getEnvironment()
-              .evaluateScalar(() -> PlanBuilder.buildPlan(aggregate, List.of(result)));
+      Optional<? extends Expression> literal = evaluateScalar(aggregate, result);
       if (literal.isPresent()) {
         return literal.get();
       }
@@ -88,12 +86,25 @@ final class SubqueryBinder {
     return ScalarExpressions.createCall("check_single_row", results.getFirst(), results.getLast());
   }
 
+  /** An error in the data becomes an expression that fails only if a row reaches it. */
+  private Optional<? extends Expression> evaluateScalar(Relation relation, ColumnReference result) {
+    try {
+      return expressions
+          .binder()
+          .getEnvironment()
+          .evaluateScalar(() -> PlanBuilder.buildPlan(relation, List.of(result)));
+    } catch (LogLakeException exception) {
+      if (!PlannerChecks.isDataError(exception.getErrorCode())) {
+        throw exception;
+      }
+      return Optional.of(PlannerChecks.createFailure(exception, result.type()));
+    }
+  }
+
   /** Binds {@code ARRAY(query)}, which keeps the order of the query. */
   Expression bindArray(SqlNode node) {
     BoundQuery query = bindSingleColumn(node);
-    if (query.relation() instanceof Relation.Shared) {
-      throw BindErrors.createUnsupportedError(node, "ARRAY over a query with LIMIT");
-    }
+
     AggregateFunction call = AggregateFunction.create("array_agg", query.columns().getFirst());
     Relation.Sort sort =
         query.relation() instanceof Relation.Sort ordered
@@ -102,7 +113,7 @@ final class SubqueryBinder {
     ColumnReference array =
         deferred
             .defineSubqueryAggregates(
-                correlation.createSubquery(sort.input()),
+                correlation.createSubquery(sort.dropsRows() ? sort : sort.input()),
                 new AggregateFunction(
                     call.name(),
                     call.arguments(),
@@ -127,6 +138,9 @@ final class SubqueryBinder {
         row.stream().map(PredicateBinder::requireStable).map(correlation::bindArgument).toList();
     Expression comparison =
         new PredicateBinder(expressions).compareRows(operator, parameters, query.columns());
+    if (!query.relation().findFreeIds().isEmpty() && !query.relation().isRepeatable()) {
+      return aggregateComparisons(query.relation(), comparison);
+    }
     Expression hasUnknownComparison;
     if (row.size() == 1) {
       List<ColumnReference> counts =
@@ -150,6 +164,28 @@ final class SubqueryBinder {
         List.of(
             createExists(query.relation().applyFilter(List.of(comparison))),
             Predicates.createAnd(List.of(Predicates.UNKNOWN, hasUnknownComparison))));
+  }
+
+  /**
+   * Computes ANY from one evaluation of {@code relation}, as the maximum of false (0), unknown (1)
+   * and true (2).
+   */
+  private Expression aggregateComparisons(Relation relation, Expression comparison) {
+    Literal unknownRank = new Literal(1L, DataType.BIGINT);
+    Literal trueRank = new Literal(2L, DataType.BIGINT);
+    Expression rank =
+        ScalarExpressions.createCall(
+            "case", comparison, trueRank, Predicates.createIsNull(comparison), unknownRank, ZERO);
+    Expression maximum =
+        ScalarExpressions.createCall(
+            "coalesce",
+            deferred
+                .defineSubqueryAggregates(
+                    correlation.createSubquery(relation), AggregateFunction.create("max", rank))
+                .getFirst(),
+            ZERO);
+    return ScalarExpressions.createCall(
+        "=", ScalarExpressions.createCall("nullif", maximum, unknownRank), trueRank);
   }
 
   private Expression createExists(Relation relation) {

@@ -2,18 +2,23 @@ package io.loglake.sql.binder;
 
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
+import com.google.common.math.LongMath;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
 import io.loglake.engine.FunctionCatalog;
+import io.loglake.engine.function.TimestampSeries;
+import io.loglake.engine.function.TypeRules;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.engine.plan.Expression.Literal;
+import io.loglake.engine.value.Interval;
 import io.loglake.sql.parser.PostgresOperators;
+import io.loglake.sql.plan.ColumnAllocator;
 import io.loglake.sql.plan.Relation;
 import io.loglake.sql.plan.ScalarExpressions;
-import java.time.Instant;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -53,8 +58,6 @@ final class TableFunctions {
       Sets.union(
           Set.of("generate_series", "unnest", "generate_subscripts"), ARRAY_FUNCTIONS.keySet());
 
-  /** The most rows that a function with column arguments returns for one input row. */
-  private static final long MAX_CORRELATED_ROW_COUNT = 256;
 
   private final Binder binder;
   private final TypeCoercion coercion;
@@ -75,13 +78,13 @@ final class TableFunctions {
         new ExpressionBinder(binder, scope, deferred, Clause.FROM, Map.of());
     if (NAMES.contains(name)) {
       List<Expression> arguments =
-          call.getOperandList().stream().map(expressions::bindOperand).toList();
+          call.getOperandList().stream().map(expressions::bindExpression).toList();
       if (!deferred.listDefinitions(DeferredColumns.Definition.class).isEmpty()
           && !coercion.trySkipUnknownValue()) {
         throw BindErrors.createUnsupportedError(call, "this subquery in the arguments of " + name);
       }
       BoundQuery rows = bindRows(call, arguments);
-      binder.finishQuery();
+
       int columnCount = rows.names().size() - (hasOrdinality ? 0 : 1);
       return new BoundQuery(
           rows.relation(),
@@ -95,7 +98,7 @@ final class TableFunctions {
         .orElseGet(
             () -> {
               List<Expression> value = List.of(expressions.bindExpression(call));
-              binder.finishQuery();
+
               return new BoundQuery(
                       deferred.attachOperators(Relation.SINGLE_ROW, value), List.of(name), value)
                   .renameColumns(binder.getAllocator());
@@ -113,7 +116,7 @@ final class TableFunctions {
         bindRows(
             call,
             call.getOperandList().stream()
-                .map(expressions::bindOperand)
+                .map(expressions::bindExpression)
                 .map(
                     argument ->
                         isConstant(List.of(argument))
@@ -142,59 +145,29 @@ final class TableFunctions {
   }
 
   /**
-   * Returns {@code count} rows for each outer row, as an equi-join with all pairs of a count and a
-   * number up to it. {@code valueFactory} computes a row's value from its number, which starts at
-   * 1.
+   * Returns {@code count} rows for the one row of {@code input}. {@code valueFactory} computes a
+   * row's value from its number, which starts at 1.
    */
   private BoundQuery createCorrelatedRows(
-      String name, Expression count, UnaryOperator<Expression> valueFactory) {
-    ColumnReference total = binder.getAllocator().createColumn(DataType.BIGINT);
-    ColumnReference number = binder.getAllocator().createColumn(DataType.INTEGER);
-    Relation pairs =
-        Relation.createSource(
-            List.of(total, number),
-            MAX_CORRELATED_ROW_COUNT,
-            () ->
-                LongStream.rangeClosed(1, MAX_CORRELATED_ROW_COUNT)
-                    .boxed()
-                    .flatMap(
-                        size ->
-                            LongStream.rangeClosed(1, size).mapToObj(index -> List.of(size, index)))
-                    .iterator());
-    Expression checkedCount =
-        coercion.createCall(
-            "check_set_size", count, new Literal(MAX_CORRELATED_ROW_COUNT, DataType.BIGINT));
-    Expression value = valueFactory.apply(number);
+      String name, Relation input, Expression count, UnaryOperator<Expression> valueFactory) {
     ColumnReference ordinality = binder.getAllocator().createColumn(DataType.BIGINT);
+    Expression value = valueFactory.apply(coercion.castExpression(ordinality, DataType.INTEGER));
     ColumnReference output = binder.getAllocator().createColumn(value.type());
     return new BoundQuery(
-        pairs
-            .applyFilter(List.of(coercion.createCall("=", total, checkedCount)))
-            .applyDefinitions(
-                Map.of(
-                    output, value, ordinality, coercion.castExpression(number, DataType.BIGINT))),
+        new Relation.Replicate(input, coercion.castExpression(count, DataType.BIGINT), ordinality)
+            .applyDefinitions(Map.of(output, value)),
         List.of(name, "ordinality"),
         List.of(output, ordinality));
   }
 
   private BoundQuery bindCorrelatedSeries(Expression start, Expression stop, long step) {
-    Literal stepLiteral =
-        new Literal(
-            step, start.type().equals(DataType.TIMESTAMP) ? DataType.INTERVAL : start.type());
+    Literal stepLiteral = new Literal(step, start.type());
     Expression span = coercion.createCall("-", stop, start);
-    Expression spanUnits =
-        start.type().equals(DataType.TIMESTAMP)
-            ? coercion.castExpression(
-                coercion.createCall(
-                    "*",
-                    coercion.createCall("extract_epoch", span),
-                    new Literal(1000L, DataType.INTEGER)),
-                DataType.BIGINT)
-            : span;
     Literal stepUnits = new Literal(step, DataType.BIGINT);
     return createCorrelatedRows(
         "generate_series",
-        coercion.createCall("/", coercion.createCall("+", spanUnits, stepUnits), stepUnits),
+        Relation.SINGLE_ROW,
+        coercion.createCall("/", coercion.createCall("+", span, stepUnits), stepUnits),
         number ->
             coercion.createCall(
                 "+",
@@ -211,32 +184,31 @@ final class TableFunctions {
     if (!ARRAY_FUNCTIONS.containsKey(name)) {
       return bindRows(name, call, arguments);
     }
-    BoundQuery elements =
-        bindRows(
-            "unnest", call, List.of(coercion.createCall(ARRAY_FUNCTIONS.get(name), arguments)));
-    if (!name.endsWith("_each_text")) {
-      return new BoundQuery(elements.relation(), List.of(name, "ordinality"), elements.columns());
+      arguments.forEach(PredicateBinder::requireStable);
     }
-    Expression key = elements.columns().getFirst();
-    Relation.Extend keys =
-        elements.relation() instanceof Relation.Extend extend
-            ? extend
-            : new Relation.Extend(elements.relation(), Map.of());
-    Map<ColumnReference, Expression> definitions = new LinkedHashMap<>(keys.definitions());
-    ColumnReference value =
-        binder
-            .getAllocator()
-            .defineColumn(
-                definitions,
-                coercion.createCall(
-                    "element_at",
-                    arguments.getFirst(),
-                    ScalarExpressions.replaceColumns(key, keys.definitions())),
-                DataType.VARCHAR);
+    BoundQuery elements = bindRows("unnest", call, List.of(array));
+  }
+
+  /** Returns a row for each index of two arrays of equal length. */
+  private BoundQuery bindEntries(Expression keys, Expression values) {
+    ColumnAllocator allocator = binder.getAllocator();
+    Map<ColumnReference, Expression> arrays = new LinkedHashMap<>();
+    Map<ColumnReference, Expression> elements = new LinkedHashMap<>();
+    ColumnReference ordinality = allocator.createColumn(DataType.BIGINT);
+    for (Expression array : List.of(keys, values)) {
+      Expression element =
+          coercion.createCall(
+              "element_at", allocator.defineColumn(arrays, array, array.type()), ordinality);
+      allocator.defineColumn(elements, element, element.type());
+    }
+    Expression count =
+        coercion.castExpression(
+            coercion.createCall("cardinality", arrays.keySet().iterator().next()), DataType.BIGINT);
     return new BoundQuery(
-        keys.input().applyDefinitions(definitions),
+        new Relation.Replicate(Relation.SINGLE_ROW.applyDefinitions(arrays), count, ordinality)
+            .applyDefinitions(elements),
         List.of("key", "value", "ordinality"),
-        List.of(key, value, elements.columns().getLast()));
+        Stream.concat(elements.keySet().stream(), Stream.of(ordinality)).toList());
   }
 
   private BoundQuery bindRows(String name, SqlCall call, List<Expression> arguments) {
@@ -254,12 +226,13 @@ final class TableFunctions {
     }
     DataType arrayType = arguments.getFirst().type();
     if (!isConstant(arguments)) {
-      Expression array = arguments.getFirst();
+      ColumnReference array = binder.getAllocator().createColumn(arrayType);
       return createCorrelatedRows(
           name,
+          Relation.SINGLE_ROW.applyDefinitions(Map.of(array, arguments.getFirst())),
           name.equals("unnest")
               ? coercion.createCall("cardinality", array)
-              : coercion.createCall("array_length", arguments),
+              : coercion.createCall("array_length", array, arguments.getLast()),
           number ->
               name.equals("unnest") ? coercion.createCall("element_at", array, number) : number);
     }
@@ -280,81 +253,80 @@ final class TableFunctions {
   private BoundQuery bindSeries(SqlCall call, List<Expression> arguments) {
     Expression step =
         arguments.size() == 3 ? arguments.getLast() : new Literal(1L, DataType.INTEGER);
-    boolean isTemporal =
-        arguments.stream()
-            .anyMatch(
-                argument ->
-                    Set.of(TypeKind.TIMESTAMP, TypeKind.DATE, TypeKind.INTERVAL)
-                        .contains(argument.type().kind()));
     if (arguments.stream()
-        .anyMatch(
-            argument ->
-                argument.type().equals(DataType.DATE)
-                    || coercion.isUntyped(argument) && isTemporal)) {
-      binder.noteInstant();
+        .map(Expression::type)
+        .anyMatch(type -> TypeRules.isDateOrTimestamp(type) || type.equals(DataType.INTERVAL))) {
+      return bindTimestampSeries(call, arguments);
     }
     DataType type =
-        isTemporal
-            ? DataType.TIMESTAMP
-            : FunctionCatalog.findCommonType(
-                coercion.listTypes(List.of(arguments.get(0), arguments.get(1), step)));
+        FunctionCatalog.findCommonType(
+            coercion.listTypes(List.of(arguments.get(0), arguments.get(1), step)));
     if (!type.isLongBacked() || type.kind() == TypeKind.BOOLEAN) {
       throw BindErrors.createUnsupportedError(call, "generate_series over type " + type);
     }
-    Expression typedStep =
-        isTemporal && step instanceof Literal literal && literal.value() instanceof String text
-            ? CalendarIntervals.parseInterval(text)
-            : step;
     if (!isConstant(arguments)
         && type.kind() != TypeKind.DECIMAL
-        && typedStep instanceof Literal
-        && evaluateArgument(typedStep, isTemporal ? DataType.INTERVAL : type)
-            instanceof Long fixedStep
+        && step instanceof Literal
+        && evaluateArgument(step, type) instanceof Long fixedStep
         && fixedStep != 0) {
       return bindCorrelatedSeries(
-          coercion.castExpression(arguments.get(0), type),
+          PredicateBinder.requireStable(coercion.castExpression(arguments.get(0), type)),
           coercion.castExpression(arguments.get(1), type),
           fixedStep);
     }
     Object start = evaluateArgument(arguments.get(0), type);
     Object stop = evaluateArgument(arguments.get(1), type);
-    Object increment =
-        evaluateArgument(
-            CalendarIntervals.getMillis(typedStep), isTemporal ? DataType.INTERVAL : type);
     if (!(start instanceof Long first
         && stop instanceof Long last
-        && increment instanceof Long units
-        && evaluateArgument(CalendarIntervals.getMonths(typedStep), DataType.INTEGER)
-            instanceof Long months)) {
+        && evaluateArgument(step, type) instanceof Long units)) {
       return createRows("generate_series", type, Stream::empty);
     }
-    if (months == 0 && units == 0 || Long.signum(months) * Long.signum(units) < 0) {
-      throw new LogLakeException(
-          ErrorCode.INVALID_PARAMETER_VALUE, "step size cannot equal zero or mix signs");
+    if (units == 0) {
+      throw new LogLakeException(ErrorCode.INVALID_PARAMETER_VALUE, "step size cannot equal zero");
     }
-    int direction = Long.signum(months == 0 ? units : months);
     return createRows(
         "generate_series",
         type,
         () ->
             Stream.iterate(
                 first,
-                value -> value != null && Long.compare(value, last) != direction,
-                value -> advanceSeries(value, months, units)));
+                value -> value != null && Long.compare(value, last) != Long.signum(units),
+                value -> advanceSeries(value, units)));
+  }
+
+  private BoundQuery bindTimestampSeries(SqlCall call, List<Expression> arguments) {
+    DataType type =
+        FunctionCatalog.resolveScalar(TimestampSeries.ARRAY_FUNCTION, coercion.listTypes(arguments))
+            .argumentTypes()
+            .getFirst();
+    if (!isConstant(arguments)) {
+      BoundQuery elements =
+          bindRows(
+              "unnest",
+              call,
+              List.of(coercion.createCall(TimestampSeries.ARRAY_FUNCTION, arguments)));
+      return new BoundQuery(
+          elements.relation(), List.of("generate_series", "ordinality"), elements.columns());
+    }
+    Object start = evaluateArgument(arguments.get(0), type);
+    Object stop = evaluateArgument(arguments.get(1), type);
+    Object step = evaluateArgument(arguments.get(2), DataType.INTERVAL);
+    ZoneId zone = type.withTimeZone() ? binder.getEnvironment().getTimeZone() : ZoneOffset.UTC;
+    return createRows(
+        "generate_series",
+        type,
+        () ->
+            start instanceof Long first
+                    && stop instanceof Long last
+                    && step instanceof Interval interval
+                ? TimestampSeries.generateValues(first, last, interval, zone).boxed()
+                : Stream.empty());
   }
 
   /** Returns null on overflow, which ends the series. */
-  private static @Nullable Long advanceSeries(long value, long months, long units) {
-    long base =
-        months == 0
-            ? value
-            : Instant.ofEpochMilli(value)
-                .atOffset(ZoneOffset.UTC)
-                .plusMonths(months)
-                .toInstant()
-                .toEpochMilli();
-    return base + units == com.google.common.math.LongMath.saturatedAdd(base, units)
-        ? Long.valueOf(base + units)
+  private static @Nullable Long advanceSeries(long value, long units) {
+    return value + units == LongMath.saturatedAdd(value, units)
+        ? Long.valueOf(value + units)
         : null;
   }
 
@@ -373,6 +345,7 @@ final class TableFunctions {
         Relation.createSource(
             outputs,
             1000,
+            false,
             () ->
                 Streams.mapWithIndex(
                         values.get(),

@@ -9,14 +9,17 @@ import io.loglake.core.vector.Vectors;
 import io.loglake.engine.ExpressionCompiler;
 import io.loglake.engine.FunctionCatalog;
 import io.loglake.engine.ValueText;
+import io.loglake.engine.function.TypeRules;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.sql.plan.ScalarExpressions;
+import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,14 +33,16 @@ final class TypeCoercion {
   private final IdentityHashMap<Expression, Integer> parameterIndexByUntypedLiteral =
       new IdentityHashMap<>();
 
-  private final long startTimeMillis;
+  private final Literal currentTime;
+  private final ZoneId zone;
   private boolean hasSkippedValue;
 
   TypeCoercion(
       List<@Nullable DataType> parameterTypes,
       @Nullable List<@Nullable Object> parameterValues,
-      long startTimeMillis) {
-    this.startTimeMillis = startTimeMillis;
+      BindEnvironment environment) {
+    currentTime = new Literal(environment.getTransactionTimeMillis(), DataType.TIMESTAMPTZ);
+    zone = environment.getTimeZone();
     this.parameterTypes = new ArrayList<>(parameterTypes);
     this.parameterValues = parameterValues;
   }
@@ -49,6 +54,11 @@ final class TypeCoercion {
   boolean trySkipUnknownValue() {
     hasSkippedValue |= parameterValues == null;
     return parameterValues == null;
+  }
+
+  /** Returns the value of {@code now()}. */
+  Literal getCurrentTime() {
+    return currentTime;
   }
 
   boolean hasSkippedValue() {
@@ -99,12 +109,12 @@ final class TypeCoercion {
   }
 
   Expression castExpression(Expression expression, DataType type) {
-    return FunctionCatalog.createCast(assignType(expression, type), type);
+    return FunctionCatalog.createCast(assignType(expression, type), type, zone);
   }
 
   /**
-   * Gives {@code type} to an untyped expression. A decimal keeps all its digits, because rounding
-   * would change a comparison.
+   * Gives {@code type} to an untyped expression. A decimal or a timestamp keeps all its digits,
+   * because rounding would change a comparison.
    */
   Expression assignType(Expression expression, DataType type) {
     Integer parameterIndex = parameterIndexByUntypedLiteral.get(expression);
@@ -114,38 +124,53 @@ final class TypeCoercion {
     Object text = ((Literal) expression).value();
     boolean isParameter = parameterIndex != NOT_A_PARAMETER;
     DataType exactType =
-        type.kind() == TypeKind.DECIMAL && (isParameter || text != null) ? DataType.NUMERIC : type;
+        type.kind() == TypeKind.DECIMAL && (isParameter || text != null)
+            ? DataType.NUMERIC
+            : type.widenToMicros();
     if (isParameter && parameterTypes.get(parameterIndex) == null) {
       parameterTypes.set(parameterIndex, exactType);
     }
     return new Literal(text == null ? null : parseText((String) text, exactType), exactType);
   }
 
-  /** Parses a literal, which may name a time relative to the start of the statement. */
+  /** Parses a literal, which may name a time relative to {@code now()}. */
   private Object parseText(String text, DataType type) {
-    int dayIndex = RELATIVE_DAYS.indexOf(text);
-    if (dayIndex < 0 && !text.equals("now")
-        || !type.equals(DataType.TIMESTAMP) && !type.equals(DataType.DATE)) {
-      return ValueText.parse(text, type);
+    String word = TypeRules.isDateOrTimestamp(type) ? text.strip().toLowerCase(Locale.ROOT) : "";
+    int dayIndex = RELATIVE_DAYS.indexOf(word);
+    if (dayIndex < 0 && !word.equals("now")) {
     }
-    long day = TimeUnit.MILLISECONDS.toDays(startTimeMillis) + (dayIndex < 0 ? 0 : dayIndex - 1);
-    return type.equals(DataType.DATE)
-        ? day
-        : dayIndex < 0 ? startTimeMillis : TimeUnit.DAYS.toMillis(day);
+    Expression time =
+        dayIndex < 0
+            : createCall(
+                "+",
+                new Literal(dayIndex - 1L, DataType.INTEGER));
+    return Objects.requireNonNull(
   }
 
   /** Resolves a scalar function or operator. */
   Expression createCall(String function, List<Expression> arguments) {
     if (arguments.stream().noneMatch(this::isUntyped)) {
-      return FunctionCatalog.createCall(function, arguments);
+      return FunctionCatalog.createCall(function, arguments, zone);
     }
+    // An untyped literal is added to or subtracted from an interval as another interval.
+    boolean isIntervalSum =
+        (function.equals("+") || function.equals("-"))
+            && listTypes(arguments).contains(DataType.INTERVAL)
+            && arguments.stream()
+                .anyMatch(
+                    argument ->
+                        Objects.equals(
+                            parameterIndexByUntypedLiteral.get(argument), NOT_A_PARAMETER));
     List<DataType> types =
-        FunctionCatalog.resolveScalar(function, listTypes(arguments)).argumentTypes();
+        isIntervalSum
+            ? Collections.nCopies(arguments.size(), DataType.INTERVAL)
+            : FunctionCatalog.resolveScalar(function, listTypes(arguments)).argumentTypes();
     return FunctionCatalog.createCall(
         function,
         IntStream.range(0, arguments.size())
             .mapToObj(index -> assignType(arguments.get(index), types.get(index)))
-            .toList());
+            .toList(),
+        zone);
   }
 
   Expression createCall(String function, Expression... arguments) {
@@ -158,7 +183,7 @@ final class TypeCoercion {
     List<Expression> typed =
         expressions.stream().map(expression -> assignType(expression, guessedType)).toList();
     DataType type = FunctionCatalog.findCommonType(listTypes(typed));
-    return typed.stream().map(expression -> FunctionCatalog.createCast(expression, type)).toList();
+    return typed.stream().map(expression -> castExpression(expression, type)).toList();
   }
 
   Expression requireBoolean(Expression expression, String construct) {

@@ -7,10 +7,13 @@ import io.loglake.core.type.TypeKind;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.engine.plan.PlanNode;
+import io.loglake.engine.value.Interval;
+import io.loglake.engine.value.TimeZones;
+import io.loglake.engine.value.ValueOrder;
 import io.loglake.sql.plan.Ordering;
 import io.loglake.sql.plan.Predicates;
 import io.loglake.sql.plan.WindowDefinition;
-import java.time.Duration;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -23,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds an OVER clause. */
 final class WindowBinder {
-  private static final long MILLIS_PER_DAY = Duration.ofDays(1).toMillis();
 
   private final ExpressionBinder expressions;
 
@@ -81,23 +83,55 @@ final class WindowBinder {
           window,
           "a frame cannot start at UNBOUNDED FOLLOWING or end at UNBOUNDED PRECEDING");
     }
+    Long startOffset = bindBound(start, window, ordering);
+    Long endOffset = end == null ? Long.valueOf(0) : bindBound(end, window, ordering);
+    boolean hasIntervals =
+        isTemporalRange(window, ordering) && (start instanceof SqlCall || end instanceof SqlCall);
     return new WindowDefinition(
         partitioning,
         ordering,
         new PlanNode.Frame(
             window.isRows(),
-            bindBound(start, window, ordering),
-            end == null ? Long.valueOf(0) : bindBound(end, window, ordering)));
+            startOffset,
+            endOffset,
+            hasIntervals
+                ? new PlanNode.FrameIntervals(
+                    bindInterval(start),
+                    bindInterval(end),
+                    TimeZones.formatArgument(
+                        ordering.getFirst().expression().type().withTimeZone()
+                            ? expressions.binder().getEnvironment().getTimeZone()
+                            : ZoneOffset.UTC))
+                : null));
+  }
+
+  private static boolean isTemporalRange(SqlWindow window, List<Ordering> ordering) {
+    return !window.isRows()
+        && ordering.size() == 1
+        && Set.of(TypeKind.TIMESTAMP, TypeKind.INTERVAL, TypeKind.DATE)
+            .contains(ordering.getFirst().expression().type().kind());
+  }
+
+  /** Returns zero for a bound without an offset. */
+  private Interval bindInterval(@Nullable SqlNode bound) {
+    return bound instanceof SqlCall call
+        ? (Interval)
+            evaluateOffset(
+                expressions.bindExpression(call.operand(0)), DataType.INTERVAL, Interval.ZERO)
+        : Interval.ZERO;
   }
 
   private @Nullable Long bindBound(SqlNode bound, SqlWindow window, List<Ordering> ordering) {
     if (!(bound instanceof SqlCall call)) {
       return SqlWindow.isCurrentRow(bound) ? Long.valueOf(0) : null;
     }
+    if (isTemporalRange(window, ordering)) {
+      return call.getKind() == SqlKind.PRECEDING ? -1L : 1L;
+    }
     Expression offset = expressions.bindExpression(call.operand(0));
     long distance =
         window.isRows()
-            ? evaluateOffset(offset, DataType.BIGINT)
+            ? (Long) evaluateOffset(offset, DataType.BIGINT, 0L)
             : evaluateRangeOffset(offset, window, ordering);
     return call.getKind() == SqlKind.PRECEDING ? -distance : distance;
   }
@@ -112,37 +146,32 @@ final class WindowBinder {
     }
     TypeCoercion coercion = expressions.getCoercion();
     DataType type = ordering.getFirst().expression().type();
-    boolean isTemporal =
-        Set.of(TypeKind.TIMESTAMP, TypeKind.INTERVAL, TypeKind.DATE).contains(type.kind());
     DataType unitType =
-        isTemporal
-            ? DataType.INTERVAL
-            : type.kind() == TypeKind.DECIMAL
-                ? DataType.createDecimal(DataType.MAX_DECIMAL_PRECISION, type.scale())
-                : DataType.BIGINT;
+        type.kind() == TypeKind.DECIMAL
+            ? DataType.createDecimal(DataType.MAX_DECIMAL_PRECISION, type.scale())
+            : DataType.BIGINT;
     if (!type.isLongBacked() || type.kind() == TypeKind.BOOLEAN) {
       throw BindErrors.createUnsupportedError(window, "RANGE with an offset over type " + type);
     }
     Expression typedOffset = coercion.assignType(offset, unitType);
-    long distance = evaluateOffset(typedOffset, unitType);
+    long distance = (Long) evaluateOffset(typedOffset, unitType, 0L);
     if (coercion
-            .createCall("<>", typedOffset, new Literal(distance, unitType))
-            .equals(Predicates.TRUE)
-        || type.kind() == TypeKind.DATE && distance % MILLIS_PER_DAY != 0) {
+        .createCall("<>", typedOffset, new Literal(distance, unitType))
+        .equals(Predicates.TRUE)) {
       throw BindErrors.createUnsupportedError(
           window, "a RANGE offset finer than the ORDER BY column");
     }
-    return type.kind() == TypeKind.DATE ? distance / MILLIS_PER_DAY : distance;
+    return distance;
   }
 
-  private long evaluateOffset(Expression offset, DataType type) {
+  private Object evaluateOffset(Expression offset, DataType type, Object zero) {
     Object value =
         expressions.getCoercion().requireConstant(offset, type, "a frame offset").value();
-    if (value instanceof Long distance && distance >= 0) {
-      return distance;
+    if (value != null && ValueOrder.compareBoxed(value, zero) >= 0) {
+      return value;
     }
     if (value == null && expressions.getCoercion().trySkipUnknownValue()) {
-      return 0;
+      return zero;
     }
     throw new LogLakeException(
         ErrorCode.INVALID_PARAMETER_VALUE, "a frame offset must not be NULL or negative");

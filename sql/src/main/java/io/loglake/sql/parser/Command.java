@@ -1,6 +1,7 @@
 package io.loglake.sql.parser;
 
 import io.loglake.catalog.Catalog.ColumnDefinition;
+import io.loglake.core.type.DataType;
 import java.util.List;
 import java.util.Map;
 import org.apache.calcite.sql.SqlNode;
@@ -24,13 +25,25 @@ public sealed interface Command {
   /** SHOW of one parameter or of {@code all}. */
   record ShowParameter(String name) implements Command {}
 
-  /** BEGIN or START TRANSACTION. */
-  record Begin(String tag, @Nullable String isolationLevel) implements Command {}
+  /** BEGIN or START TRANSACTION; {@code modes} holds values by parameter name. */
+  record Begin(String tag, Map<String, String> modes) implements Command {}
+
+  /** SET TRANSACTION, or SET SESSION CHARACTERISTICS if {@code setsDefaults}. */
+  record SetTransaction(Map<String, String> modes, boolean setsDefaults) implements Command {}
+
+  /** SAVEPOINT. */
+  record Savepoint(String name) implements Command {}
+
+  /** RELEASE SAVEPOINT. */
+  record ReleaseSavepoint(String name) implements Command {}
+
+  /** ROLLBACK TO SAVEPOINT. */
+  record RollbackToSavepoint(String name) implements Command {}
 
   /** COMMIT or ROLLBACK. */
   record EndTransaction(String tag) implements Command {}
 
-  /** A statement that changes nothing in a read-only session, such as SAVEPOINT. */
+  /** A statement that changes nothing here, such as UNLISTEN. */
   record Acknowledge(String tag) implements Command {}
 
   /** DISCARD ALL. */
@@ -50,15 +63,27 @@ public sealed interface Command {
       String name, List<ColumnDefinition> columns, Map<String, String> options, boolean ifNotExists)
       implements Definition {}
 
+  /** Any form of ALTER TABLE. */
+  sealed interface AlterTable extends Definition {
+    String tableName();
+  }
+
   /** ALTER TABLE ADD COLUMN. */
   record AddColumn(String tableName, ColumnDefinition column, boolean ifNotExists)
       implements Definition {}
+      implements AlterTable {}
+
+  /**
+   * ALTER TABLE ALTER COLUMN TYPE. Unless {@code convertsInUtc}, the session's time zone applies.
+   */
+  record AlterColumnType(String tableName, String columnName, DataType type, boolean convertsInUtc)
+      implements AlterTable {}
 
   /** ALTER TABLE SET. */
-  record SetTableOptions(String tableName, Map<String, String> options) implements Definition {}
+  record SetTableOptions(String tableName, Map<String, String> options) implements AlterTable {}
 
   /** ALTER TABLE RESUME INGEST. */
-  record ResumeIngest(String tableName) implements Definition {}
+  record ResumeIngest(String tableName) implements AlterTable {}
 
   /** DROP TABLE. */
   record DropTable(String name, boolean ifExists) implements Definition {}
@@ -69,7 +94,9 @@ public sealed interface Command {
       boolean isNew,
       @Nullable String password,
       @Nullable Boolean isAdmin,
-      @Nullable Integer maxConcurrentQueries)
+      @Nullable Integer maxConcurrentQueries,
+      @Nullable Long timeLimitMillis,
+      @Nullable Long memoryLimitBytes)
       implements Definition {
     /** Omits the password. */
     @Override

@@ -3,6 +3,8 @@ package io.loglake.sql.parser;
 import io.loglake.catalog.Catalog.ColumnDefinition;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.type.DataType;
+import io.loglake.engine.value.IntervalText;
+import io.loglake.engine.value.TimeZones;
 import io.loglake.sql.SqlException;
 import io.loglake.sql.parser.Lexeme.Kind;
 import java.util.ArrayList;
@@ -85,17 +87,18 @@ final class CommandParser {
             cursor.acceptSyntax("table");
             yield new Command.Describe(parseQualifiedName());
           }
-          case "begin" -> new Command.Begin("BEGIN", parseIsolationLevel());
-          case "start" -> new Command.Begin("START TRANSACTION", parseIsolationLevel());
+          case "begin" -> new Command.Begin("BEGIN", parseTransactionModes());
+          case "start" -> new Command.Begin("START TRANSACTION", parseTransactionModes());
           case "commit", "end" -> parseTransactionEnd("COMMIT");
           case "rollback", "abort" -> parseTransactionEnd("ROLLBACK");
-          case "savepoint", "release", "deallocate", "unlisten" ->
-              skipRest(first.text().toUpperCase(Locale.ROOT));
+          case "savepoint" -> new Command.Savepoint(cursor.expectIdentifier());
+          case "release" -> new Command.ReleaseSavepoint(parseSavepointName());
+          case "deallocate", "unlisten" -> skipRest(first.text().toUpperCase(Locale.ROOT));
           case "close" -> skipRest("CLOSE CURSOR");
           case "discard" ->
               cursor.acceptSyntax("all") ? new Command.DiscardAll() : skipRest("DISCARD");
-          case "create" -> acceptUserKeyword() ? parseUser(true) : parseCreateTable();
-          case "alter" -> acceptUserKeyword() ? parseUser(false) : parseAlterTable();
+          case "alter" ->
+              acceptUserKeyword() ? new UserParser(cursor).parseUser(false) : parseAlterTable();
           case "drop" -> parseDrop();
           default -> throw cursor.createSyntaxError(first.start(), first.end());
         };
@@ -133,14 +136,7 @@ final class CommandParser {
     cursor.acceptSyntax("session");
     boolean setsDefault = cursor.acceptSyntax("characteristics", "as");
     if (cursor.acceptSyntax("transaction")) {
-      String level = parseIsolationLevel();
-      return level == null
-          ? new Command.Acknowledge("SET")
-          : new Command.SetParameter(
-              setsDefault ? "default_transaction_isolation" : "transaction_isolation",
-              level,
-              !setsDefault,
-              "SET");
+      return new Command.SetTransaction(parseTransactionModes(), setsDefault);
     }
     if (cursor.peekLexeme(0).matchesAny(Set.of("role", "authorization"))) {
       throw cursor.createUnsupportedError("changing the session's user");
@@ -151,6 +147,12 @@ final class CommandParser {
     }
     if (cursor.acceptSyntax("default") || cursor.acceptSyntax("local")) {
       return new Command.SetParameter(name, null, isLocal, "SET");
+    }
+    if (name.equals("timezone") && cursor.acceptSyntax("interval")) {
+      String offset = cursor.expectKind(Kind.STRING);
+      String qualifier = TypeNames.getIntervalQualifier(TypeNames.readIntervalQualifier(cursor));
+      return new Command.SetParameter(
+          name, TimeZones.formatSetting(IntervalText.parse(offset, qualifier)), isLocal, "SET");
     }
     List<String> values = new ArrayList<>();
     do {
@@ -182,38 +184,52 @@ final class CommandParser {
     if (cursor.acceptSyntax("-")) {
       return "-" + cursor.expectKind(Kind.NUMBER);
     }
+    if (cursor.acceptSyntax("+")) {
+      return cursor.expectKind(Kind.NUMBER);
+    }
     Kind kind = cursor.peekLexeme(0).kind();
     return kind == Kind.STRING || kind == Kind.NUMBER
         ? cursor.expectKind(kind)
         : cursor.expectIdentifier();
   }
 
-  /** Reads a list of transaction modes and returns its isolation level, if it has one. */
-  private @Nullable String parseIsolationLevel() {
-    String level = null;
+  /** Reads a list of transaction modes and returns their values by parameter name. */
+  private Map<String, String> parseTransactionModes() {
+    Map<String, String> modes = new LinkedHashMap<>();
     while (!cursor.isAtEnd()) {
       if (cursor.acceptSyntax("isolation", "level")) {
-        level =
+        modes.put(
+            "transaction_isolation",
             cursor.acceptSyntax("serializable")
                 ? "serializable"
-                : cursor.expectKind(Kind.WORD) + " " + cursor.expectKind(Kind.WORD);
+                : cursor.expectKind(Kind.WORD) + " " + cursor.expectKind(Kind.WORD));
+      } else if (cursor.acceptSyntax("read", "only")) {
+        modes.put("transaction_read_only", "on");
+      } else if (cursor.acceptSyntax("read", "write")) {
+        modes.put("transaction_read_only", "off");
       } else if (cursor
           .peekLexeme(0)
-          .matchesAny(
-              Set.of("work", "transaction", "read", "only", "write", "not", "deferrable", ","))) {
+          .matchesAny(Set.of("work", "transaction", "not", "deferrable", ","))) {
         cursor.readLexeme();
       } else {
         throw cursor.createSyntaxError();
       }
     }
-    return level;
+    return modes;
+  }
+
+  private String parseSavepointName() {
+    cursor.acceptSyntax("savepoint");
+    return cursor.expectIdentifier();
   }
 
   private Command parseTransactionEnd(String tag) {
     if (!cursor.acceptSyntax("work")) {
       cursor.acceptSyntax("transaction");
     }
-    return cursor.acceptSyntax("to") ? skipRest(tag) : new Command.EndTransaction(tag);
+    return cursor.acceptSyntax("to")
+        ? new Command.RollbackToSavepoint(parseSavepointName())
+        : new Command.EndTransaction(tag);
   }
 
   private Command parseCreateTable() {
@@ -242,16 +258,41 @@ final class CommandParser {
     if (cursor.acceptSyntax("resume", "ingest")) {
       return new Command.ResumeIngest(name);
     }
+    if (cursor.acceptSyntax("alter")) {
+      return parseAlterColumn(name);
+    }
     if (!cursor.acceptSyntax("add")) {
-      throw cursor.createUnsupportedError("ALTER TABLE other than ADD COLUMN and SET");
+      throw cursor.createUnsupportedError(
     }
     cursor.acceptSyntax("column");
     boolean ifNotExists = cursor.acceptSyntax("if", "not", "exists");
     ColumnDefinition column = parseColumn();
+    rejectSecondAction();
+    return new Command.AddColumn(name, column, ifNotExists);
+  }
+
+  private Command parseAlterColumn(String tableName) {
+    cursor.acceptSyntax("column");
+    String name = cursor.expectIdentifier();
+    if (!cursor.acceptSyntax("type") && !cursor.acceptSyntax("set", "data", "type")) {
+      throw cursor.createUnsupportedError("ALTER COLUMN other than TYPE");
+    }
+    DataType type = parseColumnType();
+    boolean hasUsing = cursor.acceptSyntax("using");
+    if (hasUsing
+        && !(cursor.readLexeme().text().equals(name)
+            && cursor.acceptSyntax("at", "time", "zone")
+            && cursor.expectKind(Kind.STRING).equalsIgnoreCase("UTC"))) {
+      throw cursor.createUnsupportedError("USING other than " + name + " AT TIME ZONE 'UTC'");
+    }
+    rejectSecondAction();
+    return new Command.AlterColumnType(tableName, name, type, hasUsing);
+  }
+
+  private void rejectSecondAction() {
     if (cursor.peekLexeme(0).matches(",")) {
       throw cursor.createUnsupportedError("more than one action in ALTER TABLE");
     }
-    return new Command.AddColumn(name, column, ifNotExists);
   }
 
   private Command parseDrop() {
@@ -273,36 +314,6 @@ final class CommandParser {
     return command;
   }
 
-  private Command parseUser(boolean isNew) {
-    String name = cursor.expectIdentifier();
-    String password = null;
-    Boolean isAdmin = null;
-    Integer maxConcurrentQueries = null;
-    cursor.acceptSyntax("with");
-    while (!cursor.isAtEnd()) {
-      if (cursor.acceptSyntax("password") || cursor.acceptSyntax("encrypted", "password")) {
-        if (cursor.peekLexeme(0).kind() != Kind.STRING) {
-          throw new SqlException(
-              ErrorCode.SYNTAX_ERROR,
-              "PASSWORD must be followed by a string in single quotes",
-              cursor.peekLexeme(0).start() + 1,
-              null);
-        }
-        password = cursor.readLexeme().text();
-      } else if (cursor.acceptSyntax("role", "admin") || cursor.acceptSyntax("superuser")) {
-        isAdmin = true;
-      } else if (cursor.acceptSyntax("role", "read_only") || cursor.acceptSyntax("nosuperuser")) {
-        isAdmin = false;
-      } else if (cursor.acceptSyntax("query", "limit")) {
-        if (!cursor.peekLexeme(0).text().matches("\\d{1,9}")) {
-          throw cursor.createSyntaxError();
-        }
-        maxConcurrentQueries = Integer.valueOf(cursor.expectKind(Kind.NUMBER));
-      } else if (!cursor.acceptSyntax("login")) {
-        throw cursor.createSyntaxError();
-      }
-    }
-    return new Command.DefineUser(name, isNew, password, isAdmin, maxConcurrentQueries);
   }
 
   private boolean acceptUserKeyword() {
@@ -322,6 +333,15 @@ final class CommandParser {
   private ColumnDefinition parseColumn() {
     rejectConstraint();
     String name = cursor.expectIdentifier();
+    DataType type = parseColumnType();
+    boolean isNullable = !cursor.acceptSyntax("not", "null");
+    if (isNullable) {
+      cursor.acceptSyntax("null");
+    }
+    rejectConstraint();
+  }
+
+  private DataType parseColumnType() {
     int typePosition = cursor.peekLexeme(0).start() + 1;
     String typeName = TypeNames.readTypeName(cursor);
     DataType type = TypeNames.resolveType(typeName);
@@ -329,6 +349,7 @@ final class CommandParser {
         switch (type.kind()) {
           case NUMERIC, BINARY, INTERVAL, ARRAY -> false;
           case MAP -> typeName.equals("map");
+          case DOUBLE -> !TypeNames.isSinglePrecision(typeName);
           case TIMESTAMP ->
               TypeNames.getModifiers(typeName).stream().allMatch(precision -> precision == 3);
           default -> true;
@@ -338,14 +359,9 @@ final class CommandParser {
           ErrorCode.FEATURE_NOT_SUPPORTED,
           "column type " + typeName + " is not supported",
           typePosition,
-          "Column types are BOOLEAN, INTEGER, BIGINT, DOUBLE PRECISION, DECIMAL(p <= 18, s), VARCHAR, DATE, TIMESTAMP(3) and MAP<VARCHAR, VARCHAR>.");
+          "Column types are BOOLEAN, INTEGER, BIGINT, DOUBLE PRECISION, DECIMAL(p <= 18, s), VARCHAR, DATE, TIMESTAMP(3), TIMESTAMPTZ(3) and MAP<VARCHAR, VARCHAR>.");
     }
-    boolean isNullable = !cursor.acceptSyntax("not", "null");
-    if (isNullable) {
-      cursor.acceptSyntax("null");
-    }
-    rejectConstraint();
-    return new ColumnDefinition(name, type, isNullable);
+    return type;
   }
 
   private void rejectConstraint() {

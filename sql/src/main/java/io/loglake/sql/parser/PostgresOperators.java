@@ -1,5 +1,7 @@
 package io.loglake.sql.parser;
 
+import io.loglake.core.ErrorCode;
+import io.loglake.sql.SqlException;
 import org.apache.calcite.sql.SqlBinaryOperator;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -38,6 +40,18 @@ public final class PostgresOperators {
 
   public static SqlCall createCast(SqlNode value, String typeName, SqlParserPos position) {
     return CAST.createCall(position, value, new SqlIdentifier(typeName, position));
+  }
+
+  /** Returns the target of a cast. */
+  public static String getCastTypeName(SqlCall cast) {
+    if (cast.operand(1) instanceof SqlIdentifier typeName) {
+      return typeName.getSimple();
+    }
+    throw new SqlException(
+        ErrorCode.SYNTAX_ERROR,
+        "syntax error: a subscript follows a type name",
+        cast.getParserPosition().getColumnNum(),
+        "Put the cast in parentheses.");
   }
 
   /**

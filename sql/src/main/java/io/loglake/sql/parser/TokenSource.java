@@ -138,16 +138,15 @@ final class TokenSource implements TokenManager, PostgresParserConstants {
           : cursor.acceptSyntax("not", "materialized");
     }
     Lexeme next = cursor.peekLexeme(1);
-    if (LITERAL_TYPES.contains(word)
-        && (next.kind() == Kind.STRING
-            || next.matches("precision")
-            || cursor.peekLexeme(3).matches("zone")
-                && cursor.peekLexeme(2).matches("time")
-                && !next.matches("at"))) {
-      addToken(TYPED_LITERAL, TypeNames.readTypeName(cursor));
+    if (LITERAL_TYPES.contains(word) && isTypedLiteral()) {
+      String typeName = TypeNames.readTypeName(cursor);
       String value = cursor.expectKind(Kind.STRING);
-      String unit = word.equals("interval") ? TypeNames.readIntervalUnit(cursor) : "";
-      addString(unit.isEmpty() ? value : value + " " + unit);
+      addToken(
+          TYPED_LITERAL,
+          typeName.equals("interval")
+              ? typeName + TypeNames.readIntervalQualifier(cursor)
+              : typeName);
+      addString(value);
     } else if (word.equals("from")
         && previousKind == SELECT
         && cursor.peekLexeme(-3).matches("exists")) {
@@ -181,6 +180,17 @@ final class TokenSource implements TokenManager, PostgresParserConstants {
       return false;
     }
     return true;
+  }
+
+  /** Returns whether the type name at the cursor, which may have a precision, starts a literal. */
+  private boolean isTypedLiteral() {
+    int offset = cursor.peekLexeme(1).matches("(") && cursor.peekLexeme(3).matches(")") ? 4 : 1;
+    Lexeme next = cursor.peekLexeme(offset);
+    return next.kind() == Kind.STRING
+        || next.matches("precision")
+        || cursor.peekLexeme(offset + 2).matches("zone")
+            && cursor.peekLexeme(offset + 1).matches("time")
+            && !next.matches("at");
   }
 
   private void rejectUnsupportedClause(String word, Lexeme next) {

@@ -28,6 +28,18 @@ public final class TypeNames {
   private static final Set<String> INTERVAL_UNITS =
       Set.of("year", "month", "week", "day", "hour", "minute", "second", "millisecond");
 
+  private static final Set<String> INTERVAL_RANGES =
+      Set.of(
+          "year to month",
+          "day to hour",
+          "day to minute",
+          "day to second",
+          "hour to minute",
+          "hour to second",
+          "minute to second");
+
+  private static final int REAL_PRECISION_BITS = 24;
+
   private TypeNames() {}
 
   /**
@@ -35,8 +47,10 @@ public final class TypeNames {
    * text[]}.
    */
   static String readTypeName(LexemeCursor cursor) {
-    cursor.acceptSyntax("pg_catalog", ".");
     String word = cursor.expectIdentifier();
+    if (word.equals("pg_catalog") && cursor.acceptSyntax(".")) {
+      word = cursor.expectIdentifier();
+    }
     String name = CANONICAL_NAMES.getOrDefault(word, word);
     if (word.equals("double")) {
       cursor.acceptSyntax("precision");
@@ -52,7 +66,7 @@ public final class TypeNames {
       }
       cursor.expectSyntax(">");
     }
-    String modifiers = "";
+    String modifiers = name.equals("bpchar") && !word.equals(name) ? "(1)" : "";
     if (cursor.acceptSyntax("(")) {
       modifiers =
           "("
@@ -60,6 +74,9 @@ public final class TypeNames {
               + (cursor.acceptSyntax(",") ? "," + readModifier(cursor) : "")
               + ")";
       cursor.expectSyntax(")");
+    }
+    if (name.equals("interval") && modifiers.isEmpty()) {
+      modifiers = readIntervalQualifier(cursor);
     }
     if (cursor.acceptSyntax("with", "time", "zone")) {
       name += "tz";
@@ -75,21 +92,47 @@ public final class TypeNames {
     return cursor.expectKind(Kind.NUMBER);
   }
 
-  /** Reads the unit after an interval literal, or returns an empty string. */
-  static String readIntervalUnit(LexemeCursor cursor) {
+  /**
+   * Reads a qualifier such as {@code DAY TO SECOND(3)}. Returns it as the suffix {@code (3)day to
+   * second} of a canonical name, or an empty string if there is none.
+   */
+  static String readIntervalQualifier(LexemeCursor cursor) {
     if (!cursor.peekLexeme(0).matchesAny(INTERVAL_UNITS)) {
       return "";
     }
-    if (cursor.peekLexeme(1).matches("to")) {
-      throw cursor.createUnsupportedError("an interval qualifier with TO");
+    String qualifier = cursor.readLexeme().text();
+    if (cursor.acceptSyntax("to")) {
+      qualifier += " to " + cursor.peekLexeme(0).text();
+      if (!INTERVAL_RANGES.contains(qualifier)) {
+        throw cursor.createSyntaxError();
+      }
+      cursor.readLexeme();
     }
-    return cursor.readLexeme().text();
+    String precision = "6";
+    if (qualifier.endsWith("second") && cursor.acceptSyntax("(")) {
+      precision = readModifier(cursor);
+      cursor.expectSyntax(")");
+    }
+    return "(" + precision + ")" + qualifier;
+  }
+
+  /** Returns the qualifier in the canonical name of an interval type, or an empty string. */
+  public static String getIntervalQualifier(String typeName) {
+    return typeName.contains(")") ? typeName.substring(typeName.indexOf(')') + 1) : "";
   }
 
   /** Returns a canonical name without its modifiers and array brackets. */
   public static String getBaseName(String typeName) {
     int end = typeName.indexOf(typeName.contains("(") ? '(' : '[');
     return end < 0 ? typeName : typeName.substring(0, end);
+  }
+
+  /** Returns whether a canonical name is {@code real}, whose rounding no data type has. */
+  public static boolean isSinglePrecision(String typeName) {
+    return getBaseName(typeName).equals("float4")
+        || (getBaseName(typeName).equals("float8")
+            && getModifiers(typeName).stream()
+                .anyMatch(bitCount -> bitCount <= REAL_PRECISION_BITS));
   }
 
   /** Returns the numbers in parentheses of a canonical name. */
@@ -106,14 +149,15 @@ public final class TypeNames {
     return switch (type.kind()) {
       case DECIMAL -> "numeric";
       case VARCHAR -> "text";
-      case TIMESTAMP -> "timestamp without time zone";
+      case TIMESTAMP ->
+          type.withTimeZone() ? "timestamp with time zone" : "timestamp without time zone";
       case MAP -> "json";
       case ARRAY -> formatPostgresName(java.util.Objects.requireNonNull(type.elementType())) + "[]";
       default -> type.toString().toLowerCase(java.util.Locale.ROOT);
     };
   }
 
-  /** Returns the type that holds the values of a canonical name. */
+  /** Returns the type that holds the values of a canonical name; timestamps are as stored. */
   public static DataType resolveType(String typeName) {
     if (typeName.endsWith("[]")) {
       return DataType.createArray(resolveType(typeName.substring(0, typeName.length() - 2)));
@@ -134,7 +178,8 @@ public final class TypeNames {
       case "text", "varchar", "bpchar", "name" -> DataType.VARCHAR;
       case "bytea" -> DataType.BINARY;
       case "date" -> DataType.DATE;
-      case "timestamp", "timestamptz" -> DataType.TIMESTAMP;
+      case "timestamp" -> DataType.TIMESTAMP;
+      case "timestamptz" -> DataType.TIMESTAMPTZ;
       case "interval" -> DataType.INTERVAL;
       case "map", "json", "jsonb" -> DataType.MAP;
       case "time",

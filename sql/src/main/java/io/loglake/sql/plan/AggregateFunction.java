@@ -2,11 +2,14 @@ package io.loglake.sql.plan;
 
 import io.loglake.core.type.DataType;
 import io.loglake.engine.FunctionCatalog;
+import io.loglake.engine.aggregate.AggregateRegistry;
 import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Literal;
+import io.loglake.engine.plan.Expressions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +26,7 @@ public record AggregateFunction(
     @Nullable Expression filter,
     List<Ordering> ordering,
     DataType type) {
+
   /** Resolves a call without modifiers or constant arguments. */
   public static AggregateFunction create(String name, Expression... arguments) {
     DataType type =
@@ -48,6 +52,38 @@ public record AggregateFunction(
         distinct,
         filter == null ? null : transform.apply(filter),
         Ordering.transformAll(ordering, transform),
+        type);
+  }
+
+  /**
+   * Returns whether the result is known to be the same for every order of the rows. Floating-point
+   * sums round by order, and sketches compact by order.
+   */
+  boolean ignoresRowOrder() {
+    return switch (name) {
+      case "sum", "avg" -> !type.equals(DataType.DOUBLE);
+      case "string_agg", "array_agg" ->
+          ordering.stream().map(Ordering::expression).toList().containsAll(arguments);
+      default -> AggregateRegistry.ignoresRowOrder(name);
+    };
+  }
+
+  /** Evaluates the operands that satisfy {@code canFail} only for the rows that FILTER accepts. */
+  AggregateFunction guardOperands(Predicate<Expression> canFail) {
+    Expression condition = filter;
+    if (condition == null || ScalarExpressions.isVolatile(condition)) {
+      return this;
+    }
+    UnaryOperator<Expression> guard =
+        operand ->
+            canFail.test(operand) ? Expressions.createGuardedValue(condition, operand) : operand;
+    return new AggregateFunction(
+        name,
+        arguments.stream().map(guard).toList(),
+        constants,
+        distinct,
+        condition,
+        Ordering.transformAll(ordering, guard),
         type);
   }
 

@@ -12,12 +12,12 @@ import io.loglake.sql.plan.Relation.Aggregate;
 import io.loglake.sql.plan.Relation.Extend;
 import io.loglake.sql.plan.Relation.Filter;
 import io.loglake.sql.plan.Relation.Join;
-import io.loglake.sql.plan.Relation.Shared;
 import io.loglake.sql.plan.Relation.Sort;
 import io.loglake.sql.plan.Relation.Union;
 import io.loglake.sql.plan.Relation.Window;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * Rewrites one subquery as a join. It first tries to move the correlated predicates up into the
  * join condition. Where that would change the result, it evaluates the subquery for the domain, the
  * distinct argument values of the outer relation, and joins the result back. The second way reads
- * the outer relation twice.
+ * the outer relation twice, and {@link SharedRelations} makes both reads agree.
  */
 public final class Decorrelator {
   private final ColumnAllocator allocator;
@@ -36,8 +36,19 @@ public final class Decorrelator {
   private final Subquery subquery;
   private final List<ColumnReference> parameters;
   private final BitSet parameterIds;
+  private final List<Expression> guards;
+
+  /** Keeps a relation with several readers one instance. */
+  private final IdentityHashMap<Relation, Relation> rewrittenRelations = new IdentityHashMap<>();
 
   public Decorrelator(ColumnAllocator allocator, Relation outer, Subquery subquery) {
+    this(allocator, outer, subquery, List.of());
+  }
+
+  /** The subquery's result is read only for the outer rows that satisfy {@code guards}. */
+  public Decorrelator(
+      ColumnAllocator allocator, Relation outer, Subquery subquery, List<Expression> guards) {
+    this.guards = guards;
     this.allocator = allocator;
     this.outer = outer;
     this.subquery = subquery;
@@ -49,15 +60,66 @@ public final class Decorrelator {
    * Joins the outer relation with the subquery's rows. {@code type} is INNER, LEFT, SEMI or ANTI.
    */
   public Relation joinRows(JoinType type, Expression condition) {
-    if (type == JoinType.INNER
-        && condition.equals(Predicates.TRUE)
-        && subquery.relation() instanceof Extend extend) {
-      Map<ColumnReference, Expression> definitions = new LinkedHashMap<>(extend.definitions());
-      definitions.replaceAll((_, definition) -> bindArguments(definition));
-      return new Decorrelator(allocator, outer, subquery.withRelation(extend.input()))
-          .joinRows(type, condition)
-          .applyDefinitions(definitions);
+    Relation extended =
+        type == JoinType.INNER && condition.equals(Predicates.TRUE) ? tryApplyToOuterRows() : null;
+    if (extended != null) {
+      return extended;
     }
+    return isVolatilePerRow(subquery.relation())
+        ? numberOuterRows().createJoin(type, condition)
+        : createJoin(type, condition);
+  }
+
+  /** Moves the subquery's last operator above the join if it handles each row separately. */
+  private @Nullable Relation tryApplyToOuterRows() {
+    return switch (subquery.relation()) {
+      case Extend extend -> {
+        Map<ColumnReference, Expression> definitions = new LinkedHashMap<>(extend.definitions());
+        definitions.replaceAll((_, definition) -> bindArguments(definition));
+        yield joinInput(extend.input()).applyDefinitions(definitions);
+      }
+      case Relation.Replicate replicate ->
+          new Relation.Replicate(
+              joinInput(replicate.input()), bindArguments(replicate.count()), replicate.number());
+      default -> subquery.relation().equals(Relation.SINGLE_ROW) ? outer : null;
+    };
+  }
+
+  private Relation joinInput(Relation input) {
+    return new Decorrelator(allocator, outer, subquery.withRelation(input))
+        .joinRows(JoinType.INNER, Predicates.TRUE);
+  }
+
+  private boolean isVolatilePerRow(Relation relation) {
+    return relation.containsOperator(
+        operator -> operator.callsVolatileFunction() && isCorrelated(operator));
+  }
+
+  /**
+   * Adds a row number to the arguments, so that outer rows with equal values get separate
+   * evaluations.
+   */
+  private Decorrelator numberOuterRows() {
+    Relation numbered =
+        allocator.limitPartitions(
+            outer, List.copyOf(subquery.arguments().values()), List.of(), 0, -1);
+    Map<ColumnReference, Expression> arguments = new LinkedHashMap<>(subquery.arguments());
+    allocator.defineColumn(arguments, numbered.listOutputs().getLast(), DataType.BIGINT);
+    return new Decorrelator(
+        allocator, numbered, new Subquery(subquery.relation(), arguments), guards);
+  }
+
+  /**
+   * Returns whether {@code operator} may run once on all rows, including those that the correlated
+   * predicates reject.
+   */
+  private boolean canRunUncorrelated(Relation operator) {
+    return !readsParameters(operator)
+        && !operator.callsVolatileFunction()
+        && operator.getExpressions().stream().noneMatch(EvaluationErrors::hasRestrictedDomain);
+  }
+
+  private Relation createJoin(JoinType type, Expression condition) {
     List<Expression> conjuncts = new ArrayList<>();
     Relation inner = pullPredicates(subquery.relation(), conjuncts);
     if (inner == null) {
@@ -78,9 +140,15 @@ public final class Decorrelator {
     if (!isCorrelated(aggregate)) {
       return new Join(JoinType.INNER, outer, aggregate, Predicates.TRUE);
     }
+    return isVolatilePerRow(aggregate)
+        ? numberOuterRows().joinCorrelatedAggregate(aggregate)
+        : joinCorrelatedAggregate(aggregate);
+  }
+
+  private Relation joinCorrelatedAggregate(Aggregate aggregate) {
     List<Expression> predicates = new ArrayList<>();
     Relation input =
-        readsParameters(aggregate) ? null : pullPredicates(aggregate.input(), predicates);
+        canRunUncorrelated(aggregate) ? pullPredicates(aggregate.input(), predicates) : null;
     Map<ColumnReference, Expression> keys = new LinkedHashMap<>();
     List<Expression> conjuncts = new ArrayList<>();
     if (input == null
@@ -90,7 +158,7 @@ public final class Decorrelator {
     }
     return joinGroups(
         outer,
-        new Aggregate(input.applyDefinitions(keys), List.copyOf(keys.keySet()), calls),
+        new Aggregate(input.applyDefinitions(keys), List.copyOf(keys.keySet()), aggregate.calls()),
         conjuncts,
         true);
   }
@@ -158,8 +226,8 @@ public final class Decorrelator {
     Relation firstInput = relation.getInputs().getFirst();
     boolean isTransparent =
         switch (relation) {
-          case Filter _, Shared _ -> true;
-          case Extend _ -> !readsParameters(relation);
+          case Filter _ -> true;
+          case Extend _, Relation.Replicate _ -> canRunUncorrelated(relation);
           case Sort sort -> !sort.dropsRows() && !readsParameters(sort);
           case Join join ->
               !isCorrelated(join.right())
@@ -169,7 +237,10 @@ public final class Decorrelator {
                           && !readsParameters(join));
           default -> false;
         };
-    Relation input = isTransparent ? pullPredicates(firstInput, predicates) : null;
+    Relation input =
+        isTransparent && !relation.callsVolatileFunction()
+            ? pullPredicates(firstInput, predicates)
+            : null;
     return input == null
         ? null
         : switch (relation) {
@@ -180,7 +251,7 @@ public final class Decorrelator {
                   input,
                   join.right(),
                   Predicates.createAnd(pullConjuncts(join.condition(), predicates)));
-          case Shared _ -> input;
+
           default -> relation.transformInputs(_ -> input);
         };
   }
@@ -203,11 +274,19 @@ public final class Decorrelator {
    * additional columns.
    */
   private Relation pushDomain(Relation relation) {
+    Relation rewritten = rewrittenRelations.get(relation);
+    if (rewritten == null) {
+      rewritten = pushDomainIntoOperator(relation);
+      rewrittenRelations.put(relation, rewritten);
+    }
+    return rewritten;
+  }
+
+  private Relation pushDomainIntoOperator(Relation relation) {
     if (!isCorrelated(relation)) {
       return new Join(JoinType.INNER, relation, createDomain(), Predicates.TRUE);
     }
     return switch (relation) {
-      case Shared shared -> pushDomain(shared.input());
       case Aggregate aggregate when aggregate.keys().isEmpty() -> {
         List<Expression> conjuncts = new ArrayList<>();
         yield joinGroups(createDomain(), groupByDomain(aggregate, conjuncts), conjuncts, false);
@@ -288,15 +367,30 @@ public final class Decorrelator {
   }
 
   private Relation createDomain() {
-    Relation values =
+    List<Expression> arguments = parameters.stream().map(this::bindArguments).toList();
+    BitSet ids =
+        ScalarExpressions.findColumns(Stream.concat(arguments.stream(), guards.stream()).toList());
+    ids.and(outer.findOutputIds());
+    return new Aggregate(
         Relation.createProjection(
-            outer, parameters, parameters.stream().map(this::bindArguments).toList());
-    if (values.isVolatile()) {
-      throw new LogLakeException(
-          ErrorCode.FEATURE_NOT_SUPPORTED,
-          "this correlated subquery is not supported in a query that calls a volatile function");
+            findDomainSource(outer, ids).applyFilter(guards), parameters, arguments),
+        parameters,
+        Map.of());
+  }
+
+  /**
+   * Skips the operators that only add columns outside {@code ids}, such as the joins of earlier
+   * subqueries.
+   */
+  private static Relation findDomainSource(Relation relation, BitSet ids) {
+    if (relation instanceof Extend
+        || (relation instanceof Join join && join.type() == JoinType.LEFT)) {
+      Relation input = relation.getInputs().getFirst();
+      if (ids.stream().allMatch(input.findOutputIds()::get)) {
+        return findDomainSource(input, ids);
+      }
     }
-    return new Aggregate(values, parameters, Map.of());
+    return relation;
   }
 
   private List<ColumnReference> appendParameters(List<ColumnReference> columns) {

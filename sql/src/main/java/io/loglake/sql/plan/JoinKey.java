@@ -4,6 +4,7 @@ import io.loglake.core.type.DataType;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.Literal;
+import io.loglake.engine.value.Interval;
 import java.math.BigDecimal;
 import java.util.BitSet;
 import java.util.List;
@@ -53,6 +54,7 @@ record JoinKey(Expression left, Expression right, boolean isNullSafe) {
     return switch (type.kind()) {
       case DOUBLE -> 0.0;
       case NUMERIC -> BigDecimal.ZERO;
+      case INTERVAL -> Interval.ZERO;
       case VARCHAR -> "";
       case ARRAY -> List.of();
       default -> type.isLongBacked() ? 0L : null;

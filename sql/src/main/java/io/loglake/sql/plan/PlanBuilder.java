@@ -1,5 +1,6 @@
 package io.loglake.sql.plan;
 
+import io.loglake.engine.function.TemporalRewrites;
 import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.ColumnReference;
@@ -11,12 +12,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -90,22 +89,15 @@ public final class PlanBuilder {
 
   /** Optimizes {@code relation} and returns the plan that outputs {@code outputs}. */
   public static QueryPlan buildPlan(Relation relation, List<? extends Expression> outputs) {
-    Set<Integer> materializedIds = new HashSet<>();
-    findRepeatedShares(relation, new HashSet<>(), materializedIds);
+
     PlanBuilder builder = new PlanBuilder();
     PlanNode root =
         builder.buildProjection(
-            new PredicatePushdown(materializedIds).pushPredicates(relation, List.of()), outputs);
+            new PredicatePushdown()
+                .pushPredicates(
+                    SharedRelations.shareRepeatedRelations(relation, outputs), List.of()),
+            outputs);
     return new QueryPlan(root, builder.inputs);
-  }
-
-  private static void findRepeatedShares(
-      Relation relation, Set<Integer> visitedIds, Set<Integer> repeatedIds) {
-    if (relation instanceof Relation.Shared shared && !visitedIds.add(shared.id())) {
-      repeatedIds.add(shared.id());
-    } else {
-      relation.getInputs().forEach(input -> findRepeatedShares(input, visitedIds, repeatedIds));
-    }
   }
 
   private PlanNode buildProjection(Relation relation, List<? extends Expression> outputs) {
@@ -142,7 +134,10 @@ public final class PlanBuilder {
       case Relation.Filter filter -> {
         Fragment input =
             buildFragment(filter.input(), addColumns(neededIds, List.of(filter.predicate())));
-        Expression predicate = input.translate(filter.predicate());
+        // Pushdown may have put a cast of a time column into a comparison.
+        Expression predicate =
+            Predicates.createAnd(
+                TemporalRewrites.rewriteConjuncts(input.translate(filter.predicate())));
         yield new Fragment(
             input.node() instanceof PlanNode.Filter lower
                 ? new PlanNode.Filter(
@@ -178,6 +173,13 @@ public final class PlanBuilder {
                 input.node(), input.createSortKeys(sort.ordering()), sort.offset(), sort.limit()),
             input.mapColumns(0));
       }
+      case Relation.Replicate replicate -> {
+        Layout input = buildLayout(replicate.input(), neededIds, replicate.getExpressions());
+        Map<ColumnReference, Expression> columns = input.mapColumns(0);
+        addOutputs(columns, List.of(replicate.number()), input.node().getOutputTypes().size());
+        yield new Fragment(
+            new PlanNode.Replicate(input.node(), input.getIndex(replicate.count())), columns);
+      }
       case Relation.Window window -> buildWindow(window, neededIds);
       case Relation.Join join -> buildJoin(join, neededIds);
     };
@@ -211,12 +213,11 @@ public final class PlanBuilder {
       return buildFragment(Relation.SINGLE_ROW, neededIds);
     }
     Relation.Aggregate pruned = new Relation.Aggregate(aggregate.input(), aggregate.keys(), calls);
-    List<Expression> expressions = pruned.getExpressions();
-    Layout input =
-        createLayout(
-            buildFragment(aggregate.input(), ScalarExpressions.findColumns(expressions)),
-            expressions,
-            true);
+    Fragment rows =
+        buildFragment(aggregate.input(), ScalarExpressions.findColumns(pruned.getExpressions()));
+    List<Expression> operands = new ArrayList<>(aggregate.keys());
+    functions.forEach(function -> operands.addAll(function.getExpressions()));
+    Layout input = createLayout(rows, operands, true);
     List<Integer> groupColumns = input.getIndexes(aggregate.keys()).stream().distinct().toList();
     Map<ColumnReference, Expression> columns = new HashMap<>();
     aggregate
@@ -228,8 +229,7 @@ public final class PlanBuilder {
                     new ColumnReference(groupColumns.indexOf(input.getIndex(key)), key.type())));
     addOutputs(columns, calls.keySet(), groupColumns.size());
     return new Fragment(
-        new PlanNode.Aggregate(input.node(), groupColumns, input.createCalls(calls.values())),
-        columns);
+        new PlanNode.Aggregate(input.node(), groupColumns, input.createCalls(functions)), columns);
   }
 
   private Fragment buildWindow(Relation.Window window, BitSet neededIds) {
@@ -237,6 +237,7 @@ public final class PlanBuilder {
     if (calls.isEmpty()) {
       return buildFragment(window.input(), neededIds);
     }
+    calls.replaceAll((_, call) -> call.guardOperands(EvaluationErrors::canFail));
     WindowDefinition definition = window.definition();
     Layout input =
         buildLayout(

@@ -9,7 +9,7 @@ import io.loglake.sql.plan.Relation.Aggregate;
 import io.loglake.sql.plan.Relation.Extend;
 import io.loglake.sql.plan.Relation.Filter;
 import io.loglake.sql.plan.Relation.Join;
-import io.loglake.sql.plan.Relation.Shared;
+import io.loglake.sql.plan.Relation.Replicate;
 import io.loglake.sql.plan.Relation.Sort;
 import io.loglake.sql.plan.Relation.Union;
 import io.loglake.sql.plan.Relation.Window;
@@ -32,13 +32,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class PredicatePushdown {
   private static final int MAX_INLINED_NODE_COUNT = 200;
-
-  private final Set<Integer> materializedIds;
-
-  /** The {@link Shared} operators outside {@code materializedIds} are removed. */
-  PredicatePushdown(Set<Integer> materializedIds) {
-    this.materializedIds = materializedIds;
-  }
 
   /** Returns {@code relation} filtered by {@code conjuncts}. */
   Relation pushPredicates(Relation relation, List<Expression> conjuncts) {
@@ -77,8 +70,17 @@ final class PredicatePushdown {
       }
       case Sort sort ->
           pushThrough(sort, conjuncts, conjunct -> sort.dropsRows() ? null : conjunct);
-      case Shared shared when !materializedIds.contains(shared.id()) ->
-          pushPredicates(shared.input(), conjuncts);
+      case Replicate replicate -> {
+        BitSet inputIds = replicate.input().findOutputIds();
+        // A conjunct that can fail must not see the rows that have no copy.
+        yield pushThrough(
+            replicate,
+            conjuncts,
+            conjunct ->
+                ScalarExpressions.readsOnly(conjunct, inputIds)
+                    ? conjunct
+                    : null);
+      }
       case Union union -> pushIntoUnion(union, conjuncts);
       case Join join -> pushIntoJoin(join, conjuncts);
       default -> pushThrough(relation, conjuncts, _ -> null);

@@ -33,10 +33,14 @@ public sealed interface Relation {
 
   /**
    * Rows produced on the coordinator. {@code opener} takes the indexes of the needed outputs. A
-   * {@code rowCount} of 0 is exact; others are estimates.
+   * {@code rowCount} of 0 is exact; others are estimates. With {@code readsLiveState}, each read
+   * may yield other rows.
    */
   record Source(
-      List<ColumnReference> outputs, long rowCount, Function<List<Integer>, BatchStream> opener)
+      List<ColumnReference> outputs,
+      long rowCount,
+      boolean readsLiveState,
+      Function<List<Integer>, BatchStream> opener)
       implements Relation {}
 
   /** Keeps the rows for which {@code predicate} is true. */
@@ -63,6 +67,9 @@ public sealed interface Relation {
       Relation input, WindowDefinition definition, Map<ColumnReference, AggregateFunction> calls)
       implements Relation {}
 
+  /** Outputs each row {@code count} times, with the {@code number} of the copy, from 1. */
+  record Replicate(Relation input, Expression count, ColumnReference number) implements Relation {}
+
   /** SEMI and ANTI joins output the left columns only. */
   record Join(JoinType type, Relation left, Relation right, Expression condition)
       implements Relation {}
@@ -75,26 +82,25 @@ public sealed interface Relation {
       List<ColumnReference> outputs, List<Relation> inputs, List<List<Expression>> projections)
       implements Relation {}
 
-  /**
-   * A result that may differ between evaluations. If a plan reads it more than once, it is
-   * evaluated once beforehand.
-   */
+  /** A result that is computed once, before its readers. {@link SharedRelations} inserts it. */
   record Shared(int id, Relation input, List<ColumnReference> outputs) implements Relation {}
 
   /** Returns a source of constant rows, boxed as {@code Vectors} defines. */
   static Relation createValues(
       List<ColumnReference> outputs, List<? extends List<? extends @Nullable Object>> rows) {
-    return createSource(outputs, rows.size(), rows::iterator);
+    return createSource(outputs, rows.size(), false, rows::iterator);
   }
 
   /** Returns a source that iterates over {@code rows} each time the plan reads it. */
   static Relation createSource(
       List<ColumnReference> outputs,
       long rowCount,
+      boolean readsLiveState,
       Supplier<Iterator<? extends List<? extends @Nullable Object>>> rows) {
     return new Source(
         outputs,
         rowCount,
+        readsLiveState,
         indexes -> {
           Iterator<? extends List<? extends @Nullable Object>> iterator = rows.get();
           return () -> {
@@ -132,6 +138,7 @@ public sealed interface Relation {
       case Aggregate node -> List.of(node.input);
       case Sort node -> List.of(node.input);
       case Window node -> List.of(node.input);
+      case Replicate node -> List.of(node.input);
       case Shared node -> List.of(node.input);
       case Join node -> List.of(node.left, node.right);
       case Union node -> node.inputs;
@@ -148,6 +155,7 @@ public sealed interface Relation {
       case Sort node ->
           new Sort(transform.apply(node.input), node.ordering, node.offset, node.limit);
       case Window node -> new Window(transform.apply(node.input), node.definition, node.calls);
+      case Replicate node -> new Replicate(transform.apply(node.input), node.count, node.number);
       case Shared node -> new Shared(node.id, transform.apply(node.input), node.outputs);
       case Join node ->
           new Join(
@@ -173,6 +181,7 @@ public sealed interface Relation {
         expressions.addAll(node.definition.getExpressions());
         node.calls.values().forEach(call -> expressions.addAll(call.getExpressions()));
       }
+      case Replicate node -> expressions.add(node.count);
       case Join node -> expressions.add(node.condition);
       case Union node -> node.projections.forEach(expressions::addAll);
     }
@@ -188,6 +197,7 @@ public sealed interface Relation {
       case Shared node -> new ArrayList<>(node.outputs);
       case Filter node -> node.input.listOutputs();
       case Sort node -> node.input.listOutputs();
+      case Replicate node -> appendColumns(node.input.listOutputs(), List.of(node.number));
       case Extend node -> appendColumns(node.input.listOutputs(), node.definitions.keySet());
       case Window node -> appendColumns(node.input.listOutputs(), node.calls.keySet());
       case Aggregate node -> appendColumns(new ArrayList<>(node.keys), node.calls.keySet());
@@ -216,11 +226,27 @@ public sealed interface Relation {
         || getInputs().stream().anyMatch(input -> input.containsOperator(condition));
   }
 
-  /** Returns whether a volatile function runs outside any {@link Shared} operator. */
-  default boolean isVolatile() {
-    return !(this instanceof Shared)
-        && (getExpressions().stream().anyMatch(ScalarExpressions::isVolatile)
-            || getInputs().stream().anyMatch(Relation::isVolatile));
+  /** Returns whether this operator itself calls a volatile function. */
+  default boolean callsVolatileFunction() {
+    return getExpressions().stream().anyMatch(ScalarExpressions::isVolatile);
+  }
+
+  /** Returns whether every evaluation on one snapshot yields the same rows, in any order. */
+  default boolean isRepeatable() {
+    return !containsOperator(operator -> !operator.isRepeatableOperator());
+  }
+
+  /** Returns whether this operator's rows depend only on its input rows, and not on their order. */
+  default boolean isRepeatableOperator() {
+    return !callsVolatileFunction()
+        && switch (this) {
+          case Source node -> !node.readsLiveState;
+          case Aggregate node ->
+              node.calls.values().stream().allMatch(AggregateFunction::ignoresRowOrder);
+          case Window node ->
+              node.calls.values().stream().allMatch(node.definition::ignoresPeerOrder);
+          case Scan _, Filter _, Extend _, Replicate _, Join _, Union _, Shared _ -> true;
+        };
   }
 
   /** Returns whether this relation has no row, whatever the data. */
@@ -236,18 +262,19 @@ public sealed interface Relation {
             case LEFT, ANTI -> node.left.isAlwaysEmpty();
             case RIGHT, FULL -> node.right.isAlwaysEmpty() && node.left.isAlwaysEmpty();
           };
-      case Extend _, Sort _, Window _, Shared _, Union _ ->
+      case Extend _, Sort _, Window _, Replicate _, Shared _, Union _ ->
           getInputs().stream().allMatch(Relation::isAlwaysEmpty);
     };
   }
 
-  /** Returns a rough row count, which only chooses the build side of joins. */
+  /** Returns a rough row count, which only chooses between equivalent plans. */
   default double estimateRowCount() {
     return switch (this) {
       case Scan node -> node.rowCount;
       case Source node -> node.rowCount;
       case Filter node ->
           node.input.estimateRowCount() * Predicates.estimateSelectivity(node.predicate);
+      case Replicate node -> node.input.estimateRowCount() * 10;
       case Aggregate node -> node.keys.isEmpty() ? 1 : node.input.estimateRowCount() / 100;
       case Sort node ->
           node.limit < 0

@@ -1,10 +1,10 @@
 -- Functions that the binder expands. A definition ends at a semicolon at the end of a line.
 
 CREATE FUNCTION current_timestamp() AS now();
-CREATE FUNCTION current_timestamp(digits) AS now();
-CREATE FUNCTION localtimestamp() AS now();
+CREATE FUNCTION current_timestamp(digits) AS round_seconds(now(), digits);
+CREATE FUNCTION localtimestamp() AS now()::timestamp;
+CREATE FUNCTION localtimestamp(digits) AS round_seconds(now()::timestamp, digits);
 CREATE FUNCTION transaction_timestamp() AS now();
-CREATE FUNCTION statement_timestamp() AS now();
 CREATE FUNCTION current_date() AS now()::date;
 
 CREATE FUNCTION version() AS 'PostgreSQL ' || current_setting('server_version') || ' (LogLake)';
@@ -19,13 +19,10 @@ CREATE FUNCTION current_schemas(includes_implicit) AS
   CASE WHEN includes_implicit THEN ARRAY['pg_catalog', 'public'] ELSE ARRAY['public'] END;
 CREATE FUNCTION pg_is_in_recovery() AS false;
 
-CREATE FUNCTION quote_ident(name) AS
-  CASE WHEN name ~ '^[a-z_][a-z0-9_]*$' AND name NOT IN (SELECT word FROM pg_catalog.pg_get_keywords())
-    THEN name ELSE '"' || replace(name, '"', '""') || '"' END;
-CREATE FUNCTION quote_literal(value) AS '''' || replace(value::text, '''', '''''') || '''';
 CREATE FUNCTION pg_size_pretty(bytes) AS
   CASE WHEN abs(bytes) < 10240 THEN bytes || ' bytes'
-    WHEN abs(bytes) < 10240 * 1024.0 THEN round(bytes / 1024.0) || ' kB'
-    WHEN abs(bytes) < 10240 * 1048576.0 THEN round(bytes / 1048576.0) || ' MB'
-    WHEN abs(bytes) < 10240 * 1073741824.0 THEN round(bytes / 1073741824.0) || ' GB'
-    ELSE round(bytes / 1099511627776.0) || ' TB' END;
+    WHEN abs(bytes) < 10239.5 * 1024.0 THEN round(bytes / 1024.0) || ' kB'
+    WHEN abs(bytes) < 10239.5 * 1048576.0 THEN round(bytes / 1048576.0) || ' MB'
+    WHEN abs(bytes) < 10239.5 * 1073741824.0 THEN round(bytes / 1073741824.0) || ' GB'
+    WHEN abs(bytes) < 10239.5 * 1099511627776 THEN round(bytes / 1099511627776.0) || ' TB'
+    ELSE round(bytes / 1125899906842624.0) || ' PB' END;

@@ -23,7 +23,8 @@ SELECT current_database() AS table_catalog, schema_name AS table_schema, table_n
   CASE WHEN typname = 'numeric' THEN 10 WHEN typcategory = 'N' THEN 2 END AS numeric_precision_radix,
   CASE WHEN typname = 'numeric' THEN (type_modifier - 4) % 65536 WHEN typname IN ('int4', 'int8') THEN 0
     END AS numeric_scale,
-  CASE typname WHEN 'timestamp' THEN 3 WHEN 'date' THEN 0 END AS datetime_precision,
+  CASE typname WHEN 'timestamp' THEN 3 WHEN 'timestamptz' THEN 3 WHEN 'date' THEN 0
+    END AS datetime_precision,
   NULL::text AS collation_name, NULL::text AS domain_name, current_database() AS udt_catalog,
   'pg_catalog' AS udt_schema, typname AS udt_name, 'NO' AS is_identity, 'NEVER' AS is_generated,
   'NO' AS is_updatable

@@ -53,7 +53,7 @@ FROM (SELECT oid, name, length, category, 0, array_oid, display_name FROM base_t
 CREATE VIEW pg_catalog.pg_roles AS
 SELECT user_name AS rolname, role = 'admin' AS rolsuper, true AS rolinherit,
   role = 'admin' AS rolcreaterole, false AS rolcreatedb, true AS rolcanlogin, false AS rolreplication,
-  -1 AS rolconnlimit, '********' AS rolpassword, NULL::timestamp AS rolvaliduntil,
+  -1 AS rolconnlimit, '********' AS rolpassword, NULL::timestamptz AS rolvaliduntil,
   false AS rolbypassrls, NULL::text[] AS rolconfig,
   9 + row_number() OVER (ORDER BY user_name <> 'admin', user_name) AS oid
 FROM system.users;
@@ -73,6 +73,11 @@ SELECT 1663::oid AS oid, 'pg_default' AS spcname, 10::oid AS spcowner, NULL::tex
   NULL::text[] AS spcoptions;
 
 CREATE VIEW pg_catalog.pg_settings AS SELECT name, setting FROM system.settings;
+
+CREATE VIEW pg_catalog.pg_stat_activity AS
+SELECT current_database() AS datname, pid, user_name AS usename,
+  started_at AS query_start, 'active' AS state, sql_text AS query
+FROM system.recent_queries WHERE state = 'running';
 
 CREATE VIEW pg_catalog.pg_tables AS
 SELECT schema_name AS schemaname, table_name AS tablename, 'admin' AS tableowner,
@@ -128,6 +133,7 @@ CREATE FUNCTION format_type(type_oid, modifier) AS
   CASE WHEN type_oid = 1700 AND modifier::int >= 4
       THEN 'numeric(' || (modifier::int - 4) / 65536 || ',' || (modifier::int - 4) % 65536 || ')'
     WHEN type_oid = 1114 AND modifier::int >= 0 THEN 'timestamp(' || modifier || ') without time zone'
+    WHEN type_oid = 1184 AND modifier::int >= 0 THEN 'timestamp(' || modifier || ') with time zone'
     ELSE regtypeout(type_oid) END;
 CREATE FUNCTION regtypeout(type_oid) AS
   (SELECT display_name FROM pg_catalog.pg_type WHERE oid = type_oid);

@@ -1,0 +1,85 @@
+package io.loglake.ingest.fetch;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Set;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.CorruptRecordException;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The batches of a fetch response up to the first invalid one.
+ *
+ * @param error why the next batch is invalid, or null if all are valid
+ */
+record ValidatedBatches(List<FetchResult.SourceBatch> batches, @Nullable String error) {
+  /**
+   * Checks checksums, and that offsets are consecutive: log compaction leaves gaps, and the
+   * checksum does not cover a batch's base offset. An aborted transaction runs from its first
+   * offset to its producer's next marker.
+   *
+   * @param startsAtBatch whether {@code offset} is known to be the first offset of a batch
+   */
+  static ValidatedBatches splitRecords(
+      MemoryRecords records,
+      List<FetchResponseData.AbortedTransaction> abortedTransactions,
+      long offset,
+      boolean startsAtBatch,
+      boolean allowsGaps) {
+    PriorityQueue<FetchResponseData.AbortedTransaction> notStarted =
+        new PriorityQueue<>(
+            Comparator.comparingLong(FetchResponseData.AbortedTransaction::firstOffset));
+    notStarted.addAll(abortedTransactions);
+    Set<Long> abortingProducerIds = new HashSet<>();
+    List<FetchResult.SourceBatch> batches = new ArrayList<>();
+    ByteBuffer bytes = records.buffer();
+    int position = bytes.position();
+    long nextOffset = offset;
+    try {
+      for (RecordBatch batch : records.batches()) {
+        batch.ensureValid();
+        // Message formats 0 and 1 have no record count.
+        if (batch.countOrNull() instanceof Integer recordCount) {
+          if (batch.baseOffset() < nextOffset && (startsAtBatch || !batches.isEmpty())) {
+            throw new CorruptRecordException("its base offset is " + batch.baseOffset());
+          }
+          if (!allowsGaps
+              && (batch.baseOffset() > nextOffset
+                  || recordCount < batch.nextOffset() - batch.baseOffset())) {
+            return new ValidatedBatches(
+                batches,
+                "Records between offsets %d and %d are missing. If the topic has cleanup.policy=compact, accept that with ALTER TABLE ... SET (kafka_allow_compacted = 'true')"
+                    .formatted(nextOffset, batch.lastOffset()));
+          }
+        }
+        while (!notStarted.isEmpty() && notStarted.element().firstOffset() <= batch.lastOffset()) {
+          abortingProducerIds.add(notStarted.remove().producerId());
+        }
+        if (batch.isControlBatch()) {
+          abortingProducerIds.remove(batch.producerId());
+        }
+        boolean isAborted =
+            batch.isTransactional() && abortingProducerIds.contains(batch.producerId());
+        batches.add(
+            new FetchResult.SourceBatch(
+                batch,
+                bytes.slice(position, batch.sizeInBytes()),
+                !batch.isControlBatch() && !isAborted));
+        position += batch.sizeInBytes();
+        nextOffset = batch.nextOffset();
+      }
+    } catch (KafkaException exception) {
+      return new ValidatedBatches(
+          batches,
+          "The batch at offset %d is corrupt: %s".formatted(nextOffset, exception.getMessage()));
+    }
+    return new ValidatedBatches(batches, null);
+  }
+}

@@ -1,0 +1,55 @@
+package io.loglake.integration.postgres;
+
+import static io.loglake.integration.postgres.StatementResult.executeStatement;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.loglake.integration.TestCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+
+/** One session on LogLake and one on PostgreSQL, which run the same statements. */
+public record PostgresComparison(Connection logLake, Connection postgres) implements AutoCloseable {
+  /** Connects to the shared cluster and the shared PostgreSQL server. */
+  public static PostgresComparison open() throws SQLException {
+    return new PostgresComparison(
+        TestCluster.getShared().connect(), ReferencePostgres.getShared().connect());
+  }
+
+  /**
+   * Runs {@code sql} in both sessions. Describes the results unless they have the same text values
+   * in the same order, or the same SQLSTATE.
+   */
+  public Optional<String> findDifference(String sql) {
+    StatementResult actual = executeStatement(logLake, sql);
+    StatementResult expected = executeStatement(postgres, sql);
+    return actual.sqlState().equals(expected.sqlState()) && actual.rows().equals(expected.rows())
+        ? Optional.empty()
+        : Optional.of("%s%n  actual=%s%n  expected=%s".formatted(sql, actual, expected));
+  }
+
+  /** Runs {@code statements} in order and reports all differences together. */
+  public void assertSameResults(Collection<String> statements) {
+    assertThat(statements.stream().flatMap(sql -> findDifference(sql).stream())).isEmpty();
+  }
+
+  public void assertSameResults(String... statements) {
+    assertSameResults(List.of(statements));
+  }
+
+  /** Runs each line of {@code script} in one new pair of sessions. */
+  public static void assertSameScriptResults(String script) throws SQLException {
+    try (PostgresComparison comparison = open()) {
+      comparison.assertSameResults(script.lines().toList());
+    }
+  }
+
+  @Override
+  public void close() throws SQLException {
+    try (logLake) {
+      postgres.close();
+    }
+  }
+}

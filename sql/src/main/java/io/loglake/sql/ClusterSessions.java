@@ -1,0 +1,151 @@
+package io.loglake.sql;
+
+import io.loglake.core.ErrorCode;
+import io.loglake.core.Futures;
+import io.loglake.core.Json;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.Membership;
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.cluster.Role;
+import io.loglake.rpc.RpcClient;
+import io.loglake.rpc.RpcMethod;
+import io.loglake.rpc.RpcServer;
+import io.loglake.sql.QueryRegistry.QuerySummary;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Lists the queries and signals the sessions of all query nodes. Thread-safe. */
+final class ClusterSessions {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+
+  /** A finished query with the longest recorded text, as JSON and decoded. */
+  private static final long SUMMARY_BYTES = 5 << 10;
+
+  private final Membership membership;
+  private final QueryRegistry queries;
+  private final int historySize;
+  private volatile String nodeId = "";
+  private volatile @Nullable RpcClient rpc;
+
+  private record Signal(
+      int processId, boolean terminates, String senderName, boolean isFromAdmin) {}
+
+  private enum Outcome {
+    NOT_FOUND,
+    DENIED,
+    DELIVERED
+  }
+
+  ClusterSessions(Membership membership, QueryRegistry queries, int historySize) {
+    this.membership = membership;
+    this.queries = queries;
+    this.historySize = historySize;
+  }
+
+  /** Until this call, only local sessions are visible. */
+  void connectNodes(String localNodeId, RpcServer server, RpcClient client) {
+    nodeId = localNodeId;
+    rpc = client;
+    Executor encoder = Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
+    server.registerHandler(
+        LIST_QUERIES,
+        request ->
+            CompletableFuture.supplyAsync(
+                () -> Json.encode(queries.listQueries(Json.decode(request, Integer.class))),
+                encoder));
+    server.registerHandler(
+        SIGNAL_BACKEND,
+        request ->
+            CompletableFuture.supplyAsync(
+                () -> Json.encode(deliverSignal(Json.decode(request, Signal.class))),
+                Thread::startVirtualThread));
+  }
+
+  String getNodeId() {
+    return nodeId;
+  }
+
+  /**
+   * Returns the running queries and up to {@code maxFinishedCount} finished ones of each node that
+   * answers. Other nodes share one history size, so the result does not grow with the cluster.
+   */
+  List<QuerySummary> listQueries(int maxFinishedCount, LongConsumer memoryReserver) {
+    List<NodeInfo> peers = listPeers();
+    int peerFinishedCount =
+        Math.min(maxFinishedCount, Math.ceilDiv(historySize, Math.max(1, peers.size())));
+    memoryReserver.accept(SUMMARY_BYTES * peerFinishedCount * peers.size());
+    List<QuerySummary> summaries = new ArrayList<>(queries.listQueries(maxFinishedCount));
+    for (CompletableFuture<byte[]> reply : callNodes(peers, LIST_QUERIES, peerFinishedCount)) {
+      byte[] json = Futures.await(reply.exceptionally(_ -> Json.encode(List.of())));
+      summaries.addAll(List.of(Json.decode(json, QuerySummary[].class)));
+    }
+    return summaries;
+  }
+
+  /** Returns whether the session exists; throws if a node that may have it does not answer. */
+  boolean signalBackend(int processId, boolean terminates, UserAccount sender) {
+    Signal signal = new Signal(processId, terminates, sender.name(), sender.isAdmin());
+    Outcome outcome = deliverSignal(signal);
+    if (outcome == Outcome.NOT_FOUND) {
+      CompletableFuture<Outcome> ownerOutcome = new CompletableFuture<>();
+      CompletableFuture<?>[] replies =
+          callNodes(listPeers(), SIGNAL_BACKEND, signal).stream()
+              .map(
+                  reply ->
+                      reply
+                          .thenApply(json -> Json.decode(json, Outcome.class))
+                          .thenApply(
+                              result ->
+                                  result != Outcome.NOT_FOUND && ownerOutcome.complete(result)))
+              .toArray(CompletableFuture<?>[]::new);
+      Futures.await(CompletableFuture.anyOf(ownerOutcome, CompletableFuture.allOf(replies)));
+      outcome = ownerOutcome.getNow(Outcome.NOT_FOUND);
+    }
+    if (outcome == Outcome.DENIED) {
+      throw new LogLakeException(
+          ErrorCode.INSUFFICIENT_PRIVILEGE,
+          "only an administrator can cancel or terminate the session of another user");
+    }
+    return outcome == Outcome.DELIVERED;
+  }
+
+  private Outcome deliverSignal(Signal signal) {
+    Backend backend = queries.findBackend(signal.processId);
+    if (backend == null) {
+      return Outcome.NOT_FOUND;
+    }
+    if (!signal.isFromAdmin && !backend.getUserName().equals(signal.senderName)) {
+      return Outcome.DENIED;
+    }
+    backend.deliverSignal(signal.terminates);
+    return Outcome.DELIVERED;
+  }
+
+  private List<NodeInfo> listPeers() {
+    return rpc == null
+        ? List.of()
+        : membership.getNodes().stream()
+            .filter(
+                node ->
+                    node.roles().contains(Role.QUERY)
+                        && node.state() != NodeInfo.State.DOWN
+                        && !node.nodeId().equals(nodeId))
+            .toList();
+  }
+
+  private List<CompletableFuture<byte[]>> callNodes(
+      List<NodeInfo> nodes, RpcMethod method, Object request) {
+    byte[] json = Json.encode(request);
+    return nodes.stream()
+        .map(
+            node -> Objects.requireNonNull(rpc).call(node.rpcAddress(), method, json, CALL_TIMEOUT))
+        .toList();
+  }
+}

@@ -1,0 +1,71 @@
+package io.loglake.sql.parser;
+
+import io.loglake.core.ErrorCode;
+import io.loglake.core.config.Units;
+import io.loglake.sql.SqlException;
+import io.loglake.sql.parser.Lexeme.Kind;
+import java.util.function.ToLongFunction;
+
+/** Parses CREATE USER and ALTER USER from the name on. */
+final class UserParser {
+  private final LexemeCursor cursor;
+
+  UserParser(LexemeCursor cursor) {
+    this.cursor = cursor;
+  }
+
+  Command parseUser(boolean isNew) {
+    String name = cursor.expectIdentifier();
+    String password = null;
+    Boolean isAdmin = null;
+    Integer maxConcurrentQueries = null;
+    Long timeLimitMillis = null;
+    Long memoryLimitBytes = null;
+    cursor.acceptSyntax("with");
+    while (!cursor.isAtEnd()) {
+      if (cursor.acceptSyntax("password") || cursor.acceptSyntax("encrypted", "password")) {
+        if (cursor.peekLexeme(0).kind() != Kind.STRING) {
+          throw new SqlException(
+              ErrorCode.SYNTAX_ERROR,
+              "PASSWORD must be followed by a string in single quotes",
+              cursor.peekLexeme(0).start() + 1,
+              null);
+        }
+        password = cursor.readLexeme().text();
+      } else if (cursor.acceptSyntax("role", "admin") || cursor.acceptSyntax("superuser")) {
+        isAdmin = true;
+        isAdmin = false;
+      } else if (cursor.acceptSyntax("time", "limit")) {
+        timeLimitMillis = parseLimit(text -> Units.parseDuration(text).toMillis());
+      } else if (cursor.acceptSyntax("memory", "limit")) {
+        memoryLimitBytes = parseLimit(Units::parseBytes);
+      } else if (cursor.acceptSyntax("query", "limit")) {
+        if (!cursor.peekLexeme(0).text().matches("\\d{1,9}")) {
+          throw cursor.createSyntaxError();
+        }
+        maxConcurrentQueries = Integer.valueOf(cursor.expectKind(Kind.NUMBER));
+      } else if (!cursor.acceptSyntax("login")) {
+        throw cursor.createSyntaxError();
+      }
+    }
+    return new Command.DefineUser(
+  }
+
+  /** Parses a quantity in single quotes, or 0 for no limit. */
+  private long parseLimit(ToLongFunction<String> parser) {
+    int position = cursor.peekLexeme(0).start() + 1;
+    if (cursor.peekLexeme(0).text().equals("0")) {
+      cursor.readLexeme();
+      return 0;
+    }
+    try {
+      return parser.applyAsLong(cursor.expectKind(Kind.STRING));
+    } catch (IllegalArgumentException exception) {
+      throw new SqlException(
+          ErrorCode.INVALID_PARAMETER_VALUE,
+          "invalid limit: " + exception.getMessage(),
+          position,
+          null);
+    }
+  }
+}
